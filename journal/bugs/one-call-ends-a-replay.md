@@ -30,6 +30,12 @@ To refuse every leap of stream time until an operator confirms it would pass the
 
 Only a declaration that a replay is under way could tell the two apart, and the requests that show the bug make none.
 
+`tidewater import` does make one, so we looked at holding live calls back while an import of history is open. It does not, and that would save nothing. A call counts until stream time reaches its end, and
+stream time is a maximum, so the graph depends on which inserts were applied and not on their order. We imported 300,000 calls of the last month into a window of a week, with one live call before, during and after the import.
+All three exports were the same 57,049 edges. A sender that is told 503 tries again, and gets in as the import ends, with that same result. One that is told 422 gives up a punctual call, which is a loss where there was none.
+
+The contract settles the rest. It defines the graph as the window's rule applied to the log, so the emptied graph is the right answer. Its guard is for a bad clock, and this one is right. And a call without a time must be taken as made now.
+
 What changed is that the rest of the replay is [told that its calls are late](late-calls-are-dropped-without-a-word.md). That is no fix.
 
 ## Test
