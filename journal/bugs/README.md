@@ -5,20 +5,18 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Open, wholly or in part
 
-- [In the local log, one flipped bit can still stop the cluster until an operator mends it](damage-that-the-local-log-cannot-pass.md)
+- [In the local log, one flipped bit stopped the cluster until an operator mended it, and heavier damage still can](damage-that-the-local-log-cannot-pass.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
-- [A bulk import that is acknowledged into a copy of the store is missing when the original is back](import-lost-with-a-copy-of-the-store.md)
-- [A log that loses its last moment while the store is out goes unnoticed](last-moment-lost-while-the-store-is-out.md)
-- [Several machines that start with one wrong time empty a windowed graph](machines-agree-on-a-wrong-time.md)
-- [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
+- [A bulk import that was acknowledged into a copy of the store was missing when the original was back](import-lost-with-a-copy-of-the-store.md)
+- [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
+- [Several machines that started with one wrong time emptied a windowed graph](machines-agree-on-a-wrong-time.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
 - [A feed's memory has no hard limit](one-batch-fills-a-feed.md)
 - [One live call ends a replay of history](one-call-ends-a-replay.md)
 - [With workers on two machines, a clock that is behind can stop inserts](one-of-two-clocks-stops-inserts.md)
-- [An idle gateway whose login may not write to the update log calls itself well](read-only-login-looks-well.md)
+- [Rows from the middle of an imported file count twice if another has them too](rows-from-the-middle-count-twice.md)
 - [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
-- [A small overlap between two imported files counts twice](small-overlap-counts-twice.md)
-- [A bit that changes in memory is served by a lone replica, and can hide a subscriber in any](spoilt-memory-beyond-the-seals.md)
+- [A bit that changed in memory was served by a lone replica, could hide a subscriber in any, and could be saved as the truth](spoilt-memory-beyond-the-seals.md)
 - [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
 - [A writer with a feed's token, or with none, could use up the feed's ids](writer-with-a-feeds-token-closes-its-ids.md)
 
@@ -38,6 +36,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The audit log showed a flag that never applied](audit-shows-a-flag-that-never-applied.md)
 - [The backup of an empty cluster replaced a good one](backup-replaces-a-better-one.md)
 - [With replicas, `bench` saw a writer that was not there, and 1.2M supersteps a second](bench-misreads-replicas.md)
+- [The simulator's bound on littered receipts had never been seen to fail](bound-on-receipts-never-failed.md)
 - [A list of flags with a byte-order mark and no header lost its first number](byte-order-mark-loses-a-flag.md)
 - [`certificates` made three files that every account could read](certificates-are-readable-by-all.md)
 - [A gateway and a coordinator on one copy of the store acknowledged a chunk while the workers were away](chunk-saved-on-a-coordinators-word.md)
@@ -58,10 +57,13 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A file with another first row was counted a second time](edited-file-counts-twice.md)
 - [Batches with no updates took the leader to many times its memory limit](empty-batches-exhaust-the-leader.md)
 - [A cluster whose graph was empty refused inserts for good](empty-graph-stays-full.md)
+- [A writer that called itself a feed could stop another token's writes](false-feed-shuts-out-a-writer.md)
 - [One worker's fast clock stopped all supersteps on Kafka](fast-clock-stops-supersteps-on-kafka.md)
 - [A feed only logged a dead letter that Kafka refused, and records that Kafka had deleted](feed-goes-on-past-lost-records.md)
 - [A feed told old alerts again while the cluster went down to one replica](feed-repeats-alerts-as-replicas-are-dropped.md)
 - [A feed of alerts said `delayed` while results were up to date](feed-says-delayed-when-up-to-date.md)
+- [A file that a broker lost between its keeper's check and Kafka's start passed for a trim](file-lost-as-kafka-starts.md)
+- [On a busy machine, the first epoch began without a worker that was still starting](first-epoch-leaves-out-a-slow-starter.md)
 - [Attempts that a token did not allow left no trace](forbidden-attempts-go-unaudited.md)
 - [A Python client that was used before a fork lost writes and mixed answers](forked-python-client-shares-its-connections.md)
 - [A coordinator that woke behind a trimmed control log ended the cluster](frozen-coordinator-ends-the-cluster.md)
@@ -72,6 +74,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A gateway on an old copy of the logs acknowledged writes that were never applied](gateway-on-a-copy-of-the-log.md)
 - [A gateway on a copy of the logs answered from an older superstep than another had shown](gateway-on-a-copy-reads-the-past.md)
 - [A half-written last line was imported as a call](half-written-line-is-imported.md)
+- [A halt on a changed update log lasted if the log was put back unseen, or only beyond what its epoch began with](halt-outlasts-a-log-that-is-put-back-unseen.md)
 - [A halt on a changed update log lasted after the log was put back](halt-outlasts-a-log-that-is-put-back.md)
 - [A halt outlasted its cause, new workers, and with two replicas even a restart](halt-outlasts-its-cause.md)
 - [An idle gateway called itself well on a full disk](idle-gateway-calls-itself-well.md)
@@ -84,6 +87,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A snapshot that was too large for a record ended both coordinators](large-snapshot-ends-both-coordinators.md)
 - [A hub with over 134 million contacts crashed its owner in every epoch](largest-hub-crashes-its-worker.md)
 - [Calls that had already left the window were acknowledged without a word](late-calls-are-dropped-without-a-word.md)
+- [A keeper's order that arrived late gave a partition to a replica that was behind](late-order-elects-a-laggard.md)
 - [A gateway's lease on its grants did not run out while its machine was suspended](lease-outlives-a-suspension.md)
 - [The list of sources showed an analyst another token's source in `next`](list-of-sources-shows-other-names.md)
 - [Health said `running` while the log took no writes](log-that-takes-no-writes-looks-well.md)
@@ -95,6 +99,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
 - [A partition that was being moved to a lost broker was never whole again](move-waits-for-a-lost-broker.md)
+- [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
 - [A new number of replicas took recovery away from the sound replica](new-replica-count-stops-the-sound-replica.md)
 - [A leader or a coordinator that could not append was never replaced](node-that-cannot-append-is-kept.md)
 - [Nodes that are started by hand on loopback admit any account, though the gateways have tokens](nodes-by-hand-bypass-tokens.md)
@@ -112,13 +117,16 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A caller with no token delayed the probes of health](outsider-delays-health-probes.md)
 - [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
 - [A few kilobytes of compressed records could take all a feed's memory](packed-batches-fill-a-feed.md)
+- [A gateway whose clocks stood still across a handover acknowledged a write that had no effect](paused-gateway-passes-a-handover.md)
 - [Ordinary batches took workers far past their `memory_limit`](plain-batches-kill-workers.md)
 - [An `http://` store was used despite `AWS_ALLOW_HTTP=false`](plain-store-despite-the-environment.md)
 - [A badly written line of Kafka's properties was echoed with its password](properties-line-echoes-its-password.md)
 - [A properties file could undo a fixed Kafka setting by its other name](properties-undo-fixed-settings.md)
 - [The Python client said that nothing was applied when 20,000 calls were](python-error-hides-what-was-written.md)
 - [The Python client sent other numbers than were in the frame](python-frames-are-misread.md)
+- [An idle gateway whose login may not write to the update log called itself well](read-only-login-looks-well.md)
 - [Reads alternated between replicas with different programs](reads-flap-between-programs.md)
+- [Receipts that a gateway could not delete held up trimming](receipts-pile-up.md)
 - [A recovery took another log for its own if the last applied record was the same](recovery-compares-one-record.md)
 - [Dead letters counted twice after a restore, or not at all after a wrong recovery](recovery-of-letters-out-of-step.md)
 - [A recovery could begin on too few workers to number the graph's vertices](recovery-on-few-workers-runs-out-of-slots.md)
@@ -130,6 +138,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A field that a record had twice was read by guessing](repeated-field-is-guessed.md)
 - [A chunk's repeated row moved stream time](repeated-row-moves-stream-time.md)
 - [Rows that were never applied held results back, and steered a first import](repeats-count-as-an-import.md)
+- [When a broker's replacement was lost too, a sound replica could be dropped, and a takeover be reported falsely](replacement-is-lost-too.md)
 - [A replica shrank to fewer workers than could hold the graph](replica-shrinks-below-its-graph.md)
 - [A reservation gave out ids that had been closed](reserve-hands-out-closed-ids.md)
 - [A Kafka node that was between two processes was missing from `cluster.json`](restarting-broker-is-missing-from-the-report.md)
@@ -145,6 +154,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A worker that fell silent for a moment was kept out for as long as the store was down](silent-worker-kept-out-for-a-whole-outage.md)
 - [The skip that a halt asked for was refused for good](skip-refused-for-good.md)
 - [Transfers that shared a slow link were thrown away before they ended, for ever](slow-transfers-thrown-away.md)
+- [A small overlap between two imported files counts twice](small-overlap-counts-twice.md)
 - [A token that had used up its sources could not even flag a number](sources-are-never-freed.md)
 - [Replicas never noticed a result that was spoilt in memory](spoilt-result-is-served-without-end.md)
 - [An old end from a deposed Kafka leader could halt the cluster](stale-end-halts-a-leader.md)
@@ -161,6 +171,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The report of `train` showed a skill that the model did not have](trial-sees-its-honest-groups.md)
 - [Once `trim_after` was taken out of the settings, a trimmed log counted as whole](trimmed-log-counts-as-whole.md)
 - [A cluster of another name could join a log folder](two-clusters-on-one-log.md)
+- [Two importers at once missed an overlap between a large file and a small one](two-importers-miss-an-overlap.md)
 - [Two requests at once could retire the last two workers](two-retirements-at-once.md)
 - [Two versions of a file that were imported at the same moment counted twice](two-versions-of-a-file-count-twice.md)
 - [Chunks that were never logged were stored without limit, for ever](unlogged-chunks-have-no-budget.md)
@@ -174,6 +185,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A worker that reached no log hung any recovery in which it had to fall back](worker-without-logs-hangs-a-recovery.md)
 - [Three workers with one name ended every epoch](workers-with-one-name-end-every-epoch.md)
 - [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
+- [A write that was on its way as a topic's first feed started could take its ids](write-on-its-way-takes-a-new-feeds-ids.md)
 - [Writes went into a deleted file after the local log was put back](writes-into-a-replaced-file.md)
 - [Writes were acknowledged into an update log that had lost records](writes-taken-on-a-short-log.md)
 - [One flipped bit in a broker's note of where its log starts erased the log on every replica](wrong-log-start-erases-every-replica.md)
