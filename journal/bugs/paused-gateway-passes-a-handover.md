@@ -31,5 +31,5 @@ At first every handover logged a fixed 1,024 empty records, and gateways counted
 
 Control records have version 13. A handover logs up to 32 empty records in a quiet cluster, and up to 4,096 just after a burst of writes. Its token's allowance of the log is charged no more for them.
 
-A gateway with tokens renews about once a second, as before. When the rate of records jumps it renews a few times sooner, since each reach at most doubles, and its writes wait for those. Above 4,096 records a second
+A gateway with tokens renews about once a second, as before. When the rate of records jumps it renews a few times sooner, and [a write waits for at most two of those](burst-of-writes-queues-for-leases.md). Above 4,096 records a second
 it renews once in so many. A write whose append outlasts the lease no longer waits for a renewal.

@@ -9,6 +9,7 @@
 //! whether a write came before that. Each lease is logged with a position of the update log, its *reach*, and a handover
 //! fills that log up to the reach of every earlier lease before it shuts anyone out.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -29,7 +30,11 @@ const SPAN_MIN: u64 = 32;
 const SPAN_MAX: u64 = 4_096;
 
 #[derive(Default)]
-pub struct Handovers(Mutex<Lease>);
+pub struct Handovers {
+    lease: Mutex<Lease>,
+    /// The last position of this gateway's writes. Those that wait for the lease count too, so one renewal serves them all.
+    tip: AtomicU64,
+}
 
 #[derive(Default)]
 struct Lease {
@@ -38,9 +43,8 @@ struct Lease {
     revision: u64,
     /// Where the update log ended when that revision of the orders had been read.
     horizon: Position,
-    /// The highest position of the update log that this gateway knows of, and what that was at the last renewal.
+    /// The highest position of the update log that this gateway knew of at the renewal.
     tip: Position,
-    tip_at_renewal: Position,
 }
 
 impl Handovers {
@@ -49,9 +53,9 @@ impl Handovers {
     pub async fn horizon(&self, control: &Control, log: &dyn Log) -> Result<Position, Refusal> {
         let asked = control.host().runtime.uptime();
         in_time(async {
-            let mut lease = self.0.lock().await;
+            let mut lease = self.lease.lock().await;
             if lease.ends.is_none_or(|ends| ends <= asked) {
-                lease.renew(control, log).await?;
+                lease.renew(self.tip.load(Ordering::Relaxed), control, log).await?;
             }
             Ok(lease.horizon)
         })
@@ -60,12 +64,14 @@ impl Handovers {
 
     /// A position that every handover has reached which shut anyone out before the record at `logged`.
     pub async fn horizon_at(&self, logged: Position, control: &Control, log: &dyn Log) -> Result<Position, Refusal> {
+        self.tip.fetch_max(logged, Ordering::Relaxed);
         in_time(async {
-            let mut lease = self.0.lock().await;
-            lease.tip = lease.tip.max(logged);
-            // However old this view is, a handover that it does not show will heed every lease that it does.
-            if control.read(|state| state.orders.revision != lease.revision || state.leased < logged) {
-                lease.renew(control, log).await?;
+            let mut lease = self.lease.lock().await;
+            // However old this view is, a handover that it does not show will heed every lease that it does, as far as
+            // a sound one can reach.
+            let (revision, leased) = control.read(|state| (state.orders.revision, state.leased));
+            if revision != lease.revision || logged > leased.min(lease.tip + SPAN_MAX) {
+                lease.renew(self.tip.load(Ordering::Relaxed), control, log).await?;
             }
             Ok(lease.horizon)
         })
@@ -74,21 +80,21 @@ impl Handovers {
 }
 
 impl Lease {
-    async fn renew(&mut self, control: &Control, log: &dyn Log) -> Result<(), Refusal> {
-        let (now, tip) = (control.host().runtime.uptime(), control.read(|state| state.declared.cutoff).max(self.tip));
+    async fn renew(&mut self, written: Position, control: &Control, log: &dyn Log) -> Result<(), Refusal> {
+        let (now, tip) = (control.host().runtime.uptime(), control.read(|state| state.declared.cutoff).max(written));
         control.lease(tip + self.span(now, tip)).await.map_err(Refusal::unavailable)?;
         // A log's end may be out of date, but a handover's position is noted before the orders change.
         let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged()));
         let horizon = if revision == self.revision { self.horizon } else { log.end().await?.max(noted) };
-        *self = Self { ends: Some(now + LEASE), revision, horizon, tip, tip_at_renewal: tip };
+        *self = Self { ends: Some(now + LEASE), revision, horizon, tip };
         Ok(())
     }
 
-    /// How many records the next lease is to allow for. It at most doubles those of the last.
+    /// How many records the next lease is to allow for. That is at most twice what has come since the last.
     fn span(&self, now: Duration, tip: Position) -> u64 {
         let Some(ends) = self.ends else { return SPAN_MIN };
         let leases = (now + LEASE).saturating_sub(ends).max(LEASE / 2).div_duration_f64(LEASE);
-        (((tip - self.tip_at_renewal) as f64 / leases) as u64).clamp(SPAN_MIN, SPAN_MAX)
+        ((tip.saturating_sub(self.tip) as f64 / leases) as u64).clamp(SPAN_MIN, SPAN_MAX)
     }
 }
 
@@ -104,7 +110,9 @@ pub async fn announce(control: &Control, log: &dyn Log, position: Position) -> R
     control.host().runtime.sleep(LEASE_OUTLASTED).await;
     // Other writes have filled what they could meanwhile. An end that is out of date only adds records.
     let end = log.end().await?.max(position);
-    try_join_all((end..leased).map(|_| log.append(Record::Advance(0).encode()))).await?;
+    // No lease reaches further beyond the log's true end, unless it was taken on a log that this one has replaced.
+    let missing = leased.saturating_sub(end).min(SPAN_MAX);
+    try_join_all((0..missing).map(|_| log.append(Record::Advance(0).encode()))).await?;
     Ok(())
 }
 
@@ -120,7 +128,7 @@ mod tests {
 
     use async_trait::async_trait;
     use bytes::Bytes;
-    use futures::future::{BoxFuture, select};
+    use futures::future::{BoxFuture, join_all, select};
     use tidewater_host::{Entry, Host, LogError, LogReader, MemoryCluster, Runtime};
     use tokio::sync::watch;
 
@@ -189,6 +197,13 @@ mod tests {
     struct Lagging {
         log: Arc<dyn Log>,
         appended: watch::Sender<Position>,
+        runtime: Arc<dyn Runtime>,
+        append_time: Duration,
+    }
+
+    fn lagging(host: &Host, append_time: Duration) -> Arc<Lagging> {
+        let (log, runtime) = (Arc::clone(&host.control), Arc::clone(&host.runtime));
+        Arc::new(Lagging { log, appended: watch::Sender::new(0), runtime, append_time })
     }
 
     struct LaggingReader(Box<dyn LogReader>, watch::Receiver<Position>, Position);
@@ -196,6 +211,7 @@ mod tests {
     #[async_trait]
     impl Log for Lagging {
         async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+            self.runtime.sleep(self.append_time).await;
             self.log.append(payload).await.inspect(|&position| _ = self.appended.send_replace(position))
         }
 
@@ -230,10 +246,10 @@ mod tests {
         let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let (cluster, handovers, _context) = (MemoryCluster::default(), Handovers::default(), timers.enter());
         let (host, log) = (cluster.host(), &*cluster.host().updates);
-        let lagging = Lagging { log: Arc::clone(&host.control), appended: watch::Sender::new(0) };
+        let control = lagging(&host, Duration::ZERO);
         let runtime = Arc::new(Asleep { runtime: cluster.host().runtime, is_told: false });
         cluster.block_on(async {
-            let paused = Control::connect(&Host { runtime, control: Arc::new(lagging), ..host.clone() }).await.unwrap();
+            let paused = Control::connect(&Host { runtime, control, ..host.clone() }).await.unwrap();
             assert_eq!(handovers.horizon(&paused, log).await.ok(), Some(0));
             let write =
                 async || handovers.horizon_at(log.append("write".into()).await.unwrap(), &paused, log).await.ok();
@@ -249,6 +265,45 @@ mod tests {
             log.append("shut out".into()).await.unwrap();
             assert_eq!(handovers.horizon(&paused, log).await.ok(), Some(0), "its lease seems to last");
             assert!(write().await >= Some(handed_over));
+        });
+    }
+
+    #[test]
+    fn a_burst_of_writes_shares_its_renewals_however_slow_the_control_log_is() {
+        let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (cluster, handovers, _context) = (MemoryCluster::default(), Handovers::default(), timers.enter());
+        let (host, log) = (cluster.host(), &*cluster.host().updates);
+        cluster.block_on(async {
+            let control = Control::connect(&Host { control: lagging(&host, LEASE), ..host.clone() }).await.unwrap();
+            assert_eq!(handovers.horizon(&control, log).await.ok(), Some(0));
+            let began = host.runtime.now();
+            let write =
+                async |_| handovers.horizon_at(log.append("write".into()).await.unwrap(), &control, log).await.ok();
+            assert_eq!(join_all((0..500).map(write)).await, [Some(0); 500]);
+            let waited = host.runtime.now() - began;
+            assert!(waited < 3 * LEASE, "{waited:?}");
+        });
+    }
+
+    /// A gateway that was left running while the logs were made anew can log one.
+    #[test]
+    fn a_lease_on_another_update_log_neither_floods_this_one_nor_lets_a_late_write_through() {
+        let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (cluster, handovers, _context) = (MemoryCluster::default(), Handovers::default(), timers.enter());
+        let (host, log) = (cluster.host(), &*cluster.host().updates);
+        cluster.block_on(async {
+            let control = Control::connect(&host).await.unwrap();
+            control.lease(100_000).await.unwrap();
+            let paused = Host { control: lagging(&host, Duration::ZERO), ..host.clone() };
+            let paused = Control::connect(&paused).await.unwrap();
+            assert_eq!(handovers.horizon(&paused, log).await.ok(), Some(0));
+
+            let handed_over = log.append("handover".into()).await.unwrap();
+            assert!(announce(&control, log, handed_over).await.is_ok());
+            let shut_out = log.append("shut out".into()).await.unwrap();
+            assert_eq!(shut_out, handed_over + SPAN_MAX + 1);
+            let late = log.append("write".into()).await.unwrap();
+            assert!(handovers.horizon_at(late, &paused, log).await.ok() >= Some(handed_over));
         });
     }
 
