@@ -15,7 +15,7 @@ Before a replica's first epoch, the wait for a missing worker is ten seconds fro
 
 ## Test
 
-`the_first_epoch_waits_for_a_worker_that_is_slow_to_start_but_not_for_ever`, which was seen to fail without the fix. The scenes beside it now allow 15 s of their made-up clock for their first epoch, and not 5.
+`the_first_epoch_waits_for_a_worker_that_is_slow_to_start_but_not_for_ever`, which was seen to fail without the fix. Those scenes beside it that begin without a worker now allow 14 s of their made-up clock for their first epoch, and not 5.
 
 ## Cost
 

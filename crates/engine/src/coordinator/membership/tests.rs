@@ -36,7 +36,9 @@ impl Scene {
 
     fn running(expected: usize, names: &str) -> Self {
         let mut scene = Self::new(expected);
-        assert_eq!(scene.run(names, 15).len(), 1);
+        // Only a missing worker is waited for.
+        let seconds = if names.len() < expected { 14 } else { 5 };
+        assert_eq!(scene.run(names, seconds).len(), 1);
         scene
     }
 
