@@ -25,6 +25,7 @@ The rule rests on the closing, and not on the mark's claim, because the referenc
 
 `feed_ids::a_write_that_is_logged_after_a_feed_has_announced_itself_leaves_it_its_ids` fails without the leader's rule, `feed_ids::a_write_that_waited_while_a_feed_started_has_no_effect_and_is_not_acknowledged`
 without the gateway's second question, and `a_feed_finds_ids_that_were_used_between_its_first_look_and_its_first_mark` without the feed's second look. The script exits 0.
+`trimming::old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_recover` has a yielding record after an announcement that only checkpoints hold.
 
 ## Cost
 
@@ -32,4 +33,5 @@ Another writer's write under a name that begins with `kafka:` waits until the le
 is refused to other writers, as its `:read` mark was. A topic's first feed makes two more requests.
 
 Checkpoints have version 7, so checkpoints and backups of earlier builds are refused, and the sample of `a_backup_that_an_earlier_build_made_is_still_restored` was made anew. Update records keep version 2, and old ones
-are read as before. A yielding record ends with a flag, which an older build would ignore, so none may replay a log that this one has written.
+are read as before. A yielding record ends with a flag, which an older build would ignore, so none may replay a log that this one has written. An older node stops at the control log,
+whose records have a newer version too, so mixed builds cannot give two results. Only a backup without a checkpoint could bring such a record to an older build, and only to one that reads version 3 of the manifest, which no release did.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tidewater_model::BulkChunk;
+use tidewater_model::{Attributed, BulkChunk, Record};
 
 use super::restore::files;
 use super::*;
@@ -22,6 +22,7 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
     let options = ["--workers=2", "--window=140s", "--trim-after=10ms", "--checkpoint-interval=100ms"];
     let mut cluster = start(&options).await;
     let client = cluster.client();
+    client.for_feed().close(Source::new("kafka:calls:0:lost").unwrap(), 0).await.unwrap();
     fs::write(cluster.dir().join("calls"), "src,dst,weight,time\n900,901,3,0\n").unwrap();
     run(&cluster, &["import", "--bulk", "calls"]).unwrap();
     let (chunk, object) = BulkChunk::pack(Source::new("unlogged").unwrap(), 0, &[]);
@@ -38,6 +39,10 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
     })
     .await;
     assert!(client.log_chunk(&unlogged).await.unwrap_err().to_string().contains("store it first"));
+    // Only checkpoints still tell of the feed that this record yields to.
+    let late = Batch::numbered(Source::new("kafka:calls:0").unwrap(), 0, [insert(904, 905, 1, sent as u32)]);
+    let late = Attributed { record: Record::Batch(late), token: None, yields_to_feeds: true };
+    await_position(&cluster, super::halts::log(&cluster, "updates").append(late.encode()).await.unwrap()).await;
     let verdict = run(&cluster, &["verify"]).unwrap();
     assert!(verdict.contains("is exact") && verdict.contains("taken on trust"), "{verdict}");
 
