@@ -47,6 +47,10 @@ pub(crate) struct Standing {
 
 impl<'a> Ledger<'a> {
     pub fn new(client: &'a Client, name: &str) -> Result<Self, Error> {
+        if ends_like_a_partition(name) {
+            let why = format!("kafka:{name} is a source of another topic's partition; give a name without that colon");
+            return Err(Error::Setup(why));
+        }
         let unfit =
             |_| Error::Setup("give the topic a source name of at most 46 letters, digits, dots or dashes".into());
         Source::new(format!("kafka:{name}:{PARTITION_MAX}:read")).map_err(unfit)?;
@@ -77,14 +81,14 @@ impl<'a> Ledger<'a> {
 
     /// Takes these partitions' sources, so that no other token can use up a quiet partition's ids.
     ///
-    /// A feed makes the mark of what is read before it uses any id. So ids that are used without one were another
-    /// writer's, whoever owns the source by now, and the records at those offsets would be passed over.
+    /// A feed makes its marks before it uses any id. So ids that are used without them were another writer's, whoever
+    /// owns the source by now, and the records at those offsets would be passed over.
     pub async fn claim(&self, partitions: &[i32]) -> Result<(), Error> {
         let listed = self.list().await?;
         self.ensure_unused(partitions, &listed)?;
         // Another writer may use an id until the first mark is closed, so only a look after that is sure. The one before
         // spares a writer that has these names from being shut out by a feed that cannot run.
-        if partitions.iter().any(|&partition| !listed.contains_key(&self.read_mark(partition))) {
+        if partitions.iter().any(|&partition| !self.is_claimed(partition, &listed)) {
             let announced = persist(|| self.client.close(self.lost_mark(0), 0)).await;
             let announced = announced.map_err(|error| self.explain_foreign(error.into(), partitions, &listed))?;
             self.ensure_unused(partitions, &self.list_from(announced).await?)?;
@@ -99,16 +103,26 @@ impl<'a> Ledger<'a> {
         claims.await.map_err(|error| self.explain_foreign(error, partitions, &listed))
     }
 
+    /// An operator may have made the `:read` mark, but has no cause to make the `:void` one. A handover makes neither.
+    fn is_claimed(&self, partition: i32, listed: &BTreeMap<Source, SourceStatus>) -> bool {
+        listed.contains_key(&self.read_mark(partition)) && listed.contains_key(&self.void_mark(partition))
+    }
+
     fn ensure_unused(&self, partitions: &[i32], listed: &BTreeMap<Source, SourceStatus>) -> Result<(), Error> {
-        for &partition in partitions.iter().filter(|&&it| !listed.contains_key(&self.read_mark(it))) {
+        for &partition in partitions.iter().filter(|&&it| !self.is_claimed(it, listed)) {
             let (calls, mark) = (self.calls(partition), self.read_mark(partition));
-            if let Some(highest) = listed.get(&calls).and_then(|status| status.highest) {
-                return Err(Error::Stuck(format!(
-                    "something other than a feed has used or closed ids of {calls}, up to {highest}, so records would \
-                     be taken for repeats. Give the feed a new --source, or to go on without those records, run:\n  \
-                     tidewater sources close {mark} --below 0"
-                )));
-            }
+            let Some(highest) = listed.get(&calls).and_then(|status| status.highest) else { continue };
+            let (loss, below) = match listed.get(&mark).map(|status| status.highest) {
+                None => ("those records", 0),
+                // The operator meant to skip less than that.
+                Some(Some(skipped)) if skipped < highest => ("any record up to there", highest.saturating_add(1)),
+                Some(_) => continue,
+            };
+            return Err(Error::Stuck(format!(
+                "something other than a feed has used or closed ids of {calls}, up to {highest}, so records would \
+                 be taken for repeats. Give the feed a new --source, or to go on without {loss}, run:\n  \
+                 tidewater sources close {mark} --below {below}"
+            )));
         }
         Ok(())
     }
@@ -214,6 +228,12 @@ impl<'a> Ledger<'a> {
     }
 }
 
+/// A topic of such a name would keep its own id among the ids of that partition, or of its mark.
+fn ends_like_a_partition(name: &str) -> bool {
+    let unmarked = [":read", ":lost", ":last", ":void"].iter().find_map(|mark| name.strip_suffix(mark));
+    unmarked.unwrap_or(name).rsplit_once(':').is_some_and(|(_, partition)| partition.parse::<u32>().is_ok())
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Read, Write};
@@ -239,6 +259,34 @@ mod tests {
             json!({ "position": 0, "sources": [] })
         };
         drop(write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}"));
+    }
+
+    #[test]
+    fn no_feed_takes_a_name_whose_source_is_a_partitions_or_a_mark_of_another() {
+        let client = Client::new(["http://127.0.0.1:1"]).unwrap();
+        let is_fit = |name| Ledger::new(&client, name).is_ok();
+        assert_eq!(["calls:2", "calls:2:read", "a:b:0:last"].map(is_fit), [false; 3]);
+        assert_eq!(["2", "calls-2", "calls:new", "2:read", "calls:read"].map(is_fit), [true; 5]);
+    }
+
+    #[test]
+    fn a_mark_that_skips_history_hides_no_ids_that_were_used_above_it() {
+        let client = Client::new(["http://127.0.0.1:1"]).unwrap();
+        let ledger = Ledger::new(&client, "calls").unwrap();
+        let check = |closed_below: &[(&str, u64)]| {
+            let status = |&(suffix, below): &(&str, u64)| {
+                let (source, highest) = (ledger.source(1, suffix), below.checked_sub(1));
+                let status =
+                    json!({ "source": source, "lowest_open": below, "highest": highest, "gaps": 0, "repeats": 0 });
+                (source, serde_json::from_value(status).unwrap())
+            };
+            ledger.ensure_unused(&[1], &closed_below.iter().map(status).collect()).map_err(|error| error.to_string())
+        };
+        let refusal = check(&[("", 9), (":read", 8)]).unwrap_err();
+        assert!(refusal.ends_with("sources close kafka:calls:1:read --below 9"), "{refusal}");
+        assert_eq!(check(&[("", 9), (":read", 9)]), Ok(()));
+        assert_eq!(check(&[("", 9), (":read", 0)]), Ok(()), "an operator has accepted the loss");
+        assert_eq!(check(&[("", 9), (":read", 8), (":void", 0)]), Ok(()), "a feed has used them");
     }
 
     #[tokio::test]

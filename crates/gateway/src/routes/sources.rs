@@ -9,7 +9,7 @@ use tidewater_api::{
     Acknowledgement, Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus,
 };
 use tidewater_engine::{Intent, SourcePage, SourceReport};
-use tidewater_model::{BATCH_UPDATES_MAX, RESERVED_IDS_MAX, Record, SourceChange, reserved_ids};
+use tidewater_model::{BATCH_UPDATES_MAX, RESERVED_IDS_MAX, Record, Source, SourceChange, reserved_ids};
 
 use crate::cluster::Cluster;
 use crate::http::{Query, Upload};
@@ -143,6 +143,7 @@ pub async fn hand_over(
         ));
     }
     cluster.ensure_running()?;
+    ensure_forges_no_mark(&cluster, &source).await?;
     let record = Record::Source(SourceChange::HandOver { source: source.clone(), token: token.clone() });
     let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
@@ -150,4 +151,24 @@ pub async fn hand_over(
     announce_handover(cluster.reader(LEADER_LIMIT).await?.control(), cluster.update_log().await?, handed_over).await?;
     let position = writes.complete_order(&Record::Source(SourceChange::ShutOut { source, handed_over })).await?;
     Ok(Json(Acknowledgement { position }))
+}
+
+/// A handover makes its source if need be. But a feed that finds these marks takes a partition's used ids for its own,
+/// and passes over the records at those offsets. No source is ever forgotten, so one that exists may be handed over.
+async fn ensure_forges_no_mark(cluster: &Cluster, source: &Source) -> Result<(), Refusal> {
+    let parts = Vec::from_iter(source.as_str().split(':'));
+    if !matches!(parts[..], ["kafka", _, .., partition, "read" | "void"] if partition.parse::<u32>().is_ok()) {
+        return Ok(());
+    }
+    let page = SourcePage { prefix: Some(source.clone()), after: None, owner: None, limit: 1 };
+    let end = cluster.update_log().await?.end().await?;
+    let (_, listed) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
+    if listed.first().is_some_and(|first| first.source == *source) {
+        return Ok(());
+    }
+    let detail = format!(
+        "no feed has made {source} yet, and one does so only when it has checked the partition's ids. Leave this mark \
+         to the feed, and hand over the topic's other sources"
+    );
+    Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
 }

@@ -54,3 +54,19 @@ async fn a_write_that_is_logged_after_a_feed_has_announced_itself_leaves_it_its_
     assert_eq!(callers, [1, 3, 4, 5]);
     run(&cluster, &["verify"]).unwrap();
 }
+
+/// A feed would take the ids under such a mark for its own, and pass over the records at those offsets.
+#[tokio::test]
+async fn no_handover_makes_a_mark_that_says_a_feed_has_checked_a_partition() {
+    let site = Site::start(&["--workers", "1"]).await;
+    let (admin, feed) = (site.client(Role::Admin), site.client(Role::Writer).for_feed());
+    for name in ["kafka:calls", "kafka:calls:1", "kafka:calls:0:lost", "kafka:calls:1:read-on", "kafka:read"] {
+        admin.hand_over(source(name), "writer").await.unwrap();
+    }
+    for mark in ["kafka:calls:1:read", "kafka:calls:1:void"].map(source) {
+        let refusal = admin.hand_over(mark.clone(), "writer").await.unwrap_err().to_string();
+        assert!(refusal.contains("no feed has made"), "{refusal}");
+        feed.close(mark.clone(), 0).await.unwrap();
+        admin.hand_over(mark, "admin").await.unwrap();
+    }
+}
