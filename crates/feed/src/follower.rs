@@ -200,6 +200,7 @@ impl<'a> Follower<'a> {
                 return Ok(None);
             }
         }
+        self.ensure_none_compacted(&partitions).await?;
         let closings = stream::iter(&mut partitions).map(Ok);
         let closed = closings.try_for_each_concurrent(CLOSINGS_AT_ONCE, |(&partition, progress)| {
             self.close(partition, progress, standings[&partition])
@@ -360,6 +361,20 @@ impl<'a> Follower<'a> {
             self.feed.topic,
             String::from_iter(remedies)
         )))
+    }
+
+    /// An offset without a record is harmless if a transaction left it. In a compacted topic it may have had a call.
+    async fn ensure_none_compacted(&self, partitions: &Partitions) -> Result<(), Error> {
+        let first_gap = partitions.iter().find_map(|(partition, progress)| Some((partition, progress.gaps().first()?)));
+        match first_gap {
+            Some((partition, gap)) if self.topic.is_compacted().await? => Err(Error::Stuck(format!(
+                "{} is compacted, and has no record at offset {} of partition {partition}, so Kafka may have removed calls \
+                 that the cluster lacks. To go on without those, set the topic's cleanup.policy to delete",
+                self.feed.topic,
+                gap.start()
+            ))),
+            _ => Ok(()),
+        }
     }
 
     fn made_anew(&self) -> Error {

@@ -1,7 +1,7 @@
 //! How far a feed has read a partition, and so which of its ids may be closed.
 //!
-//! Transaction markers and compaction leave offsets without records. A feed closes those very ids and never a
-//! record's, so no closing can lose a call.
+//! Transactions leave offsets without records. A feed closes those very ids and never a record's, so no closing can
+//! lose a call.
 
 use std::ops::RangeInclusive;
 

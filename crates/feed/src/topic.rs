@@ -10,6 +10,7 @@ use rdkafka::bindings as native;
 use rdkafka::client::DefaultClientContext;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use tidewater_model::hash::mix_all;
+use tokio::runtime::Handle;
 
 use crate::kafka::insist;
 use crate::{Error, Kafka};
@@ -49,9 +50,11 @@ impl Topic {
     }
 
     /// Whether Kafka may remove records from the midst of others. A topic whose settings cannot be read is taken not to.
+    /// Waits through any outage.
     pub async fn is_compacted(&self) -> Result<bool, Error> {
-        let described =
-            self.admin.describe_configs([&ResourceSpecifier::Topic(&self.name)], &AdminOptions::new()).await?;
+        let (topic, options) =
+            (ResourceSpecifier::Topic(&self.name), AdminOptions::new().request_timeout(Some(QUESTION_LIMIT)));
+        let described = insist(|| Handle::current().block_on(self.admin.describe_configs([&topic], &options))).await?;
         let policy = described.iter().flatten().find_map(|topic| topic.get("cleanup.policy")?.value.as_deref());
         Ok(policy.is_some_and(|policy| policy.contains("compact")))
     }

@@ -1,5 +1,6 @@
 //! A feed that cannot go on without dropping calls stops, and says what to do.
 
+use rdkafka::admin::{AlterConfig, ResourceSpecifier};
 use rdkafka::producer::Producer;
 use tidewater_gateway::Role;
 
@@ -9,7 +10,7 @@ use crate::admission::Site;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_stops_rather_than_drop_a_call() {
     let kafka = Kafka::start();
-    in_parallel(0..9, async |scene| match scene {
+    in_parallel(0..10, async |scene| match scene {
         0 => on_a_topic_that_was_made_anew(&kafka).await,
         1 => on_records_that_kafka_has_deleted(&kafka).await,
         2 => on_a_letter_that_kafka_will_not_take(&kafka).await,
@@ -18,6 +19,7 @@ async fn a_feed_stops_rather_than_drop_a_call() {
         5 => on_another_record_than_it_read_at_an_offset(&kafka).await,
         6 => on_a_partition_that_grew_again_around_markers(&kafka).await,
         7 => on_marks_that_another_token_has_left(&kafka).await,
+        8 => on_an_offset_that_compaction_may_have_emptied(&kafka).await,
         _ => on_more_letters_than_can_stay_open(&kafka).await,
     });
 }
@@ -171,6 +173,37 @@ async fn on_records_that_kafka_has_deleted(kafka: &Kafka) {
     let _mended = feed("mended");
     kafka.send("brief", "none", calls(999..1_000)).await;
     eventually("it goes on", async || edges(&cluster).await.iter().any(|edge| edge[0] == 447_700_900_999)).await;
+}
+
+/// Kafka compacts when it likes, so it is a transaction's marker that leaves the offset without a record here.
+async fn on_an_offset_that_compaction_may_have_emptied(kafka: &Kafka) {
+    let options = AdminOptions::new().request_timeout(Some(PATIENCE));
+    let topic = NewTopic::new("compacted", 1, TopicReplication::Fixed(1)).set("cleanup.policy", "compact");
+    kafka.admin().create_topics([&topic], &options).await.unwrap();
+    let cluster = start(&["--workers", "1"]).await;
+    let producer: FutureProducer = kafka.config().set("transactional.id", "compacted").create().unwrap();
+    producer.init_transactions(PATIENCE).unwrap();
+    for call in calls(0..2) {
+        producer.begin_transaction().unwrap();
+        producer.send(FutureRecord::to("compacted").key(&call).payload(&call), PATIENCE).await.unwrap();
+        producer.commit_transaction(PATIENCE).unwrap();
+    }
+    let feed = |group| kafka.feed(&cluster, &format!("calls --topic compacted {MAPPING} --group compacted-{group}"));
+    for group in ["first", "restarted"] {
+        assert_stops(&mut feed(group), "has no record at offset 1 of partition 0");
+    }
+
+    let (admin, resource) = (kafka.admin(), || ResourceSpecifier::Topic("compacted"));
+    admin.alter_configs([&AlterConfig::new(resource()).set("cleanup.policy", "delete")], &options).await.unwrap();
+    eventually("the broker to have the new policy", async || {
+        let described = admin.describe_configs([&resource()], &options).await.unwrap().remove(0).unwrap();
+        described.get("cleanup.policy").unwrap().value.as_deref() == Some("delete")
+    })
+    .await;
+    let (_mended, mark) = (feed("mended"), Source::new("kafka:compacted:0:read").unwrap());
+    let read = async || cluster.client().sources(Some(mark.clone()), 0).await.unwrap().pop()?.lowest_open;
+    eventually("the offset to be passed", async || read().await >= Some(3)).await;
+    assert_eq!(await_calls(&cluster, 2).await, 2);
 }
 
 /// The topic of letters has no room even for a pointer.
