@@ -83,6 +83,8 @@ pub(crate) const FULL_PERCENT: u64 = 80;
 const INSERTS_PERCENT: u64 = 84;
 /// Marks and ids, which are still taken while memory is full, may take it up to this one.
 const OTHERS_PERCENT: u64 = 90;
+/// While the graph has no edges, they may in any case take this much between them.
+const WITHOUT_EDGES_PERCENT: u64 = 2;
 /// From this share, the allocator keeps no freed memory for later.
 pub const PURGE_PERCENT: u64 = 85;
 /// What a full run may take beyond the settled size. A graph whose full run would take more is full earlier.
@@ -204,7 +206,7 @@ impl Demand {
     /// full there is room for a whole batch, or inserts would be refused with nothing to move the window.
     pub fn room_in(&self, summary: &Summary) -> Option<u64> {
         if self.inserts == 0 {
-            return summary.room_bytes(OTHERS_PERCENT);
+            return Some(summary.room_bytes(OTHERS_PERCENT)?.max(room_without_edges(summary)));
         }
         let rows = BATCH_UPDATES_MAX as u64;
         let batch = Self { inserts: rows, vertices: 2 * rows, hub_ends: rows, ..Self::default() }.with_gaps(rows);
@@ -243,8 +245,19 @@ impl EndCounts {
 
 /// Whether sources and their gaps have passed their share of the leader's memory.
 pub fn are_ids_over_share(summary: &Summary) -> bool {
-    let bytes = summary.sources.count * SOURCE_BYTES + summary.sources.gaps * GAP_BYTES;
-    summary.limit_bytes().is_some_and(|limit| bytes > limit / 100 * IDS_PERCENT)
+    summary.limit_bytes().is_some_and(|limit| ids_bytes(summary) > limit / 100 * IDS_PERCENT)
+}
+
+fn ids_bytes(summary: &Summary) -> u64 {
+    summary.sources.count * SOURCE_BYTES + summary.sources.gaps * GAP_BYTES
+}
+
+/// The room that marks and ids have whatever the workers hold. With no edge left to expire, a refusal would last for
+/// ever, and no import could even name its files.
+fn room_without_edges(summary: &Summary) -> u64 {
+    let Some(limit) = summary.limit_bytes().filter(|_| summary.edges() == 0) else { return 0 };
+    let marks_bytes = summary.marks() * MARK_BYTES / summary.workers.len() as u64;
+    (limit / 100 * WITHOUT_EDGES_PERCENT).saturating_sub(ids_bytes(summary) + marks_bytes)
 }
 
 /// What counts against a worker's limit: all that it holds, and what a recovery would need beyond the share that is

@@ -373,6 +373,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn workers_that_have_no_edge_to_give_up_still_have_a_little_room_for_marks_and_ids() {
+        let flags = batch(Change::Flag(1));
+        for (edges, marks, sources, is_taken) in
+            [(0, 0, 0, true), (1, 0, 0, false), (0, 40_000, 0, false), (0, 0, 50_000, false)]
+        {
+            let (log, mut summary) = (MemoryCluster::default().host().updates, summary(1, 1000, 0));
+            (summary.workers[0].share.edges, summary.workers[0].marks, summary.sources.count) = (edges, marks, sources);
+            assert_eq!(write(&Room::default(), &flags, &summary, &*log).await.is_ok(), is_taken);
+        }
+    }
+
+    #[tokio::test]
     async fn forty_gateways_take_the_room_once() {
         let record = inserts();
         for (workers, writes_in_a_row) in [(1, 1), (20, 1), (20, 50)] {
