@@ -7,9 +7,6 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, Error, IsCa, Issuer, Ke
 
 use crate::tls::NODE_NAME;
 
-/// Certificates are dated back by this much, for machines whose clocks are behind.
-const CLOCK_SLACK: Duration = Duration::from_secs(24 * 60 * 60);
-
 /// A certificate and its private key, as PEM.
 #[allow(missing_docs)]
 pub struct Credentials {
@@ -76,7 +73,35 @@ impl Authority {
 fn parameters(name: &str, hosts: Vec<String>, lifetime: Duration) -> Result<CertificateParams, Error> {
     let mut parameters = CertificateParams::new(hosts)?;
     parameters.distinguished_name.push(DnType::CommonName, name);
-    parameters.not_before = (SystemTime::now() - CLOCK_SLACK).into();
+    // A later beginning would keep out no stranger, but only a node whose clock is behind that of this machine.
+    parameters.not_before = SystemTime::UNIX_EPOCH.into();
     parameters.not_after = (SystemTime::now() + lifetime).into();
     Ok(parameters)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio_rustls::rustls::RootCertStore;
+    use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+    use tokio_rustls::rustls::pki_types::pem::PemObject;
+    use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
+    use tokio_rustls::rustls::server::WebPkiClientVerifier;
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_is_good_by_a_clock_that_is_far_behind_and_not_once_it_has_run_out() {
+        let year = Duration::from_hours(24 * 365);
+        let authority = Authority::new(year).unwrap();
+        let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(parse(authority.certificate())).unwrap();
+        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), Arc::new(default_provider()));
+        let (verifier, node) = (verifier.build().unwrap(), parse(&authority.node().unwrap().certificate));
+        let is_good = |time| verifier.verify_client_cert(&node, &[], UnixTime::since_unix_epoch(time)).is_ok();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+        assert_eq!([now - 10 * year, now, now + 2 * year].map(is_good), [true, true, false]);
+    }
 }
