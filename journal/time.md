@@ -109,7 +109,7 @@ each size is taken at its lowest over many checkpoints and trims. The checks of 
 | The workers' disks, in bytes | -30 to 44 | 100 | 1,000 |
 
 These limits were set from those seeds, and sixteen new ones then passed. The counts of objects and of updates have no steady floor (-12 to 8, and -4 to 7),
-so they keep only their means. A planted leak of 2 bytes for each wave that the lead makes now fails the test, with 24 kB, which is half of what the mean allows.
+so beside their means they are judged at rest, when nothing needless may be left of either. A planted leak of 2 bytes for each wave that the lead makes now fails the test, with 24 kB, which is half of what the mean allows.
 So does one of 32 bytes on each node for each epoch. One of 8 bytes for each epoch still passes.
 
 ### Seed 100

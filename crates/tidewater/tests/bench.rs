@@ -62,8 +62,8 @@ fn a_running_cluster_is_loaded_in_slices_run_twice_and_caught_out() {
     assert!(on_it("--reads 0").unwrap_err().contains("not empty"));
     let fingerprint = tidewater("bench --subscribers 5000 --fingerprint-only").output().unwrap().stdout;
     let fingerprint = String::from_utf8(fingerprint).unwrap();
-    let report = on_it(&format!("--loaded --verify sampled --samples 8 --fingerprint {}", fingerprint.trim())).unwrap();
-    assert!(report["verified"][1].as_str().unwrap().contains("communities of 8 subscribers"));
+    let report = on_it(&format!("--loaded --verify sampled --fingerprint {}", fingerprint.trim())).unwrap();
+    assert!(report["verified"][1].as_str().unwrap().contains("communities of 16 subscribers"));
 
     assert!(on_it("--loaded").unwrap_err().contains("had seen it before"));
     on_it("--loaded --after 2000x1 --rate 5000").unwrap();

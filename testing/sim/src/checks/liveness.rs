@@ -74,7 +74,7 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
 
 /// Why the store is not as it should be once the cluster is idle: with a checkpoint of each newest epoch, and no
 /// object that is outside the kept ones.
-fn litter(cluster: &Cluster) -> Option<String> {
+pub(crate) fn litter(cluster: &Cluster) -> Option<String> {
     let control = cluster.control();
     let is_unsaved =
         |it: &&ReplicaState| it.checkpoints.first().is_none_or(|newest| newest.epoch.number != it.epoch_number());

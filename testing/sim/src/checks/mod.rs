@@ -10,7 +10,7 @@ use std::fmt;
 
 use tidewater_engine::Epoch;
 
-pub(crate) use self::liveness::{PATIENCE, progress, recovery, surplus_receipts};
+pub(crate) use self::liveness::{PATIENCE, litter, progress, recovery, surplus_receipts};
 pub(crate) use self::oracle::Oracle;
 use self::promises::{durable, exact, forwards, kept, numbered, once, one_owner, saved, tagged, whole};
 use self::replicas::{gated, one_definition, without_void_records};

@@ -11,7 +11,7 @@ use tidewater_engine::{ControlRecord, Limits, Settings, Wanted};
 use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId};
 
 use crate::Report;
-use crate::checks::{PATIENCE, Verdict, Violation, consistent, judge, require};
+use crate::checks::{PATIENCE, Verdict, Violation, consistent, judge, litter, require};
 use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS};
 use crate::faults::{Disk, Fault};
@@ -100,6 +100,24 @@ async fn live_a_year(world: &Arc<World>, ageing: Ageing) -> Verdict {
     tracing::info!("the month of the busy day: memory went from {usual} to {peak} to {after}");
     let is_given_back = after <= usual + (peak - usual) * KEPT_PERCENT_MAX / 100;
     require!("gives back", is_given_back, "memory went from {usual} to {peak}, and back only to {after}");
+    come_to_rest(&cluster).await
+}
+
+/// The counts of objects and of updates vary too much for a small leak to show. At rest both can be judged exactly: the
+/// store has nothing needless, and the update log nothing that is older than every kept checkpoint.
+async fn come_to_rest(cluster: &Cluster) -> Verdict {
+    let world = &cluster.world;
+    let needless = || {
+        let oldest = cluster.control().checkpoints().map(|kept| kept.cutoff).min().unwrap_or(0);
+        let trimmed = world.updates.last_trim().0;
+        litter(cluster)
+            .or_else(|| (trimmed < oldest).then(|| format!("the updates from {trimmed} to {oldest} are left")))
+    };
+    let deadline = world.now() + PATIENCE;
+    while let Some(left) = needless() {
+        require!("collected", world.now() < deadline, "{left}");
+        world.sleep(PAUSE).await;
+    }
     Ok(())
 }
 
