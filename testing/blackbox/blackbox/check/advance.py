@@ -20,8 +20,17 @@ class Advance:
             if any(map(_found_memory_full, writes))
         ]
         self.offsets = [(entry.earliest, _latest_call(entry.rows) - entry.sent) for entry in entries]
+        statuses = [read for read in history.answered if read["what"] == "status" and read["status"] == 200]
+        self.told = {read["cutoff"]: time for read in statuses if (time := read["body"].get("stream_time")) is not None}
 
-    def time_max(self, cutoff, seen):
+    def times(self, cutoff, seen, earliest):
+        """The stream times that a cutoff may have. What statuses have said only ever rules some out."""
+        before = max((time for other, time in self.told.items() if other <= cutoff), default=0)
+        after = min((time for other, time in self.told.items() if other >= cutoff), default=inf)
+        last = max(earliest, min(self._time_max(cutoff, seen), after))
+        return range(max(earliest, min(before, last)), last + 1)
+
+    def _time_max(self, cutoff, seen):
         """The latest stream time that a cutoff can have without a call, if it was read by `seen`, or else 0."""
         last = max((min(end, seen) for start, end in self.refused if start <= seen), default=None)
         if last is None:

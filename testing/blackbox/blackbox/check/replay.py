@@ -86,8 +86,7 @@ class Replay:
 
     def _outcomes(self, cutoff, in_doubt, events):
         """For each stream time that the cutoff may have, how each choice of entries fares."""
-        seen, earliest = min(event.get("end", inf) for event in events), self.graph.stream_time
-        times = range(earliest, max(earliest, self.advance.time_max(cutoff, seen)) + 1)
+        times = self.advance.times(cutoff, min(event.get("end", inf) for event in events), self.graph.stream_time)
         choices = self._choices(in_doubt)
         return {time: [(held, *self._try(held, time, events)) for held in choices] for time in times}
 
