@@ -1,7 +1,7 @@
 //! The audit log: lines of JSON that say who read or changed what.
 //!
 //! It is the only log that names subscribers, so it has a file of its own. What is rare gets a line each time. That is
-//! written before its action, and an action whose line cannot be written is refused; so a line may stand for a request
+//! synced before its action, and an action whose line cannot be written is refused; so a line may stand for a request
 //! that then failed or was a retry. Later lines say what became of [marks]. What is frequent is counted, so that the
 //! file grows with time and not with traffic.
 
@@ -27,8 +27,8 @@ use tidewater_model::{Position, Source, Superstep, VertexId};
 use tokio::sync::Notify;
 
 use self::counts::{Activity, Count, Counts, Subject};
-use self::file::AuditFile;
 pub(super) use self::file::open_private;
+use self::file::{AuditFile, Durability};
 pub use self::marks::SentMarks;
 use self::marks::{LoggedMarks, MarkLine};
 use super::Caller;
@@ -144,7 +144,7 @@ impl AuditLog {
         let subject = Subject::new(caller, Activity::Requests(route));
         let one = Count { times: 1, bytes: 0 };
         if policy == Policy::CountedAfterFirst && (self.is_failing() || !self.counts.lock().knows(&subject)) {
-            self.record(caller, vec![subject.action(one)]).await?;
+            self.write(caller, vec![subject.action(one)], Durability::Written).await?;
             self.counts.lock().add(&subject, Count::default(), Instant::now() + AUDIT_COUNT_PERIOD);
         } else {
             self.counts.lock().add(&subject, one, Instant::now());
@@ -177,15 +177,19 @@ impl AuditLog {
         }
     }
 
-    /// Writes a line for each action, within the caller's allowance.
+    /// Writes and syncs a line for each action, within the caller's allowance.
     pub async fn record(&self, caller: &Caller, actions: Vec<Action<'_>>) -> Result<(), Refusal> {
+        self.write(caller, actions, Durability::Synced).await
+    }
+
+    async fn write(&self, caller: &Caller, actions: Vec<Action<'_>>, durability: Durability) -> Result<(), Refusal> {
         if actions.is_empty() {
             return Ok(());
         }
         let lines = encode(actions.into_iter().map(|action| (caller.name.as_deref(), caller.address, action)));
         let bytes = lines.len();
         caller.account.spend(Allowance::AuditLog, bytes)?;
-        self.file.append_in_time(lines).await.map_err(|why| {
+        self.file.append_in_time(lines, durability).await.map_err(|why| {
             caller.account.refund(Allowance::AuditLog, bytes);
             Refusal::unavailable(format!("this gateway cannot write its audit log: {why}"))
         })
@@ -260,12 +264,33 @@ fn encode<'a>(actions: impl Iterator<Item = (Option<&'a str>, IpAddr, Action<'a>
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::budget::{Budgets, Holder};
+    use crate::limits::TOKEN_REQUEST_RATE;
 
     #[test]
     fn a_route_that_nobody_thought_about_is_audited() {
         assert_eq!(Policy::of("/v1/new", Role::Reader), Policy::CountedAfterFirst);
         assert_eq!(Policy::of("/v1/new", Role::Writer), Policy::Counted);
         assert_eq!(Policy::of("/v1/new", Role::Admin), Policy::Each);
+    }
+
+    #[tokio::test]
+    async fn an_action_waits_for_its_line_to_be_synced_and_a_count_does_not() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("audit.log");
+        let file = AuditFile::open_with(&path, |_| Err(std::io::Error::other("no sync"))).unwrap();
+        let audit = AuditLog { file, ..AuditLog::open(&path).unwrap() };
+        let account = Budgets::new(TOKEN_REQUEST_RATE).account(Holder::Everyone);
+        let caller = Caller::without_token([127, 0, 0, 1].into(), account);
+        assert!(audit.record(&caller, vec![Action::ExportLog { cutoff: 1 }]).await.is_err());
+        assert!(audit.file.append(b"count\n".into()).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_file_that_cannot_be_synced_at_all_will_do() {
+        let file = AuditFile::open_with(Path::new("/dev/null"), std::fs::File::sync_data).unwrap();
+        let outcome = file.append_in_time(b"line\n".into(), Durability::Synced).await;
+        assert!(outcome.as_ref().err().is_none_or(|error| error.kind() == std::io::ErrorKind::TimedOut), "{outcome:?}");
     }
 
     #[tokio::test]

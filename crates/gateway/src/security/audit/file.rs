@@ -12,8 +12,21 @@ use tokio::sync::oneshot;
 
 use crate::limits::AUDIT_WRITE_LIMIT;
 
-/// Lines, and whom to tell how their writing went.
-type Job = (Vec<u8>, Box<dyn FnOnce(io::Result<()>) + Send>);
+/// How far lines must have got before their sender is told.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Durability {
+    Written,
+    /// They outlast a power cut, as the action that waits for them may.
+    Synced,
+}
+
+struct Job {
+    lines: Vec<u8>,
+    durability: Durability,
+    done: Box<dyn FnOnce(io::Result<()>) + Send>,
+}
+
+type SyncFile = fn(&File) -> io::Result<()>;
 
 /// Lines that are handed over are written in order, even if their sender has stopped waiting.
 pub struct AuditFile {
@@ -35,10 +48,14 @@ impl Condition {
 
 impl AuditFile {
     pub fn open(path: &Path) -> io::Result<Self> {
+        Self::open_with(path, File::sync_data)
+    }
+
+    pub(super) fn open_with(path: &Path, sync: SyncFile) -> io::Result<Self> {
         open_private(path)?;
         let ((jobs, queue), condition) = (mpsc::channel(), Arc::default());
         let (path, shared) = (path.into(), Arc::clone(&condition));
-        std::thread::Builder::new().name("audit".into()).spawn(move || keep_writing(path, queue, &shared))?;
+        std::thread::Builder::new().name("audit".into()).spawn(move || keep_writing(path, queue, &shared, sync))?;
         Ok(Self { jobs, condition })
     }
 
@@ -50,50 +67,80 @@ impl AuditFile {
 
     /// Waits for as long as it takes, so after an error the lines are not in the file.
     pub async fn append(&self, lines: Vec<u8>) -> io::Result<()> {
+        self.append_as(lines, Durability::Written).await
+    }
+
+    async fn append_as(&self, lines: Vec<u8>, durability: Durability) -> io::Result<()> {
         let (done, outcome) = oneshot::channel();
-        self.hand_over(lines, |written| drop(done.send(written)));
+        self.hand_over(lines, durability, |written| drop(done.send(written)));
         outcome.await.map_err(io::Error::other)?
     }
 
     /// Gives up on a file that stalls, which may take the lines later all the same. Nothing more queues behind them.
-    pub async fn append_in_time(&self, lines: Vec<u8>) -> io::Result<()> {
+    pub async fn append_in_time(&self, lines: Vec<u8>, durability: Durability) -> io::Result<()> {
         if self.condition.lock().is_stalled() {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        tokio::time::timeout(AUDIT_WRITE_LIMIT, self.append(lines)).await.map_err(|_| io::ErrorKind::TimedOut)?
+        tokio::time::timeout(AUDIT_WRITE_LIMIT, self.append_as(lines, durability))
+            .await
+            .map_err(|_| io::ErrorKind::TimedOut)?
     }
 
-    /// The same, blocking this thread.
+    /// The same without a sync, blocking this thread.
     pub fn append_blocking(&self, lines: Vec<u8>) -> io::Result<()> {
         if self.condition.lock().is_stalled() {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let (done, outcome) = mpsc::channel();
-        self.hand_over(lines, move |written| drop(done.send(written)));
+        self.hand_over(lines, Durability::Written, move |written| drop(done.send(written)));
         outcome.recv_timeout(AUDIT_WRITE_LIMIT).map_err(|_| io::ErrorKind::TimedOut)?
     }
 
-    fn hand_over(&self, lines: Vec<u8>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
-        self.jobs.send((lines, Box::new(done))).expect("the thread lasts as long as the file");
+    fn hand_over(&self, lines: Vec<u8>, durability: Durability, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+        self.jobs.send(Job { lines, durability, done: Box::new(done) }).expect("the thread lasts as long as the file");
     }
 }
 
-fn keep_writing(path: PathBuf, queue: mpsc::Receiver<Job>, condition: &Mutex<Condition>) {
-    for (lines, done) in queue {
+/// All the jobs that are waiting share one write and one sync.
+fn keep_writing(path: PathBuf, queue: mpsc::Receiver<Job>, condition: &Mutex<Condition>, sync: SyncFile) {
+    while let Ok(first) = queue.recv() {
+        let jobs = Vec::from_iter(std::iter::once(first).chain(queue.try_iter()));
         condition.lock().writing_since = Some(Instant::now());
         // Opened again each time, so that the file can be rotated by renaming it.
-        let written = append_whole(&path, &lines);
-        *condition.lock() = Condition { writing_since: None, has_failed: written.is_err() };
-        done(written);
+        let written = append_whole(&path, &jobs);
+        let synced = match &written {
+            Ok(file) if jobs.iter().any(|job| job.durability == Durability::Synced) => sync_if_possible(file, sync),
+            _ => Ok(()),
+        };
+        *condition.lock() = Condition { writing_since: None, has_failed: written.is_err() || synced.is_err() };
+        for Job { durability, done, .. } in jobs {
+            let failure = written.as_ref().err().or(synced.as_ref().err().filter(|_| durability == Durability::Synced));
+            done(failure.map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string()))));
+        }
     }
 }
 
 /// A full disk may take half a line, which would spoil the next one too, so that is taken back.
-fn append_whole(path: &Path, lines: &[u8]) -> io::Result<()> {
+fn append_whole(path: &Path, jobs: &[Job]) -> io::Result<File> {
     let mut file = open_private(path)?;
     file.lock()?;
-    let length = file.metadata()?.len();
-    file.write_all(lines).inspect_err(|_| drop(file.set_len(length)))
+    let about = file.metadata()?;
+    // A new file's lines last only if its name does. Not every folder can be opened, or synced.
+    if about.is_file()
+        && about.len() == 0
+        && let Ok(folder) = File::open(path.with_file_name("."))
+    {
+        drop(folder.sync_all());
+    }
+    jobs.iter().try_for_each(|job| file.write_all(&job.lines)).inspect_err(|_| drop(file.set_len(about.len())))?;
+    // Another gateway may share the file, and need not wait for this one's sync.
+    drop(file.unlock());
+    Ok(file)
+}
+
+/// A pipe or a terminal has nothing to sync, and says so.
+fn sync_if_possible(file: &File, sync: SyncFile) -> io::Result<()> {
+    sync(file).or_else(|error| if error.kind() == io::ErrorKind::InvalidInput { Ok(()) } else { Err(error) })
 }
 
 /// Opens a file for appending, creating it for its owner's eyes only.
