@@ -64,6 +64,8 @@ class History:
                 self.events[event["kind"]].append(event)
         (self.settings,) = self.events["settings"]
         self.acknowledged = [write for write in self.events["write"] if write["status"] == 200]
+        # An import that had nothing left to send names a position by which its rows were durable, which may be another's.
+        self.placed = [write for write in self.acknowledged if not write.get("said", "").startswith("Imported 0 rows")]
         self.answered = [read for read in self.events["read"] if read["cutoff"] is not None and is_answer(read)]
         self.broken_exports = [read for read in self.events["read"] if broke_off(read)]
         self.faults = [json.loads(line) for line in self.addition("faults.jsonl") or ()]

@@ -54,6 +54,11 @@ class Checks(unittest.TestCase):
         self.expire_everything()
         self.assertTrue(self.contents_are_right())
 
+    def test_so_it_may_while_an_import_is_held_back(self):
+        self.expire_everything()
+        self.events["full"] |= {"status": None, "body": None, "was_memory_full": True}
+        self.assertTrue(self.contents_are_right())
+
     def test_a_window_that_moves_without_full_memory_too_fast_or_past_the_present(self):
         for lie in {"detail": "too far behind"}, {"seconds": 1}, {"present": 600}:
             with self.subTest(lie):
@@ -74,6 +79,12 @@ class Checks(unittest.TestCase):
 
     def test_two_batches_at_one_position(self):
         self.events["again"] = self.events["repeat taken"] | {"batch": "calls"}
+        self.found("positions")
+
+    def test_an_import_may_name_another_batchs_position_only_if_it_sent_nothing(self):
+        self.events["again"] = self.events["repeat taken"] | {"batch": "calls", "said": "Imported 0 rows in 0.2 s"}
+        self.found()
+        self.events["again"]["said"] = "Imported 10 rows in 0.2 s"
         self.found("positions")
 
     def test_a_refusal_that_names_the_wrong_row(self):

@@ -40,7 +40,7 @@ class Advance:
 
 
 def _found_memory_full(write):
-    return write["status"] == 429 and "memory" in str(write["body"])
+    return write.get("was_memory_full") or (write["status"] == 429 and "memory" in str(write["body"]))
 
 
 def _latest_call(rows):

@@ -8,7 +8,7 @@ from ..history import broke_off
 def downloads(history, verdict):
     """The stretches that were copied amid the faults, end to end, are the log that every gateway gives afterwards."""
     arrived = [download for download in history.events["download"] if download["status"] == 200]
-    given = sorted({write["body"]["position"] for write in history.acknowledged})
+    given = sorted({write["body"]["position"] for write in history.placed})
     for gateway in history.settings["gateways"]:
         wholes = [download for download in arrived if download["whole"] and download["gateway"] == gateway]
         verdict.expect("log", wholes, history.settings, f"{gateway} never gave the whole log")

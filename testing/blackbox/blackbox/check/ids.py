@@ -25,7 +25,7 @@ def reservations(history, verdict):
 
 
 def closings(history, verdict):
-    reached, taken = log_reached(history), {write["body"]["position"] for write in history.acknowledged}
+    reached, taken = log_reached(history), {write["body"]["position"] for write in history.placed}
     for close in history.events["close"]:
         if close["status"] == 200:
             position = close["body"]["position"]

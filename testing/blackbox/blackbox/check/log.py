@@ -27,7 +27,7 @@ def entries(history):
     attempts = defaultdict(list)
     for write in history.events["write"]:
         attempts[write["batch"]].append(write)
-    given = {write["body"]["position"] for write in history.acknowledged}
+    given = {write["body"]["position"] for write in history.placed}
     reached = log_reached(history)
     unclaimed = [position for position in range(1, reached.before(inf) + 1) if position not in given] + [inf]
 

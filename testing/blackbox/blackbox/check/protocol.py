@@ -38,7 +38,7 @@ def stamps(history):
 
 def positions(history, verdict):
     reached, holders = log_reached(history), {}
-    for write in history.acknowledged:
+    for write in history.placed:
         position, floor = write["body"]["position"], reached.before(write["start"])
         verdict.expect("positions", position > floor, write, f"got {position} when the log had reached {floor}")
         holder = holders.setdefault(position, write["batch"])

@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 from contextlib import ExitStack
-from itertools import count
+from itertools import count, cycle
 
 from .gateway import exchange
 
@@ -89,7 +89,9 @@ class Writers:
     def _import(self, rng, name, file, patience):
         command = [self.run.binary, "import", file, "--url", ",".join(self.run.urls)]
         command += ["--bulk"] * (rng.random() < 0.7)
-        seen = {"start": time.monotonic(), "status": None, "body": None}
+        seen = {"start": time.monotonic(), "status": None, "body": None, "was_memory_full": False}
+        has_ended = threading.Event()
+        threading.Thread(target=self._watch_memory, args=(seen, has_ended), daemon=True).start()
         try:
             done = subprocess.run(command, capture_output=True, text=True, timeout=patience, check=False)
             seen["said"] = done.stdout + done.stderr
@@ -97,7 +99,17 @@ class Writers:
                 seen |= {"status": 200, "body": {"position": int(re.search(r"position (\d+)", seen["said"])[1])}}
         except subprocess.TimeoutExpired:
             seen["failure"] = "killed"
+        has_ended.set()
         return self._note(name, seen | {"end": time.monotonic()})
+
+    def _watch_memory(self, seen, has_ended):
+        """The command keeps its refusals to itself, though they move the window like any others."""
+        for url in cycle(self.run.urls):
+            if has_ended.wait(0.25):
+                return
+            status, _ = exchange(url, "GET", "/v1/status?min_superstep=0&wait_ms=0", timeout=1)
+            if status["status"] == 200 and status["body"]["memory_full"]:
+                seen["was_memory_full"] = True
 
     def _close(self, url, below, row):
         """Neither request is recorded, so if the row with a closed id were applied, it would show as a stray flag."""
