@@ -17,7 +17,7 @@ Kafka's answer does not say how many copies were made, so a client cannot close 
 
 ## Test
 
-`stops_while_its_topic_is_weakened`, within `conforms_and_refuses_what_it_cannot_trust`.
+`stops_while_its_topic_is_weakened`, within `conforms_and_refuses_what_it_cannot_trust`. What is left is a known issue, which `topic_is_weakened_as_brokers_drop_out` shows.
 
 ## Cost
 
