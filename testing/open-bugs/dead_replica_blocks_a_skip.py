@@ -1,24 +1,36 @@
 #!/usr/bin/env python3
-"""While one of two replicas is down, the other cannot get past an import that the store has lost. `tidewater skip` is refused, and results stand still.
+"""While one of two replicas is down, the other cannot get past a stray record. `tidewater skip` is refused, and results stand still.
 
-The silent workers might have had the object, or have applied it. With --control the dead replica is given a new worker, and the skip is taken.
+The silent replica might have read something else there. With --control it is given a new worker, and the skip is taken.
 """
-import re
+
+# Its outcome depends on timing.
+import struct
 from by_hand import *
 
-with ByHand(workers=1, replicas=2, engine='checkpoint_interval = "1h"') as cluster:
+
+def stray(position):
+    """A record of the local log whose payload is one zero byte, with its XXH3."""
+    value = 0x100 ^ ((0x396CFEB8 ^ 0xBE4BA423) + position)
+    for shift, factor in (33, 0xC2B2AE3D27D4EB4F), (29, 0x165667B19E3779F9), (32, 1):
+        value = (value ^ value >> shift) * factor % 2**64
+    return struct.pack("<IQIx", 1, value, 0)
+
+
+with ByHand(workers=1, replicas=2) as cluster:
     cluster.coordinator(0), cluster.gateway(0), cluster.worker("a", "--replica", 0), cluster.worker("b", "--replica", 1)
     assert until(lambda: cluster.write(["switch,0,insert,1,2,1,\n"])[0] == 200, 120)
-    (cluster.folder / "calls.csv").write_text("src,dst,weight,time\n5,6,1,1\n")
-    imported = cluster.run("import", "--bulk", cluster.folder / "calls.csv", "--url", cluster.url)
-    position = re.search(r"position (\d+)", imported.stdout + imported.stderr)[1]
     cluster.await_running(replicas=2, limit_s=180)
+    cluster.end("coordinator-0", "a", "b")
+    position = until(lambda: (reply := cluster.write(["switch,1,unflag,1,,,\n"]))[0] == 200 and reply[1], 120)["position"] + 1
+    cluster.end()
+    with open(max((cluster.log / "updates").glob("*.log")), "ab") as segment:
+        segment.write(stray(position))
 
-    cluster.end("a", "b")
-    for lost in cluster.store / "log", cluster.store / "checkpoints", cluster.folder / "disks":
-        shutil.rmtree(lost, ignore_errors=True)
-    cluster.worker("a", "--replica", 0)
+    cluster.coordinator(0), cluster.gateway(0), cluster.worker("a", "--replica", 0)
     if IS_CONTROL:
         cluster.worker("c", "--replica", 1)
-    is_skipped = until(lambda: cluster.run("skip", position, "--accept-loss", "--url", cluster.url).returncode == 0, 40, 1)
-    verdict(not (is_skipped and cluster.shows_an_update(60)), f"the skip was taken: {is_skipped}; {cluster.health().strip()}")
+    assert until(lambda: f"position {position} of the update log cannot be read" in cluster.output("a"), 180), cluster.output("a")
+    skips = []
+    is_skipped = until(lambda: skips.append(cluster.run("skip", position, "--url", cluster.url)) or skips[-1].returncode == 0, 20, 1)
+    verdict(not (is_skipped and cluster.shows_an_update(60)), f"the skip was taken: {is_skipped}; {skips[-1].stderr.strip()}")

@@ -3,6 +3,8 @@
 
 Each machine has one vote, and each store has the cluster's mark. Supersteps go on. With --control a third machine has the original too, and the copy is outvoted.
 """
+
+# Its outcome depends on timing.
 from by_hand import *
 
 machines = ["a", "b", "c"] if IS_CONTROL else ["a", "b"]
