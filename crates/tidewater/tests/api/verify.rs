@@ -17,24 +17,28 @@ const OPTIONS: [&str; 2] = ["--programs", "fraud"];
 
 /// Replaces some bytes wherever they are in a node's memory.
 pub fn spoil(cluster: &Cluster, name: &str, old: &[u8], new: &[u8]) {
-    // Frozen, so that it makes no copy of a page behind the search.
+    // Frozen, so that it makes no copy of a page behind the search. That must be brief, or it is taken for dead.
     let node = cluster.node(name);
     node.freeze();
     let pid = node.pid;
     let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
     let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
     let pagemap = File::open(format!("/proc/{pid}/pagemap")).unwrap();
-    let is_resident = |page: &u64| {
-        let mut entry = [0; 8];
-        pagemap.read_exact_at(&mut entry, page / 4096 * 8).is_ok() && u64::from_le_bytes(entry) >> 62 != 0
-    };
+    let key = (0..old.len()).max_by_key(|&index| old[index]).unwrap();
+    let mut bytes = vec![0; 4096 + old.len() - 1];
     for line in maps.lines().filter(|line| line.contains(" rw-p ")) {
         let mut bounds = line.split([' ', '-']).map(|digits| u64::from_str_radix(digits, 16).unwrap());
-        for page in (bounds.next().unwrap()..bounds.next().unwrap()).step_by(4096).filter(is_resident) {
-            let mut bytes = vec![0; 4096 + old.len() - 1];
+        let (low, high) = (bounds.next().unwrap(), bounds.next().unwrap());
+        let mut entries = vec![0; ((high - low) / 4096 * 8) as usize];
+        pagemap.read_exact_at(&mut entries, low / 4096 * 8).unwrap();
+        // The two highest bits of each entry say whether its page has ever been used.
+        for (page, _) in (low..high).step_by(4096).zip(entries.chunks(8)).filter(|(_, entry)| entry[7] >> 6 != 0) {
             let length = memory.read_at(&mut bytes, page).unwrap_or(0);
-            for (_, at) in bytes[..length].windows(old.len()).zip(page..).filter(|(window, _)| *window == old) {
-                memory.write_all_at(new, at).unwrap();
+            if bytes[..length].contains(&old[key]) {
+                let windows = bytes[..length].windows(old.len()).zip(page..);
+                for (_, at) in windows.filter(|(window, _)| window[key] == old[key] && *window == old) {
+                    memory.write_all_at(new, at).unwrap();
+                }
             }
         }
     }
