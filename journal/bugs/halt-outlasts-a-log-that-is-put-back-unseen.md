@@ -14,7 +14,7 @@ The [halted leader](halt-outlasts-a-log-that-is-put-back.md) waited for the log 
 The error now carries the test that the log failed, its *flaw* (`crates/engine/src/flaw.rs`): records that it must give, known by their running checksum, or one that it must not. The leader also asks for another epoch if the log passes that very test,
 reaches as far as is known, and refuses no later record. A log that has not changed cannot pass, so there is still no attempt by the clock alone. How far is known is read from the control log after the halt.
 
-A leader's own append that the log refuses or loses leaves no test that reading could repeat. Such a halt still ends only with a change after the first look, or a worker's restart.
+A leader's own append that the log refuses or loses [was mended afterwards](halt-on-the-leaders-own-append-lasts.md).
 
 ## Test
 

@@ -84,7 +84,7 @@ impl From<LogError> for EpochError {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Trimmed(position) => Self::Trimmed(position),
-            LogError::Untrustworthy(reason) => Self::LogChanged(reason, Flaw::OfAppend),
+            LogError::Untrustworthy(reason) => Self::LogChanged(reason, Flaw::Refuses),
             LogError::Unavailable(_) => Self::Control(error.into()),
         }
     }

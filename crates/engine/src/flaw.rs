@@ -17,8 +17,8 @@ pub enum Flaw {
         /// What came next.
         record: Landmark,
     },
-    /// It refused or lost an append, which no reading can try again.
-    OfAppend,
+    /// It refused an append.
+    Refuses,
 }
 
 /// Some records in a row, known by the running checksum before and after them.

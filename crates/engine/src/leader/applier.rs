@@ -34,8 +34,8 @@ pub(super) struct LogApplier {
     /// reach as far.
     inherited: Stretch,
     inherited_landmark: Option<Landmark>,
-    /// A position that is known to be in the log, and that the next superstep must reach.
-    cutoff_min: Position,
+    /// The last records that are known to be in the log, and that the next superstep must reach.
+    awaited: Stretch,
     read_ahead: ReadAhead,
     wave_bytes_max: u64,
     sequencer: Sequencer,
@@ -93,16 +93,17 @@ impl LogApplier {
         read_ahead_bytes_max: u64,
     ) -> Self {
         let wave_bytes_max = read_ahead_bytes_max.min(epoch.settings.limits.wave_updates_max * UPDATE_BYTES);
+        let inherited = Stretch {
+            until: control.declared.cutoff,
+            checksum: control.declared.log_checksum,
+            ..Stretch::empty(sequencer.position(), sequencer.log_checksum())
+        };
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
-            inherited: Stretch {
-                until: control.declared.cutoff,
-                checksum: control.declared.log_checksum,
-                ..Stretch::empty(sequencer.position(), sequencer.log_checksum())
-            },
+            inherited,
             inherited_landmark: control.declared.landmark,
-            cutoff_min: control.declared.cutoff,
+            awaited: inherited,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
             sequencer,
@@ -128,12 +129,16 @@ impl LogApplier {
 
     /// Logs a record that changes nothing, through any outage, so that the next superstep has a new cutoff.
     pub(super) async fn move_cutoff(&mut self) -> Result<(), EpochError> {
-        self.cutoff_min = loop {
-            match self.host.updates.append(Record::Advance(0).encode()).await {
+        let payload = Record::Advance(0).encode();
+        let position = loop {
+            match self.host.updates.append(payload.clone()).await {
                 Err(LogError::Unavailable(_)) => self.host.runtime.sleep(RETRY_PAUSE).await,
-                outcome => break outcome?.max(self.cutoff_min),
+                outcome => break outcome?,
             }
         };
+        if position > self.awaited.until {
+            self.awaited = Stretch::of(Landmark::new(position, &payload));
+        }
         Ok(())
     }
 
@@ -159,7 +164,7 @@ impl LogApplier {
 
     /// Waits for more of the records that an earlier epoch declared, and tells a slow log from one that has lost them.
     pub(super) async fn await_declared_records(&self) -> Result<(), EpochError> {
-        let (cutoff, mut short_checks) = (self.cutoff_min, 0);
+        let (cutoff, mut short_checks) = (self.awaited.until, 0);
         loop {
             if let Some(outcome) = self.host.runtime.within(Duration::from_secs(1), self.read_ahead.wait(cutoff)).await
             {
@@ -168,9 +173,8 @@ impl LogApplier {
             short_checks =
                 if self.host.updates.end().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
             if short_checks > SHORT_LOG_CHECKS_MAX {
-                let flaw = if cutoff == self.inherited.until { Flaw::Lacks(self.inherited) } else { Flaw::OfAppend };
                 let how = format!("it ends before position {cutoff}, which has been served");
-                return Err(EpochError::LogChanged(how, flaw));
+                return Err(EpochError::LogChanged(how, Flaw::Lacks(self.awaited)));
             }
         }
     }
@@ -185,7 +189,7 @@ impl LogApplier {
             let Some(last) = self.backlog.back() else { return Ok(()) };
             let weight: u64 = self.backlog.iter().map(|logged| 1 + logged.record.updates()).sum();
             let is_full = self.backlog.iter().map(|logged| logged.bytes).sum::<u64>() >= self.wave_bytes_max;
-            if is_full || last.position >= self.cutoff_min || weight >= limits.previewed_rows_min {
+            if is_full || last.position >= self.awaited.until || weight >= limits.previewed_rows_min {
                 return Ok(());
             }
         }
@@ -203,7 +207,7 @@ impl LogApplier {
         let is_full_run = needs_full_run || (is_large(&Record::updates) && is_large(&effective));
         self.full_run = is_full_run.then(|| FullRun::new(edges, self.host.runtime.now()));
         self.meeting = None;
-        let is_meeting = |logged: &Logged| logged.record == Record::Meeting && logged.position >= self.cutoff_min;
+        let is_meeting = |logged: &Logged| logged.record == Record::Meeting && logged.position >= self.awaited.until;
         if !is_full_run && let Some(last) = self.backlog.iter().rposition(is_meeting) {
             self.read_ahead.put_back(self.backlog.split_off(last + 1));
         }
@@ -288,7 +292,7 @@ impl LogApplier {
         if !self.backlog.is_empty() {
             return self.examine_next_chunk().await.map(|()| None);
         }
-        if self.sequencer.position() < self.cutoff_min {
+        if self.sequencer.position() < self.awaited.until {
             self.await_declared_records().await?;
             self.fill_backlog();
             return Ok(None);
@@ -493,6 +497,20 @@ mod tests {
         let mut groups = vec![vec![large_chunk(0)]; 60];
         groups[0].insert(0, begin(1 << 30));
         assert_eq!(supersteps(0, &groups)[0], (22, true));
+    }
+
+    #[test]
+    fn a_log_that_loses_the_leaders_own_record_is_found_to_lack_just_that() {
+        let (cluster, epoch) = (MemoryCluster::default(), Arc::new(Epoch::on_machines(["a"])));
+        let (host, control) = (cluster.host(), ControlState::default());
+        let mut applier = LogApplier::start(&host, &epoch, &control, Sequencer::default(), u64::MAX);
+        // The append goes to a log that is then gone.
+        applier.host.updates = MemoryCluster::default().host().updates;
+        cluster.block_on(applier.move_cutoff()).unwrap();
+        applier.host = host;
+        let (outcome, own) = (cluster.block_on(applier.await_declared_records()), Record::Advance(0).encode());
+        let wanted = Stretch::of(Landmark::new(1, &own));
+        assert!(matches!(outcome, Err(EpochError::LogChanged(_, Flaw::Lacks(it))) if it == wanted), "{outcome:?}");
     }
 
     #[test]

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use tidewater_host::{Host, LogError};
-use tidewater_model::Position;
+use tidewater_model::{Position, Record};
 
 use crate::{Flaw, Landmark, Stretch};
 
@@ -59,9 +59,12 @@ async fn is_gone(host: &Host, flaw: Flaw, start: Stretch) -> bool {
             let Look { read, .. } = look(host, Stretch::empty(after, 0), after + 1).await;
             (read.until == after + 1 && read != Stretch::of(record), after)
         }
-        Flaw::OfAppend => return false,
+        Flaw::Refuses => (true, start.until),
     };
-    passes && !sure_look(host, Stretch::empty(tested.min(start.until), 0), Position::MAX).await.is_refused
+    // The leader's own record changes nothing, but even that stays out of a log that is short or damaged.
+    passes
+        && !sure_look(host, Stretch::empty(tested.min(start.until), 0), Position::MAX).await.is_refused
+        && (!matches!(flaw, Flaw::Refuses) || host.updates.append(Record::Advance(0).encode()).await.is_ok())
 }
 
 /// A look that was not cut short by a slow log, after which the next would seem to have found a change.
@@ -103,13 +106,13 @@ mod tests {
 
     const LONG: Duration = Duration::from_secs(600);
 
-    /// A log whose first reader gets nothing.
-    struct SlowAtFirst(Arc<dyn Log>, AtomicBool);
+    /// A log that refuses appends, and whose first reader may get nothing.
+    struct Faulty(Arc<dyn Log>, AtomicBool);
 
     #[async_trait]
-    impl Log for SlowAtFirst {
-        async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
-            self.0.append(payload).await
+    impl Log for Faulty {
+        async fn append(&self, _: Bytes) -> Result<Position, LogError> {
+            Err(LogError::Untrustworthy("it is damaged".into()))
         }
 
         async fn end(&self) -> Result<Position, LogError> {
@@ -132,10 +135,10 @@ mod tests {
     /// Whether a change is reported of a log that should have five records, has `present`, and later gets `added` more.
     fn is_reported(is_slow: bool, present: usize, added: usize) -> bool {
         let cluster = MemoryCluster::default();
-        let host = Host { updates: Arc::new(SlowAtFirst(cluster.host().updates, is_slow.into())), ..cluster.host() };
+        let host = Host { updates: Arc::new(Faulty(cluster.host().updates, is_slow.into())), ..cluster.host() };
         let append = async |count| {
             for _ in 0..count {
-                host.updates.append(Bytes::from("record")).await.unwrap();
+                cluster.host().updates.append(Bytes::from("record")).await.unwrap();
             }
         };
         cluster.block_on(append(present));
@@ -143,7 +146,7 @@ mod tests {
             host.runtime.sleep(LONG / 2).await;
             append(added).await;
         };
-        cluster.block_on(join(host.runtime.within(LONG, await_change(&host, 1, 5, Flaw::OfAppend)), adding)).0.is_some()
+        cluster.block_on(join(host.runtime.within(LONG, await_change(&host, 1, 5, Flaw::Refuses)), adding)).0.is_some()
     }
 
     #[test]
@@ -170,6 +173,18 @@ mod tests {
             let outcome = cluster.block_on(host.runtime.within(LONG, await_change(&host, 1, 5, flaw)));
             assert_eq!(outcome.is_some(), is_gone, "{flaw:?}");
         }
+    }
+
+    #[test]
+    fn a_log_that_refused_an_append_is_reported_once_it_takes_one_but_is_offered_none_while_it_is_short() {
+        for (present, is_gone, end) in [(5, true, 6), (4, false, 4)] {
+            let cluster = MemoryCluster::default();
+            let host = cluster.host();
+            (0..present).for_each(|_| _ = cluster.block_on(host.updates.append("record".into())).unwrap());
+            let outcome = cluster.block_on(host.runtime.within(LONG, await_change(&host, 1, 5, Flaw::Refuses)));
+            assert_eq!((outcome.is_some(), cluster.block_on(host.updates.end())), (is_gone, Ok(end)));
+        }
+        assert!(!is_reported(false, 5, 0), "it still refuses");
     }
 
     #[test]

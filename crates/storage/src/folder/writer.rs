@@ -41,13 +41,12 @@ impl Writer {
 
 fn serve(segments: &Segments, requests: &mpsc::Receiver<Request>) {
     let mut segment = None;
-    let mut outcome = Ok(0);
     while let Ok(first) = requests.recv() {
         let group: Vec<Request> = std::iter::once(first).chain(requests.try_iter()).collect();
-        if !matches!(outcome, Err(LogError::Untrustworthy(_))) {
-            let payloads: Vec<Bytes> = group.iter().map(|request| request.payload.clone()).collect();
-            outcome = commit(segments, &mut segment, &payloads);
-        }
+        let payloads: Vec<Bytes> = group.iter().map(|request| request.payload.clone()).collect();
+        let outcome = commit(segments, &mut segment, &payloads);
+        // The files are judged anew for each commit, so that a refusal ends when they are put back.
+        segment.take_if(|_| matches!(outcome, Err(LogError::Untrustworthy(_))));
         for (request, index) in group.into_iter().zip(1..) {
             drop(request.reply.send(outcome.clone().map(|before| before + index)));
         }

@@ -165,6 +165,25 @@ async fn lost_records_are_noticed() {
     assert!(complaint(&*log, 8).await.contains("after 3 are missing"));
 }
 
+#[tokio::test]
+async fn a_writer_is_refused_for_as_long_as_the_log_is_damaged_and_no_longer() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path(), 1 << 20);
+    let mut entries = fill(&*log, 3).await;
+    let path = &segments(folder.path())[0];
+    for harm in [|bytes: &mut Vec<u8>| bytes[32] ^= 6, |bytes: &mut Vec<u8>| _ = bytes.pop()] {
+        let sound = fs::read(path).unwrap();
+        edit(path, harm);
+        for _ in 0..2 {
+            assert!(matches!(log.append("refused".into()).await, Err(LogError::Untrustworthy(_))));
+        }
+        fs::write(path, sound).unwrap();
+        entries.extend(fill(&*log, 1).await);
+    }
+    assert_eq!(entries[4].position, 5);
+    assert_reads(&*log, &entries).await;
+}
+
 /// The disk may hold a mark that is one sync old, and any part of a record that was being written.
 #[tokio::test]
 async fn a_power_cut_loses_nothing_acknowledged() {
