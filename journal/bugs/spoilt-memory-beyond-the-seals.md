@@ -22,11 +22,7 @@ Reading the code showed more of the kind: a changed owner, rank or key of a grou
 
 A broken seal in the table ends the process. Either way the next epoch computes everything from a sound graph.
 
-## What was tried
-
-Between two bases, a changed edge or flag is still exported, explained and computed with, and an idle cluster saves no base. `spoilt_edge_is_served_until_the_next_base` shows that. Programs' values, the ids that have been seen,
-the places of mirrors and a superstep's figures have no checksum in memory, and no script. Nothing was built for these. A check at every use would sit in the innermost loops, and would still miss a bit that changes between the check and the use,
-or in a pointer or the code: a result that is computed from it gets a sound seal. Only computing it twice tells that from a sound one, which is what replicas and `verify` do.
+Between two bases, that left [a changed edge to be served](spoilt-edge-is-served-until-the-next-base.md), whose file also says what still remains.
 
 ## Test
 

@@ -25,7 +25,7 @@ pub enum EpochError {
     ForeignLogs,
     #[error("the workers disagree: {0}")]
     Inconsistent(&'static str),
-    #[error("its graph has changed in memory, and was not saved; this machine may be faulty")]
+    #[error("its graph has changed in memory; this machine may be faulty")]
     SpoiltGraph,
     #[error("no checkpoint can be read, and the log no longer holds position {0}")]
     Trimmed(Position),

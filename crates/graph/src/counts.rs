@@ -4,7 +4,7 @@ use tidewater_model::hash::{mix, mix_all};
 use tidewater_model::{Mark, Rank, VertexId};
 
 use crate::clock::TimedWeight;
-use crate::{EdgePair, Graph, Neighbour};
+use crate::{EdgePair, Graph, Neighbour, Slot};
 
 /// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,8 +25,9 @@ pub struct Counts {
     pub checksum_in: u64,
     /// The sum of [`owner_checksum`] over the owned slots.
     pub checksum_owners: u64,
-    /// A sum over what only one worker keeps: the marks, and when calls were made.
-    checksum_unshared: u64,
+    /// Sums over what only one worker keeps: the marks, and when calls were made.
+    checksum_marks: u64,
+    checksum_times: u64,
 }
 
 /// Whether something is being added to the counts or taken from them, as a factor modulo 2^64.
@@ -52,22 +53,49 @@ impl Counts {
     /// A checksum of all the edges, times and marks. It is kept up as they are written, so one that is taken from the
     /// graph itself differs if any has changed in memory since.
     pub fn seal(&self) -> u64 {
-        mix_all([self.checksum_out, self.checksum_in, self.checksum_unshared])
+        mix_all([self.checksum_out, self.checksum_in, self.checksum_marks.wrapping_add(self.checksum_times)])
+    }
+
+    /// The same as a sum, which changes by the same amount for the same change.
+    #[inline]
+    pub(crate) fn sum(&self) -> u32 {
+        let sums = [self.checksum_out, self.checksum_in, self.checksum_marks, self.checksum_times];
+        sums.into_iter().fold(0, u64::wrapping_add) as u32
+    }
+
+    /// Whether these count just the marks that the graph has.
+    pub(crate) fn has_marks_of(&self, graph: &Graph) -> bool {
+        let mut found = Self::default();
+        graph.marked().for_each(|(slot, mark)| found.count_mark(Sign::ADD, graph.id(slot), Some(mark)));
+        found.checksum_marks == self.checksum_marks
     }
 
     /// Counts a whole graph.
     pub(crate) fn of(graph: &Graph) -> Self {
+        Self::of_each(graph, |_, _, _| {})
+    }
+
+    /// The same, and tells `note` of each owned slot, with the [sum](Counts::sum) before and after it.
+    pub(crate) fn of_each(graph: &Graph, mut note: impl FnMut(Slot, u32, u32)) -> Self {
         let (mut counts, owned) = (Self::default(), Vec::from_iter(graph.owned()));
         for slot in graph.prefetching(&owned, |slot| graph.index().prefetch_id(slot)) {
-            let id = graph.id(slot);
-            counts.count_owned(Sign::ADD, id, graph.rank());
+            let before = counts.sum();
+            counts.count_owned(Sign::ADD, graph.id(slot), graph.rank());
             counts.vertices += u64::from(graph.exists(slot));
-            counts.count_mark(Sign::ADD, id, graph.mark(slot));
-            graph.edge_pairs(slot).for_each(|Neighbour { other, edges }| {
-                counts.count_edges(Sign::ADD, id, graph.id(other), edges, !graph.owns(other));
-            });
+            counts.count_contents(graph, slot);
+            note(slot, before, counts.sum());
         }
         counts
+    }
+
+    /// Adds a slot's mark and edges.
+    #[inline]
+    pub(crate) fn count_contents(&mut self, graph: &Graph, slot: Slot) {
+        let id = graph.id(slot);
+        self.count_mark(Sign::ADD, id, graph.mark(slot));
+        graph.edge_pairs(slot).for_each(|Neighbour { other, edges }| {
+            self.count_edges(Sign::ADD, id, graph.id(other), edges, !graph.owns(other));
+        });
     }
 
     pub(crate) fn count_owned(&mut self, sign: Sign, id: VertexId, rank: Rank) {
@@ -76,7 +104,7 @@ impl Counts {
     }
 
     pub(crate) fn count_mark(&mut self, sign: Sign, id: VertexId, mark: Option<Mark>) {
-        sign.apply(&mut self.checksum_unshared, mark.map_or(0, |mark| mix_all([id, mark as u64])));
+        sign.apply(&mut self.checksum_marks, mark.map_or(0, |mark| mix_all([id, mark as u64])));
     }
 
     #[inline]
@@ -87,7 +115,7 @@ impl Counts {
             sign.apply(&mut self.edges_cut, is_cut.into());
             let checksum = edge_checksum(id, other, weights.made);
             sign.apply(&mut self.checksum_out, checksum);
-            sign.apply(&mut self.checksum_unshared, mix(checksum ^ fold_times(edges.made)));
+            sign.apply(&mut self.checksum_times, mix(checksum ^ fold_times(edges.made)));
         }
         if weights.received > 0 {
             sign.apply(&mut self.edges_in, 1);

@@ -415,6 +415,10 @@ impl Graph {
         self.marks.get(slot)
     }
 
+    pub(crate) fn marked(&self) -> impl Iterator<Item = (Slot, Mark)> {
+        Marks::KINDS.into_iter().flat_map(|mark| self.marks.slots(mark).map(move |slot| (slot, mark)))
+    }
+
     #[inline]
     pub(crate) fn set_mark(&mut self, slot: Slot, mark: Option<Mark>) {
         self.marks.set(slot, mark);

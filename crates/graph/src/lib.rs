@@ -27,6 +27,7 @@ mod partition;
 mod parts;
 mod prefetch;
 mod schedule;
+mod seals;
 mod slot_set;
 
 pub use adjacency::{NeighbourSlice, clip_common};
@@ -41,6 +42,7 @@ pub use partition::{
     Changes, Compacted, EdgeExpiry, Partition, Recount, Renumbering, StagedCalls, VertexRef, WeightChange,
 };
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
+pub use seals::SealedGraph;
 pub use slot_set::SlotSet;
 
 /// A worker's own dense number for a vertex that it owns or mirrors. It is reused once that vertex has gone.

@@ -3,6 +3,7 @@
 mod changes;
 mod compaction;
 mod expiry;
+mod scrub;
 mod staging;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::mirrors::MirrorIndex;
 use crate::schedule::ExpirySchedule;
+use crate::seals::Seals;
 use crate::{Counts, EdgePair, Graph, Journal, MigratedVertex, Neighbour, PREFETCH_BATCH, Place, Slot};
 
 /// A vertex as workers name it to each other.
@@ -60,6 +62,7 @@ pub struct Partition {
     /// Only with a window.
     schedule: Option<ExpirySchedule>,
     counts: Counts,
+    seals: Seals,
     changes: Changes,
     journal: Journal,
     /// The load at the last compaction, and that of the vertices that have arrived since.
@@ -83,11 +86,11 @@ impl Partition {
     /// Takes charge of a graph, which must always have had this window.
     pub fn new(mut graph: Graph, window: Option<Window>) -> Self {
         graph.set_clock(Clock { window, ..graph.clock() });
-        let counts = Counts::of(&graph);
-        Self::with_counts(graph, counts)
+        Self::with_counts(graph, None)
     }
 
-    fn with_counts(graph: Graph, counts: Counts) -> Self {
+    fn with_counts(graph: Graph, counts: Option<Counts>) -> Self {
+        let (seals, counts) = Seals::of(&graph, counts);
         let mirrors = MirrorIndex::new(&graph);
         let schedule = graph
             .clock()
@@ -99,6 +102,7 @@ impl Partition {
             mirrors,
             schedule,
             counts,
+            seals,
             changes,
             journal,
             ordered_load: counts.load(),
@@ -218,8 +222,10 @@ impl Partition {
     pub fn set_mark(&mut self, vertex: VertexRef, mark: Option<Mark>) {
         let slot = self.admit(vertex);
         if self.owns(slot) && self.mark(slot) != mark {
+            let sum = self.counts.sum();
             self.counts.count_mark(Sign::REMOVE, vertex.id, self.graph.mark(slot));
             self.counts.count_mark(Sign::ADD, vertex.id, mark);
+            self.seals.note(slot, sum, self.counts.sum());
             self.graph.set_mark(slot, mark);
             self.changes.touched.insert(slot);
             self.changes.reflagged.push(slot);
@@ -482,7 +488,7 @@ impl Partition {
     }
 
     fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, neighbours: &[Neighbour]) {
-        let id = self.id(slot);
+        let (id, sum) = (self.id(slot), self.counts.sum());
         self.count_owned(sign, slot);
         self.counts.count_mark(sign, id, self.graph.mark(slot));
         let exists = !neighbours.is_empty() || self.is_flagged(slot);
@@ -493,6 +499,7 @@ impl Partition {
             // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
             sign.apply(&mut self.counts.edges_cut, u64::from(is_local && weights.received > 0).wrapping_neg());
         }
+        self.seals.note(slot, sum, self.counts.sum());
     }
 
     #[inline]
@@ -542,8 +549,10 @@ impl Partition {
             self.changes.note_dropped_common(slot, other, before);
         }
         self.graph.set_edge_pair(slot, other, after);
+        let sum = self.counts.sum();
         self.counts.count_edges(Sign::REMOVE, vertex.id, neighbour.id, before, is_cut);
         self.counts.count_edges(Sign::ADD, vertex.id, neighbour.id, after, is_cut);
+        self.seals.note(slot, sum, self.counts.sum());
         self.journal.record(|| Entry::EdgePair(vertex, neighbour, after));
         self.note_for_copy(|_| MissedChange::EdgePair((vertex, slot), (neighbour, other), after));
         if is_cut && before.is_empty() {

@@ -179,6 +179,23 @@ mod tests {
     }
 
     #[test]
+    fn a_base_that_lacks_its_seal_is_never_finished_and_ends_the_epoch() {
+        for is_spoilt in [false, true] {
+            let outcome = in_memory(1, Settings::default(), async move |mut peers| {
+                let (shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
+                let barrier = Barrier { number: 1, base: Some(Urgency::Urgent) };
+                let (host, seal) = (peers.host(), shard.partition().counts().seal() ^ u64::from(is_spoilt));
+                let writer = Writer::new(host, peers.epoch(), barrier);
+                checkpointer.base = Some(Upload::of_base(writer, Graph::clone(shard.partition()), seal));
+                host.runtime.sleep(Duration::from_secs(60)).await;
+                let first_part = super::super::key(peers.epoch(), 1, super::super::Kind::Base(0, 0));
+                Ok((checkpointer.check().is_ok(), host.store.contains(&first_part).await?))
+            });
+            assert_eq!(outcome.unwrap(), [(!is_spoilt, !is_spoilt)]);
+        }
+    }
+
+    #[test]
     fn a_base_and_the_delta_after_it_read_back_as_the_graph() {
         let outcome = in_memory(3, Settings::default(), async |mut peers| {
             let (mut shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));

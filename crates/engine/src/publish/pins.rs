@@ -13,7 +13,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Graph, Neighbour, Slot, clip_common};
+use tidewater_graph::{Neighbour, Partition, SealedGraph, Slot, clip_common};
 use tidewater_host::Runtime;
 use tidewater_model::{Edge, Position, Rank, Time, VertexId, Weights};
 use tidewater_programs::Row;
@@ -115,7 +115,7 @@ pub struct Contact {
 /// One worker's part of a pinned superstep.
 pub(crate) struct Pinned {
     published: Arc<Published>,
-    graph: Graph,
+    graph: SealedGraph,
     replaced: Option<Digests>,
 }
 
@@ -155,7 +155,13 @@ impl Pins {
     }
 
     /// Lets go of the pins that memory is too short for, and pins this superstep under each of `ids`.
-    pub(crate) fn update(&self, ids: &[PinId], published: &Arc<Published>, graph: &Graph, replaced: Option<Digests>) {
+    pub(crate) fn update(
+        &self,
+        ids: &[PinId],
+        published: &Arc<Published>,
+        graph: &Partition,
+        replaced: Option<Digests>,
+    ) {
         let summary = &published.summary;
         let resident_bytes = summary.workers[graph.rank()].resident_mebibytes << 20;
         let now = Footprint { at: self.runtime.now(), cutoff: summary.stamp.cutoff, resident_bytes };
@@ -166,7 +172,7 @@ impl Pins {
             }
         }
         if !ids.is_empty() {
-            let pinned = Arc::new(Pinned { published: Arc::clone(published), graph: graph.clone(), replaced });
+            let pinned = Arc::new(Pinned { published: Arc::clone(published), graph: graph.sealed_view(), replaced });
             let held = || Held { pinned: Arc::clone(&pinned), made: now, lapses_at: now.at + PIN_LEASE };
             self.held.lock().extend(ids.iter().map(|&id| (id, held())));
         }
@@ -220,7 +226,11 @@ impl Pinned {
             PinnedQuery::Results { cursor: Cursor(first, _), reply } => {
                 reply.with(Some(self.page(self.homed_from(first).map(|slot| (Cursor(slot, 0), table.result(slot))))))
             }
-            PinnedQuery::Edges { cursor, reply } => reply.with(Some(self.page(self.edges_from(cursor)))),
+            PinnedQuery::Edges { cursor, reply } => {
+                let page = self.page(self.edges_from(cursor));
+                ensure_whole(graph.is_stretch_whole(cursor.0..page.1.map_or(Slot::MAX, |next| next.0)));
+                reply.with(Some(page))
+            }
             PinnedQuery::Owners { cursor: Cursor(first, _), reply } => {
                 let owned = graph.index().slots_from(first).filter(|&slot| graph.exists(slot));
                 reply.with(Some(self.page(owned.map(|slot| (Cursor(slot, 0), (graph.id(slot), graph.rank()))))))
@@ -228,7 +238,9 @@ impl Pinned {
             PinnedQuery::Marked { is_cleared, cursor: Cursor(first, _), reply } => {
                 let has_mark = |slot| if is_cleared { graph.is_cleared(slot) } else { graph.is_flagged(slot) };
                 let marked = graph.index().slots_from(first).filter(|&slot| graph.exists(slot) && has_mark(slot));
-                reply.with(Some(self.page(marked.map(|slot| (Cursor(slot, 0), graph.id(slot))))))
+                let page = self.page(marked.map(|slot| (Cursor(slot, 0), graph.id(slot))));
+                ensure_whole(page.1.is_some() || graph.are_marks_whole());
+                reply.with(Some(page))
             }
             PinnedQuery::Lookup { ids, reply } => reply.with(Some(ids.iter().map(|&id| table.get(id)).collect())),
             PinnedQuery::Select { selection, reply } => reply.with(Some(self.select(&selection).unwrap_or_default())),
@@ -240,14 +252,24 @@ impl Pinned {
                     work += 1 + contacts.as_ref().filter(|_| limit > 0).map_or(0, |contacts| contacts.degree);
                     work < work_max
                 });
-                reply.with(Some(page.collect()))
+                let page = Vec::from_iter(page);
+                // Degrees alone are asked of very many vertices, whose edges need not be read for that.
+                self.check(if limit > 0 { &ids[..page.len()] } else { &[] });
+                reply.with(Some(page))
             }
             PinnedQuery::LastCalls { callers, callee, reply } => {
-                reply.with(Some(callers.iter().map(|&caller| self.last_call(caller, callee)).collect()))
+                let times = callers.iter().map(|&caller| self.last_call(caller, callee)).collect();
+                self.check(&callers);
+                reply.with(Some(times))
             }
             PinnedQuery::Digest { reply } => reply.with(Some(Digests::of(table, graph.rank()))),
             PinnedQuery::ReplacedDigest { reply } => reply.with(Some(self.replaced)),
         }
+    }
+
+    /// Checks the edges of vertices that have just been read.
+    fn check(&self, ids: &[VertexId]) {
+        ensure_whole(self.graph.are_whole(ids.iter().filter_map(|&id| self.graph.index().slot(id))));
     }
 
     fn page_items_max(&self) -> usize {
@@ -314,6 +336,11 @@ impl Pinned {
         let (slot, other) = (self.graph.index().slot(caller)?, self.graph.index().slot(callee)?);
         Some(self.graph.edge(slot, Neighbour { other, edges: self.graph.edge_pair(slot, other) })?.time)
     }
+}
+
+/// It ends the process, as a broken seal of a result does.
+fn ensure_whole(is_whole: bool) {
+    assert!(is_whole, "the graph has changed in memory since it was written; this machine may be faulty");
 }
 
 #[cfg(test)]

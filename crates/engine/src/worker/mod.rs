@@ -7,6 +7,7 @@ mod milestones;
 mod own_logs;
 mod recovery;
 mod report;
+mod scrubber;
 mod service;
 mod status;
 mod superstep;

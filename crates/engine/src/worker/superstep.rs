@@ -12,6 +12,7 @@ use tidewater_placement::MigrationStep;
 use super::WorkerState;
 use super::recovery::{Recovered, recover};
 use super::report::{Reporter, summarise};
+use super::scrubber::Scrubber;
 use super::timing::{Pace, PhaseTimer};
 use super::waves::Waves;
 use crate::checkpoint::Checkpointer;
@@ -21,6 +22,7 @@ use crate::migrate::{Migration, Migrator};
 use crate::peers::{Aggregate, Inbox, Outbox, Peers};
 use crate::publish::Publisher;
 use crate::shard::{Checksums, CompactionVotes, Shard};
+use crate::tasks::race;
 use crate::{ControlState, EpochError, Milestone, Summary};
 
 /// How many workers have taken so long over a superstep that no migration step should follow it.
@@ -44,6 +46,7 @@ pub(super) struct Driver<'a> {
     /// The migration step that ended the last superstep, which the next one publishes.
     migration: Migration,
     checkpointer: Checkpointer,
+    scrubber: Scrubber,
     reporter: Reporter,
     /// Only on worker 0.
     leader: Option<Leader>,
@@ -67,6 +70,7 @@ impl<'a> Driver<'a> {
             migrator: Migrator::new(worker.config.make_policy(&peers)).remembering(&worker.last_plan),
             migration: Migration::default(),
             checkpointer: Checkpointer::new(&peers),
+            scrubber: Scrubber::new(&*worker.host.runtime),
             worker,
             peers,
             shard,
@@ -80,7 +84,8 @@ impl<'a> Driver<'a> {
 
     async fn superstep(&mut self) -> Result<(), EpochError> {
         // On an idle cluster, this is where everyone waits.
-        let first = self.waves.next(&mut self.peers, &mut self.leader).await?;
+        let scrubbing = self.scrubber.run(&*self.worker.host.runtime, self.shard.partition());
+        let first = race(scrubbing, self.waves.next(&mut self.peers, &mut self.leader)).await?;
         let mut timer = PhaseTimer::start(&self.worker.host.runtime);
         self.worker.status.note_pace(Pace::begin);
         self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);

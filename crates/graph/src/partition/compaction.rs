@@ -101,7 +101,7 @@ pub struct Compacted {
 impl Compacted {
     pub(super) fn new(graph: Graph, counts: Counts) -> Self {
         let (graph, old_slots) = graph.compacted();
-        Self { copy: Partition::with_counts(graph, counts), old_slots }
+        Self { copy: Partition::with_counts(graph, Some(counts)), old_slots }
     }
 
     /// The copy, and how its slots follow from the original's, of which there are so many.
@@ -219,6 +219,7 @@ mod tests {
             }
             partition.commit();
             let (old, renumbering) = partition.adopt(copy).unwrap();
+            prop_assert_eq!([&old, &partition].map(|it| it.scrub(0, u64::MAX)), [Some(0); 2]);
             for slot in partition.index().slots_from(0) {
                 prop_assert_eq!(describe(&partition, slot), describe(&old, renumbering.old_slot(slot)));
             }

@@ -103,6 +103,7 @@ mod tests {
                 let mut edges = Vec::from_iter(partitions.iter().flat_map(edges_of));
                 edges.sort_unstable();
                 prop_assert_eq!(edges, expected(&calls, window, now));
+                prop_assert!(partitions.iter().all(|it| it.scrub(0, u64::MAX) == Some(0)));
                 let [first, second] = partitions.each_ref().map(Partition::counts);
                 prop_assert_eq!(
                     first.checksum_out.wrapping_add(second.checksum_out),

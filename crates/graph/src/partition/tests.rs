@@ -1,4 +1,4 @@
-//! A graph that has changed in memory does not pass for a sound one in a checkpoint.
+//! A graph that has changed in memory does not pass for a sound one.
 
 use tidewater_model::format::FormatError;
 
@@ -57,4 +57,58 @@ fn a_delta_that_repeats_a_spoilt_edge_is_refused() {
     assert_eq!(replayed(|graph| spoil_pair(graph, 1, 2, 10, 0)), Ok(()), "that edge is as the base has it");
     assert_eq!(replayed(|graph| spoil_pair(graph, 2, 3, 10, 2)), Err(FormatError::Checksum("graph")));
     assert_eq!(replayed(|graph| spoil_pair(graph, 2, 3, 11, 3)), Err(FormatError::Checksum("graph")));
+}
+
+const HARMS: [fn(&mut Graph); 6] = [
+    |graph| spoil_pair(graph, 1, 2, 10, 0),
+    |graph| spoil_pair(graph, 1, 3, 11, 0),
+    |graph| spoil_pair(graph, 2, 3, 10, 2),
+    |graph| spoil_pair(graph, 1, 0, 0, 0),
+    |graph| graph.set_mark(0, None),
+    |graph| graph.set_mark(0, Some(Mark::Cleared)),
+];
+
+#[test]
+fn a_scrub_finds_a_spoilt_graph_whatever_has_been_done_to_it_since() {
+    let sequels: [fn(&mut Partition); 5] = [
+        |_| {},
+        |partition| [8, 9].into_iter().for_each(|dst| call(partition, 7, dst)),
+        |partition| drop(partition.compact()),
+        |partition| {
+            let copy = partition.begin_compaction()();
+            partition.adopt(copy).unwrap();
+        },
+        |partition| {
+            partition.set_place(0, Place::new(1, false));
+            partition.depart(0);
+        },
+    ];
+    for sequel in sequels {
+        let outcome = |harm: fn(&mut Graph)| {
+            let mut partition = partition();
+            harm(&mut partition.graph);
+            sequel(&mut partition);
+            partition.scrub(0, u64::MAX)
+        };
+        assert_eq!(outcome(|_| {}), Some(0));
+        assert_eq!(HARMS.map(outcome), [None; 6]);
+    }
+}
+
+#[test]
+fn a_view_checks_what_is_read_of_it_and_a_scan_misses_nothing_wherever_its_pages_end() {
+    for (number, harm) in HARMS.into_iter().enumerate() {
+        let mut partition = partition();
+        (100..140).for_each(|dst| call(&mut partition, 8, dst));
+        let sound = partition.sealed_view();
+        harm(&mut partition.graph);
+        let spoilt = partition.sealed_view();
+        assert!(sound.are_whole(0..43) && sound.are_marks_whole());
+        assert!(!spoilt.are_whole(0..1) && spoilt.are_whole(16..43));
+        assert_eq!(spoilt.are_marks_whole(), number < 4);
+        for end in 0..43 {
+            let scan = |view: &crate::SealedGraph| view.is_stretch_whole(0..end) && view.is_stretch_whole(end..43);
+            assert!(scan(&sound) && !scan(&spoilt));
+        }
+    }
 }

@@ -32,22 +32,75 @@ async fn a_subscriber_whose_id_is_spoilt_is_never_denied() {
     apply(&cluster, "b", &[Change::Flag(OTHER)]).await;
     // An index keeps these side by side in five bytes each, in either order.
     let packed = |ids: [u64; 2]| Vec::from_iter(ids.iter().flat_map(|id| id.to_le_bytes().into_iter().take(5)));
-    let (mut sound, mut spoilt) = ([OTHER, FLAGGED], [OTHER, FLAGGED ^ 1]);
     let harm = || {
-        sound.reverse();
-        spoilt.reverse();
-        spoil(&cluster, "worker-0", &packed(sound), &packed(spoilt));
+        spoil(&cluster, "worker-0", &packed([OTHER, FLAGGED]), &packed([OTHER, FLAGGED ^ 1]));
+        spoil(&cluster, "worker-0", &packed([FLAGGED, OTHER]), &packed([FLAGGED ^ 1, OTHER]));
     };
     assert_always_answered_rightly(&cluster, harm).await;
 }
 
+const MINUTE: u32 = 23_456_789;
+
+async fn start_with_an_edge(checkpoint_interval: &str) -> Cluster {
+    let cluster = start(&["--workers", "1", "--checkpoint-interval", checkpoint_interval]).await;
+    apply(&cluster, "a", &[insert(1, 2, 29, MINUTE * 60)]).await;
+    cluster
+}
+
+/// At the caller's end, whose neighbour has slot 1.
+fn spoil_edge(cluster: &Cluster) {
+    let packed = |weight: u64| (u64::from(MINUTE) << 38 | 1 << 11 | weight << 6).to_le_bytes();
+    spoil(cluster, "worker-0", &packed(29), &packed(28));
+}
+
+/// On a slow machine the scrub may find it before the read does.
+async fn assert_reading_finds_the_edge_spoilt(mut weight: impl AsyncFnMut(&Cluster) -> Option<u64>) {
+    let cluster = start_with_an_edge("1h").await;
+    eventually("the worker to notice", async || {
+        spoil_edge(&cluster);
+        assert!(matches!(weight(&cluster).await, None | Some(29)));
+        has_noticed(&cluster)
+    })
+    .await;
+    eventually("the edge to heal", async || weight(&cluster).await.inspect(|&it| assert_eq!(it, 29)).is_some()).await;
+}
+
+#[tokio::test]
+async fn a_spoilt_edge_is_neither_exported_nor_shown_as_a_contact() {
+    assert_reading_finds_the_edge_spoilt(async |cluster| {
+        let (options, mut weight) = (ExportOptions::default(), None);
+        let download = cluster.client().export(Export::Edges, &options, Wanted::LATEST).await.ok()?;
+        download.for_each_row(|row| weight = Some(row[2])).await.ok()?;
+        weight
+    })
+    .await;
+    assert_reading_finds_the_edge_spoilt(async |cluster| {
+        let contacts = cluster.client().contacts(1, 0, 1, Wanted::LATEST).await.ok()?.value.unwrap();
+        Some(contacts.contacts[0].calls_made.into())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_idle_worker_finds_a_spoilt_edge_that_nobody_reads() {
+    let cluster = start_with_an_edge("1h").await;
+    let mut harmed_epoch = 0;
+    eventually("the worker to notice", async || {
+        // A slow machine may cause a recovery, which mends it.
+        let epoch = cluster.client().status(Wanted::LATEST).await.unwrap().value.epoch;
+        let is_noticed = has_noticed(&cluster);
+        if !is_noticed && std::mem::replace(&mut harmed_epoch, epoch) != epoch {
+            spoil_edge(&cluster);
+        }
+        is_noticed
+    })
+    .await;
+    assert_eq!(edges(&cluster).await[0][..3], [1, 2, 29]);
+}
+
 #[tokio::test]
 async fn a_spoilt_edge_is_not_saved_and_comes_back_as_it_was() {
-    const MINUTE: u64 = 23_456_789;
-    let cluster = start(&["--workers", "1", "--checkpoint-interval", "100ms"]).await;
-    apply(&cluster, "a", &[insert(1, 2, 29, MINUTE as u32 * 60)]).await;
-    // The caller's end, whose neighbour has slot 1.
-    let packed = |weight: u64| (MINUTE << 38 | 1 << 11 | weight << 6).to_le_bytes();
+    let cluster = start_with_an_edge("100ms").await;
     let (mut seqs, mut harmed_epoch) = (0.., 0);
     // Bases are saved only while something changes.
     let mut write = async || {
@@ -57,11 +110,12 @@ async fn a_spoilt_edge_is_not_saved_and_comes_back_as_it_was() {
     eventually("the worker to notice", async || {
         // A slow machine may cause a recovery, which mends it.
         let epoch = cluster.client().status(Wanted::LATEST).await.unwrap().value.epoch;
-        if std::mem::replace(&mut harmed_epoch, epoch) != epoch {
-            spoil(&cluster, "worker-0", &packed(29), &packed(28));
+        let is_noticed = has_noticed(&cluster);
+        if !is_noticed && std::mem::replace(&mut harmed_epoch, epoch) != epoch {
+            spoil_edge(&cluster);
         }
         write().await;
-        has_noticed(&cluster)
+        is_noticed
     })
     .await;
     eventually("the edge to heal", async || {
