@@ -112,6 +112,8 @@ struct Stream {
     window: Time,
     /// Stream time, if a superstep has been heard of.
     reached: Option<Reading>,
+    /// Whether that superstep had yet to see a call.
+    is_unused: bool,
 }
 
 impl Stream {
@@ -177,7 +179,7 @@ impl Clocks {
     /// It counts from the next poll, too.
     pub(super) fn note_stream(&mut self, window: Time, stream_time: Option<Time>, now: Duration) {
         let reached = stream_time.map(|time| Reading::of_time(time, now));
-        self.stream = Some(Stream { window, reached });
+        self.stream = Some(Stream { window, reached, is_unused: stream_time == Some(0) });
     }
 
     /// To be called just before the poll that they belong to is taken in.
@@ -285,7 +287,7 @@ impl Clocks {
         Some((note, self.stream?.reached.unwrap_or(*stopped).max(*stopped)))
     }
 
-    /// The same, unless the note is one clock's and there are now more. It can then put them in doubt, but settles nothing.
+    /// The same, unless the note is one clock's and there are now more. It may then put them in doubt, but settles nothing.
     fn memory(&self) -> Option<(&TimeNote, Reading)> {
         let poses_as_several =
             || self.share_a_boot() && BTreeSet::from_iter(self.boots.keys().filter_map(Node::machine)).len() > 1;
@@ -322,7 +324,7 @@ impl Clocks {
         let is_doubtful = match self.precedent() {
             Some(old) => stream.forbids_leap(old.reading, new),
             // Across a boot, wrong clocks that agree look just like a long outage. A new cluster has to believe them.
-            None => self.last_known().is_some(),
+            None => self.last_known().is_some() && !self.outvotes_lone_note(new),
         };
         let is_near = |known: Reading| (new.0 - known.0).abs() <= stream.step_ms();
         let is_borne_out = |(note, known): (&TimeNote, Reading)| {
@@ -331,6 +333,14 @@ impl Clocks {
         // What this node has had from several machines outweighs what one machine has left.
         let known = if self.precedent().is_some() { self.memory() } else { self.last_known() };
         is_doubtful && !known.is_some_and(is_borne_out)
+    }
+
+    /// Whether a time may replace what a lone machine has noted, now that there are several. That machine's may have been
+    /// the one wrong clock. A time between stream time and the note empties no graph that the note would not have.
+    fn outvotes_lone_note(&self, new: Reading) -> bool {
+        let Some((stream, (_, known))) = self.stream.zip(self.last_known()) else { return false };
+        let is_between = stream.reached.is_some() && !stream.refutes(new) && new <= known;
+        self.memory().is_none() && (stream.is_unused || is_between)
     }
 
     /// What the latest readings agree on.

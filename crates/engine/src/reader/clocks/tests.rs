@@ -232,6 +232,27 @@ fn machines_that_agree_on_a_time_far_from_the_last_known_are_believed_only_on_an
     }
 }
 
+/// A cluster starts with the workers that it has, and one wrong clock must not stop it once the others have come.
+#[test]
+fn machines_that_join_a_lone_one_outvote_its_note_unless_that_could_empty_the_graph() {
+    const NO_CALL: i64 = TRUTH as i64;
+    let joined = |error: i64, idle, count| {
+        let lone = (error, error - YEAR);
+        let note = started(None, idle, &[lone]).due_note(Duration::ZERO).unwrap();
+        started(Some(&note), idle, &[lone, (0, -60), (0, -120)][..count])
+    };
+    for (error, idle) in [(YEAR, 9), (YEAR, YEAR), (YEAR, NO_CALL), (-YEAR, NO_CALL)] {
+        let clocks = joined(error, idle, 3);
+        assert_eq!(believed(&clocks, error), Some(TRUTH), "{error} {idle}");
+        assert!(clocks.due_note(Duration::ZERO).is_some_and(|note| note.time == TRUTH && !note.is_of_one_machine));
+    }
+    assert_eq!(joined(YEAR, 7200, 2).surely_reached(TRUTH - 7200, Duration::ZERO), TRUTH);
+    // Calls have been dated by the lone machine, and the newcomers may be the ones that are wrong.
+    for error in [YEAR, -YEAR] {
+        assert_eq!(believed(&joined(error, -error, 3), error), None, "{error}");
+    }
+}
+
 /// Otherwise the loss of the last such machine, with its gateway, could leave an idle cluster in doubt.
 #[test]
 fn a_note_is_renewed_while_one_machine_that_it_knows_is_left() {
