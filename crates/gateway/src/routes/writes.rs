@@ -6,11 +6,10 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use bytes::Bytes;
-use futures::future::join;
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
 use tidewater_engine::memory::EndCounts;
-use tidewater_engine::{GraphSketch, Intent, Reader, chunk_copy};
+use tidewater_engine::{GraphSketch, Intent, Reader};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{BulkChunk, ClusterId, Record, Source};
@@ -151,10 +150,8 @@ pub async fn log_chunk(
     let mut write = write.with_ends(&ends);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
-    let copying = chunk_copy::log_first_pieces(cluster.update_log().await?, &copy);
-    let (kept, last_piece) = join(reader.keep_chunk(&chunk), copying).await;
-    kept?;
-    let position = admitted.with_piece(&last_piece?).append().await?;
+    let last_piece = writes.keep_chunk(reader, &chunk, &copy).await?;
+    let position = admitted.with_piece(&last_piece).append().await?;
     if !in_time(reader.is_chunk_kept(&chunk)).await? {
         return Err(Refusal::unavailable("the chunk was stored too long ago"));
     }

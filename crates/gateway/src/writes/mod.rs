@@ -14,15 +14,16 @@ mod unlogged;
 
 use std::num::NonZero;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
+use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_engine::memory::{Demand, EndCounts, are_ids_over_share};
-use tidewater_engine::{ControlState, GraphSketch, Intent};
-use tidewater_model::{Attributed, BATCH_UPDATES_MAX, ChunkPiece, Position, Record, SourceChange};
+use tidewater_engine::{ControlState, GraphSketch, Intent, Reader, chunk_copy};
+use tidewater_model::{Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Position, Record, SourceChange};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
@@ -141,6 +142,8 @@ pub struct Writes {
     room: Room,
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
+    /// Whether the store has refused the last chunk's marker.
+    is_marker_refused: AtomicBool,
 }
 
 impl Writes {
@@ -156,6 +159,7 @@ impl Writes {
             declarations: Declarations::default(),
             room: Room::default(),
             taken_unheard: AtomicU64::new(0),
+            is_marker_refused: AtomicBool::new(false),
         }
     }
 
@@ -208,6 +212,26 @@ impl Writes {
         let yielding = intent.may_meet_a_feed().then_some(intent);
         let record = if yielding.is_some() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
         Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, yielding })
+    }
+
+    /// Has the store keep an admitted chunk, and logs all of its copy but the last piece, which is returned.
+    ///
+    /// The two go side by side until the store refuses. Then the store goes first, or an importer that keeps trying
+    /// while that is full would add a chunk to the log each time.
+    pub async fn keep_chunk(&self, reader: &Reader, chunk: &BulkChunk, object: &Bytes) -> Result<ChunkPiece, Refusal> {
+        let keeping = async {
+            let kept = reader.keep_chunk(chunk).await;
+            self.is_marker_refused.store(kept.is_err(), Ordering::Relaxed);
+            kept
+        };
+        let copying = chunk_copy::log_first_pieces(self.cluster.update_log().await?, object);
+        if self.is_marker_refused.load(Ordering::Relaxed) {
+            keeping.await?;
+            return Ok(copying.await?);
+        }
+        let (kept, last_piece) = join(keeping, copying).await;
+        kept?;
+        Ok(last_piece?)
     }
 
     /// Whether a write is part of a declared import that outweighs the graph. If so, admission lets

@@ -97,6 +97,11 @@ async fn a_lost_import_is_left_out_only_on_an_operators_word_and_can_be_sent_aga
     run(&cluster, &["verify"]).unwrap();
 }
 
+/// It hardly compresses, and makes few edges.
+fn dense_call(row: u64) -> Edge {
+    Edge { src: mix(mix(row) % 200), dst: mix(200 + mix(!row) % 200), weight: 1, time: mix(!row) as u32 }
+}
+
 /// As when every node has had a copy of the store for a while, and is then given the original.
 #[tokio::test]
 async fn an_import_that_the_store_has_lost_is_read_from_the_log_by_workers_and_by_a_backup() {
@@ -109,11 +114,9 @@ async fn an_import_that_the_store_has_lost_is_read_from_the_log_by_workers_and_b
     cluster.resume(&options);
 
     let client = cluster.client();
-    let call =
-        |row| Edge { src: mix(mix(row) % 200), dst: mix(200 + mix(!row) % 200), weight: 1, time: mix(!row) as u32 };
     for (rows, is_in_pieces) in [(0..10, false), (10..150_000, true)] {
         let (chunk, object) =
-            BulkChunk::pack(Source::new("import").unwrap(), rows.start, &Vec::from_iter(rows.map(call)));
+            BulkChunk::pack(Source::new("import").unwrap(), rows.start, &Vec::from_iter(rows.map(dense_call)));
         assert_eq!(object.len() > ChunkPiece::BYTES_MAX, is_in_pieces);
         client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap();
     }
@@ -129,4 +132,34 @@ async fn an_import_that_the_store_has_lost_is_read_from_the_log_by_workers_and_b
         assert_eq!(edges(cluster).await.iter().map(|edge| edge[2]).sum::<u64>(), 150_000);
     }
     assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
+}
+
+/// As when the store's disk has filled up during an import.
+#[tokio::test]
+async fn a_chunk_that_the_store_refuses_to_keep_is_not_copied_into_the_log_at_every_attempt() {
+    let cluster = start(&["--workers", "1"]).await;
+    let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(PATIENCE);
+    let calls = Vec::from_iter((0..150_000).map(dense_call));
+    let (chunk, object) = BulkChunk::pack(Source::new("import").unwrap(), 0, &calls);
+    let stored = client.store_chunk(&chunk, object).await.unwrap();
+    let identity = fs::read_dir(cluster.dir().join("data/store/log")).unwrap().next().unwrap().unwrap().file_name();
+    let marker = cluster.dir().join("data/store").join(chunk.marker_key(identity.to_str().unwrap().parse().unwrap()));
+    let obstacle = marker.parent().unwrap();
+    fs::write(obstacle, "a file where the markers' folder should be").unwrap();
+    let (began, mut refusals) = (Instant::now(), 0);
+    while refusals < 4 {
+        let refusal = client.with_patience(Duration::ZERO).log_chunk(&stored).await.unwrap_err().to_string();
+        refusals += usize::from(refusal.contains("/logged"));
+        assert!(began.elapsed() < PATIENCE, "{refusal}");
+    }
+
+    let updates = log(&cluster, "updates");
+    let (mut reader, mut pieces) = (updates.read_after(0), 0);
+    for _ in 0..updates.end().await.unwrap() {
+        pieces += usize::from(ChunkPiece::decode(&reader.next().await.unwrap().payload).is_ok());
+    }
+    assert!(pieces <= 1, "the refusals have left {pieces} pieces in the log");
+    fs::remove_file(obstacle).unwrap();
+    await_position(&cluster, client.log_chunk(&stored).await.unwrap()).await;
+    assert_eq!(edges(&cluster).await.iter().map(|edge| edge[2]).sum::<u64>(), 150_000);
 }
