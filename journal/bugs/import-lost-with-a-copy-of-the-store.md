@@ -32,6 +32,7 @@ By the first argument no fix is possible: a cluster that did not trim on the wor
 
 `halted_cluster_ignores_new_workers` and `skip_refused_for_a_checkpoint_that_is_gone` halt a cluster by taking a chunk from the store, which no longer halts it, so they cannot set their scenes. Their bugs have tests of their own:
 `a_halted_cluster_tries_again_when_its_workers_have_been_replaced` and `a_skip_gives_up_the_unreadable_checkpoints_that_would_bring_its_position_back`.
+Those are unit tests, which need no chunk. With a build whose gateway left the copy out of the chunk's record, both scripts reached their halts and exited 0.
 
 ## Cost
 

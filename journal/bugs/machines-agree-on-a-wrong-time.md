@@ -17,6 +17,7 @@ has run undisturbed since the note. Otherwise calls that would move the window g
 A backup has one more object, `time`, which is the note, and a restore logs it before it completes.
 
 No single fault may bring that doubt about. So the note is now renewed when only one undisturbed machine is left, where three or more used to wait until none was.
+One still did at first: [a wrong clock on a new cluster's first machine](lone-machines-note-stops-inserts.md).
 
 The script demanded a 200 for the call, and now gets 503 until it gives up. With that answer allowed, it exits 0.
 

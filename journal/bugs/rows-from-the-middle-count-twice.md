@@ -21,8 +21,20 @@ The script is narrowed to what is left, which is of two kinds.
   Refusing would turn away sound files: [three synthetic days with one constant time](../files-and-imports.md#knowing-a-file) share about 4% of theirs. Two or three rows together are likelier to be an overlap, but a call and its
   return look the same, and we drew the line at four. Only an id in the row could settle it, and updates that are sent by the API or a feed have one.
 - **A short stretch of a large file (`--large`), or any of an old one (`--old`), could be told, but not in bounded memory.** To find every stretch of k rows, something must be kept of every k rows that were ever imported: about two bytes a row
-  for runs of four. The leader holds what is known of files, and saves it in every checkpoint, so that cannot be there. It would take an index in the store, with requests, budgets and a place in backups of its own, and plain imports would
-  then stop whenever the store does. That was not built.
+  for runs of four. The leader holds what is known of files, and saves it in every checkpoint, so that cannot be there. It takes an index in the store.
+
+### An index in the store
+
+One was built, and is not kept. The importer stored every fourth run of each file through three new requests, in segments that were named for their first and last times. It compared a new file with the segments whose times met its own,
+eight million runs to a reading. With it the script exited 0 under `--large` and under `--old`.
+
+- **Cost.** The store kept 2.0 bytes a row, for good. Four files of 3M rows over the same week were imported in turn, once each way, on a busy machine. The importer took 2.1, 3.2, 3.4 and 3.8 s of CPU, against 1.4 to 1.6 s without it, and the last took
+  162 MiB against 129. By its design, files that share their times cost the square of their rows: each is read once more for every 32M rows of the others.
+- **False refusals.** Twelve pairs of sound files of 183,000 rows were drawn from `tidewater simulate`'s graph: two weeks, or two switches in one week; with seconds, hours or only dates; sorted by time or by caller. Ten passed either way.
+  Both pairs of switches with only dates share a quarter of their rows by chance. The sample of single rows refuses the one that is sorted by caller. The index refused the other too, which has eight equal runs, and which the sample of runs lets in.
+- **It was not sound.** A missing segment let the overlap in without a word, and so did a restored cluster, since no backup had the index. A damaged segment kept a sound file out. A writer could store 80 MiB of rubbish under it, with no budget to stop it.
+
+None of this shows that it cannot be done. It needs each file's record to name its segments, a place in backups, a budget, a rule for coarse times, and an answer for plain imports while the store is out. Time ran out before those were built.
 
 ## Test
 
