@@ -9,7 +9,7 @@ A limit that breaks one is a bug, and has a file in [bugs/](bugs/README.md), whi
 |---|---|
 | Kafka's disks | [An old or empty disk](bugs/one-brokers-disk-erases-the-others.md), [a lost last leader](bugs/lost-broker-leaves-no-leader.md), [a Kafka that Tidewater does not run](bugs/foreign-kafka-elects-an-old-disk.md), [a weakened topic](bugs/weakened-topic.md) |
 | Logs that lose their end | [Either log](bugs/rolled-back-logs.md), [the local log's last segment or record](bugs/writes-taken-on-a-short-log.md), [the last moment](bugs/last-moment-lost-while-the-store-is-out.md) |
-| The store | [The only copy of an import](bugs/import-lost-with-a-copy-of-the-store.md), [an empty store](bugs/import-lost-with-an-unmounted-store.md), [a coordinator's word](bugs/chunk-saved-on-a-coordinators-word.md), [an even vote](bugs/two-machines-differ-on-the-store.md), [waiting for one object](bugs/recovery-waits-for-one-object.md), [keeping a worker out](bugs/returned-worker-kept-out.md), [chunks for ever](bugs/unlogged-chunks-have-no-budget.md) |
+| The store | [The only copy of an import](bugs/import-lost-with-a-copy-of-the-store.md), [an empty store](bugs/import-lost-with-an-unmounted-store.md), [a coordinator's word](bugs/chunk-saved-on-a-coordinators-word.md), [an even vote](bugs/two-machines-differ-on-the-store.md), [waiting for one object](bugs/recovery-waits-for-one-object.md), [or for an import](bugs/import-waits-for-the-store.md), [keeping a worker out](bugs/returned-worker-kept-out.md), [chunks for ever](bugs/unlogged-chunks-have-no-budget.md) |
 | Feeds | [A topic made anew](bugs/remade-topic-drops-calls.md), [deleted records and refused letters](bugs/feed-goes-on-past-lost-records.md), [compaction](bugs/compaction-removes-calls-unnoticed.md), [letters that count twice](bugs/dead-letter-counts-twice.md), [another token's ids](bugs/another-token-uses-a-feeds-ids.md) |
 | Files | [Two versions at once](bugs/two-versions-of-a-file-count-twice.md), [small overlaps](bugs/small-overlap-counts-twice.md) |
 | Time | [One machine's clock](bugs/one-machines-clock-empties-graph.md), [a live call in a replay](bugs/one-call-ends-a-replay.md), [a sender that is behind](bugs/late-calls-are-dropped-without-a-word.md), [a repeated row](bugs/repeated-row-moves-stream-time.md) |

@@ -65,7 +65,8 @@ impl Fetch {
     }
 
     /// A chunk is part of the log, so one that is missing or damaged, and has no copy there, is as grave as a damaged
-    /// record. An outage is waited out, since a new epoch would only meet it again.
+    /// record. The copy also stands in during an outage. Without one that is waited out, since a new epoch would only
+    /// meet it again.
     async fn finish(
         self,
         host: &Host,
@@ -76,6 +77,7 @@ impl Fetch {
         let lost = |reason| EpochError::Unreadable(position, Omission::of_chunk(chunk, cluster, reason));
         // The task is dropped unfinished only when the node is shutting down.
         let Ok(mut answer) = self.object.await else { return std::future::pending().await };
+        let mut may_have_copy = true;
         loop {
             let loss = match read_again(host, &self.key, answer, |object| chunk.unpack(object)).await {
                 Ok(rows) => return Ok(rows),
@@ -86,14 +88,16 @@ impl Fetch {
                     None
                 }
             };
-            if let Some(reason) = loss {
-                match chunk_copy::read(host, position, chunk).await {
-                    Ok(Some(object)) => {
+            if loss.is_some() || may_have_copy {
+                match (chunk_copy::read(host, position, chunk).await, loss) {
+                    (Ok(Some(object)), loss) => {
+                        let reason = loss.as_deref().unwrap_or("the store cannot give it");
                         tracing::warn!("the log's copy stands in for the import {}, since {reason}", self.key);
                         return chunk.unpack(&object).map_err(|error| lost(error.to_string()));
                     }
-                    Ok(None) => return Err(lost(reason)),
-                    Err(error) => tracing::warn!("could not read an import's copy, and will try again: {error}"),
+                    (Ok(None), Some(reason)) => return Err(lost(reason)),
+                    (Ok(None), None) => may_have_copy = false,
+                    (Err(error), _) => tracing::warn!("could not read an import's copy, and will try again: {error}"),
                 }
             }
             host.runtime.sleep(RETRY_PAUSE).await;

@@ -163,3 +163,23 @@ async fn a_chunk_that_the_store_refuses_to_keep_is_not_copied_into_the_log_at_ev
     await_position(&cluster, client.log_chunk(&stored).await.unwrap()).await;
     assert_eq!(edges(&cluster).await.iter().map(|edge| edge[2]).sum::<u64>(), 150_000);
 }
+
+#[tokio::test]
+async fn an_import_that_the_store_cannot_give_just_now_is_read_from_the_log() {
+    let cluster = start(&["--workers", "1"]).await;
+    let (client, worker) = (cluster.client(), cluster.node("worker-0"));
+    let calls = [Edge { src: 1, dst: 2, weight: 1, time: 50 }];
+    let (chunk, object) = BulkChunk::pack(Source::new("import").unwrap(), 0, &calls);
+    let stored = client.store_chunk(&chunk, object).await.unwrap();
+    super::restore::await_checkpoint(&cluster, 0).await;
+    worker.freeze();
+    let position = client.log_chunk(&stored).await.unwrap();
+
+    // A link to itself is not missing, and cannot be read.
+    let files = super::restore::files(&cluster.dir().join("data/store/log"));
+    let object = files.iter().find(|file| file.to_str().unwrap().contains("/imports/")).unwrap();
+    fs::remove_file(object).unwrap();
+    std::os::unix::fs::symlink(object, object).unwrap();
+    worker.thaw();
+    assert_eq!(callers_up_to(&cluster, position).await, [1]);
+}
