@@ -9,6 +9,7 @@
 mod admin;
 mod election;
 mod ending;
+mod gate;
 mod handover;
 mod history;
 mod inventory;

@@ -14,6 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::gate::Gate;
 use crate::{Error, Jars, at, listeners, run, sync_tree};
 
 /// A script that runs the command in its arguments, and kills it when standard input closes. The parent holds the other
@@ -130,7 +131,7 @@ impl Node {
     pub fn start(&self, jars: &Jars) -> Result<Process, Error> {
         self.require_disk()?;
         let mut process = self.hold(jars)?;
-        process.release();
+        process.release(false);
         Ok(process)
     }
 
@@ -143,7 +144,7 @@ impl Node {
     /// Makes the node's process, which does nothing until it is released.
     pub(crate) fn hold(&self, jars: &Jars) -> Result<Process, Error> {
         let settings = self.write_settings()?;
-        let logging = self.folder.join("log4j2.properties");
+        let logging = self.log_settings();
         fs::write(&logging, include_str!("log4j2.properties")).map_err(at(&logging))?;
         let mut java = jars.java();
         java.args(WARM_UP).args(match self.role() {
@@ -162,7 +163,13 @@ impl Node {
             .args(["-c", &format!("{AWAIT_RELEASE}; {DIE_WITH_PARENT}"), "kafka"])
             .arg(java.get_program())
             .args(java.get_args());
-        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(errors).spawn().map(Process).map_err(at("sh".as_ref()))
+        let child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(errors).spawn();
+        child.map(|child| Process { child, gate: None }).map_err(at("sh".as_ref()))
+    }
+
+    /// They are written anew for each process.
+    pub(crate) fn log_settings(&self) -> PathBuf {
+        self.folder.join("log4j2.properties")
     }
 
     pub(crate) fn cluster_id(&self) -> String {
@@ -236,27 +243,42 @@ fn escaped(text: &str) -> String {
 }
 
 /// A running node. Dropping it kills the node, which loses nothing, since every append is synced.
-pub struct Process(Child);
+pub struct Process {
+    child: Child,
+    /// While that is shut.
+    gate: Option<Gate>,
+}
 
 impl Process {
     /// The Java process's id.
     pub fn pid(&self) -> u32 {
-        self.0.id()
+        self.child.id()
     }
 
-    pub(crate) fn release(&mut self) {
+    pub(crate) fn release(&mut self, is_gated: bool) {
+        self.gate = self.child.stdout.take().map(Gate::new).filter(|_| is_gated);
         // One that has been killed meanwhile is seen to have ended.
-        drop(self.0.stdin.as_mut().map(|pipe| io::Write::write_all(pipe, b"\n")));
+        drop(self.child.stdin.as_mut().map(|pipe| io::Write::write_all(pipe, b"\n")));
+    }
+
+    pub(crate) fn is_at_gate(&self) -> bool {
+        self.gate.as_ref().is_some_and(Gate::is_reached)
+    }
+
+    pub(crate) fn open_gate(&mut self) {
+        self.gate = None;
     }
 
     /// Asks it to hand over whatever it leads and then end, so that nobody has to wait until it is missed.
     pub fn ask_to_stop(&self) -> io::Result<()> {
-        Ok(kill_process(Pid::from_child(&self.0), Signal::TERM)?)
+        // One that has not passed its gate has nothing to hand over, and would wait there.
+        let signal = if self.gate.is_some() { Signal::KILL } else { Signal::TERM };
+        Ok(kill_process(Pid::from_child(&self.child), signal)?)
     }
 
     /// How it ended, if it has.
     pub fn ended(&mut self) -> io::Result<Option<ExitStatus>> {
-        let status = self.0.try_wait()?;
+        let status = self.child.try_wait()?;
         if status.is_some() {
             self.dismiss_watcher();
         }
@@ -264,7 +286,7 @@ impl Process {
     }
 
     fn dismiss_watcher(&mut self) {
-        if let Some(mut pipe) = self.0.stdin.take() {
+        if let Some(mut pipe) = self.child.stdin.take() {
             drop(io::Write::write_all(&mut pipe, b"\n"));
         }
     }
@@ -272,9 +294,9 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let killed = self.0.kill();
+        let killed = self.child.kill();
         self.dismiss_watcher();
-        drop(killed.and_then(|()| self.0.wait()));
+        drop(killed.and_then(|()| self.child.wait()));
     }
 }
 
@@ -307,7 +329,7 @@ mod tests {
         shell.args(["-c", &format!("kill() {{ echo killed; }}; {DIE_WITH_PARENT}"), "kafka", "sh", "-c", command]);
         let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let said = child.stdout.take().unwrap();
-        (Process(child), said)
+        (Process { child, gate: None }, said)
     }
 
     #[test]
@@ -323,7 +345,7 @@ mod tests {
     #[test]
     fn a_process_is_killed_when_its_parent_has_gone() {
         let (mut process, said) = watched("true");
-        drop(process.0.stdin.take());
+        drop(process.child.stdin.take());
         assert_eq!(io::read_to_string(said).unwrap(), "killed\n");
     }
 }

@@ -22,7 +22,7 @@ use crate::admin::Quorum;
 use crate::election::{Evidence, Fitness, Replica, fitness};
 use crate::history::History;
 use crate::metadata::{Follower, Image, PartitionState};
-use crate::{Error, REPLICAS_SYNCED_MIN, at, handover, inventory, repair};
+use crate::{Error, Process, REPLICAS_SYNCED_MIN, at, handover, inventory, repair};
 
 /// How long a safe replica leaves the election to a better one.
 const DEFERENCE: Duration = Duration::from_secs(10);
@@ -128,12 +128,20 @@ impl Duty for Broker {
         paths.iter().try_for_each(|path| unless_missing(fs::remove_file(path)).map_err(at(path)))
     }
 
+    fn needs_gate(&self) -> bool {
+        !self.manifest.is_empty()
+    }
+
     fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error> {
         let is_quiet = self.vacancies.is_empty() && post.mandate.replaces.is_none();
         let quorum = self.catch_up(post, if is_quiet { NEWS_PATIENCE } else { Duration::ZERO });
-        // This comes after the news, since a broker is alive only once it has loaded its logs.
+        // The check that opens the gate must have begun after the logs were loaded.
+        let is_at_gate = post.shared.process.lock().as_ref().is_some_and(Process::is_at_gate);
         if let Some(name) = self.manifest.shortfalls(&post.node.folder).pop() {
             return Ok(Some(Restart::Because(format!("its copy of {name} has lost files since it was inspected"))));
+        }
+        if is_at_gate && let Some(process) = post.shared.process.lock().as_mut() {
+            process.open_gate();
         }
         let quorum = quorum?;
         if let Some(why) = self.is_in_the_way() {

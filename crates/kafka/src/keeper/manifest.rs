@@ -36,6 +36,10 @@ impl Manifest {
         fs::read(folder.join(FILE)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.logs.is_empty()
+    }
+
     /// Notes the segments that a log has now.
     pub fn add(&mut self, folder: &Path, name: &str) {
         let segments = segments_of(folder, name);

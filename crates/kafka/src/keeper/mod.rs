@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 use crate::admin::Controllers;
 use crate::ending::{Ending, LogMark};
+use crate::gate::Gate;
 use crate::wire::Wire;
 use crate::{Error, Jars, Node, Process, Role, at};
 
@@ -160,6 +161,10 @@ enum Restart {
 trait Duty {
     /// Succeeds when the node may start. [`Error::NotReady`] says what it waits for.
     fn admit(&mut self, post: &mut Post) -> Result<(), Error>;
+    /// Whether the node that has just been admitted must wait at a [`Gate`], which [`Self::attend`] opens.
+    fn needs_gate(&self) -> bool {
+        false
+    }
     /// Takes the next step of whatever the running node has to do.
     fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error>;
 }
@@ -224,7 +229,10 @@ impl Post {
                 return Ok(started.map(|started| (status, started.elapsed())));
             }
             let outcome = match started {
-                None => duty.admit(self).and_then(|()| self.release()).map(|()| started = Some(Instant::now())),
+                None => {
+                    let released = duty.admit(self).and_then(|()| self.release(duty.needs_gate()));
+                    released.map(|()| started = Some(Instant::now()))
+                }
                 Some(_) => match duty.attend(self) {
                     Ok(Some(Restart::Damaged(log))) => {
                         tracing::warn!("{}: its copy of {log} is damaged; it will fetch another", self.name());
@@ -268,13 +276,18 @@ impl Post {
         Ok(())
     }
 
-    fn release(&mut self) -> Result<(), Error> {
+    fn release(&mut self, is_gated: bool) -> Result<(), Error> {
         self.node.require_disk()?;
+        if is_gated {
+            // A full disk must not keep this broker from its part in an election.
+            _ = Gate::install(&self.node.log_settings())
+                .inspect_err(|error| tracing::warn!("{}: {error}", self.name()));
+        }
         self.mandate.may_format = false;
         // Whatever is still wrong will be found again.
         self.damage = Damage::None;
         if let Some(process) = self.shared.process.lock().as_mut() {
-            process.release();
+            process.release(is_gated);
             self.shared.is_released.store(true, Ordering::SeqCst);
         }
         let log = self.node.folder.join("kafka.log");

@@ -7,10 +7,12 @@ mod late_orders;
 mod machines;
 mod traffic;
 
-use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use machines::{BROKERS, CONTROLLERS, Machines};
+use tidewater_harness::{PATIENCE, wait_for};
 use traffic::Traffic;
 
 use crate::site::copy_folder;
@@ -155,6 +157,38 @@ fn a_wrong_note_of_where_the_log_starts_erases_nothing() {
     kafka.start(&[BROKERS[1]]);
     kafka.await_whole();
     assert!(fs::read(log.join(format!("{:020}.log", 0))).is_ok_and(|fetched| fetched.starts_with(&first)));
+
+    lose_a_file_as_the_last_leader_starts(&mut kafka);
+    kafka.await_whole();
+    traffic.assert_nothing_lost();
+}
+
+/// The file goes after its keeper's last look, and every keeper is then paused, so that Kafka elects by itself.
+fn lose_a_file_as_the_last_leader_starts(kafka: &mut Machines) {
+    let [last, others @ ..] = BROKERS;
+    kafka.kill(&others);
+    kafka.await_in_sync(last, 1);
+    kafka.kill(&[last]);
+    let disk = kafka.disk(last);
+    let loads = || fs::read_to_string(disk.join("kafka.log")).unwrap().matches("Completed load of Log(").count();
+    let earlier_loads = loads();
+
+    kafka.start(&[last]);
+    kafka.await_words(last, "has no leader", 1);
+    kafka.start(&others);
+    kafka.await_words(last, "is starting on", 1);
+    kafka.signal_keeper(last, "STOP");
+    lose_first_batch(&disk.join(UPDATES));
+    // Neither wait is sure to end. A broker may need a leader to start, and on a starved machine Kafka may give up.
+    let deadline = Instant::now() + PATIENCE / 6;
+    let allow =
+        |is_done: &dyn Fn() -> bool| wait_for("a start", || (is_done() || Instant::now() > deadline).then_some(()));
+    allow(&|| others.iter().all(|&id| kafka.output(id).contains("is starting on")));
+    others.iter().for_each(|&id| kafka.signal_keeper(id, "STOP"));
+    allow(&|| loads() > earlier_loads);
+    // The pause is the fault, and nothing must come of it.
+    thread::sleep(Duration::from_secs(4));
+    BROKERS.into_iter().for_each(|id| kafka.signal_keeper(id, "CONT"));
 }
 
 #[test]

@@ -105,6 +105,11 @@ impl Machines {
         shell(&format!("kill -{name} {}", java.unwrap().file_name().display()));
     }
 
+    /// Signals a machine's keeper, and not its Java.
+    pub fn signal_keeper(&self, machine: u16, name: &str) {
+        shell(&format!("kill -{name} {}", self.running[&machine].pid().as_raw_nonzero()));
+    }
+
     /// Kills everything, this broker only once it leads every partition alone.
     pub fn stop_all(&mut self, last: u16) {
         self.kill(&Vec::from_iter(BROKERS.into_iter().filter(|&id| id != last)));
@@ -116,9 +121,13 @@ impl Machines {
         wait_for("nodes to listen", || machines.iter().all(|&machine| self.is_listening(machine)).then_some(()));
     }
 
+    pub fn output(&self, machine: u16) -> String {
+        self.running[&machine].output()
+    }
+
     #[track_caller]
     pub fn await_words(&self, machine: u16, words: &str, times: usize) {
-        wait_for(words, || (self.running[&machine].output().matches(words).count() >= times).then_some(()));
+        wait_for(words, || (self.output(machine).matches(words).count() >= times).then_some(()));
     }
 
     #[track_caller]
