@@ -20,7 +20,7 @@ That needed four more rules.
 
 - An usher that shut down in good order, or is not registered, or that could have records acknowledged alone if it woke, is first registered anew, with no address. A process that such a placeholder displaces is started again by its keeper, since Kafka registers only once.
 - An usher becomes the last leader. So a broker that is eligible, and has not shown itself fit, gives up its eligibility and looks again before Kafka starts.
-- An usher leads all of its partitions for that moment, which raises their epochs. A broker's fitness therefore lasts until a leader has a follower in sync, or could have had a record acknowledged.
+- An usher leads all of its partitions for that moment, which raises their epochs. A broker's fitness therefore lasts until a leader has a follower in sync, or could have had a record acknowledged, or until [its own log changes](fitness-outlives-a-discarded-log.md).
 - Kafka can wait for an eligible broker from which the partition has been moved away. That one is made to give up its eligibility.
 
 ## Test

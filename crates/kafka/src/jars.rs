@@ -58,6 +58,11 @@ impl Jars {
         &self.0
     }
 
+    #[cfg(test)]
+    pub(crate) fn none() -> Self {
+        Self(PathBuf::new())
+    }
+
     /// Java with the jars on its class path. Options and a main class come next.
     pub fn java(&self) -> Command {
         let mut command = Command::new("java");

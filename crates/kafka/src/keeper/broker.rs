@@ -48,7 +48,7 @@ struct Outline {
 struct Vacancy {
     lull: i32,
     outline: Outline,
-    /// It does not fall, though Kafka forgets who was eligible as they return.
+    /// It falls only if the log changes, though Kafka forgets who was eligible as they return.
     fitness: Fitness,
     /// The most replicas that have posted at once, and since when.
     heard: (usize, Instant),
@@ -254,14 +254,19 @@ impl Broker {
     fn discard_damage(&mut self, post: &mut Post) -> Result<(), Error> {
         let mut held = self.metadata.image.held_by(self.id);
         match post.damage.clone() {
-            Damage::Log(name) if held.any(|it| it.name() == name && self.can_be_spared(it, 1)) => {
+            Damage::Log(name) => {
+                let Some(partition) = held.find(|it| it.name() == name && self.can_be_spared(it, 1)) else {
+                    return Ok(());
+                };
                 discard(post, &name, false)?;
+                self.vacancies.entry(outline_key(partition)).and_modify(|vacancy| vacancy.note(None));
                 self.incomplete.remove(&name);
                 post.damage = Damage::None;
                 Ok(())
             }
             Damage::Disk if held.all(|partition| self.can_be_spared(partition, 0)) => {
                 self.incomplete.clear();
+                self.vacancies.clear();
                 post.start_afresh()
             }
             _ => Ok(()),
@@ -291,6 +296,8 @@ impl Broker {
             discard(post, &name, !self.can_be_spared(partition, 1))?;
             self.incomplete.remove(&name);
             self.manifest.add(&post.node.folder, &name);
+            // This leader may be alone, and then the lull goes on.
+            self.vacancies.entry(outline_key(partition)).and_modify(|vacancy| vacancy.note(None));
         }
         Ok(leaderless)
     }
@@ -321,7 +328,7 @@ impl Broker {
                     // The leader in between may have been a real one.
                     let may_have_changed = vacancy.outline.epoch != partition.epoch && self.admitted.is_some();
                     if may_have_changed && vacancy.outline.log.is_some() {
-                        vacancy.outline = outline(post, image, partition)?;
+                        vacancy.note(outline(post, image, partition)?.log);
                     }
                     vacancy.outline.epoch = partition.epoch;
                     vacancy
@@ -372,6 +379,13 @@ impl Broker {
 impl Vacancy {
     fn new(partition: &PartitionState, outline: Outline) -> Self {
         Self { lull: partition.lull, outline, fitness: Fitness::Unproven, heard: (0, Instant::now()) }
+    }
+
+    /// What was shown of one log says nothing of another.
+    fn note(&mut self, log: Option<History>) {
+        if log != self.outline.log {
+            (self.outline.log, self.fitness, self.heard) = (log, Fitness::Unproven, (0, Instant::now()));
+        }
     }
 
     fn judge(&mut self, id: i32, image: &Image, partition: &PartitionState) {
@@ -444,4 +458,54 @@ fn discard(post: &Post, name: &str, keeps_a_copy: bool) -> Result<(), Error> {
 
 fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admin::Controllers;
+    use crate::keeper::Mandate;
+    use crate::wire::Wire;
+    use crate::{Jars, Node, segments};
+
+    fn fit(partition: &PartitionState, log: History) -> Vacancy {
+        Vacancy { fitness: Fitness::Best, ..Vacancy::new(partition, Outline { epoch: 1, log: Some(log) }) }
+    }
+
+    #[test]
+    fn a_broker_stays_fit_only_while_its_log_stays_the_same() {
+        let log = |end| History { epoch_ends: [(1, end)].into(), start: 0 };
+        let mut vacancy = fit(&PartitionState::default(), log(9));
+        vacancy.note(Some(log(9)));
+        assert!(vacancy.may_lead());
+        vacancy.note(Some(log(4)));
+        assert!(!vacancy.may_lead());
+    }
+
+    #[test]
+    fn a_broker_that_discards_its_log_under_a_lone_leader_is_fit_no_more() {
+        let top = tempfile::tempdir().unwrap();
+        let (folder, log) = (top.path().to_owned(), top.path().join("data/calls-0"));
+        let (cluster, host, controllers, settings) = Default::default();
+        let mut post = Post {
+            node: Node { cluster, controllers, id: 1, host, port: 1, folder, settings },
+            jars: Jars::none(),
+            mandate: Mandate::default(),
+            controllers: Controllers::new(Wire::default(), Vec::new()),
+            shared: Default::default(),
+            damage: Damage::None,
+            is_afresh: false,
+        };
+        fs::create_dir_all(&log).unwrap();
+        // Its first segment has gone.
+        segments::tests::write(&log, 3, &[1; 3]);
+        let (topic, replicas, in_sync) = ("calls".into(), vec![1, 2, 3, 4], vec![2]);
+        let partition = PartitionState { topic, leader: 2, replicas, in_sync, ..PartitionState::default() };
+        let mut broker = Broker::new(&mut post);
+        broker.vacancies.insert(outline_key(&partition), fit(&partition, History::default()));
+        broker.metadata.image = Image::of(partition);
+
+        broker.discard_incomplete(&post).unwrap();
+        assert!(!log.exists() && !broker.vacancies.values().any(Vacancy::may_lead));
+    }
 }

@@ -98,6 +98,13 @@ impl PartitionState {
 }
 
 impl Image {
+    /// With one partition, which is never compacted.
+    #[cfg(test)]
+    pub fn of(partition: PartitionState) -> Self {
+        let settings = [((TOPIC_SETTINGS, partition.topic.clone(), "cleanup.policy".into()), "delete".into())].into();
+        Self { settings, partitions: [((partition.topic_id, partition.index), partition)].into(), ..Self::default() }
+    }
+
     pub fn is_registered(&self, broker: i32) -> bool {
         self.brokers.contains_key(&broker)
     }
