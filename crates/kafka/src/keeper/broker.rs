@@ -86,10 +86,7 @@ impl Duty for Broker {
         if image.note(self.id, START_KEY) != Some(&self.token) || image.is_alive(self.id) {
             return Err(Error::NotReady("the controllers have not yet missed the last process with this id".into()));
         }
-        // A broker that was given up for lost and returns is a member again, unless its replacement is still at work.
-        if image.note(self.id, repair::LOST_KEY).is_some() {
-            quorum.withdraw(self.id, repair::LOST_KEY)?;
-        }
+        self.deny_loss(&quorum)?;
         self.discard_damage(post)?;
         let incomplete = self.discard_incomplete(post)?;
         self.judge(post, &quorum)?;
@@ -153,6 +150,7 @@ impl Duty for Broker {
         }
         self.judge(post, &quorum)?;
         self.elect(post, &quorum)?;
+        self.deny_loss(&quorum)?;
 
         let image = &self.metadata.image;
         // On a full disk Kafka cannot say what it has loaded.
@@ -219,6 +217,12 @@ impl Broker {
             repair::declare_lost(&quorum, lost)?;
         }
         Ok(quorum)
+    }
+
+    /// A broker that was given up for lost and is there is a member again, unless its replacement is still at work.
+    fn deny_loss(&self, quorum: &Quorum) -> Result<(), Error> {
+        let note = self.metadata.image.note(self.id, repair::LOST_KEY);
+        note.map_or(Ok(()), |_| quorum.withdraw(self.id, repair::LOST_KEY))
     }
 
     fn vacancy(&self, partition: &PartitionState) -> Option<&Vacancy> {

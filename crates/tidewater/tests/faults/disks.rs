@@ -199,6 +199,9 @@ fn late_orders_and_a_lost_replacement_erase_nothing() {
     kafka.await_whole();
     late_orders::erase_nothing(&mut kafka, &mut traffic);
 
+    // No later replacement may act on this, which one that was given the wrong id leaves behind.
+    late_orders::declare_lost(&kafka, BROKERS[1]);
+
     // A broker's replacement is lost before it has copied anything, and only that one is named to the next.
     let [machine, first, second] = [BROKERS[0], BROKERS[3] + 1, BROKERS[3] + 2];
     for (id, lost, words) in [(first, machine, "is starting on"), (second, first, "has taken over")] {

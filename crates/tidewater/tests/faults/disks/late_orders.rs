@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use tidewater_harness::PATIENCE;
+use tidewater_harness::{PATIENCE, wait_for};
 
 use super::machines::{BROKERS, CONTROLLERS, Machines};
 use super::traffic::Traffic;
@@ -42,6 +42,17 @@ pub fn erase_nothing(kafka: &mut Machines, traffic: &mut Traffic) {
     kafka.await_whole();
     traffic.flows("after the late orders");
     traffic.assert_nothing_lost();
+}
+
+/// Posts the note with which `--replaces` begins, in the first version of `IncrementalAlterConfigs`.
+pub fn declare_lost(kafka: &Machines, broker: u16) {
+    let text = |text: &str| [&(text.len() as u16).to_be_bytes(), text.as_bytes()].concat();
+    let (header, all_brokers) = ([0, 44, 0, 0, 0, 0, 0, 1, 0, 0], [0, 0, 0, 1, 4, 0, 0]);
+    let setting = [&[0, 0, 0, 1][..], &text(&format!("tidewater.{broker}.lost")), &[0], &text("true")].concat();
+    let body = [&header[..], &all_brokers, &setting, &[0]].concat();
+    let order = [&(body.len() as u32).to_be_bytes()[..], &body].concat();
+    let is_obeyed = |id| exchange(&kafka.address(id), &order).is_ok_and(|answer| answer.get(16..18) == Some(&[0, 0]));
+    wait_for("the note to be posted", || CONTROLLERS.into_iter().any(is_obeyed).then_some(()));
 }
 
 /// Gives an address that leads to this controller, and keeps each order that is sent there.
