@@ -18,14 +18,15 @@ A write before the first epoch got no receipt at all. A coordinator looked only 
 - In case both logs go back, the gateway then entrusts a milestone to a few workers, which sync it to their disks and report it with their own (`entrusted.rs`). It waits for two machines, for at most a second. A leader does the same with each superstep before it logs that as complete.
 - A gateway repeats a failed put every second, so the store has the last receipt soon after it is back.
 - A coordinator that had to start without the store compares the update log with the receipts that supersteps have passed, once the store answers. It logs an error and notes the write. A leader that has taken another record there, among its last 1,024, halts.
+- A write that no worker takes [is refused](write-with-no-witness.md).
 
 ## What was tried
 
-Two remainders are open.
+One remainder is open: a write whose every witness is away when the logs, which have lost it, are used again. `write_known_only_to_an_absent_store` shows it with the store, and in its control the store answers.
 
-- `write_vanishes_with_every_witness`: the store and every worker are away when a write is taken, and both logs go back before either returns. The logs, the store and every worker's disk are then just as they would be had the write never been sent, so nothing that reads them can tell.
-  To refuse such writes would let the loss of one machine, if it has the store and the workers, stop all writes. A disk for gateways would be one more witness, but was not built: they keep nothing, and may be replaced by empty machines.
-- A cluster that starts while the store is down misses a write that only the store knows of, until that is back. Until then the case looks like any start without the store, which must go on. To prevent it, every write of a healthy cluster would have to wait for a second witness.
+- The logs and every disk that the cluster can reach are then as they would be had the write never been sent. So a rule that refuses this start refuses every start without the store, which `a_cluster_whose_workers_remember_starts_without_its_store` forbids.
+- A note in the control log for every write would not help where both logs go back, as they do in the script and with Kafka's disks.
+- To have every write of a healthy cluster wait for a worker's disk too would stop writes whenever the workers are away, which several tests forbid. The script's write is taken just then.
 
 ## Test
 

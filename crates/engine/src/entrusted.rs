@@ -21,14 +21,14 @@ use crate::{Member, Milestone};
 
 /// Within the folder of a worker's own milestones, so that one listing finds both.
 const FOLDER: &str = "milestones/entrusted";
-/// The longest that a write or a superstep waits for workers.
+/// The longest that workers are waited for at a time.
 const LIMIT: Duration = Duration::from_secs(1);
 /// So many are enough to outlast the loss of any one.
 const COPIES: usize = 2;
 
 /// Returns once the milestone is on two machines, or on two disks if there is only one machine, or else on all that
-/// take it in time. Workers that are away must stop nothing.
-pub(crate) async fn entrust(host: &Host, workers: &[Member], milestone: Milestone) {
+/// take it in time, since a worker that is away must stop nothing. Returns whether any has.
+pub(crate) async fn entrust(host: &Host, workers: &[Member], milestone: Milestone) -> bool {
     let is_one_machine = workers.iter().map(|worker| &worker.machine).all_equal();
     let asking = workers.iter().map(|worker| async move {
         // A gateway that its cluster has left behind must not get another run of the worker left out.
@@ -42,6 +42,7 @@ pub(crate) async fn entrust(host: &Host, workers: &[Member], milestone: Mileston
     {
         keepers.extend(keeper);
     }
+    !keepers.is_empty()
 }
 
 /// What one worker has been entrusted with. Neither kind implies the other.

@@ -65,6 +65,11 @@ impl Receipts {
         self.0.until(|known| (known.stored >= Some(receipt)).then_some(())).await;
     }
 
+    /// Whether the store has the receipt for this write or a later one.
+    pub(crate) fn has_saved(&self, write: Landmark) -> bool {
+        self.0.with(|known| known.stored.is_some_and(|stored| stored.write >= write))
+    }
+
     /// Returns once the store should no longer be waited for.
     pub(crate) async fn await_outage(&self) {
         self.0.until(|known| known.is_store_out.then_some(())).await;

@@ -21,6 +21,7 @@ pub trait Store: Send + Sync {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError>;
 
     /// The same, and it outlasts a power cut even in a node's cache, which is otherwise never synced.
+    /// It may use the last of that disk, so it is only for objects that take next to no room.
     async fn put_synced(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
         self.put(key, object).await
     }

@@ -104,10 +104,10 @@ pub fn open_store(spec: &StoreSpec, runtime: &Handle) -> Result<Arc<dyn Store>, 
 
 /// Opens a node's own cache. It is synced only on request, and goes on working if its folder is deleted.
 pub fn open_cache(folder: &Path, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
-    let open = |is_synced| {
-        local(folder, is_synced).map(|it| Objects::over(vec![it], Some(Reserve::new(folder, CACHE_MARGIN)), runtime))
-    };
-    Ok(Arc::new(Objects { synced: Some(Box::new(open(true)?)), ..open(false)? }))
+    let cache = Objects::over(vec![local(folder, false)?], Some(Reserve::new(folder, CACHE_MARGIN)), runtime);
+    // What is synced is no mere convenience. Writes wait for it when the store, perhaps on the same disk, has no room.
+    let synced = Objects::over(vec![local(folder, true)?], None, runtime);
+    Ok(Arc::new(Objects { synced: Some(Box::new(synced)), ..cache }))
 }
 
 type Endpoint = Arc<dyn ObjectStore>;

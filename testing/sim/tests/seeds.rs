@@ -478,6 +478,11 @@ fn the_loss_of_a_write_is_noticed_when_the_store_returns_with_its_receipt() {
 }
 
 #[test]
+fn no_write_is_taken_while_the_store_and_every_worker_are_away() {
+    passes(Scenario::NoWitness, 10, &[]);
+}
+
+#[test]
 fn each_gateway_leaves_only_its_last_receipt() {
     passes(Scenario::WaitingReceipts, 10, &[]);
 }

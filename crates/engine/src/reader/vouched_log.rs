@@ -30,7 +30,7 @@ use crate::{Control, ControlError, ControlRecord, ControlState, Epoch, Landmark,
 const WAIT: Duration = Duration::from_secs(5);
 const RECHECK_PAUSE: Duration = Duration::from_secs(2);
 const NOTE_DELAY: Duration = Duration::from_secs(1);
-/// How long an append waits for the control log, while the store is out as well.
+/// How long an append waits for the control log and for workers, while the store is out.
 const WITNESS_LIMIT: Duration = Duration::from_secs(15);
 const CALL_LIMIT: Duration = Duration::from_secs(6);
 
@@ -75,6 +75,8 @@ pub(super) struct VouchedLog {
     store_witness: StoreWitness,
     receipts: Receipts,
     notes: WriteNotes,
+    /// A write that was refused for want of a witness, until it has one.
+    unwitnessed: Mutex<Option<Landmark>>,
     acknowledged: Watched<Acknowledged>,
 }
 
@@ -87,8 +89,8 @@ struct Acknowledged {
 
 impl VouchedLog {
     pub(super) fn new(control: &Control) -> Self {
-        let (is_own, store_witness, receipts, notes, acknowledged) = Default::default();
-        Self { control: control.clone(), is_own, store_witness, receipts, notes, acknowledged }
+        let (is_own, store_witness, receipts, notes, unwitnessed, acknowledged) = Default::default();
+        Self { control: control.clone(), is_own, store_witness, receipts, notes, unwitnessed, acknowledged }
     }
 
     pub(super) fn is_foreign(&self) -> bool {
@@ -107,7 +109,8 @@ impl VouchedLog {
     /// Runs until the control log fails.
     pub(super) async fn run(&self) -> Result<(), ControlError> {
         let saving = async { match self.receipts.keep_saving(self.control.host()).await {} };
-        let noting = race(race(self.keep_noting_writes(), self.notes.keep_noting(&self.control)), saving);
+        let noting = self.notes.keep_noting(&self.control, &self.receipts);
+        let noting = race(race(self.keep_noting_writes(), noting), saving);
         race(race(self.keep_asking(), self.store_witness.keep_looking(&self.control)), noting).await
     }
 
@@ -115,7 +118,10 @@ impl VouchedLog {
     async fn await_witness(&self, write: Landmark) -> Result<(), LogError> {
         let noting = async {
             let noted = self.control.host().runtime.within(WITNESS_LIMIT, self.notes.note(write)).await;
-            noted.ok_or_else(|| LogError::Unavailable("neither the store nor the control log takes note of it".into()))
+            noted.ok_or_else(|| {
+                *self.unwitnessed.lock() = Some(write);
+                LogError::Unavailable("the store is out, and so is the control log or every worker".into())
+            })
         };
         let Some(cluster) = self.control.read(|state| state.cluster) else { return noting.await };
         race(self.receipts.save(Receipt { cluster, write }).map(Ok), self.receipts.await_outage().then(|()| noting))
@@ -226,6 +232,12 @@ impl VouchedLog {
 impl Log for VouchedLog {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         self.ensure_own(WAIT).await?;
+        // Retries would fill the log with records that are never acknowledged.
+        let earlier = *self.unwitnessed.lock();
+        if let Some(earlier) = earlier {
+            self.await_witness(earlier).await?;
+            self.unwitnessed.lock().take_if(|it| *it == earlier);
+        }
         let outcome = self.control.host().updates.append(payload.clone()).await;
         match outcome {
             Ok(position) => {

@@ -240,6 +240,8 @@ pub enum Scenario {
     LateReceipt,
     /// Each gateway leaves only its last receipt, even while no checkpoint is saved
     WaitingReceipts,
+    /// No write is taken while the store and every worker are away
+    NoWitness,
 }
 
 impl Scenario {
@@ -349,6 +351,7 @@ impl Scenario {
             Self::ShortRollbackWithoutStore => witnesses::short_rollback_without_store(load).await,
             Self::LateReceipt => witnesses::late_receipt(load).await,
             Self::WaitingReceipts => witnesses::waiting_receipts(load).await,
+            Self::NoWitness => witnesses::no_witness(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,

@@ -1,10 +1,11 @@
 //! Scenarios about the witnesses of the logs' last moment: the store, and those that stand in for it while it is out.
 
+use futures::TryFutureExt;
 use tidewater_engine::Epoch;
 
 use super::logs::{put_back, refuses_everything, refuses_writes, restart_all, roll_back};
 use super::{A_WHILE, warm_up};
-use crate::checks::{Verdict, progress, recovery, require, surplus_receipts};
+use crate::checks::{PATIENCE, Verdict, progress, recovery, require, surplus_receipts};
 use crate::client;
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
 use crate::faults::{Disk, Fault};
@@ -12,14 +13,14 @@ use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
 
-/// Who is left to know of a write.
+/// Who is left to know of a write. The workers answer when it is taken, but compute nothing.
 #[derive(Clone, Copy, PartialEq)]
 enum Witness {
-    /// The workers are away, and the update log goes back alone.
+    /// The workers lose their disks, and the update log goes back alone.
     ControlLog,
-    /// Both logs go back. The workers answer, but compute nothing.
+    /// Both logs go back.
     Workers,
-    /// The workers are away and both logs go back, but the store has returned meanwhile.
+    /// The workers lose their disks and both logs go back, but the store has returned meanwhile.
     Store,
 }
 
@@ -46,6 +47,12 @@ pub(crate) async fn lost_write_without_store(load: &Load) -> Verdict {
         }
         let control_end = world.control.end();
         let position = client::write(cluster, &GATEWAYS[..1], &Write::flag("lost", 2)).await;
+        if witness != Witness::Workers {
+            for node in all_workers(cluster) {
+                cluster.crash(node);
+                cluster.node(node).disk.objects.lock().clear();
+            }
+        }
         if witness == Witness::Store {
             // By now the gateway has given up whatever it tries only once.
             world.sleep(A_WHILE).await;
@@ -57,13 +64,7 @@ pub(crate) async fn lost_write_without_store(load: &Load) -> Verdict {
         drop(outage);
         [position - 1, if witness == Witness::ControlLog { u64::MAX } else { control_end }]
     };
-    let ends = if witness == Witness::Workers {
-        Fault::Stall(all_workers(cluster)).during(cluster, writing).await
-    } else {
-        all_workers(cluster).into_iter().for_each(|node| cluster.crash(node));
-        world.sleep(A_WHILE).await;
-        writing.await
-    };
+    let ends = Fault::Stall(all_workers(cluster)).during(cluster, writing).await;
     let (logs, epoch) = ([&world.updates, &world.control], cluster.control().epoch_number());
     let mut originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
     refuses_writes(load, &GATEWAYS).await?;
@@ -83,6 +84,30 @@ pub(crate) async fn lost_write_without_store(load: &Load) -> Verdict {
     };
     restart_all(cluster, Disk::Intact, put_back).await;
     world.observer.take_warnings("it was wiped or rolled back");
+    recovery(load).await
+}
+
+/// While the store and every worker are away, no write is taken, and retries do not fill the log. Either one's return is enough.
+pub(crate) async fn no_witness(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let refusing = async {
+        refuses_writes(load, &GATEWAYS[..1]).await?;
+        let end = world.updates.end();
+        refuses_writes(load, &GATEWAYS[..1]).await?;
+        require!("refuses", world.updates.end() == end, "a refused write was logged");
+        Ok(())
+    };
+    let takes_a_write = async {
+        let position = world.within(PATIENCE, client::write(cluster, &GATEWAYS[..1], &Write::flag("next", 1))).await;
+        require!("progress", position.is_some(), "writes are still refused");
+        Ok(())
+    };
+    let (away, dead) = (Fault::Crash(all_workers(cluster), Disk::Intact), Fault::DeadStore);
+    let (longer, shorter) = if world.rng().bool() { (away, dead) } else { (dead, away) };
+    longer.during(cluster, shorter.during(cluster, refusing).and_then(|()| takes_a_write)).await?;
     recovery(load).await
 }
 
