@@ -28,6 +28,8 @@ One remainder is open: a write whose every witness is away when the logs, which 
 - A note in the control log for every write would not help where both logs go back, as they do in the script and with Kafka's disks.
 - To have every write of a healthy cluster wait for a worker's disk too would stop writes whenever the workers are away, which several tests forbid. The script's write is taken just then.
 
+What could be done is to [find the loss afterwards](late-receipts-overlooked.md).
+
 ## Test
 
 In the simulator, `the_loss_of_a_write_is_noticed_though_the_store_took_no_receipt`, `the_loss_of_the_last_superstep_is_noticed_without_the_store_or_the_leaders_disk` and `the_loss_of_a_write_is_noticed_when_the_store_returns_with_its_receipt`.

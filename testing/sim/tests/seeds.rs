@@ -478,6 +478,21 @@ fn the_loss_of_a_write_is_noticed_when_the_store_returns_with_its_receipt() {
 }
 
 #[test]
+fn a_late_receipt_is_heeded_though_many_later_writes_have_been_noted() {
+    passes(Scenario::ReceiptBehindNotes, 10, &[]);
+}
+
+#[test]
+fn a_late_receipt_is_heeded_though_the_coordinators_have_restarted_since() {
+    passes(Scenario::ReceiptAfterRestart, 10, &[]);
+}
+
+#[test]
+fn the_receipt_of_a_lost_write_is_heeded_by_coordinators_that_never_stopped() {
+    passes(Scenario::ReceiptWithoutStart, 10, &[]);
+}
+
+#[test]
 fn no_write_is_taken_while_the_store_and_every_worker_are_away() {
     passes(Scenario::NoWitness, 10, &[]);
 }

@@ -9,7 +9,6 @@ use tidewater_model::Position;
 use crate::{ControlState, Landmark};
 
 const KEPT_MAX: usize = 1024;
-/// A note can land after the superstep that took its position, and must then last until the leader has seen it.
 const KEPT_MIN: usize = 16;
 
 /// The latest notes. The newest alone would not do, since it may be of a write that came after a loss.
@@ -24,12 +23,14 @@ impl ControlState {
 }
 
 impl WaitingWrites {
+    /// A note can land this many records after a superstep took its position, and must last until the leader has seen it.
+    pub(crate) const LATENESS_MAX: usize = 1024;
+
     /// Takes a note, while supersteps have been declared up to `cutoff`.
     pub(crate) fn note(&mut self, write: Landmark, cutoff: Position) {
         self.0.insert(write);
-        while self.0.len() > KEPT_MAX
-            || (self.0.len() > KEPT_MIN && self.0.first().is_some_and(|it| it.position <= cutoff))
-        {
+        let is_spent = |it: &Landmark| it.position <= cutoff.saturating_sub(Self::LATENESS_MAX as Position);
+        while self.0.len() > KEPT_MAX || (self.0.len() > KEPT_MIN && self.0.first().is_some_and(is_spent)) {
             self.0.pop_first();
         }
     }
@@ -58,9 +59,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn notes_are_kept_until_supersteps_have_passed_them_but_never_without_bound() {
-        for (cutoff, kept) in [(0, KEPT_MAX), (1_900, 100), (2_000, KEPT_MIN)] {
-            let mut writes = WaitingWrites::default();
+    fn notes_are_kept_until_supersteps_are_far_past_them_but_never_without_bound() {
+        for (passed, kept) in [(0, KEPT_MAX), (1_900, 100), (2_000, KEPT_MIN)] {
+            let (mut writes, cutoff) = (WaitingWrites::default(), passed + WaitingWrites::LATENESS_MAX as Position);
             (1..=2_000).for_each(|position| writes.note(Landmark::new(position, b""), cutoff));
             assert_eq!((writes.among(0..=2_000).count(), writes.end()), (kept, 2_000));
         }

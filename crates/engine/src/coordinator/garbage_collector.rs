@@ -82,7 +82,7 @@ impl<'a> GarbageCollector<'a> {
         // the last look.
         let Ok(milestones) = Milestone::list(&*self.host.store).await else { return Ok(()) };
         provenance::ensure_reached(self.control, &milestones).await?;
-        self.sweeper.begin(self.host, &state, milestones);
+        self.sweeper.begin(self.control, &state, milestones);
         if let Some(margin) = settings.trim_after {
             self.release_replicas(&state, has_stopped, margin).await?;
             self.trim_updates(&state, margin).await?;

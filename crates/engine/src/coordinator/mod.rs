@@ -246,7 +246,7 @@ impl Coordinator {
         self.state.witnesses().lock().note_store_asked();
         let receipts = provenance::check(&self.host, control).await?;
         self.state.witnesses().lock().note_store_compared();
-        if was_in_time { Ok(()) } else { provenance::check_passed_receipts(control, &receipts).await }
+        if was_in_time { Ok(()) } else { provenance::check_passed_receipts(control, &receipts).await.map(drop) }
     }
 
     fn is_active(&self, control: &Control) -> bool {

@@ -36,9 +36,9 @@ pub(super) async fn glance(control: &Control) -> Result<bool, CoordinatorError> 
     note_receipts(control, &receipts).await.map(|()| true)
 }
 
-/// A cluster that has started without its store may since have served other records in the places of lost writes. Such a
-/// write is logged, and a leader that has taken the other record halts on it.
-pub(super) async fn check_passed_receipts(control: &Control, receipts: &[Receipt]) -> Result<(), CoordinatorError> {
+/// A cluster that did not read its receipts in time may have served other records in the places of lost writes. Such a
+/// write is logged, and a leader that has taken the other record halts on it. Returns whether the log answered.
+pub(super) async fn check_passed_receipts(control: &Control, receipts: &[Receipt]) -> Result<bool, CoordinatorError> {
     let host = control.host();
     let is_passed = |write: &Landmark| {
         control.read(|state| write.position <= state.declared.cutoff && !state.skipped.contains_key(&write.position))
@@ -48,17 +48,17 @@ pub(super) async fn check_passed_receipts(control: &Control, receipts: &[Receipt
             Some(Ok(false)) => {
                 tracing::error!(
                     "the update log is not what it was: the store has a receipt for another record at position {}, \
-                     which was lost while the store was out",
+                     so an acknowledged write has been lost",
                     write.position
                 );
                 control.propose(&ControlRecord::Acknowledged(write)).await?;
             }
-            Some(_) => {}
             // Garbage collection must not wait for a log that is down.
-            None => break,
+            None | Some(Err(LogError::Unavailable(_))) => return Ok(false),
+            Some(_) => {}
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// The cluster's latest writes that have these receipts, in the order of the log.

@@ -1,17 +1,19 @@
 //! Deleting the milestones and receipts that their writers have left behind.
 //!
 //! A node that may put objects but not delete them leaves one for every write or superstep. So they are deleted many at
-//! a time, and in the background, where they hold up no trimming.
+//! a time, and in the background, where they hold up no trimming. A receipt may be all that is left of a write, so the
+//! latest are compared with the update log first.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_host::{Host, Store, StoreError};
+use tidewater_host::{Store, StoreError};
 
+use super::provenance::check_passed_receipts;
 use crate::receipt::Receipt;
 use crate::tasks::Task;
-use crate::{ControlState, Milestone};
+use crate::{Control, ControlState, Milestone};
 
 /// Each node puts one at a time, so this keeps up with about as many nodes.
 const DELETES_AT_ONCE: usize = 64;
@@ -24,7 +26,7 @@ pub(super) struct Sweeper {
 
 impl Sweeper {
     /// Begins a sweep, unless one is under way. The store's `milestones` must just have been compared with the control log.
-    pub(super) fn begin(&mut self, host: &Host, state: &ControlState, mut milestones: Vec<Milestone>) {
+    pub(super) fn begin(&mut self, control: &Control, state: &ControlState, mut milestones: Vec<Milestone>) {
         if self.sweep.as_ref().is_some_and(|(_, has_ended)| !has_ended.load(Ordering::Relaxed)) {
             return;
         }
@@ -32,15 +34,17 @@ impl Sweeper {
         milestones.retain(|milestone| cluster == Some(milestone.cluster));
         milestones.sort_by_key(|milestone| (milestone.superstep, milestone.acknowledged));
         milestones.pop();
-        let (store, has_ended) = (Arc::clone(&host.store), Arc::new(AtomicBool::new(false)));
-        let ending = Arc::clone(&has_ended);
+        let (host, has_ended) = (control.host(), Arc::new(AtomicBool::new(false)));
+        let (control, store, ending) = (control.clone(), Arc::clone(&host.store), Arc::clone(&has_ended));
         let sweeping = async move {
             // A receipt is needless once a checkpoint has its write.
             let mut receipts = Receipt::list(&*store).await.unwrap_or_default();
             receipts.retain(|receipt| cluster == Some(receipt.cluster) && receipt.write.position <= saved);
             // A failure is left to the next sweep.
             drop(delete(&*store, milestones.iter().map(Milestone::key).collect()).await);
-            drop(delete(&*store, receipts.iter().map(Receipt::key).collect()).await);
+            if matches!(check_passed_receipts(&control, &receipts).await, Ok(true)) {
+                drop(delete(&*store, receipts.iter().map(Receipt::key).collect()).await);
+            }
             ending.store(true, Ordering::Relaxed);
         };
         self.sweep = Some((Task::spawn(&*host.runtime, sweeping), has_ended));

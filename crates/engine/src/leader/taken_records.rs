@@ -12,7 +12,7 @@ use crate::error::EpochError;
 use crate::{Flaw, Stretch};
 
 /// A gateway's note may come after its record's place has been taken, so this many are remembered.
-const REMEMBERED: usize = 1024;
+const REMEMBERED: usize = WaitingWrites::LATENESS_MAX;
 /// Room for those and for an ordinary wave, taken at once so that a leader does not grow with age.
 const CAPACITY: usize = 2 * REMEMBERED;
 

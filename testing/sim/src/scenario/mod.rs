@@ -18,6 +18,7 @@ use tidewater_model::hash::mix_all;
 use self::scripted::floors;
 use self::scripted::mended_logs;
 use self::scripted::misleading_stores;
+use self::scripted::witnesses::Distraction;
 use self::scripted::{
     feeds, healing, health, logs, nodes, programs, readers, replicas, sickness, stops, storage, time, turns, witnesses,
 };
@@ -242,6 +243,12 @@ pub enum Scenario {
     WaitingReceipts,
     /// No write is taken while the store and every worker are away
     NoWitness,
+    /// A late receipt is heeded though many later writes have been noted
+    ReceiptBehindNotes,
+    /// A late receipt is heeded though the coordinators have restarted since
+    ReceiptAfterRestart,
+    /// The receipt of a lost write is heeded by coordinators that never stopped
+    ReceiptWithoutStart,
 }
 
 impl Scenario {
@@ -352,6 +359,9 @@ impl Scenario {
             Self::LateReceipt => witnesses::late_receipt(load).await,
             Self::WaitingReceipts => witnesses::waiting_receipts(load).await,
             Self::NoWitness => witnesses::no_witness(load).await,
+            Self::ReceiptBehindNotes => witnesses::overlooked_receipt(load, Distraction::Notes).await,
+            Self::ReceiptAfterRestart => witnesses::overlooked_receipt(load, Distraction::Restart).await,
+            Self::ReceiptWithoutStart => witnesses::overlooked_receipt(load, Distraction::NoStart).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
@@ -428,6 +438,9 @@ impl Scenario {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
             Self::MendedUnseen | Self::MendedBeyondCutoff => settings.trim_after = None,
+            Self::ReceiptBehindNotes | Self::ReceiptAfterRestart | Self::ReceiptWithoutStart => {
+                settings.trim_after = None
+            }
             Self::LostWriteWithoutStore | Self::ShortRollbackWithoutStore | Self::LateReceipt => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }

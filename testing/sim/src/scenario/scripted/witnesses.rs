@@ -160,6 +160,57 @@ pub(crate) async fn late_receipt(load: &Load) -> Verdict {
     Ok(())
 }
 
+/// What comes between the loss of a write and the coordinators' finding its receipt.
+#[derive(Clone, Copy)]
+pub(crate) enum Distraction {
+    /// The cluster starts without the store, and so has many later writes noted.
+    Notes,
+    /// The cluster starts without the store, and once more when that is back.
+    Restart,
+    /// The coordinators never stopped, and so have no start at which to look.
+    NoStart,
+}
+
+/// As [`late_receipt`], with more in the way.
+pub(crate) async fn overlooked_receipt(load: &Load, distraction: Distraction) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    all_workers(cluster).into_iter().for_each(|node| cluster.crash(node));
+    world.sleep(A_WHILE).await;
+    let position = client::write(cluster, &GATEWAYS, &Write::flag("lost", 1)).await;
+    GATEWAYS.into_iter().for_each(|node| cluster.crash(node));
+    cluster.history.acknowledgements.lock().retain(|it| it.position != position);
+    let lose = || world.updates.tamper(|log| log.truncate(position as usize - 1));
+    let starting = async {
+        restart_all(cluster, Disk::Intact, lose).await;
+        progress(load, GATEWAYS[0]).await?;
+        match distraction {
+            Distraction::Notes => {
+                for _ in 0..40 {
+                    client::write(cluster, &GATEWAYS, &Write::flag("later", 2)).await;
+                }
+            }
+            _ => cluster.nodes_where(|it| it.role == Role::Coordinator).into_iter().for_each(|it| cluster.crash(it)),
+        }
+        Ok(())
+    };
+    match distraction {
+        Distraction::NoStart => lose(),
+        _ => Fault::DeadStore.during(cluster, starting).await?,
+    }
+    cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.boot(node));
+    let halting = async {
+        while cluster.control().halt_in_force().is_none() {
+            world.within(A_WHILE, client::write(cluster, &GATEWAYS, &Write::flag("later", 2))).await;
+            world.sleep(A_WHILE).await;
+        }
+    };
+    require!("halts", world.within(PATIENCE, halting).await.is_some(), "the control log does not say so");
+    require!("halts", world.observer.take_warnings("the update log is not what it was") > 0, "nobody said why");
+    Ok(())
+}
+
 /// Writes go on while the workers are away. No coordinator can collect their receipts, so the gateways must.
 pub(crate) async fn waiting_receipts(load: &Load) -> Verdict {
     let cluster = &load.cluster;
