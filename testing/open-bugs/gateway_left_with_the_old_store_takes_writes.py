@@ -22,7 +22,8 @@ with ByHand(workers=1) as cluster:
     # Longer than a gateway takes to ask again.
     time.sleep(10)
 
-    status, answer = cluster.write(["analyst,0,flag,100,,,\n"])
+    is_settled = lambda status, words: status == 200 or "logs are not the cluster's" in str(words)
+    status, answer = until(lambda: is_settled(*(reply := cluster.write(["analyst,0,flag,100,,,\n"]))) and reply, 120)
     if status != 200:
         verdict(False, f"the gateway that was left behind answers {status}")
     position = max(cluster.must_write([f"switch,{seq},insert,3,4,1,\n"], gateway=1) for seq in range(2, 5))

@@ -22,7 +22,7 @@ with ByHand(workers=1) as cluster:
     copy.rename(cluster.log)
     for folder in [] if IS_CONTROL else [cluster.store / "receipts", cluster.store / "milestones"]:
         # A link to itself gives errors, where an empty folder would say that the objects are gone.
-        folder.rename(cluster.folder / folder.name), folder.symlink_to(folder)
+        folder.mkdir(exist_ok=True), folder.rename(cluster.folder / folder.name), folder.symlink_to(folder)
     cluster.coordinator(0), cluster.gateway(0), cluster.worker("worker-0")
     is_settled = lambda status, words: status == 200 or "not what it was" in str(words) or "rolled back" in cluster.output("coordinator-0")
     later = {"position": 0}
