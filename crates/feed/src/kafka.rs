@@ -21,7 +21,7 @@ use crate::Error;
 
 /// How long a question to Kafka may take.
 pub(crate) const QUESTION_LIMIT: Duration = Duration::from_secs(30);
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const ROAMING_PAUSE: Duration = Duration::from_secs(3);
 /// Kafka's way of saying "as the brokers are set up".
 const BROKERS_CHOICE: i32 = -1;

@@ -12,7 +12,7 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use tidewater_model::hash::mix_all;
 use tokio::runtime::Handle;
 
-use crate::kafka::insist;
+use crate::kafka::{RETRY_PAUSE, insist};
 use crate::{Error, Kafka};
 
 /// Calls wait for these questions, so one that a frozen broker has is soon put to another.
@@ -49,14 +49,17 @@ impl Topic {
         Ok(first.max(0).cast_unsigned()..end.max(0).cast_unsigned())
     }
 
-    /// Whether Kafka may remove records from the midst of others. A topic whose settings cannot be read is taken not to.
-    /// Waits through any outage.
+    /// Whether Kafka may remove records from the midst of others. Waits until Kafka says.
     pub async fn is_compacted(&self) -> Result<bool, Error> {
+        Ok(await_compaction_policy(&self.name, async || self.cleanup_policy().await).await?)
+    }
+
+    /// The Rust binding shows a refusal, for any reason, as a topic without settings.
+    async fn cleanup_policy(&self) -> Result<Option<String>, KafkaError> {
         let (topic, options) =
             (ResourceSpecifier::Topic(&self.name), AdminOptions::new().request_timeout(Some(QUESTION_LIMIT)));
         let described = insist(|| Handle::current().block_on(self.admin.describe_configs([&topic], &options))).await?;
-        let policy = described.iter().flatten().find_map(|topic| topic.get("cleanup.policy")?.value.as_deref());
-        Ok(policy.is_some_and(|policy| policy.contains("compact")))
+        Ok(described.iter().flatten().find_map(|topic| topic.get("cleanup.policy")?.value.clone()))
     }
 
     /// The Rust binding does not show a topic's id, so this asks the C library. Kafka before 2.8 answers with zeros.
@@ -106,5 +109,33 @@ unsafe fn described_uuid(event: *mut native::rd_kafka_event_t) -> Result<[i64; 2
         }
         let uuid = native::rd_kafka_TopicDescription_topic_id(*descriptions);
         Ok([native::rd_kafka_Uuid_most_significant_bits(uuid), native::rd_kafka_Uuid_least_significant_bits(uuid)])
+    }
+}
+
+/// Whether a topic's policy is to compact it. A guess could lose calls, and a refusal may pass, so this waits for one.
+async fn await_compaction_policy(
+    name: &str,
+    mut ask: impl AsyncFnMut() -> Result<Option<String>, KafkaError>,
+) -> Result<bool, KafkaError> {
+    loop {
+        if let Some(policy) = ask().await? {
+            return Ok(policy.contains("compact"));
+        }
+        tracing::warn!("waiting for Kafka to say whether {name} is compacted; allow this feed DescribeConfigs on it");
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_policy_that_kafka_withholds_is_waited_for_and_never_guessed() {
+        for (policy, is_compacted) in [("compact,delete", true), ("delete", false)] {
+            let mut answers = [None, Some(policy.to_owned())].into_iter();
+            let outcome = await_compaction_policy("calls", async || Ok(answers.next().unwrap())).await;
+            assert_eq!((outcome.unwrap(), answers.len()), (is_compacted, 0));
+        }
     }
 }
