@@ -7,8 +7,7 @@ from cluster import *
 
 with Cluster("--workers", 1) as cluster:
     def sources_after_a_flag():
-        done = cluster.run("flag", 7, "--url", cluster.url)
-        assert done.returncode == 0, done.stderr
+        assert until(lambda: cluster.run("flag", 7, "--url", cluster.url).returncode == 0, 300), "no flag was taken"
         position = until(lambda: (reply := cluster.write([]))[0] == 200 and reply[1], 120)["position"]
         listed = until(lambda: (reply := cluster.call(f"/v1/sources?min_cutoff={position}"))[0] == 200 and reply[1], 120)
         return len(listed["sources"])
@@ -16,7 +15,7 @@ with Cluster("--workers", 1) as cluster:
     counts = [sources_after_a_flag()]
     for _ in range(2):
         if "--control" not in sys.argv:
-            epoch = cluster.status()["epoch"]
+            epoch = until(cluster.status, 300)["epoch"]
             cluster.stop(), cluster.start()
             assert until(lambda: (cluster.status(wait_s=1) or {}).get("epoch", 0) > epoch, 120)
         counts.append(sources_after_a_flag())
