@@ -15,7 +15,7 @@ A write before the first epoch got no receipt at all. A coordinator looked only 
 ## Fix
 
 - While the store is out, and before the first epoch, a gateway acknowledges a write only once the control log has a note of it, or the store has the receipt after all (`reader/write_notes.rs`). That covers an update log which goes back alone, and the first write after an outage.
-- In case both logs go back, the gateway then entrusts a milestone to a few workers, which sync it to their disks and report it with their own (`entrusted.rs`). It waits for two machines, for at most a second. A leader does the same with each superstep before it logs that as complete.
+- In case both logs go back, the gateway then entrusts a milestone to a few workers, which sync it to their disks and report it with their own (`entrusted.rs`). It waits for two machines, for at most a second, and [only briefly for the second](frozen-witness-delays-writes.md). A leader does the same with each superstep before it logs that as complete.
 - A gateway repeats a failed put every second, so the store has the last receipt soon after it is back.
 - A coordinator that had to start without the store compares the update log with the receipts that supersteps have passed, once the store answers. It logs an error and notes the write. A leader that has taken another record there, among its last 1,024, halts.
 - A write that no worker takes [is refused](write-with-no-witness.md).
@@ -37,5 +37,5 @@ Every seed of each failed without the fix. No test cuts the power, so none shows
 
 ## Cost
 
-There is none while the store works. While it is out, a write waits for an append to the control log and for workers' disks, and a superstep for those disks. Workers that are frozen add a second, or two for a write that just misses its turn.
+There is none while the store works. While it is out, a write waits for an append to the control log and for workers' disks, and a superstep for those disks. Workers that are frozen add a quarter of a second if only one machine answers, or twice that for a write that just misses its turn.
 If the store and the control log are both down, writes get a 503, where they were taken before. Requests and responses between nodes have version 12.

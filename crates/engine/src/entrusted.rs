@@ -3,14 +3,13 @@
 //! A gateway entrusts them with its last write, and a leader with the superstep that it is about to complete. Workers
 //! tell the coordinators of these as they do of their own, so logs that have lost them are refused in the same way.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::join;
+use futures::future::{join, ready};
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use itertools::Itertools;
 use tidewater_host::Host;
 
@@ -23,8 +22,8 @@ use crate::{Member, Milestone};
 const FOLDER: &str = "milestones/entrusted";
 /// The longest that workers are waited for at a time.
 const LIMIT: Duration = Duration::from_secs(1);
-/// So many are enough to outlast the loss of any one.
-const COPIES: usize = 2;
+/// The wait for a second copy, which outlasts the loss of any one. It is short, so that a frozen replica stays hidden.
+const SECOND_COPY_LIMIT: Duration = Duration::from_millis(250);
 
 /// Returns once the milestone is on two machines, or on two disks if there is only one machine, or else on all that
 /// take it in time, since a worker that is away must stop nothing. Returns whether any has.
@@ -36,13 +35,15 @@ pub(crate) async fn entrust(host: &Host, workers: &[Member], milestone: Mileston
         let is_kept = ask(host, &worker.address, &request, LIMIT).await == Some(true);
         is_kept.then_some(if is_one_machine { &worker.name } else { &worker.machine })
     });
-    let (mut answers, mut keepers) = (FuturesUnordered::from_iter(asking), BTreeSet::new());
-    while keepers.len() < COPIES
-        && let Some(keeper) = answers.next().await
-    {
-        keepers.extend(keeper);
-    }
-    !keepers.is_empty()
+    await_copies(host, FuturesUnordered::from_iter(asking).filter_map(ready)).await
+}
+
+/// Waits for two keepers that differ, and returns whether there was one.
+async fn await_copies<T: PartialEq>(host: &Host, mut keepers: impl Stream<Item = T> + Unpin) -> bool {
+    let Some(first) = keepers.next().await else { return false };
+    let second = async { while keepers.next().await.is_some_and(|keeper| keeper == first) {} };
+    host.runtime.within(SECOND_COPY_LIMIT, second).await;
+    true
 }
 
 /// What one worker has been entrusted with. Neither kind implies the other.
@@ -132,6 +133,25 @@ mod tests {
     use super::*;
     use crate::Epoch;
     use crate::tasks::race;
+
+    #[test]
+    fn a_second_keeper_is_waited_for_but_not_a_frozen_one() {
+        let cluster = MemoryCluster::default();
+        let host = &cluster.host();
+        let wait = |answers: &[(char, u64)]| {
+            let answering = answers.iter().map(|&(keeper, milliseconds)| async move {
+                host.runtime.sleep(Duration::from_millis(milliseconds)).await;
+                keeper
+            });
+            let began = host.runtime.now();
+            let is_kept = cluster.block_on(await_copies(host, FuturesUnordered::from_iter(answering)));
+            is_kept.then(|| (host.runtime.now() - began).as_millis())
+        };
+        assert_eq!(wait(&[('a', 10), ('a', 20), ('b', 200), ('c', 220)]), Some(200));
+        assert_eq!(wait(&[('a', 10), ('b', 1_000)]), Some(260));
+        assert_eq!(wait(&[('a', 900)]), Some(900));
+        assert_eq!(wait(&[]), None);
+    }
 
     #[test]
     fn the_disk_has_the_last_write_and_the_last_superstep_in_whatever_order_they_came() {
