@@ -13,6 +13,11 @@ A worker was sick if it failed to reach the store while most others did, and a s
 
 While the store itself is suspect, such a failure must last 120 s, and not 10 (`coordinator/diagnosis.rs`).
 
+## What was tried
+
+An independent check showed what is left, in `long_store_fault_evicts_sound_workers`: after two minutes the workers are left out all the same. Nothing is lost, and no further cure was built.
+From inside, a server that fails two machines looks like two machines that have lost their route. Those must be replaced, since no checkpoint is whole while they stay.
+
 ## Test
 
 `trouble_in_the_store_is_not_taken_for_sick_workers` cuts some workers off from the store, with a frozen machine and without, and allows no further epoch. It was seen to
