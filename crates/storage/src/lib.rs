@@ -73,11 +73,19 @@ pub fn open_log(spec: &LogSpec, name: &str, runtime: &Handle) -> Result<Arc<dyn 
 
 /// Holds a call to [`CALL_LIMIT`], by `runtime`'s clock but on the caller's thread.
 async fn in_time<T>(runtime: &Handle, call: impl Future<Output = Result<T, LogError>>) -> Result<T, LogError> {
+    within(runtime, CALL_LIMIT, call).await
+}
+
+async fn within<T>(
+    runtime: &Handle,
+    limit: Duration,
+    call: impl Future<Output = Result<T, LogError>>,
+) -> Result<T, LogError> {
     let limited = {
         let _context = runtime.enter();
-        tokio::time::timeout(CALL_LIMIT, call)
+        tokio::time::timeout(limit, call)
     };
-    limited.await.unwrap_or_else(|_| Err(LogError::Unavailable(format!("no answer in {CALL_LIMIT:?}"))))
+    limited.await.unwrap_or_else(|_| Err(LogError::Unavailable(format!("no answer in {limit:?}"))))
 }
 
 /// Runs a call that blocks, within [`CALL_LIMIT`].

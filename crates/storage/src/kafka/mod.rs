@@ -27,7 +27,7 @@ use tidewater_host::{Log, LogError, LogReader};
 use tidewater_model::Position;
 use tokio::runtime::Handle;
 
-use crate::{OpenError, check_size, in_time, on_thread, tail};
+use crate::{OpenError, check_size, in_time, on_thread, tail, within};
 use durability::DurabilityWatch;
 use failover::SILENCE_LIMIT;
 pub use failover::contact_all_brokers;
@@ -38,6 +38,8 @@ pub use spec::{KafkaSpec, explain};
 
 /// How long one question to a broker may take.
 const QUESTION_LIMIT: Duration = Duration::from_secs(2);
+/// A trim connects anew and waits for every live replica, and no client waits for it.
+const TRIM_LIMIT: Duration = Duration::from_secs(15);
 /// For a client that asks who leads by itself.
 const RARE_REFRESH: Duration = Duration::from_secs(10);
 
@@ -144,15 +146,21 @@ impl Log for KafkaLog {
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
         // The last record stays, since it is what tells replicas that have diverged apart.
         let first_kept = Offset::Offset(position.min(self.end().await?).saturating_sub(1) as i64);
-        let (config, topic) = (self.spec.client_config(), self.topic.clone());
+        let (mut config, topic) = (self.spec.client_config(), self.topic.clone());
+        config.set("socket.timeout.ms", TRIM_LIMIT.as_millis().to_string());
         let trim = move || {
             let admin: AdminClient<_> = config.create_with_context(Context::default())?;
             let mut offsets = TopicPartitionList::new();
             offsets.add_partition_offset(&topic, 0, first_kept)?;
-            let outcome = futures::executor::block_on(admin.delete_records(&offsets, &admin_options()))?;
+            let options = AdminOptions::new().request_timeout(Some(TRIM_LIMIT)).operation_timeout(Some(TRIM_LIMIT));
+            let outcome = futures::executor::block_on(admin.delete_records(&offsets, &options))?;
             outcome.elements().iter().try_for_each(|partition| partition.error())
         };
-        on_thread(&self.runtime, move || trim().map_err(unavailable)).await
+        let task = self.runtime.spawn_blocking(move || trim().map_err(unavailable));
+        within(&self.runtime, TRIM_LIMIT, async {
+            task.await.map_err(|error| LogError::Unavailable(error.to_string()))?
+        })
+        .await
     }
 }
 

@@ -134,6 +134,16 @@ async fn rides_out_the_loss_of_one_broker_after_another() {
     until_whole(&kafka).await;
     assert_eq!(replicas(&kafka, &spec).await.1, 4);
     traffic.assert_nothing_lost(&spec).await;
+
+    // A trim waits for a frozen follower until that is missed. On a slow machine it may still fail, but not in haste.
+    let (log, leading) = (updates(&spec), leader(&kafka, &spec).await);
+    until("the log is open", async || log.end().await.is_ok()).await;
+    let follower = replicas(&kafka, &spec).await.0.into_iter().find(|it| it.id != leading.id).unwrap();
+    signal(follower.pid, Signal::STOP);
+    let (began, outcome) = (Instant::now(), log.trim_before(2).await);
+    let has_timed_out = outcome.is_err_and(|error| error.to_string().contains("Offset fetch error: OperationTimedOut"));
+    assert!(!has_timed_out || began.elapsed() > Duration::from_secs(10), "it gave up after {:?}", began.elapsed());
+    signal(follower.pid, Signal::CONT);
 }
 
 /// Replacing a second controller needs a majority, so it works only if the first replacement really has a vote.
