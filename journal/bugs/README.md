@@ -6,7 +6,11 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 ## Open, wholly or in part
 
 - [In the local log, one flipped bit stopped the cluster until an operator mended it, and heavier damage still can](damage-that-the-local-log-cannot-pass.md)
+- [While one replica is down, the other cannot skip what it cannot read](dead-replica-blocks-a-skip.md)
+- [A token that reserves ids takes one more source in each epoch](each-epoch-adds-a-source.md)
+- [In a Kafka that Tidewater does not run, one broker's old disk can erase the others](foreign-kafka-elects-an-old-disk.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
+- [A stranger's TLS handshakes are charged to nobody](handshakes-have-no-budget.md)
 - [A bulk import that was acknowledged into a copy of the store was missing when the original was back](import-lost-with-a-copy-of-the-store.md)
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
 - [Several machines that started with one wrong time emptied a windowed graph](machines-agree-on-a-wrong-time.md)
@@ -14,9 +18,13 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A feed's memory has no hard limit](one-batch-fills-a-feed.md)
 - [One live call ends a replay of history](one-call-ends-a-replay.md)
 - [With workers on two machines, a clock that is behind can stop inserts](one-of-two-clocks-stops-inserts.md)
+- [One slow link between two workers is never noticed](one-slow-link-is-kept.md)
 - [Rows from the middle of an imported file count twice if another has them too](rows-from-the-middle-count-twice.md)
 - [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
-- [A bit that changed in memory was served by a lone replica, could hide a subscriber in any, and could be saved as the truth](spoilt-memory-beyond-the-seals.md)
+- [An edge that changed in memory was served without end by a quiet cluster, and is still computed with for a while](spoilt-edge-is-served-until-the-next-base.md)
+- [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
+- [Of two machines, one with a copy of the store is not left out](two-machines-differ-on-the-store.md)
+- [A first import that cannot be placed is acknowledged, and may not fit](unplaceable-import-does-not-fit.md)
 - [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
 - [A writer with a feed's token, or with none, could use up the feed's ids](writer-with-a-feeds-token-closes-its-ids.md)
 
@@ -33,10 +41,12 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [After a restore, a feed of alerts sent nothing, and later went on with no gap](alerts-stop-after-a-restore.md)
 - [A cluster that was given another's store deleted that one's checkpoints](another-cluster-deletes-checkpoints.md)
 - [Another token could use up a feed's ids before it started](another-token-uses-a-feeds-ids.md)
+- [A power cut could lose the audit line of a flag that stood](audit-line-is-not-synced.md)
 - [The audit log showed a flag that never applied](audit-shows-a-flag-that-never-applied.md)
 - [The backup of an empty cluster replaced a good one](backup-replaces-a-better-one.md)
 - [With replicas, `bench` saw a writer that was not there, and 1.2M supersteps a second](bench-misreads-replicas.md)
 - [The simulator's bound on littered receipts had never been seen to fail](bound-on-receipts-never-failed.md)
+- [With tokens and a slow control log, a burst of writes waited for one renewal after another](burst-of-writes-queues-for-leases.md)
 - [A list of flags with a byte-order mark and no header lost its first number](byte-order-mark-loses-a-flag.md)
 - [`certificates` made three files that every account could read](certificates-are-readable-by-all.md)
 - [A gateway and a coordinator on one copy of the store acknowledged a chunk while the workers were away](chunk-saved-on-a-coordinators-word.md)
@@ -44,6 +54,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A gateway that started beside one machine with a wrong clock believed it](clock-is-wrong-at-the-start.md)
 - [An update with a closed id is acknowledged and dropped](closed-ids-are-dropped.md)
 - [A comma in `--dir` put Kafka's data outside that folder](comma-puts-kafka-outside-its-folder.md)
+- [A feed passed over calls that compaction had removed](compaction-removes-calls-unnoticed.md)
 - [The console found the wrong subscriber, and its alerts could mislead](console-misleads.md)
 - [Two coordinators that could not reach each other never replaced a lost majority](coordinators-apart-never-recover.md)
 - [A gateway that was cut off from the control log missed alerts after a change of replicas](cut-off-gateway-misses-alerts.md)
@@ -56,29 +67,36 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Lowering `replicas` while the kept ones were down took recovery from the last sound one](dropped-replica-does-not-recover.md)
 - [A file with another first row was counted a second time](edited-file-counts-twice.md)
 - [Batches with no updates took the leader to many times its memory limit](empty-batches-exhaust-the-leader.md)
+- [A full cluster with an empty graph refused imports and flags for good](empty-graph-refuses-an-import.md)
 - [A cluster whose graph was empty refused inserts for good](empty-graph-stays-full.md)
 - [A writer that called itself a feed could stop another token's writes](false-feed-shuts-out-a-writer.md)
 - [One worker's fast clock stopped all supersteps on Kafka](fast-clock-stops-supersteps-on-kafka.md)
 - [A feed only logged a dead letter that Kafka refused, and records that Kafka had deleted](feed-goes-on-past-lost-records.md)
+- [A feed whose name ended like a partition used up another feed's ids](feed-named-like-a-partition.md)
 - [A feed told old alerts again while the cluster went down to one replica](feed-repeats-alerts-as-replicas-are-dropped.md)
 - [A feed of alerts said `delayed` while results were up to date](feed-says-delayed-when-up-to-date.md)
 - [A file that a broker lost between its keeper's check and Kafka's start passed for a trim](file-lost-as-kafka-starts.md)
 - [On a busy machine, the first epoch began without a worker that was still starting](first-epoch-leaves-out-a-slow-starter.md)
+- [A broker that had discarded its log still counted as fit to lead, and erased the others](fitness-outlives-a-discarded-log.md)
 - [Attempts that a token did not allow left no trace](forbidden-attempts-go-unaudited.md)
 - [A Python client that was used before a fork lost writes and mixed answers](forked-python-client-shares-its-connections.md)
 - [A coordinator that woke behind a trimmed control log ended the cluster](frozen-coordinator-ends-the-cluster.md)
 - [A node that froze with the local log's lock stopped all the others](frozen-lock-holder-stops-everyone.md)
+- [While the store was out, a frozen replica delayed every write by a second](frozen-witness-delays-writes.md)
 - [One token's gaps or flags filled the memory for good](gaps-and-marks-pass-the-memory-limit.md)
 - [A gateway that was left behind by a move acknowledged writes that were never applied](gateway-left-behind.md)
 - [A gateway that was left running across a restore went on acknowledging writes into the old logs](gateway-left-running-across-a-restore.md)
 - [A gateway on an old copy of the logs acknowledged writes that were never applied](gateway-on-a-copy-of-the-log.md)
 - [A gateway on a copy of the logs answered from an older superstep than another had shown](gateway-on-a-copy-reads-the-past.md)
 - [A half-written last line was imported as a call](half-written-line-is-imported.md)
+- [A halt that began with the leader's own append outlasted the log's being put back](halt-on-the-leaders-own-append-lasts.md)
 - [A halt on a changed update log lasted if the log was put back unseen, or only beyond what its epoch began with](halt-outlasts-a-log-that-is-put-back-unseen.md)
 - [A halt on a changed update log lasted after the log was put back](halt-outlasts-a-log-that-is-put-back.md)
 - [A halt outlasted its cause, new workers, and with two replicas even a restart](halt-outlasts-its-cause.md)
+- [A feed dropped calls whose ids another writer had used, if an operator had made its mark](handed-over-mark-hides-used-ids.md)
 - [An idle gateway called itself well on a full disk](idle-gateway-calls-itself-well.md)
 - [An import was acknowledged into an unmounted share, and lost when the share came back](import-lost-with-an-unmounted-store.md)
+- [A bulk import waited for the store, though the log had a copy](import-waits-for-the-store.md)
 - [An import was taken whatever the memory limit](imports-pass-the-memory-limit.md)
 - [Without a permission on a consumer group, results were seconds late](kafka-acls-make-results-crawl.md)
 - [`kafka node` ended with a broker that gave up, and left the cluster a broker short](kafka-node-ends-with-its-broker.md)
@@ -88,15 +106,18 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A hub with over 134 million contacts crashed its owner in every epoch](largest-hub-crashes-its-worker.md)
 - [Calls that had already left the window were acknowledged without a word](late-calls-are-dropped-without-a-word.md)
 - [A keeper's order that arrived late gave a partition to a replica that was behind](late-order-elects-a-laggard.md)
+- [The receipt of a lost write was overlooked, and then deleted](late-receipts-overlooked.md)
 - [A gateway's lease on its grants did not run out while its machine was suspended](lease-outlives-a-suspension.md)
 - [The list of sources showed an analyst another token's source in `next`](list-of-sources-shows-other-names.md)
 - [Health said `running` while the log took no writes](log-that-takes-no-writes-looks-well.md)
+- [One wrong clock on a new cluster's first machine stopped inserts after the others had come](lone-machines-note-stops-inserts.md)
 - [A message between workers of over 2 GiB could never be sent](long-message-is-never-split.md)
 - [With three of four workers frozen, a new epoch took 22 s](loss-of-most-workers-is-noticed-late.md)
 - [Under `kafka node`, losing one broker in a full stop left the logs without a leader for good](lost-broker-leaves-no-leader.md)
 - [A broker that has lost the first file of a log has the others delete theirs when it leads](lost-first-segment-trims-every-replica.md)
 - [A pin that a recovery had ended was answered "try again" for ever](lost-pin-says-try-again.md)
 - [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
+- [After a replacement was started with the wrong id and stopped, the next one set about evicting a live broker](mistaken-replacement-evicts-a-live-broker.md)
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
 - [A partition that was being moved to a lost broker was never whole again](move-waits-for-a-lost-broker.md)
 - [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
@@ -132,6 +153,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A recovery could begin on too few workers to number the graph's vertices](recovery-on-few-workers-runs-out-of-slots.md)
 - [With the log trimmed, a recovery waited for ever for one object](recovery-waits-for-one-object.md)
 - [Refused batches filled the update log](refused-batches-fill-the-log.md)
+- [A chunk that the store refused to keep was copied into the log at every attempt](refused-chunk-fills-the-log.md)
 - [A feed skipped calls in a partition that had lost its end and grown again](regrown-partition-loses-calls.md)
 - [A relay could merge its senders' instalments into a frame of over 2 GiB](relay-merges-frames-past-the-limit.md)
 - [Calls in a topic that was made anew were dropped as repeats](remade-topic-drops-calls.md)
@@ -153,22 +175,25 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Logs that lost their last second, with the leader's disk, used superstep numbers again](short-rollback.md)
 - [A worker that fell silent for a moment was kept out for as long as the store was down](silent-worker-kept-out-for-a-whole-outage.md)
 - [The skip that a halt asked for was refused for good](skip-refused-for-good.md)
+- [With tokens, a node whose clock was two days behind could not join](slow-clock-refuses-certificates.md)
 - [Transfers that shared a slow link were thrown away before they ended, for ever](slow-transfers-thrown-away.md)
 - [A small overlap between two imported files counts twice](small-overlap-counts-twice.md)
 - [A token that had used up its sources could not even flag a number](sources-are-never-freed.md)
+- [A bit that changed in memory was served by a lone replica, could hide a subscriber in any, and could be saved as the truth](spoilt-memory-beyond-the-seals.md)
 - [Replicas never noticed a result that was spoilt in memory](spoilt-result-is-served-without-end.md)
 - [An old end from a deposed Kafka leader could halt the cluster](stale-end-halts-a-leader.md)
 - [An audit file that stalled took the whole gateway down](stalled-audit-stops-calls.md)
-- [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
 - [One stray quotation mark dropped the rest of a file](stray-quote-drops-rows.md)
 - [A read with no floor could be older than another gateway's earlier answer](superstep-goes-back-across-gateways.md)
 - [A fault test gave up on making its own topics](test-of-a-stale-leader-gave-up-on-its-topics.md)
 - [Two tests could not see the guards against wrong clocks being undone](tests-blind-to-the-clock-guards.md)
 - [No test saw four fixes being undone](tests-blind-to-three-store-guards-and-the-key.md)
+- [A test of `verify` could go on for ever on a starved machine](tests-of-verify-never-end-on-a-starved-machine.md)
 - [With tokens, only the first file of a first import was placed](tokens-cut-a-first-import-short.md)
 - [Training learned nothing from cleared numbers, and took the credit for them](training-ignores-cleared-numbers.md)
 - [One stray transaction in either topic ended the cluster for good](transaction-marker-halts-for-good.md)
 - [The report of `train` showed a skill that the model did not have](trial-sees-its-honest-groups.md)
+- [A trim of Kafka's log gave up after two seconds](trim-gives-up-in-haste.md)
 - [Once `trim_after` was taken out of the settings, a trimmed log counted as whole](trimmed-log-counts-as-whole.md)
 - [A cluster of another name could join a log folder](two-clusters-on-one-log.md)
 - [Two importers at once missed an overlap between a large file and a small one](two-importers-miss-an-overlap.md)
@@ -179,6 +204,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`up` took the dying nodes of a killed cluster for a running one](up-takes-dying-nodes-for-a-running-cluster.md)
 - [`verify` passed while reads gave wrong results](verify-passes-wrong-results.md)
 - [A topic that was weakened under a running cluster acknowledged updates with one copy](weakened-topic.md)
+- [A feed that might not read its topic's settings still passed over calls that compaction had removed](withheld-policy-hides-compaction.md)
 - [A worker whose folder was the store's deleted checkpoints as its own stale cache](worker-folder-is-the-store.md)
 - [One worker with a wrong log halted every replica](worker-on-another-log.md)
 - [With tokens on, any account on the machine could read the graph from a worker's port](worker-port-bypasses-tokens.md)
@@ -186,6 +212,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Three workers with one name ended every epoch](workers-with-one-name-end-every-epoch.md)
 - [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
 - [A write that was on its way as a topic's first feed started could take its ids](write-on-its-way-takes-a-new-feeds-ids.md)
+- [A write was acknowledged though nothing but the logs knew of it](write-with-no-witness.md)
 - [Writes went into a deleted file after the local log was put back](writes-into-a-replaced-file.md)
 - [Writes were acknowledged into an update log that had lost records](writes-taken-on-a-short-log.md)
 - [One flipped bit in a broker's note of where its log starts erased the log on every replica](wrong-log-start-erases-every-replica.md)
