@@ -14,8 +14,8 @@ A trim has 15 s, in the client, on its socket and in the call around it.
 
 ## Test
 
-`rides_out_the_loss_of_one_broker_after_another` now ends by freezing a follower and trimming. Without the fix it failed, as the trim gave up after 2.1 s.
+`rides_out_the_loss_of_one_broker_after_another` now ends by freezing a follower and trimming. Without the fix it failed, as the trim gave up after 2.1 s. It lets a trim fail in any other way, as a slow machine may make it.
 
 ## Cost
 
-While a follower is frozen, a trim can hold up the coordinator's other collecting for those 15 s.
+While a follower is frozen, a trim can hold up the coordinator's other collecting for those 15 s, once for each of the two logs.
