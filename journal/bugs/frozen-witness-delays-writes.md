@@ -14,7 +14,7 @@ Once one machine has the milestone, the second is waited for a quarter of a seco
 
 ## Test
 
-`a_second_keeper_is_waited_for_but_not_a_frozen_one`.
+`a_second_keeper_is_waited_for_but_not_a_frozen_one`, which was seen to fail with the old wait. The script now exits 0, with updates showing after 0.26 s.
 
 ## Cost
 
