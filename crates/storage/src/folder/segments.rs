@@ -17,6 +17,15 @@ pub(super) struct Segments {
     segment_bytes: u64,
 }
 
+/// What a search for a position came to.
+#[derive(Default)]
+struct Search {
+    /// The last segment that is known to start before it.
+    found: Option<Segment>,
+    /// Why the one after that could not be opened. It may start before the position too.
+    unreadable_next: Option<LogError>,
+}
+
 impl Segments {
     pub fn open(folder: &Path, segment_bytes: u64) -> io::Result<Self> {
         let folder = std::path::absolute(folder)?;
@@ -34,22 +43,36 @@ impl Segments {
         &self.folder
     }
 
-    /// The last segment that starts at or before a position, and whether it is the newest.
+    /// The last segment that starts before a position, and whether it is the newest.
     pub fn holding(&self, position: Position) -> Result<(Segment, bool), LogError> {
         let numbers = self.numbers()?;
-        let (mut begun, mut later) = (0, numbers.len());
-        let mut found = None;
+        let newest = *numbers.last().ok_or_else(|| self.emptied())?;
+        let Search { found, unreadable_next } = self.search(&numbers, position);
+        if let Some(error) = unreadable_next
+            && !found.as_ref().is_some_and(|segment| segment.header().is_ok_and(|it| it.mark.position >= position))
+        {
+            return Err(error);
+        }
+        let segment = found.ok_or(LogError::Trimmed(position))?;
+        let is_newest = segment.number() == newest;
+        Ok((segment, is_newest))
+    }
+
+    /// It steps over segments that cannot be opened, since nobody may need their records any more.
+    fn search(&self, numbers: &[u64], position: Position) -> Search {
+        let (mut begun, mut later, mut search) = (0, numbers.len(), Search::default());
         while begun < later {
-            let middle = begun.midpoint(later);
-            let segment = self.segment(numbers[middle])?;
-            if segment.start().position < position {
-                found = Some(segment);
-                begun = middle + 1;
-            } else {
-                later = middle;
+            let (middle, mut failure) = (begun.midpoint(later), None);
+            let readable = (middle..later).find_map(|index| {
+                let opened = self.segment(numbers[index]).map_err(|error| _ = failure.get_or_insert(error));
+                Some((index, opened.ok()?))
+            });
+            match readable.filter(|(_, segment)| segment.start().position < position) {
+                Some((index, segment)) => (begun, search.found) = (index + 1, Some(segment)),
+                None => (later, search.unreadable_next) = (middle, failure),
             }
         }
-        Ok((found.ok_or(LogError::Trimmed(position))?, begun == numbers.len()))
+        search
     }
 
     /// The newest segment, once its name is as durable as what will be written in it.
@@ -107,11 +130,12 @@ impl Segments {
     }
 
     pub fn trim_before(&self, position: Position) -> Result<(), LogError> {
-        for pair in self.numbers()?.windows(2) {
-            if self.segment(pair[1])?.start().position >= position {
-                break;
-            }
-            match fs::remove_file(self.path(pair[0])) {
+        let numbers = self.numbers()?;
+        // One that cannot be opened goes once a later one shows that it has ended.
+        let readable = numbers.iter().filter_map(|&number| self.segment(number).ok());
+        let Some(first_kept) = readable.take_while(|it| it.start().position < position).last() else { return Ok(()) };
+        for &number in numbers.iter().take_while(|&&number| number < first_kept.number()) {
+            match fs::remove_file(self.path(number)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(unavailable(&self.folder, &error)),
                 _ => {}
             }
@@ -134,8 +158,12 @@ impl Segments {
     }
 
     fn newest(&self) -> Result<Segment, LogError> {
-        let gone = || LogError::Untrustworthy(format!("{} has been emptied", self.folder.display()));
-        self.segment(self.numbers()?.pop().ok_or_else(gone)?)
+        self.segment(self.numbers()?.pop().ok_or_else(|| self.emptied())?)
+    }
+
+    /// No trim takes the newest segment.
+    fn emptied(&self) -> LogError {
+        LogError::Untrustworthy(format!("{} has been emptied", self.folder.display()))
     }
 
     fn is_newest(&self, segment: &Segment) -> Result<bool, LogError> {

@@ -348,6 +348,40 @@ async fn writers_may_be_frozen_at_any_moment() {
 }
 
 #[tokio::test]
+async fn a_damaged_header_stops_only_the_readers_of_its_segment_and_is_trimmed_away() {
+    for damaged in 0..6 {
+        let folder = tempfile::tempdir().unwrap();
+        let log = open(folder.path(), 48);
+        let entries = fill(&*log, 14).await;
+        let (paths, first) = (segments(folder.path()), 2 * damaged);
+        assert_eq!(paths.len(), 7);
+        edit(&paths[damaged], |bytes| bytes[..HEADER_BYTES].fill(0));
+        for (index, entry) in entries.iter().enumerate() {
+            let outcome = log.read_after(entry.position - 1).next().await;
+            if (first..first + 2).contains(&index) {
+                assert!(outcome.unwrap_err().to_string().contains("its header is damaged"));
+            } else {
+                assert_eq!(outcome.as_ref(), Ok(entry), "with segment {damaged} damaged");
+            }
+        }
+        log.trim_before(first as u64 + 2).await.unwrap();
+        assert!(paths[damaged].exists(), "its last record is still wanted");
+        log.trim_before(14).await.unwrap();
+        assert_eq!(segments(folder.path()), paths[6..]);
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_folder_is_not_taken_for_a_trimmed_log() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = open(folder.path(), 50);
+    fill(&*log, 1).await;
+    fs::remove_file(&segments(folder.path())[0]).unwrap();
+    let outcome = log.read_after(0).next().await;
+    assert!(matches!(outcome, Err(LogError::Untrustworthy(_))), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn damage_stops_only_the_readers_that_want_the_damaged_record() {
     let folder = tempfile::tempdir().unwrap();
     let entries = fill(&*open(folder.path(), 1 << 20), 9).await;
