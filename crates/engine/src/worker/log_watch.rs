@@ -47,6 +47,13 @@ pub(super) async fn await_change(host: &Host, applied: Position, known: Position
     }
 }
 
+/// Waits until a log that did not hold `position` reads from there as far as is `known`. No trim is ever undone, but
+/// files that have been moved away look just like one.
+pub(super) async fn await_return(host: &Host, position: Position, known: Position) {
+    let first = position.min(known);
+    await_change(host, first, known, Flaw::Lacks(Stretch::empty(first.saturating_sub(1), 0))).await;
+}
+
 /// Whether the log passes the test that it failed, and refuses no record from there, or from `start`, to its end.
 async fn is_gone(host: &Host, flaw: Flaw, start: Stretch) -> bool {
     let (passes, tested) = match flaw {

@@ -272,13 +272,17 @@ impl Worker {
             }
         }
         state.status.give_up(&epoch, &error);
-        if let EpochError::LogChanged(_, flaw) = error {
-            let applied = state.versions.cutoff().filter(|_| state.versions.has_completed_in(epoch.number));
-            // Writes may have been noted since the epoch began, and other replicas have gone on.
-            let known = connect(&state.host).await.map_or(known, |control| control.read(known_end));
-            log_watch::await_change(&host, applied.unwrap_or(saved), known, flaw).await;
-            state.status.note_regained_object(&epoch);
+        // Writes may have been noted since the epoch began, and other replicas have gone on.
+        let known = async { connect(&state.host).await.map_or(known, |control| control.read(known_end)) };
+        match error {
+            EpochError::LogChanged(_, flaw) => {
+                let applied = state.versions.cutoff().filter(|_| state.versions.has_completed_in(epoch.number));
+                log_watch::await_change(&host, applied.unwrap_or(saved), known.await, flaw).await;
+            }
+            EpochError::Trimmed(position) => log_watch::await_return(&host, position, known.await).await,
+            _ => return,
         }
+        state.status.note_regained_object(&epoch);
     }
 }
 

@@ -10,6 +10,7 @@ use tidewater_client::{Client, Wanted};
 use tidewater_engine::{ControlRecord, ControlState};
 use tidewater_harness::{Node, PATIENCE, Ports, Process, await_page, wait_for};
 use tidewater_host::Log;
+use tidewater_model::Record;
 use tidewater_storage::FolderLog;
 use tokio::runtime::Handle;
 
@@ -273,5 +274,31 @@ async fn a_halt_on_a_damaged_update_log_ends_when_the_log_is_put_back() {
     await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/readyz", "the cluster has halted");
 
     set_last_byte(0).unwrap();
+    extend_and_check(&site.client(), 1).await;
+}
+
+/// To a reader, that looks just like a trim.
+#[tokio::test]
+async fn a_halt_on_the_update_logs_missing_files_ends_when_they_are_put_back() {
+    let site = Site::new("");
+    let (_others, first) = ([site.start(&["gateway"]), site.start(&["coordinator"])], site.start(&["worker"]));
+    extend_and_check(&site.client(), 0).await;
+    drop(first);
+
+    // While the newest file is locked, an append starts another, which no checkpoint can have reached.
+    let folder = site.folder.path().join("log/updates");
+    let paths = std::fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
+    let old = Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|it| it == "log")));
+    let newest = std::fs::File::open(old.iter().max().unwrap()).unwrap();
+    newest.lock().unwrap();
+    let log = FolderLog::open(&folder, &Handle::current()).unwrap();
+    let appending = async { while log.append(Record::Advance(0).encode()).await.is_err() {} };
+    tokio::time::timeout(PATIENCE, appending).await.unwrap();
+    drop(newest);
+    old.iter().for_each(|path| std::fs::rename(path, path.with_extension("away")).unwrap());
+    let _second = site.start(&["worker"]);
+    await_page(&format!("127.0.0.1:{}", site.ports.at(0)), "/readyz", "the log no longer holds position");
+
+    old.iter().for_each(|path| std::fs::rename(path.with_extension("away"), path).unwrap());
     extend_and_check(&site.client(), 1).await;
 }
