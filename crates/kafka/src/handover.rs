@@ -7,6 +7,8 @@
 //! Kafka refuses that unless the partition and the broker are still exactly as they were seen. When the usher is fenced
 //! again, the chosen one is all that is left.
 
+use std::time::{Duration, Instant};
+
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
     AlterPartitionRequest, BrokerHeartbeatRequest, BrokerRegistrationRequest, alter_partition_request as alter,
@@ -17,6 +19,36 @@ use uuid::Uuid;
 use crate::Error;
 use crate::admin::{Quorum, accepted};
 use crate::metadata::{Follower, Image, PartitionState};
+use crate::repair::LOST_KEY;
+
+/// A [`Standoff`] ends after this many attempts, if they have also taken this long.
+const STANDOFF_ATTEMPTS: u32 = 10;
+const STANDOFF_LIMIT: Duration = Duration::from_secs(30);
+
+/// The attempts to hand one partition over in the name of one process.
+///
+/// A process that is loading its logs keeps asking to stay fenced, which undoes any attempt that is slower. If it hangs
+/// there, so may its keeper, and Kafka lets no placeholder displace it. It can only be unregistered.
+#[derive(Default)]
+pub(crate) struct Standoff {
+    /// The process's epoch, and the time of the first attempt.
+    began: Option<(i64, Instant)>,
+    attempts: u32,
+}
+
+impl Standoff {
+    /// Counts the attempt that is about to be made, and names the usher if that must be unregistered first.
+    pub fn attempt(&mut self, image: &Image, vacant: &PartitionState, now: Instant) -> Option<i32> {
+        let usher = usher(vacant).filter(|&id| image.is_registered(id) && !image.is_placeholder(id))?;
+        let epoch = image.broker_epoch(usher);
+        let Some((_, began)) = self.began.filter(|&(earlier, _)| earlier == epoch) else {
+            *self = Self { began: Some((epoch, now)), attempts: 1 };
+            return None;
+        };
+        self.attempts += 1;
+        (self.attempts > STANDOFF_ATTEMPTS && now - began > STANDOFF_LIMIT).then_some(usher)
+    }
+}
 
 /// Whether a placeholder keeps its broker among the eligible. Each is also half of the placeholder's identity.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,7 +70,7 @@ pub(crate) fn hand_over(
         // Kafka waits for an eligible broker even if the partition has been moved away from it.
         return vacant.eligible.iter().try_for_each(|&id| forfeit(quorum, metadata, id)).map(|()| Vec::new());
     };
-    let was_registered = metadata.image.is_registered(usher);
+    let was_forgotten = is_forgotten(&metadata.image, usher);
     // Where one copy is enough, an usher that woke just then could have records acknowledged.
     let may_act_alone = metadata.image.copies(vacant) == 1 && !metadata.image.is_placeholder(usher);
     if may_act_alone || !metadata.image.could_lead(usher, vacant) {
@@ -57,7 +89,7 @@ pub(crate) fn hand_over(
         declare_in_sync(quorum, image, &Vec::from_iter(led), usher, heir)
     });
     heartbeat(metadata, true)?;
-    if !was_registered {
+    if was_forgotten {
         quorum.unregister(usher)?;
     }
     outcome
@@ -66,9 +98,14 @@ pub(crate) fn hand_over(
 /// Has Kafka forget that a broker which is not running was eligible, as it would when that returned from a crash.
 /// From then on it can be nobody's usher unless it was the last leader, and so cannot become the last leader.
 pub(crate) fn forfeit(quorum: &Quorum, metadata: &mut Follower, broker: i32) -> Result<(), Error> {
-    let was_registered = metadata.image.is_registered(broker);
+    let was_forgotten = is_forgotten(&metadata.image, broker);
     register_placeholder(quorum, metadata, broker, Eligibility::Forfeited)?;
-    if was_registered { Ok(()) } else { quorum.unregister(broker) }
+    if was_forgotten { quorum.unregister(broker) } else { Ok(()) }
+}
+
+/// Whether a broker has been replaced and unregistered, so that no placeholder may be left for it.
+fn is_forgotten(image: &Image, broker: i32) -> bool {
+    !image.is_registered(broker) && image.note(broker, LOST_KEY).is_some()
 }
 
 /// A replica that Kafka would elect if it were alive. The last leader is best, since the usher becomes that.
@@ -148,5 +185,21 @@ mod tests {
         assert_eq!(usher(&[3, 9], 2), Some(3));
         assert_eq!(usher(&[], 2), Some(2));
         assert_eq!(usher(&[9], 2), None);
+    }
+
+    #[test]
+    fn an_usher_is_unregistered_only_after_many_attempts_and_a_long_time_with_one_process() {
+        let vacant = PartitionState { replicas: vec![1, 2], last_leader: vec![2], ..PartitionState::default() };
+        let (mut image, mut standoff, began) = (Image::default(), Standoff::default(), Instant::now());
+        let mut attempt =
+            |image: &Image, seconds| standoff.attempt(image, &vacant, began + Duration::from_secs(seconds));
+        image.enter(2, 10, true);
+        assert!((0..=30).all(|seconds| attempt(&image, seconds).is_none()));
+        assert_eq!(attempt(&image, 31), Some(2));
+        image.enter(2, 11, true);
+        assert!((1..=10).all(|minutes| attempt(&image, minutes * 60).is_none()));
+        assert_eq!(attempt(&image, 660), Some(2));
+        image.enter(2, 12, false);
+        assert!((12..99).all(|minutes| attempt(&image, minutes * 60).is_none()));
     }
 }

@@ -20,6 +20,7 @@ use super::testimony::Testimony;
 use super::{Damage, Duty, Post, Restart};
 use crate::admin::Quorum;
 use crate::election::{Evidence, Fitness, Replica, fitness};
+use crate::handover::Standoff;
 use crate::history::History;
 use crate::metadata::{Follower, Image, PartitionState};
 use crate::{Error, Process, REPLICAS_SYNCED_MIN, at, handover, inventory, repair};
@@ -52,6 +53,7 @@ struct Vacancy {
     fitness: Fitness,
     /// The most replicas that have posted at once, and since when.
     heard: (usize, Instant),
+    standoff: Standoff,
 }
 
 pub(super) struct Broker {
@@ -149,7 +151,7 @@ impl Duty for Broker {
             return Ok(None);
         }
         self.judge(post, &quorum)?;
-        self.elect(post, &quorum)?;
+        self.elect(post, &quorum, Instant::now())?;
         self.deny_loss(&quorum)?;
 
         let image = &self.metadata.image;
@@ -234,6 +236,11 @@ impl Broker {
         let image = &self.metadata.image;
         if self.admitted.is_some_and(|since| image.is_displaced(self.id, since)) {
             return Some("it was taken for absent, and Kafka does not register twice".into());
+        }
+        // That order names no epoch, so it may have been meant for an earlier process.
+        let is_replaced = image.note(self.id, repair::LOST_KEY).is_some() && image.held_by(self.id).next().is_none();
+        if !is_replaced && self.admitted.is_some_and(|since| image.is_unregistered(self.id, since)) {
+            return Some("it was unregistered, and Kafka does not register twice".into());
         }
         let is_wanted = image.held_by(self.id).any(|it| self.vacancy(it).is_some_and(Vacancy::may_lead));
         if is_wanted && image.note(self.id, START_KEY) != Some(&self.token) {
@@ -361,18 +368,30 @@ impl Broker {
     }
 
     /// Has this broker elected in a partition that it may lead, and in any others that have the same usher.
-    fn elect(&mut self, post: &Post, quorum: &Quorum) -> Result<(), Error> {
-        let (id, token, vacancies) = (self.id, &self.token, &self.vacancies);
-        let is_fit = |image: &Image, partition: &PartitionState| {
+    fn elect(&mut self, post: &Post, quorum: &Quorum, now: Instant) -> Result<(), Error> {
+        let (id, token) = (self.id, &self.token);
+        let is_fit = |vacancies: &BTreeMap<String, Vacancy>, image: &Image, partition: &PartitionState| {
             let vacancy = vacancies.get(&outline_key(partition)).filter(|vacancy| vacancy.lull == partition.lull);
             // Another machine may have been given this id, and another disk, during a pause.
             let is_own = image.note(id, START_KEY) == Some(token);
             vacancy.is_some_and(Vacancy::may_lead) && is_own && image.could_lead(id, partition)
         };
         let image = &self.metadata.image;
-        let Some(vacant) = image.held_by(id).find(|it| it.leader < 0 && is_fit(image, it)).cloned() else {
+        let Some(vacant) = image.held_by(id).find(|it| it.leader < 0 && is_fit(&self.vacancies, image, it)).cloned()
+        else {
             return Ok(());
         };
+        let vacancy = self.vacancies.get_mut(&outline_key(&vacant));
+        if let Some(usher) = vacancy.and_then(|vacancy| vacancy.standoff.attempt(image, &vacant, now)) {
+            tracing::warn!(
+                "{}: broker {usher} neither leads {} nor lets it, so it is unregistered",
+                post.name(),
+                vacant.name()
+            );
+            quorum.unregister(usher)?;
+            self.metadata.catch_up(quorum)?;
+        }
+        let is_fit = |image: &Image, partition: &PartitionState| is_fit(&self.vacancies, image, partition);
         for name in handover::hand_over(quorum, &mut self.metadata, &vacant, id, is_fit)? {
             tracing::info!("{name} had no leader; {} is fit to lead, and has been elected", post.name());
         }
@@ -382,7 +401,8 @@ impl Broker {
 
 impl Vacancy {
     fn new(partition: &PartitionState, outline: Outline) -> Self {
-        Self { lull: partition.lull, outline, fitness: Fitness::Unproven, heard: (0, Instant::now()) }
+        let (heard, standoff) = ((0, Instant::now()), Standoff::default());
+        Self { lull: partition.lull, outline, fitness: Fitness::Unproven, heard, standoff }
     }
 
     /// What was shown of one log says nothing of another.
@@ -440,7 +460,8 @@ fn replicas(image: &Image, partition: &PartitionState) -> Vec<Replica> {
         let posted = image.note(id, &key).and_then(|text| serde_json::from_str::<Outline>(text).ok());
         let evidence = match posted.filter(|outline| outline.epoch == partition.epoch) {
             Some(outline) => outline.log.map_or(Evidence::Lost, Evidence::Log),
-            None if image.note(id, repair::LOST_KEY).is_some() || !image.is_registered(id) => Evidence::Lost,
+            // One that is merely unregistered may return with all that it had.
+            None if image.note(id, repair::LOST_KEY).is_some() => Evidence::Lost,
             None => Evidence::Awaited,
         };
         Replica { id, evidence, is_eligible: partition.eligible.contains(&id) }
@@ -465,51 +486,4 @@ fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::admin::Controllers;
-    use crate::keeper::Mandate;
-    use crate::wire::Wire;
-    use crate::{Jars, Node, segments};
-
-    fn fit(partition: &PartitionState, log: History) -> Vacancy {
-        Vacancy { fitness: Fitness::Best, ..Vacancy::new(partition, Outline { epoch: 1, log: Some(log) }) }
-    }
-
-    #[test]
-    fn a_broker_stays_fit_only_while_its_log_stays_the_same() {
-        let log = |end| History { epoch_ends: [(1, end)].into(), start: 0 };
-        let mut vacancy = fit(&PartitionState::default(), log(9));
-        vacancy.note(Some(log(9)));
-        assert!(vacancy.may_lead());
-        vacancy.note(Some(log(4)));
-        assert!(!vacancy.may_lead());
-    }
-
-    #[test]
-    fn a_broker_that_discards_its_log_under_a_lone_leader_is_fit_no_more() {
-        let top = tempfile::tempdir().unwrap();
-        let (folder, log) = (top.path().to_owned(), top.path().join("data/calls-0"));
-        let (cluster, host, controllers, settings) = Default::default();
-        let mut post = Post {
-            node: Node { cluster, controllers, id: 1, host, port: 1, folder, settings },
-            jars: Jars::none(),
-            mandate: Mandate::default(),
-            controllers: Controllers::new(Wire::default(), Vec::new()),
-            shared: Default::default(),
-            damage: Damage::None,
-            is_afresh: false,
-        };
-        fs::create_dir_all(&log).unwrap();
-        // Its first segment has gone.
-        segments::tests::write(&log, 3, &[1; 3]);
-        let (topic, replicas, in_sync) = ("calls".into(), vec![1, 2, 3, 4], vec![2]);
-        let partition = PartitionState { topic, leader: 2, replicas, in_sync, ..PartitionState::default() };
-        let mut broker = Broker::new(&mut post);
-        broker.vacancies.insert(outline_key(&partition), fit(&partition, History::default()));
-        broker.metadata.image = Image::of(partition);
-
-        broker.discard_incomplete(&post).unwrap();
-        assert!(!log.exists() && !broker.vacancies.values().any(Vacancy::may_lead));
-    }
-}
+mod tests;

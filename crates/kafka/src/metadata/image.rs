@@ -31,7 +31,11 @@ pub(crate) struct Image {
     pub revision: u64,
     /// What the broker that registered last supports: each feature's name, and its lowest and highest level.
     pub features: Vec<(String, i16, i16)>,
+    /// If it began with a snapshot, the offset after that. A snapshot does not say who was unregistered.
+    pub(super) snapshot_end: i64,
     brokers: BTreeMap<i32, Registration>,
+    /// For each broker that has been unregistered, the epoch of its last process, or a later one.
+    unregistered: BTreeMap<i32, i64>,
     topics: BTreeMap<Uuid, String>,
     partitions: BTreeMap<(Uuid, i32), PartitionState>,
     /// By the kind of their owner, its name, and their key.
@@ -48,6 +52,12 @@ struct Registration {
     disks: Vec<Uuid>,
     /// If it is a placeholder, which has no address, the epoch of the last process that it displaced, or a later one.
     displaced: Option<i64>,
+}
+
+impl Registration {
+    fn process_epoch(&self) -> i64 {
+        self.displaced.unwrap_or(self.epoch)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -105,6 +115,26 @@ impl Image {
         Self { settings, partitions: [((partition.topic_id, partition.index), partition)].into(), ..Self::default() }
     }
 
+    /// Applies the record with which a process registers, or a placeholder. It is not alive, and supports no feature.
+    #[cfg(test)]
+    pub fn enter(&mut self, broker: i32, epoch: i64, is_process: bool) {
+        let listeners: &[u8] = if is_process { &[2, 1, 1, 0, 0, 0, 0, 0] } else { &[1] };
+        let (kind, rest) = ([1, REGISTER_BROKER as u8, 0], [1, 0, 1, 0]);
+        self.apply(&[&kind[..], &broker.to_be_bytes(), &[0; 16], &epoch.to_be_bytes(), listeners, &rest].concat())
+            .unwrap();
+    }
+
+    /// Applies the record with which a broker is unregistered.
+    #[cfg(test)]
+    pub fn remove(&mut self, broker: i32) {
+        self.apply(&[&[1, UNREGISTER_BROKER as u8, 0][..], &broker.to_be_bytes()].concat()).unwrap();
+    }
+
+    #[cfg(test)]
+    pub fn set_note(&mut self, broker: i32, key: &str, note: &str) {
+        self.settings.insert((BROKER_SETTINGS, String::new(), note_key(broker, key)), note.into());
+    }
+
     pub fn is_registered(&self, broker: i32) -> bool {
         self.brokers.contains_key(&broker)
     }
@@ -139,6 +169,12 @@ impl Image {
     /// Whether a placeholder has displaced a process that registered at or after this offset of the controllers' log.
     pub fn is_displaced(&self, broker: i32, since: i64) -> bool {
         self.brokers.get(&broker).and_then(|it| it.displaced).is_some_and(|epoch| epoch >= since)
+    }
+
+    /// Whether a process that registered at or after this offset may have been unregistered, with none in its place.
+    pub fn is_unregistered(&self, broker: i32, since: i64) -> bool {
+        let epoch = self.unregistered.get(&broker).copied().unwrap_or(self.snapshot_end - 1);
+        !self.is_registered(broker) && epoch >= since
     }
 
     /// Those on which Kafka expects a broker's replicas.
@@ -188,7 +224,10 @@ impl Image {
         let (_frame, kind, version) = (record.varint()?, record.varint()?, record.varint()?);
         match kind {
             REGISTER_BROKER => self.register(record, version)?,
-            UNREGISTER_BROKER => _ = self.brokers.remove(&record.int()?),
+            UNREGISTER_BROKER => {
+                let gone = self.brokers.remove_entry(&record.int()?);
+                self.unregistered.extend(gone.map(|(id, registration)| (id, registration.process_epoch())));
+            }
             FENCE_BROKER | UNFENCE_BROKER => self.brokers.get_mut(&record.int()?)?.is_alive = kind == UNFENCE_BROKER,
             BROKER_CHANGE => self.change_broker(record)?,
             TOPIC => {
@@ -230,7 +269,7 @@ impl Image {
         }
         let (_rack, is_alive, is_leaving) = (record.text()?, record.byte()? == 0, version >= 1 && record.byte()? != 0);
         let disks = record.tagged()?.get_mut(&0).and_then(Fields::uuids).unwrap_or_default();
-        let before = self.brokers.get(&id).map_or(epoch, |before| before.displaced.unwrap_or(before.epoch));
+        let before = self.brokers.get(&id).map_or(epoch, Registration::process_epoch);
         let displaced = (listeners == 0).then_some(before);
         self.brokers.insert(id, Registration { epoch, is_alive, is_leaving, disks, displaced });
         Some(())

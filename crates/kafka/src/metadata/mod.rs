@@ -80,6 +80,7 @@ impl Follower {
             bytes.extend_from_slice(&part.unaligned_records);
             if bytes.len() as i64 >= part.size {
                 let mut image = Image::default();
+                image.snapshot_end = end;
                 apply(&mut image, bytes.freeze(), i64::MAX)?;
                 (self.image, self.reach) = (image, (epoch, end));
                 return Ok(());
