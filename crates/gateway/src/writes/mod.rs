@@ -8,6 +8,8 @@ mod admission;
 mod declared;
 mod grants;
 mod handovers;
+#[cfg(test)]
+mod open_bug;
 mod reserved;
 mod room;
 mod unlogged;
