@@ -80,7 +80,7 @@ of 6 s over HTTPS, at 20,000 updates and 1,000 reads a second, with the reader o
 In every run, no write was refused and no other client's read was missed. Point reads hurt most, because they are served at full priority on both gateways and workers.
 Where cores are short, lower `token_request_rate`. The 393 ms came with a median of 12 ms, so it was a brief stall. Suspecting the reader's opening burst
 of connections, we lengthened the gateway's queue of unaccepted ones to 4,096 for the last three runs of `all` and the last two of `reads`. The machine was by then too busy to say whether that helped.
-TLS handshakes are charged to nobody, since they come before the token.
+TLS handshakes come before the token, and were charged to nobody until [addresses took turns at them](bugs/handshakes-have-no-budget.md).
 
 ## On a quiet machine
 

@@ -1,4 +1,4 @@
-# A stranger's TLS handshakes are charged to nobody
+# A stranger's TLS handshakes were charged to nobody
 
 ## How it showed
 
@@ -6,17 +6,23 @@ The documents admitted it. In `handshakes_have_no_budget`, a caller with no toke
 
 ## Cause
 
-Budgets are charged for requests, and a handshake comes before the first.
+Budgets were charged for requests, and a handshake comes before the first.
 
-## What was tried
+## Fix
 
-Nothing was built. Only the address is known by then. Behind a load balancer all callers have one, so a rate for each address would let the stranger hold up everybody's new connections, and the probes of health,
-far more cheaply than it can now. The load balancer can tell them apart.
+A gateway with tokens reads a caller's greeting, and then waits for a turn before it answers (`budget/handshakes.rs`). It answers 500 a second for each of its cores. Each address has one place in that queue, so a newcomer waits
+for one handshake of each other address, however many they have sent. An address also has a rate of its own, of 500 a second.
+
+Behind a load balancer all callers have one address, and that rate would let a stranger hold up everybody's new connections cheaply. So it is waived while any connection from the address has shown a token. The gateway's total still holds.
 
 ## Test
 
-The script exits 1.
+`security::a_stranger_who_repeats_a_tls_greeting_is_answered_500_times_a_second_at_most`, which without the fix had 600 answered in 0.18 s. Unit tests cover the turns and the waiver.
+The script exits 0: 506 handshakes a second took 0.48 cores, where 2,024 had taken 1.11 just then without the fix.
 
 ## Cost
 
-None.
+Callers who share a flooding address wait behind it for new connections, and so do probes of health from there. No gateway can tell them apart before the handshake. That now begins at 500 greetings a second for each core,
+or 500 in all if no token is connected from the address. Before, it began when the cores were used up, at about 1,800 each, and open connections suffered too.
+
+Handshakes are counted and not timed, so a large RSA key takes a greater share of the cores. Accepting a connection and reading its greeting are still charged to nobody.

@@ -4,6 +4,7 @@
 //! the oldest from the address that has most is evicted. So silent connections shut nobody out, even behind a load
 //! balancer that gives all callers one address. With a token, a connection moves to that token's budget.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -18,11 +19,16 @@ use crate::refusal::Refusal;
 
 /// A gateway's connections.
 #[derive(Default)]
-pub struct Connections(Arc<Mutex<AnonymousConnections>>);
+pub struct Connections {
+    anonymous: Arc<Mutex<AnonymousConnections>>,
+    /// How many each address has that are not anonymous.
+    known: Arc<Mutex<HashMap<IpAddr, usize>>>,
+}
 
 /// One connection's entry, until it is dropped.
 pub struct Connection {
     anonymous: Arc<Mutex<AnonymousConnections>>,
+    known: Arc<Mutex<HashMap<IpAddr, usize>>>,
     address: IpAddr,
     number: u64,
     closing: Arc<Notify>,
@@ -42,7 +48,7 @@ struct AnonymousConnections {
 
 impl Connections {
     pub fn admit(&self, address: IpAddr) -> Connection {
-        let (mut anonymous, closing) = (self.0.lock(), Arc::<Notify>::default());
+        let (mut anonymous, closing) = (self.anonymous.lock(), Arc::<Notify>::default());
         if anonymous.count >= ANONYMOUS_CONNECTIONS_MAX {
             anonymous.close_one();
         }
@@ -50,7 +56,8 @@ impl Connections {
         let number = anonymous.arrivals;
         anonymous.change(address, |connections| connections.insert(number, closing.clone()));
         Connection {
-            anonymous: self.0.clone(),
+            anonymous: self.anonymous.clone(),
+            known: self.known.clone(),
             address,
             number,
             closing,
@@ -61,7 +68,7 @@ impl Connections {
 
     /// Closes an anonymous connection, if there is one.
     pub fn evict_anonymous(&self) {
-        self.0.lock().close_one();
+        self.anonymous.lock().close_one();
     }
 }
 
@@ -90,10 +97,18 @@ impl Connection {
     pub fn assign(&self, account: &Account) -> Result<(), Refusal> {
         let (mut lease, holder) = (self.lease.lock(), account.holder());
         if !matches!(holder, Holder::Anonymous(_)) && lease.as_ref().is_none_or(|(present, _)| present != holder) {
-            *lease = Some((holder.clone(), account.take(Resource::Connections, 1)?));
+            let earlier = lease.replace((holder.clone(), account.take(Resource::Connections, 1)?));
+            if earlier.is_none() {
+                *self.known.lock().entry(self.address).or_default() += 1;
+            }
             self.leave_anonymous();
         }
         Ok(())
+    }
+
+    /// Whether any open connection from its address has shown a token.
+    pub fn shares_address_with_a_token(&self) -> bool {
+        self.known.lock().contains_key(&self.address)
     }
 
     pub fn close(&self) {
@@ -127,6 +142,14 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.leave_anonymous();
+        if self.lease.get_mut().is_some()
+            && let Entry::Occupied(mut count) = self.known.lock().entry(self.address)
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
     }
 }
 
@@ -154,7 +177,7 @@ mod tests {
         let (old, new) = many.split_at(2 * ANONYMOUS_CONNECTIONS_MAX + 1);
         assert!(old.iter().all(is_closed) && !new.iter().any(is_closed));
         drop((many, elsewhere));
-        assert!(connections.0.lock().by_address.is_empty() && connections.0.lock().by_count.is_empty());
+        assert!(connections.anonymous.lock().by_address.is_empty() && connections.anonymous.lock().by_count.is_empty());
     }
 
     #[test]
@@ -167,6 +190,21 @@ mod tests {
         assert!(!is_closed(&connection));
         latest.set(()).unwrap();
         assert!(is_closed(&connection));
+    }
+
+    #[test]
+    fn an_address_has_a_token_until_the_last_connection_that_showed_one_is_closed() {
+        let (connections, budgets) = (Connections::default(), Budgets::new(TOKEN_REQUEST_RATE));
+        let [stranger, first, second, elsewhere] = [1, 1, 1, 2].map(|it| connections.admit([10, 0, 0, it].into()));
+        stranger.assign(&budgets.account(Holder::Anonymous(stranger.address))).unwrap();
+        assert!(!stranger.shares_address_with_a_token());
+        for (connection, name) in [(&first, "feed"), (&second, "feed"), (&second, "reader")] {
+            connection.assign(&budgets.account(Holder::Token(name.into()))).unwrap();
+        }
+        drop(first);
+        assert!(stranger.shares_address_with_a_token() && !elsewhere.shares_address_with_a_token());
+        drop(second);
+        assert!(!stranger.shares_address_with_a_token());
     }
 
     #[test]

@@ -132,7 +132,7 @@ impl Gateway {
         tokio::select! {
             failure = self.state.follow_cluster(admission) => failure,
             never = self.state.security().run() => match never {},
-            never = server::serve(listener, self.tls.clone(), router) => match never {},
+            never = server::serve(listener, self.tls.clone(), self.state.security(), router) => match never {},
         }
     }
 }

@@ -86,6 +86,9 @@ pub const ANSWER_BYTES_PER_REQUEST: usize = 4 << 10;
 pub const REQUESTS_PER_REFUSAL: u32 = 60;
 /// What a request costs of the time of an address that shows no token, which makes 2,000 a second.
 pub const ANONYMOUS_REQUEST_COST: Duration = Duration::from_micros(500);
+/// What a TLS handshake costs of its address's time, which makes 500 a second, and of one of the gateway's cores. It takes
+/// a quarter to a half of this, with the keys of `tidewater certificates`.
+pub const HANDSHAKE_COST: Duration = Duration::from_millis(2);
 /// What opening a feed of alerts costs: every worker may have to search all the changes that it remembers.
 pub const FEED_COST: Duration = Duration::from_millis(50);
 /// What a new pin costs besides the work that is done with it: supersteps must copy each page that they change.

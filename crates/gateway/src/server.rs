@@ -12,17 +12,24 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::server::Acceptor;
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
 use tower_layer::Layer;
 
 use crate::connections::{Connection, Connections};
 use crate::limits::{HEAD_BYTES_MAX, HEAD_LIMIT, SEND_STALL_LIMIT};
+use crate::security::Security;
 
 /// Where a request came from.
 #[derive(Clone, Copy)]
 pub struct Peer(pub IpAddr);
 
-pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) -> Infallible {
+pub async fn serve(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    security: &Arc<Security>,
+    router: Router,
+) -> Infallible {
     let connections = Connections::default();
     loop {
         let (stream, peer) = match listener.accept().await {
@@ -36,9 +43,10 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, router: Rout
             }
         };
         let (connection, tls, router) = (Arc::new(connections.admit(peer)), tls.clone(), router.clone());
+        let security = security.clone();
         tokio::spawn(async move {
             tokio::select! {
-                () = serve_connection(stream, Peer(peer), connection.clone(), tls, router) => {}
+                () = serve_connection(stream, Peer(peer), connection.clone(), tls, &security, router) => {}
                 () = connection.closed() => {}
             }
         });
@@ -50,6 +58,7 @@ async fn serve_connection(
     peer: Peer,
     connection: Arc<Connection>,
     tls: Option<TlsAcceptor>,
+    security: &Security,
     router: Router,
 ) {
     stream.set_nodelay(true).ok();
@@ -59,7 +68,13 @@ async fn serve_connection(
     match tls {
         None => serve_http(stream, peer, connection, router).await,
         Some(tls) => {
-            if let Ok(Ok(stream)) = tokio::time::timeout(HEAD_LIMIT, tls.accept(stream)).await {
+            let handshake = async {
+                // The turn comes after the greeting, or a caller could save up turns and spend them all at once.
+                let greeted = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+                security.admit_handshake(peer.0, &connection).await;
+                greeted.into_stream(tls.config().clone()).await
+            };
+            if let Ok(Ok(stream)) = tokio::time::timeout(HEAD_LIMIT, handshake).await {
                 serve_http(stream, peer, connection, router).await;
             }
         }

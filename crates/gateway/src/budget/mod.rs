@@ -5,6 +5,7 @@
 //! uses up (the time of the gateway and the workers) is charged to a [`RateLimiter`], which makes the token's next
 //! request wait. Whatever it leaves behind for ever is taken from an [`Allowance`].
 
+mod handshakes;
 mod limiter;
 mod meter;
 
@@ -18,6 +19,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use self::handshakes::AddressHandshakes;
+pub use self::handshakes::Handshakes;
 pub use self::limiter::RateLimiter;
 use self::meter::Unread;
 pub use self::meter::meter;
@@ -57,6 +60,8 @@ pub struct Account {
     pub scans: RateLimiter,
     /// Likewise the bytes that it sends, and the checking of them.
     pub uploads: RateLimiter,
+    /// Only an address has any.
+    handshakes: AddressHandshakes,
     /// By [`Allowance`].
     allowances: [RateLimiter; Allowance::ALL.len()],
 }
@@ -90,6 +95,7 @@ impl Budgets {
                 requests: RateLimiter::new(!is_trusted),
                 scans: RateLimiter::new(!is_trusted),
                 uploads: RateLimiter::new(!is_trusted),
+                handshakes: AddressHandshakes::new(),
                 allowances: Allowance::ALL.map(|_| RateLimiter::new(!is_trusted)),
             })
         };
@@ -100,8 +106,9 @@ impl Budgets {
     pub fn forget_idle(&self) {
         self.accounts.lock().retain(|_, account| {
             let is_held = Arc::strong_count(account) > 1 || account.share.iter().any(|it| Arc::strong_count(it) > 1);
-            let mut limiters =
-                [&account.requests, &account.scans, &account.uploads].into_iter().chain(&account.allowances);
+            let mut limiters = [&account.requests, &account.scans, &account.uploads, &account.handshakes.rate]
+                .into_iter()
+                .chain(&account.allowances);
             is_held || !limiters.all(RateLimiter::is_settled)
         });
     }

@@ -7,6 +7,7 @@ pub mod tokens;
 
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::num::NonZero;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -20,7 +21,7 @@ use tokio::sync::SetOnce;
 
 use self::audit::AuditLog;
 use self::tokens::{Grant, Role, TokenFault, TokenFile};
-use crate::budget::{Account, Budgets, Holder};
+use crate::budget::{Account, Budgets, Handshakes, Holder};
 use crate::connections::Connection;
 use crate::limits::TOKEN_REQUEST_RATE;
 use crate::refusal::Refusal;
@@ -31,6 +32,7 @@ use crate::{FileError, GatewayConfig};
 pub struct Security {
     tokens: Option<TokenFile>,
     budgets: Budgets,
+    handshakes: Handshakes,
     audit: AuditLog,
 }
 
@@ -39,6 +41,7 @@ impl Security {
         Ok(Self {
             tokens: config.tokens_file.as_deref().map(TokenFile::open).transpose()?,
             budgets: Budgets::new(config.token_request_rate.unwrap_or(TOKEN_REQUEST_RATE)),
+            handshakes: Handshakes::new(std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN)),
             audit: AuditLog::open(&config.audit_file)?,
         })
     }
@@ -61,6 +64,14 @@ impl Security {
             Some(tokens) => find(tokens, header).map_or(Holder::Anonymous(address), |grant| Holder::Token(grant.name)),
             None => Holder::Everyone,
         })
+    }
+
+    /// Waits until a connection may have its TLS handshake. A gateway without tokens slows nobody down.
+    pub async fn admit_handshake(&self, address: IpAddr, connection: &Connection) {
+        if self.has_tokens() {
+            let account = self.budgets.account(Holder::Anonymous(address));
+            self.handshakes.admit(&account, || connection.shares_address_with_a_token()).await;
+        }
     }
 
     pub fn forget_idle_accounts(&self) {

@@ -3,11 +3,13 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tempfile::TempDir;
 use tidewater_client::{Credentials, Error};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket};
 
 use super::*;
 
@@ -103,6 +105,39 @@ async fn every_documented_operation_needs_its_role() {
             }
         }
     }
+}
+
+/// The first record that a TLS client sends.
+async fn tls_greeting(client: reqwest::Client) -> Vec<u8> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    tokio::spawn(client.get(format!("https://{}", listener.local_addr().unwrap())).send());
+    let (mut stream, _) = listener.accept().await.unwrap();
+    let mut record = vec![0; 5];
+    stream.read_exact(&mut record).await.unwrap();
+    record.resize(5 + usize::from(u16::from_be_bytes([record[3], record[4]])), 0);
+    stream.read_exact(&mut record[5..]).await.unwrap();
+    record
+}
+
+#[tokio::test]
+async fn a_stranger_who_repeats_a_tls_greeting_is_answered_500_times_a_second_at_most() {
+    const HANDSHAKE_RECORD: u8 = 22;
+    let guarded = Guarded::start().await;
+    let greeting = tls_greeting(guarded.http()).await;
+    let gateway = guarded.cluster.gateways()[0].trim_start_matches("https://").parse().unwrap();
+    let greet_often = async |_| {
+        for _ in 0..100 {
+            // No token is connected from this address.
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+            let mut stream = socket.connect(gateway).await.unwrap();
+            stream.write_all(&greeting).await.unwrap();
+            assert_eq!(stream.read_u8().await.unwrap(), HANDSHAKE_RECORD);
+        }
+    };
+    let began = Instant::now();
+    join_all((0..6).map(greet_often)).await;
+    assert!(began.elapsed() > Duration::from_secs(1), "600 were answered in {:?}", began.elapsed());
 }
 
 #[tokio::test]
