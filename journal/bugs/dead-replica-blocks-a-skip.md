@@ -1,4 +1,4 @@
-# While one replica is down, the other cannot skip what it cannot read
+# While one replica was down, the other could not skip what it could not read
 
 ## How it showed
 
@@ -7,17 +7,25 @@ the skip was taken, and results went on.
 
 ## Cause
 
-A position is skipped only once every replica has halted. One that is merely out of reach might read a sound record there, apply it, and answer.
+A position was skipped only once every replica had halted. One that is merely out of reach might read a sound record there, apply it, and answer.
 
-## What was tried
+## Fix
 
-Nothing was built. With that rule relaxed, two replicas could serve different graphs at one cutoff. The manual's advice was to drop the dead replica, but only the highest-numbered can be dropped.
-It now says to give it new workers.
+A replica with a silent or retired worker is no longer waited for, and the record that skips the position also ends its epoch (`control/skips.rs`). Nothing is shown before the control log has accepted its declaration, and the log accepts
+no declaration or checkpoint from an epoch that has ended. So it does not matter whether the replica is really dead: its next epoch starts from a state that has the skip. A shadow's halt alone overrules nobody.
+
+A coordinator said nothing of workers that were lost before it began. While a replica is halted on a record, it now lists them as silent.
+
+The skip is still refused if the absent replica has declared or saved that position, as it can have with an import that was lost afterwards from both the store and the log. It may then have the only copy of what readers were shown.
+The refusal says to start its workers or give it new ones, after which it either gets past the record or halts on it too.
 
 ## Test
 
-The script exits 1, and its control 0.
+The simulator's `a_replica_that_is_down_blocks_no_skip_and_follows_it_when_it_returns` kills or freezes a replica, skips a stray or a lost import, and puts the import back before the replica returns. It passed 500 further seeds.
+It failed when dead replicas were waited for, and when a new coordinator did not list their workers. When the skip left the epoch running, 12 of 200 seeds showed wrong answers or replicas that differed.
+The scenes in `control/scenes/skips.rs` play the rules record by record. The script exits 0.
 
 ## Cost
 
-None.
+A replica that only seemed to be down has one more recovery. An operator who accepts a loss no longer has the absent replica's word that it cannot read the record either.
+The control log's rules changed, and it has one more reason for ending an epoch, within version 13 of its format, which has not been released.

@@ -405,6 +405,11 @@ fn an_unreadable_record_halts_the_cluster_until_it_is_skipped_for_good() {
 }
 
 #[test]
+fn a_replica_that_is_down_blocks_no_skip_and_follows_it_when_it_returns() {
+    passes(Scenario::SkipWithoutAReplica, 80, &[]);
+}
+
+#[test]
 fn a_program_that_fails_is_switched_off_once_and_the_others_go_on() {
     passes(Scenario::FailingProgram, 40, &["misfit", "new", "step"]);
     passes(Scenario::FailingShadow, 10, &[]);

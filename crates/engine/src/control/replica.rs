@@ -33,6 +33,7 @@ pub enum Dismissal {
     Trusted,
     StayedDown,
     SwitchedOff,
+    MissedSkip,
 }
 
 impl fmt::Display for Dismissal {
@@ -44,6 +45,7 @@ impl fmt::Display for Dismissal {
             Self::Trusted => "an operator has chosen to trust its checkpoints",
             Self::StayedDown => "it was down for so long that the log was trimmed without it",
             Self::SwitchedOff => "a program has been switched off",
+            Self::MissedSkip => "a position of the update log was skipped while it was down",
         })
     }
 }
@@ -145,6 +147,11 @@ impl ReplicaState {
     /// Whether this is its newest epoch, and has neither halted nor been dismissed.
     pub(crate) fn is_running(&self, epoch: u64) -> bool {
         self.epoch.is_some() && epoch == self.epoch_number() && self.halted.is_none() && self.dismissal.is_none()
+    }
+
+    /// The position that it has halted on because it could not read it, if it has.
+    pub(crate) fn unreadable(&self) -> Option<&(Position, Omission)> {
+        self.halted.as_ref()?.unreadable.as_ref()
     }
 
     pub(super) fn is_halted_by_dispute(&self) -> bool {

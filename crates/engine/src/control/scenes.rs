@@ -1,6 +1,7 @@
 //! The rules among replicas, played record by record.
 
 mod sizes;
+mod skips;
 mod switches;
 
 use std::mem::discriminant;

@@ -1,4 +1,4 @@
-//! Reading the update log as operators have decided that it is to be read.
+//! Which positions of the update log operators may skip, and reading it as they have decided that it is to be read.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -7,7 +7,7 @@ use tidewater_host::Entry;
 use tidewater_model::format::FormatError;
 use tidewater_model::{Attributed, Omission, Position, Record};
 
-use super::ControlState;
+use super::{ControlState, Dismissal, ReplicaState, SkipError, WorkerStatus};
 
 /// The positions of the update log that had been skipped at one point of the control log.
 pub struct Skips {
@@ -32,5 +32,61 @@ impl Skips {
             }
             outcome => outcome,
         }
+    }
+}
+
+impl ControlState {
+    /// What would be left out by skipping this position, if that is allowed.
+    ///
+    /// Every replica must have halted on something that it cannot read, and one on this. Those epochs apply nothing more,
+    /// and every later one starts from a state that has the decision and a checkpoint from before the position. So no two
+    /// recoveries can differ over it. A replica that halted on it has failed to read its own later checkpoints, so those
+    /// may be given up.
+    ///
+    /// A replica that is down is not waited for, if it has declared nothing that far. It may only seem to be down, so the
+    /// skip ends its epoch, which can then never declare, show or save the position.
+    pub fn may_skip(&self, position: Position, accepts_loss: bool) -> Result<&Omission, SkipError> {
+        let has_not_halted = |(_, it): &(usize, &ReplicaState)| it.epoch.is_some() && it.unreadable().is_none();
+        let others = Vec::from_iter(self.replicas.iter().enumerate().filter(has_not_halted));
+        // A shadow's release is on trial, so its word alone overrules nobody.
+        let witnesses = self.replicas.iter().filter(|replica| others.is_empty() || !replica.is_shadow());
+        let on_it = witnesses.filter_map(ReplicaState::unreadable).filter(|(at, _)| *at == position);
+        let worst = on_it.max_by_key(|(_, omission)| omission.may_lose_updates);
+        let are_others_down = others.iter().all(|(_, other)| self.is_down(other));
+        let (_, omission) = worst.filter(|_| are_others_down).ok_or(SkipError::NotHaltedOn(position))?;
+        let keeps_it = |replica: &ReplicaState| {
+            let has_tried_them = replica.unreadable().is_some_and(|(at, _)| *at <= position);
+            replica.checkpoints.iter().any(|kept| kept.cutoff >= position) && !(accepts_loss && has_tried_them)
+        };
+        if self.replicas.iter().any(keeps_it) {
+            Err(SkipError::Checkpointed(position))
+        } else if let Some((number, _)) = others.iter().find(|(_, other)| other.declared.cutoff >= position) {
+            Err(SkipError::MayHaveBeenRead(position, *number))
+        } else if omission.may_lose_updates && !accepts_loss {
+            Err(SkipError::WouldLose(position, omission.reason.clone()))
+        } else {
+            Ok(omission)
+        }
+    }
+
+    /// Whether its newest epoch has lost a worker, and so will come to no further record.
+    fn is_down(&self, replica: &ReplicaState) -> bool {
+        let mut statuses = replica.members().iter().filter_map(|member| self.worker_statuses.get(&member.name));
+        statuses.any(|status| matches!(status, WorkerStatus::Silent | WorkerStatus::Retired))
+    }
+
+    pub(super) fn skip(&mut self, position: Position, accepts_loss: bool, log_end: Position) {
+        let Ok(omission) = self.may_skip(position, accepts_loss).cloned() else { return };
+        if !omission.may_lose_updates {
+            self.skipped_strays.push(position..=log_end);
+        }
+        for replica in &mut self.replicas {
+            replica.checkpoints.retain(|kept| kept.cutoff < position);
+            if replica.is_running(replica.epoch_number()) {
+                replica.dismiss(Dismissal::MissedSkip);
+                self.revision += 1;
+            }
+        }
+        self.skipped.insert(position, Omission { is_accepted: true, ..omission });
     }
 }

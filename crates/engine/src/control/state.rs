@@ -48,7 +48,7 @@ pub enum ControlRecord {
     Marker,
     /// How long the update log has waited to be trimmed. The first record of a revision wins.
     Retention(Retention),
-    /// What the active coordinator knows of the workers. It is for operators: only waits rest on it.
+    /// What the active coordinator knows of the workers. It is for operators: only waits rest on it, a skip's too.
     WorkerStatuses { term: u64, worker_statuses: WorkerStatuses },
     /// What a gateway knows of the time. The first record of a revision wins.
     Time(TimeNote),
@@ -101,9 +101,14 @@ pub enum ControlRecord {
 #[allow(missing_docs)]
 pub enum SkipError {
     #[error(
-        "only a record on which the cluster has halted, in every replica, can be skipped, and position {0} is not one"
+        "only a record on which the cluster has halted, in every replica that is not down, can be skipped, and position {0} is not one"
     )]
     NotHaltedOn(Position),
+    #[error(
+        "replica {1} is down, and may have read position {0} and have the only copy of it. Start its workers, or give it \
+         new ones"
+    )]
+    MayHaveBeenRead(Position, usize),
     #[error(
         "a checkpoint holds position {0}. If another replica has saved it, restart a worker of the one that halted on it; \
          otherwise that checkpoint cannot be read, and is given up if you accept the loss explicitly"
@@ -276,32 +281,6 @@ impl ControlState {
         self.replicas.iter().flat_map(|replica| &replica.checkpoints)
     }
 
-    /// What would be left out by skipping this position, if that is allowed.
-    ///
-    /// Every replica must have halted on something that it cannot read, and one on this. Those epochs apply nothing more,
-    /// and every later one starts from a state that has the decision and a checkpoint from before the position. So no two
-    /// recoveries can differ over it. A replica that halted on it has failed to read its own later checkpoints, so those
-    /// may be given up.
-    pub fn may_skip(&self, position: Position, accepts_loss: bool) -> Result<&Omission, SkipError> {
-        let started = self.replicas.iter().filter(|replica| replica.epoch.is_some());
-        let halts: Option<Vec<_>> = started.map(|replica| replica.halted.as_ref()?.unreadable.as_ref()).collect();
-        let on_it = halts.into_iter().flatten().filter(|(at, _)| *at == position);
-        let worst = on_it.max_by_key(|(_, omission)| omission.may_lose_updates);
-        let (_, omission) = worst.ok_or(SkipError::NotHaltedOn(position))?;
-        let keeps_it = |replica: &ReplicaState| {
-            let unreadable = replica.halted.as_ref().and_then(|halt| halt.unreadable.as_ref());
-            let has_tried_them = unreadable.is_some_and(|(at, _)| *at <= position);
-            replica.checkpoints.iter().any(|kept| kept.cutoff >= position) && !(accepts_loss && has_tried_them)
-        };
-        if self.replicas.iter().any(keeps_it) {
-            Err(SkipError::Checkpointed(position))
-        } else if omission.may_lose_updates && !accepts_loss {
-            Err(SkipError::WouldLose(position, omission.reason.clone()))
-        } else {
-            Ok(omission)
-        }
-    }
-
     /// Why a replica has halted, unless what it halted on has since been skipped.
     pub fn halt_of(&self, replica: usize) -> Option<&Halt> {
         let is_skipped = |(position, _): &(Position, Omission)| self.skipped.contains_key(position);
@@ -347,15 +326,7 @@ impl ControlState {
             ControlRecord::Halt { epoch, halt } => {
                 self.replicas.iter_mut().for_each(|replica| replica.halt(epoch, halt.clone()));
             }
-            ControlRecord::Skip { position, accepts_loss, log_end } => {
-                if let Ok(omission) = self.may_skip(position, accepts_loss).cloned() {
-                    if !omission.may_lose_updates {
-                        self.skipped_strays.push(position..=log_end);
-                    }
-                    self.replicas.iter_mut().for_each(|it| it.checkpoints.retain(|kept| kept.cutoff < position));
-                    self.skipped.insert(position, Omission { is_accepted: true, ..omission });
-                }
-            }
+            ControlRecord::Skip { position, accepts_loss, log_end } => self.skip(position, accepts_loss, log_end),
             ControlRecord::TakeOver { term, coordinator } if term == self.term + 1 => {
                 self.term = term;
                 self.coordinator = Some(coordinator);

@@ -208,7 +208,12 @@ impl WorkerPool {
         let namesakes = self.detector.namesakes(now).filter(|(kept, _)| kept.is_meant_for(self.replica));
         let namesakes = namesakes
             .map(|(kept, address)| (format!("{} at {address}", kept.member.name), WorkerStatus::DuplicateName));
-        let statuses = known_best.filter_map(describe).chain(namesakes);
+        // A skip must know which replicas are down, though they were lost before this coordinator began.
+        let is_skip_awaited = state.replicas.iter().any(|replica| replica.unreadable().is_some());
+        let is_lost = |name: &str| self.detector.latest(name).is_none() && self.detector.is_silent(name, now);
+        let lost = members.iter().filter(|name| is_skip_awaited && is_lost(name));
+        let lost = lost.map(|name| (name.to_string(), WorkerStatus::Silent));
+        let statuses = known_best.filter_map(describe).chain(namesakes).chain(lost);
         (self.detector.listened_for(now) >= GATHERING).then(|| statuses.collect())
     }
 }

@@ -87,6 +87,8 @@ pub enum Scenario {
     LostImport,
     /// A record that cannot be read halts the cluster until it is skipped
     SkippedRecord,
+    /// It is skipped though a replica is down, which follows the skip when it returns
+    SkipWithoutAReplica,
     /// A program that panics, or gives a value too large for its column, is switched off, and the others go on
     FailingProgram,
     /// With the log trimmed, a dead store and a damaged checkpoint lose nothing
@@ -338,6 +340,7 @@ impl Scenario {
             Self::ChangedLog => storage::changed_log(load).await,
             Self::LostImport => storage::lost_import(load).await,
             Self::SkippedRecord => storage::skipped_record(load).await,
+            Self::SkipWithoutAReplica => storage::skip_without_a_replica(load).await,
             Self::FailingProgram => programs::failing_program(load).await,
             Self::FailingShadow => programs::failing_shadow(load).await,
             Self::OnlyCopy => storage::only_copy(load).await,
@@ -421,6 +424,7 @@ impl Scenario {
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => {
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
             }
+            Self::SkipWithoutAReplica => (setup.replicas, setup.workers, setup.spares) = (2, rng.usize(1..=3), 0),
             Self::MuteLeader => setup.spares = setup.spares.max(usize::from(workers == 1)),
             Self::MuteCoordinator => setup.replicas = pick(rng, [1, 2]),
             Self::StrandedFollower => settings.trim_after = None,

@@ -271,6 +271,40 @@ pub(crate) async fn skipped_record(load: &Load) -> Verdict {
     recovery(load).await
 }
 
+/// One replica is dead or frozen, perhaps since before the coordinators began, when the other halts on a stray or a lost
+/// import. That is skipped. The import is back by the time that the replica is, and it must leave it out all the same.
+pub(crate) async fn skip_without_a_replica(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    warm_up(load).await?;
+    recovery(load).await?;
+    let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
+    let (chunk, object) = BulkChunk::pack(Source::new("lost").expect("it is a valid name"), 0, &[edge]);
+    let is_import = rng.bool();
+    let payload = if is_import { Record::Bulk(chunk.clone()).encode() } else { "hello".into() };
+    let workers = cluster.workers_of(rng.usize(..2));
+    let fault = if rng.bool() { Fault::Freeze(workers) } else { Fault::Crash(workers, Disk::Intact) };
+    let skipping = async {
+        if rng.bool() {
+            Fault::Crash(COORDINATORS.to_vec(), Disk::Lost).during(cluster, async {}).await;
+        }
+        let position = world.updates.push(world, &payload);
+        load.during(world.sleep(A_WHILE * 2)).await;
+        let outcome = client::skip(cluster, position, is_import).await;
+        require!("skips", outcome.is_ok(), "it says {outcome:?}");
+        world.store.objects.lock().insert(cluster.key_of(&chunk), object);
+        if rng.bool() {
+            progress(load, GATEWAYS[0]).await?;
+        }
+        Ok(position)
+    };
+    let position = fault.during(cluster, skipping).await?;
+    // With no coordinator to replace it, only the skip itself keeps a thawed epoch from going on.
+    Fault::Freeze(COORDINATORS.to_vec()).during(cluster, load.during(world.sleep(A_WHILE))).await;
+    let outcome = recovery(load).await;
+    world.observer.take_warnings(&format!("position {position} of the update log"));
+    outcome
+}
+
 /// With the log trimmed, everything restarts on empty disks while the store is dead. It waits, and loses nothing.
 pub(crate) async fn only_copy(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
