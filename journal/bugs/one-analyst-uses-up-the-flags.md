@@ -13,6 +13,9 @@ Marks have [one budget](gaps-and-marks-pass-the-memory-limit.md), and the graph 
 Nothing was built. A budget for each token needs every mark to carry its owner, through migrations and checkpoints. To count a token's ids instead would charge it for marks that have since been
 removed, and in time lock out every honest analyst.
 
+A gateway could keep the last part of the budget back, and give each token a small share of it. But it would forget the shares when it restarts, and each gateway takes marks on trust between supersteps,
+so one token could still use that part up through several gateways. To grant every token a few marks beyond the budget would leave them with no bound.
+
 ## Test
 
 The script exits 1, and its control 0.

@@ -18,7 +18,7 @@ The gateway cannot choose between the two, since their sketches are the same.
 
 A script would need tens of millions of rows and several gigabytes, so a unit test of the admission is the expected failure:
 `expected_failure_a_first_import_without_communities_is_taken_whole_though_it_cannot_fit`, in the gateway's `writes/open_bug.rs`. It offers 56 workers of 2 GiB the sketch of 180M numbers with a billion random pairs.
-Every chunk is taken, although two thirds of the admission's own price for such a graph, undivided, is more than 1.25 times the limit. The test fails once any chunk is refused. It shows the acknowledgement, and only estimates the memory.
+Every chunk is taken, although two thirds of the admission's own price for such a graph, undivided, is more than 1.25 times the limit. The test fails once any chunk is refused, as the 159th was with a limit of 2,047 MiB. It shows the acknowledgement, and only estimates the memory.
 
 ## Cost
 
