@@ -13,7 +13,7 @@ An offset without a record was always taken for a transaction's marker, or an ab
 Before it closes such an offset, a feed asks whether the topic is compacted. If so it stops with status 78, and again at each restart, until the topic's policy is `delete`. A compacted topic
 from which nothing has been removed is read as before, unless it has transactions.
 
-Kafka keeps no trace of an earlier policy, so a feed cannot tell that a topic was compacted while it was away if that has been undone since. One that may not read the topic's settings [waits until it may](withheld-policy-hides-compaction.md).
+Kafka keeps no trace of an earlier policy, so a feed also [looks for the holes themselves](undone-compaction-hides-lost-calls.md). One that may not read the topic's settings [waits until it may](withheld-policy-hides-compaction.md).
 
 ## Test
 

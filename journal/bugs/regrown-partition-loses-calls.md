@@ -25,4 +25,4 @@ And the ids of markers and aborted records after the last call are closed too, s
 ## Cost
 
 Two more sources for each partition, and one or two fetches for each when a feed resumes. Each batch of calls waits for one closing for each of its partitions, so a call takes two appends to the log
-where it took one. This was not timed. A compacted topic whose settings the feed may not read stops it, if the last record that it read has been removed.
+where it took one. This was not timed. A feed also [stops if compaction has removed that record](undone-compaction-hides-lost-calls.md).

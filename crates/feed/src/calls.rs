@@ -5,6 +5,7 @@
 //! group is ahead of it. The group only shares out the partitions.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,9 @@ pub struct CallFeed {
     /// A partition's dead letters are given up once they leave more gaps than this in its ids. Otherwise the feed
     /// stops when the cluster's budget of gaps is used up.
     pub give_up_after: Option<u64>,
+    /// For each of these partitions, the offset below which the feed goes on without records that Kafka has removed
+    /// from the midst of others. It stops at any other.
+    pub accept_holes_below: BTreeMap<i32, u64>,
     /// How to read a record.
     pub mapping: Mapping,
 }

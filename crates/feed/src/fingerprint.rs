@@ -6,6 +6,7 @@ use rdkafka::{Message, Offset};
 use tidewater_model::hash::checksum;
 
 use crate::Error;
+use crate::holes::{Finding, Holes};
 use crate::probe::{Found, Probe};
 use crate::topic::Topic;
 
@@ -28,26 +29,40 @@ impl Fingerprint {
     }
 }
 
-/// An offset at which a partition is not as it was read, when it ended with `last` and no other record below `void_below`.
-pub(crate) async fn changed_offset(
+/// An offset at which a partition is not as it was read.
+pub(crate) enum Change {
+    /// It has something else there, or ends before it.
+    Replaced(u64),
+    /// The last record that was read has been removed, so nothing shows that the partition is still the same.
+    Removed(u64),
+}
+
+/// How a partition has changed since it ended with `last` and no other record below `void_below`.
+pub(crate) async fn find_change(
     probe: &Probe,
     topic: &Topic,
+    holes: &Holes<'_>,
     partition: i32,
     last: Fingerprint,
     void_below: u64,
-) -> Result<Option<u64>, Error> {
+) -> Result<Option<Change>, Error> {
     let (offset, mut is_doubted) = (last.offset(), false);
     loop {
         match probe.at(partition, Offset::Offset(offset.cast_signed())).await? {
             Found::Record(record) if Fingerprint::of(&record) == Some(last) => break,
-            Found::Record(record) if record.offset().cast_unsigned() == offset => return Ok(Some(offset)),
+            Found::Record(record) if record.offset().cast_unsigned() == offset => {
+                return Ok(Some(Change::Replaced(offset)));
+            }
             Found::Unreadable(first) if first <= offset => return Ok(None),
             // A transaction's marker or an aborted record has its place, or the partition ends before it.
             _ if topic.offsets(partition).await?.start > offset => break,
             // A new leader may briefly end too soon, but not once it has answered for its offsets.
             _ if !is_doubted => is_doubted = true,
-            _ if topic.is_compacted().await? => break,
-            _ => return Ok(Some(offset)),
+            _ => match holes.search(partition, offset..=offset).await? {
+                Finding::Hole(_) if holes.is_accepted(partition, offset) => break,
+                Finding::Hole(_) => return Ok(Some(Change::Removed(offset))),
+                Finding::Whole | Finding::Unknown(_) => return Ok(Some(Change::Replaced(offset))),
+            },
         }
     }
     if void_below <= offset + 1 {
@@ -56,5 +71,5 @@ pub(crate) async fn changed_offset(
     let Found::Record(next) = probe.at(partition, Offset::Offset(offset.cast_signed() + 1)).await? else {
         return Ok(None);
     };
-    Ok(Some(next.offset().cast_unsigned()).filter(|&it| it < void_below))
+    Ok(Some(next.offset().cast_unsigned()).filter(|&it| it < void_below).map(Change::Replaced))
 }

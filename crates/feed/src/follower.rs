@@ -22,7 +22,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::dead_letters::DeadLetters;
 use crate::figures::{PartitionFigures, unix_time};
-use crate::fingerprint::{Fingerprint, changed_offset};
+use crate::fingerprint::{Change, Fingerprint, find_change};
+use crate::holes::{Finding, Holes};
 use crate::inserts::{Insert, write};
 use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lost_place, next_arrivals, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing};
@@ -47,6 +48,7 @@ pub(crate) struct Follower<'a> {
     ledger: Ledger<'a>,
     topic: Topic,
     topic_id: TopicId,
+    holes: Holes<'a>,
     /// How many partitions the topic had when the feed started. More may be added.
     claimed: i32,
     consumer: Arc<StreamConsumer<Rebalances>>,
@@ -67,9 +69,20 @@ impl<'a> Follower<'a> {
         let (notifier, rebalances) = watch::channel(());
         let consumer = feed.kafka.consumer(&feed.group, Rebalances(notifier))?;
         let partitions = Vec::from_iter((0..).take(feed.kafka.existing_partitions(&feed.topic)?));
-        let claimed = partitions.len() as i32;
-        let follower =
-            Self { feed, client, figures, has_tried_letters, ledger, topic, topic_id, claimed, consumer, rebalances };
+        let (claimed, holes) = (partitions.len() as i32, Holes::new(feed));
+        let follower = Self {
+            feed,
+            client,
+            figures,
+            has_tried_letters,
+            ledger,
+            topic,
+            topic_id,
+            holes,
+            claimed,
+            consumer,
+            rebalances,
+        };
 
         follower.ledger.claim(&partitions).await?;
         if follower.ledger.bound_topic().await?.is_none() {
@@ -189,7 +202,7 @@ impl<'a> Follower<'a> {
         Ok(standings.into_iter().map(start).collect())
     }
 
-    /// Gives the partitions back, unless the cluster has lost some of their calls, which must then be read again.
+    /// Gives the partitions back, unless they must be read again: the cluster has lost calls, or a gap is in doubt.
     async fn settle(&self, mut partitions: Partitions) -> Result<Option<Partitions>, Error> {
         self.ensure_same_topic().await?;
         let standings = self.ledger.standings(partitions.keys().copied()).await?;
@@ -201,6 +214,9 @@ impl<'a> Follower<'a> {
             }
         }
         self.ensure_none_compacted(&partitions).await?;
+        if !self.are_gaps_harmless(&partitions).await? {
+            return Ok(None);
+        }
         let closings = stream::iter(&mut partitions).map(Ok);
         let closed = closings.try_for_each_concurrent(CLOSINGS_AT_ONCE, |(&partition, progress)| {
             self.close(partition, progress, standings[&partition])
@@ -338,10 +354,14 @@ impl<'a> Follower<'a> {
         let probe = Probe::new(&self.feed.kafka, &self.feed.topic)?;
         for (&partition, &Standing { read_below, last_record, void_below, .. }) in standings {
             if let Some(known) = last_record
-                && let Some(offset) = changed_offset(&probe, &self.topic, partition, known, void_below).await?
+                && let Some(change) =
+                    find_change(&probe, &self.topic, &self.holes, partition, known, void_below).await?
             {
                 self.ensure_same_topic().await?;
-                return Err(self.cut_short(partition, offset, read_below));
+                return Err(match change {
+                    Change::Replaced(offset) => self.cut_short(partition, offset, read_below),
+                    Change::Removed(offset) => self.removed(partition, offset).await?,
+                });
             }
         }
         Ok(())
@@ -369,12 +389,45 @@ impl<'a> Follower<'a> {
         match first_gap {
             Some((partition, gap)) if self.topic.is_compacted().await? => Err(Error::Stuck(format!(
                 "{} is compacted, and has no record at offset {} of partition {partition}, so Kafka may have removed calls \
-                 that the cluster lacks. To go on without those, set the topic's cleanup.policy to delete",
+                 that the cluster lacks. Set the topic's cleanup.policy to delete, and the feed will tell whether it has",
                 self.feed.topic,
                 gap.start()
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Whether transactions are known to have left every gap. A topic's policy may have been another a moment ago.
+    async fn are_gaps_harmless(&self, partitions: &Partitions) -> Result<bool, Error> {
+        for (&partition, progress) in partitions {
+            let offsets = progress.gaps().iter().cloned().flatten();
+            match self.holes.search(partition, offsets.filter(|&it| !self.holes.is_accepted(partition, it))).await? {
+                Finding::Whole => {}
+                Finding::Hole(offset) => {
+                    self.ensure_same_topic().await?;
+                    return Err(self.removed(partition, offset).await?);
+                }
+                Finding::Unknown(offset) => {
+                    tracing::warn!("cannot tell why offset {offset} of partition {partition} has no record");
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// One hole seldom comes alone, so the remedy covers all that the topic has now, and nothing that comes later.
+    async fn removed(&self, partition: i32, offset: u64) -> Result<Error, Error> {
+        let (topic, mut ends) = (&self.feed.topic, Vec::new());
+        for partition in (0..).take(self.feed.kafka.existing_partitions(topic)?) {
+            ends.push(format!("{partition}:{}", self.topic.offsets(partition).await?.end));
+        }
+        Ok(Error::Stuck(format!(
+            "Kafka has removed what was at offset {offset} of partition {partition} of {topic}, as compaction does, so the \
+             cluster may lack calls. Make sure that the topic's cleanup.policy is delete. To go on without those calls, \
+             start the feed with:\n  --accept-holes-below {}",
+            ends.join(",")
+        )))
     }
 
     fn made_anew(&self) -> Error {

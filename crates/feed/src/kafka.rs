@@ -38,6 +38,15 @@ const ARRIVAL_BYTES_MAX: usize = 32 << 20;
 /// never choose a place by itself: it would pass over deleted records, and can do so even after it has been given one.
 const GROUP_MEMBER_FIXED: &[(&str, &str)] =
     &[("group.protocol", "classic"), ("partition.assignment.strategy", "range"), ("auto.offset.reset", "error")];
+/// Such a consumer goes from partition to partition while calls wait, so its fetches must not linger.
+const STEPPING_FIXED: &[(&str, &str)] = &[
+    ("consume.callback.max.messages", "1"),
+    ("auto.offset.reset", "error"),
+    ("enable.partition.eof", "true"),
+    ("fetch.wait.max.ms", "5"),
+    ("fetch.queue.backoff.ms", "5"),
+    ("queued.min.messages", "1000"),
+];
 
 /// A Kafka cluster with a feed's topics. Using it needs tokio's multi-threaded runtime.
 pub struct Kafka(pub KafkaSpec);
@@ -68,6 +77,13 @@ impl Kafka {
         let tuned = [CONSUMER_TUNED, &[("group.id", "tidewater-feed")], tuned].concat();
         let fixed = [CONSUMER_FIXED, &[("enable.partition.eof", "true"), ("auto.offset.reset", reset)]].concat();
         Ok(with_failover(self.config(&tuned, &fixed).create_with_context(Reports::default())?, StreamConsumer::client))
+    }
+
+    /// A consumer that hands over one record or marker at a time, and shows aborted records too. It has no group.
+    pub(crate) fn stepping_consumer(&self) -> Result<Arc<BaseConsumer>, Error> {
+        let mut config = self.config(CONSUMER_TUNED, &[CONSUMER_FIXED, STEPPING_FIXED].concat());
+        config.set("isolation.level", "read_uncommitted").remove("group.id");
+        Ok(with_failover(config.create()?, BaseConsumer::client))
     }
 
     /// It waits out any outage, and keeps each partition in order.

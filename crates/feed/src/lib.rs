@@ -9,6 +9,7 @@ mod dead_letters;
 mod figures;
 mod fingerprint;
 mod follower;
+mod holes;
 mod inserts;
 mod kafka;
 mod ledger;
@@ -17,6 +18,7 @@ mod probe;
 mod progress;
 mod recovery;
 mod topic;
+mod walker;
 
 pub use alerts::AlertFeed;
 pub use calls::CallFeed;

@@ -36,8 +36,11 @@ pub struct Calls {
     /// the cluster's budget of gaps is used up
     #[arg(long, value_name = "GAPS")]
     give_up_after: Option<u64>,
+    /// Go on without the records that Kafka has removed, as compaction does, from these partitions below these offsets
+    #[arg(long, value_name = "PARTITION:OFFSET", value_delimiter = ',', value_parser = parse_place)]
+    accept_holes_below: Vec<(i32, u64)>,
     /// The topic holds dead letters that their own feed's mapping cannot read. Apply those that this one can, and exit
-    #[arg(long, conflicts_with_all = ["dead_letters", "source", "give_up_after"])]
+    #[arg(long, conflicts_with_all = ["dead_letters", "source", "give_up_after", "accept_holes_below"])]
     recover: bool,
     #[command(flatten)]
     fields: Fields,
@@ -86,6 +89,11 @@ impl Ends {
     }
 }
 
+fn parse_place(text: &str) -> Result<(i32, u64), &'static str> {
+    let place = text.split_once(':').and_then(|(partition, offset)| partition.parse().ok().zip(offset.parse().ok()));
+    place.ok_or("write it as PARTITION:OFFSET")
+}
+
 pub async fn run(arguments: Arguments) -> Result<()> {
     let stop = stop_requested()?;
     let figures = Arc::new(Figures::default());
@@ -121,7 +129,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
-    let Calls { ends, dead_letters, source, give_up_after, recover, fields } = calls;
+    let Calls { ends, dead_letters, source, give_up_after, accept_holes_below, recover, fields } = calls;
     let mapping = Mapping(fields.decoder()?);
     if recover {
         return recover_letters(&ends, &mapping).await;
@@ -134,6 +142,7 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
         mapping,
         topic: ends.topic,
         give_up_after,
+        accept_holes_below: accept_holes_below.into_iter().collect(),
     };
     match feed.run(&ends.connection.client()?, figures).await? {}
 }

@@ -10,7 +10,7 @@ use crate::admission::Site;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_stops_rather_than_drop_a_call() {
     let kafka = Kafka::start();
-    in_parallel(0..10, async |scene| match scene {
+    in_parallel(0..12, async |scene| match scene {
         0 => on_a_topic_that_was_made_anew(&kafka).await,
         1 => on_records_that_kafka_has_deleted(&kafka).await,
         2 => on_a_letter_that_kafka_will_not_take(&kafka).await,
@@ -20,6 +20,8 @@ async fn a_feed_stops_rather_than_drop_a_call() {
         6 => on_a_partition_that_grew_again_around_markers(&kafka).await,
         7 => on_marks_that_another_token_has_left(&kafka).await,
         8 => on_an_offset_that_compaction_may_have_emptied(&kafka).await,
+        9 => on_calls_that_were_compacted_while_it_was_away(&kafka).await,
+        10 => no_transaction_is_taken_for_a_hole(&kafka).await,
         _ => on_more_letters_than_can_stay_open(&kafka).await,
     });
 }
@@ -204,6 +206,129 @@ async fn on_an_offset_that_compaction_may_have_emptied(kafka: &Kafka) {
     let read = async || cluster.client().sources(Some(mark.clone()), 0).await.unwrap().pop()?.lowest_open;
     eventually("the offset to be passed", async || read().await >= Some(3)).await;
     assert_eq!(await_calls(&cluster, 2).await, 2);
+}
+
+/// The topic's policy is `delete` whenever a feed looks. In the first partition a call is removed from between two
+/// markers, and in the second one from between two calls.
+async fn on_calls_that_were_compacted_while_it_was_away(kafka: &Kafka) {
+    let (admin, options) = (kafka.admin(), AdminOptions::new().request_timeout(Some(PATIENCE)));
+    let set_policy = async |policy| {
+        let resource = || ResourceSpecifier::Topic("thinned");
+        let settings = AlterConfig::new(resource()).set("cleanup.policy", policy).set("segment.ms", "600000");
+        let settings = settings.set("min.cleanable.dirty.ratio", "0");
+        eventually("the broker to have the new policy", async || {
+            admin.alter_configs([&settings], &options).await.unwrap();
+            let described = admin.describe_configs([&resource()], &options).await.unwrap().remove(0).unwrap();
+            let value = |key| described.get(key)?.value.as_deref();
+            [value("cleanup.policy"), value("segment.ms")] == [Some(policy), Some("600000")]
+        })
+        .await;
+    };
+    kafka.create("thinned", 2).await;
+    set_policy("delete").await;
+    let cluster = start(&["--workers", "1"]).await;
+    let plain: FutureProducer = kafka.config().set("enable.idempotence", "true").create().unwrap();
+    let transactional = transactional_producer(kafka, "thinned");
+    let send = async |partition, key, src: u64, time_ms| {
+        let call = json!({"src": src, "dst": 0, "time": 1}).to_string();
+        let record = FutureRecord::<str, _>::to("thinned").partition(partition).key(key).payload(&call);
+        if partition == 0 {
+            transactional.begin_transaction().unwrap();
+            transactional.send(record.timestamp(time_ms), Timeout::Never).await.unwrap();
+            transactional.commit_transaction(PATIENCE).unwrap();
+        } else {
+            plain.send(record.timestamp(time_ms), Timeout::Never).await.unwrap();
+        }
+    };
+    let feed = |source: &str, run: &str| {
+        kafka.feed(&cluster, &format!("calls --topic thinned --source {source} --group thinned-{source}-{run}"))
+    };
+    let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+
+    // One feed leaves before the calls that will be removed, and the other just after them.
+    for (source, key, src, total) in [("behind", "kept", 1, 2), ("level", "repeated", 2, 6)] {
+        for partition in [0, 1] {
+            send(partition, key, src, now_ms()).await;
+        }
+        let _running = feed(source, "first");
+        await_calls(&cluster, total).await;
+    }
+    // Kafka compacts only segments that it has ended, and a record that is so much later ends one.
+    for partition in [0, 1] {
+        send(partition, "repeated", 3, now_ms()).await;
+        send(partition, "late", 4, now_ms() + 1_800_000).await;
+    }
+    set_policy("compact").await;
+    let consumer: StreamConsumer = kafka.config().set("group.id", "test").create().unwrap();
+    for (partition, offset) in [(0, 2), (1, 1)] {
+        let mut place = TopicPartitionList::new();
+        place.add_partition_offset("thinned", partition, Offset::Offset(offset)).unwrap();
+        eventually("Kafka to compact the partition", async || {
+            consumer.assign(&place).unwrap();
+            consumer.recv().await.is_ok_and(|record| record.offset() > offset)
+        })
+        .await;
+    }
+    set_policy("delete").await;
+
+    let between_markers = "what was at offset 2 of partition 0";
+    assert_stops(&mut feed("behind", "second --accept-holes-below 0:2,1:2"), between_markers);
+    assert_stops(&mut feed("new", "second --accept-holes-below 0:3"), "what was at offset 1 of partition 1");
+    let mut level = feed("level", "second");
+    assert_stops(&mut level, between_markers);
+    let output = level.output();
+    let remedy = output[output.find("--accept-holes-below").unwrap()..].lines().next().unwrap();
+    for source in ["behind", "new", "level"] {
+        let mut mended = feed(source, &format!("mended {remedy}"));
+        await_ids_used(&cluster, &mut mended, &format!("kafka:{source}:0"), 7).await;
+        await_ids_used(&cluster, &mut mended, &format!("kafka:{source}:1"), 4).await;
+    }
+    let weights = Vec::from_iter(edges(&cluster).await.iter().map(|edge| [edge[0], edge[2]]));
+    assert_eq!(weights, [[1, 6], [2, 2], [3, 6], [4, 6]]);
+}
+
+async fn await_ids_used(cluster: &Cluster, feed: &mut Process, source: &str, below: u64) {
+    eventually("the feed to close its gaps", async || {
+        assert_eq!(feed.ended(), None, "{}", feed.output());
+        let sources = cluster.client().sources(Source::new(source).ok(), 0).await.unwrap();
+        sources.iter().any(|it| it.source.as_str() == source && it.lowest_open >= Some(below))
+    })
+    .await;
+}
+
+fn transactional_producer(kafka: &Kafka, id: &str) -> FutureProducer {
+    let mut config = kafka.config();
+    let producer: FutureProducer =
+        config.set("transactional.id", id).set("transaction.timeout.ms", "900000").create().unwrap();
+    producer.init_transactions(PATIENCE).unwrap();
+    producer
+}
+
+/// The transactions overlap and every other one is aborted, so markers and aborted records stand side by side.
+async fn no_transaction_is_taken_for_a_hole(kafka: &Kafka) {
+    kafka.create("woven", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let producers = ["woven-0", "woven-1", "woven-2"].map(|id| transactional_producer(kafka, id));
+    let mut feed = kafka.feed(&cluster, &format!("calls --topic woven {MAPPING}"));
+    let consumer: StreamConsumer = kafka.config().create().unwrap();
+    for round in 1..=2_i64 {
+        for producer in &producers {
+            producer.begin_transaction().unwrap();
+            for call in calls(0..2) {
+                producer.send(FutureRecord::<(), _>::to("woven").payload(&call), Timeout::Never).await.unwrap();
+            }
+        }
+        producers[0].commit_transaction(PATIENCE).unwrap();
+        producers[1].abort_transaction(PATIENCE).unwrap();
+        producers[2].commit_transaction(PATIENCE).unwrap();
+        // A feed that has had no record since it resumed passes no marker, so each round ends with one.
+        wait_for("the markers", || {
+            consumer.fetch_watermarks("woven", 0, PATIENCE).ok().filter(|it| it.1 >= 10 * round - 1)
+        });
+        kafka.send("woven", "none", calls(0..1)).await;
+        await_ids_used(&cluster, &mut feed, "kafka:woven:0", 10 * round.cast_unsigned()).await;
+    }
+    assert_eq!(await_calls(&cluster, 10).await, 10);
 }
 
 /// The topic of letters has no room even for a pointer.
