@@ -19,5 +19,4 @@ A feed that gets no policy asks again each second, closes nothing meanwhile, and
 
 ## Cost
 
-A feed of a topic that is written in transactions now needs `DescribeConfigs` on it. So does a feed that finds its last record gone: without the right it used to stop, and now waits.
-By reading, it also waits if its topic is deleted just then. Looking at the topic's id in that loop should cure that, and was not tried.
+A feed of a topic that is written in transactions now needs `DescribeConfigs` on it. The wait at first [blamed that right for a deleted topic too](deleted-topic-is-blamed-on-a-right.md).

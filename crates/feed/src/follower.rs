@@ -386,8 +386,9 @@ impl<'a> Follower<'a> {
     /// An offset without a record is harmless if a transaction left it. In a compacted topic it may have had a call.
     async fn ensure_none_compacted(&self, partitions: &Partitions) -> Result<(), Error> {
         let first_gap = partitions.iter().find_map(|(partition, progress)| Some((partition, progress.gaps().first()?)));
+        let ensure_same = async || self.ensure_same_topic().await;
         match first_gap {
-            Some((partition, gap)) if self.topic.is_compacted().await? => Err(Error::Stuck(format!(
+            Some((partition, gap)) if self.topic.is_compacted(ensure_same).await? => Err(Error::Stuck(format!(
                 "{} is compacted, and has no record at offset {} of partition {partition}, so Kafka may have removed calls \
                  that the cluster lacks. Set the topic's cleanup.policy to delete, and the feed will tell whether it has",
                 self.feed.topic,

@@ -49,9 +49,9 @@ impl Topic {
         Ok(first.max(0).cast_unsigned()..end.max(0).cast_unsigned())
     }
 
-    /// Whether Kafka may remove records from the midst of others. Waits until Kafka says.
-    pub async fn is_compacted(&self) -> Result<bool, Error> {
-        Ok(await_compaction_policy(&self.name, async || self.cleanup_policy().await).await?)
+    /// Whether Kafka may remove records from the midst of others. Waits until Kafka says, or `ensure_same` fails.
+    pub async fn is_compacted(&self, ensure_same: impl AsyncFn() -> Result<(), Error>) -> Result<bool, Error> {
+        await_compaction_policy(&self.name, async || self.cleanup_policy().await, ensure_same).await
     }
 
     /// The Rust binding shows a refusal, for any reason, as a topic without settings.
@@ -116,11 +116,14 @@ unsafe fn described_uuid(event: *mut native::rd_kafka_event_t) -> Result<[i64; 2
 async fn await_compaction_policy(
     name: &str,
     mut ask: impl AsyncFnMut() -> Result<Option<String>, KafkaError>,
-) -> Result<bool, KafkaError> {
+    ensure_same: impl AsyncFn() -> Result<(), Error>,
+) -> Result<bool, Error> {
     loop {
         if let Some(policy) = ask().await? {
             return Ok(policy.contains("compact"));
         }
+        // A topic that has been deleted has no policy either.
+        ensure_same().await?;
         tracing::warn!("waiting for Kafka to say whether {name} is compacted; allow this feed DescribeConfigs on it");
         tokio::time::sleep(RETRY_PAUSE).await;
     }
@@ -134,8 +137,16 @@ mod tests {
     async fn a_policy_that_kafka_withholds_is_waited_for_and_never_guessed() {
         for (policy, is_compacted) in [("compact,delete", true), ("delete", false)] {
             let mut answers = [None, Some(policy.to_owned())].into_iter();
-            let outcome = await_compaction_policy("calls", async || Ok(answers.next().unwrap())).await;
+            let outcome = await_compaction_policy("calls", async || Ok(answers.next().unwrap()), async || Ok(())).await;
             assert_eq!((outcome.unwrap(), answers.len()), (is_compacted, 0));
         }
+    }
+
+    #[tokio::test]
+    async fn no_right_is_blamed_for_the_policy_of_a_topic_that_is_gone() {
+        let mut answers = [None].into_iter();
+        let ask = async || Ok(answers.next().expect("it must not wait for the policy of a topic that is gone"));
+        let outcome = await_compaction_policy("calls", ask, async || Err(Error::Stuck("made anew".into()))).await;
+        assert_eq!(outcome.unwrap_err().to_string(), "made anew");
     }
 }
