@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
 use rdkafka::error::KafkaError;
@@ -278,7 +279,10 @@ impl<'a> Follower<'a> {
         }
         let last_records = BTreeMap::from_iter(records.iter().map(|record| (record.partition(), record)));
         let marks = last_records.into_iter().filter_map(|(partition, it)| Some((partition, Fingerprint::of(it)?)));
-        self.ledger.note_last_records(marks.collect()).await?;
+        let noted = self.ledger.note_last_records(marks.collect());
+        // The library goes on in a topic that was made anew, whose calls would be applied again under its new source.
+        let checked = async { if records.is_empty() { Ok(()) } else { self.ensure_same_topic().await } };
+        try_join(noted, checked).await?;
         let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
         flawed.extend(write(self.client, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
         dead_letters.send(&flawed).await?;

@@ -10,7 +10,7 @@ use crate::admission::Site;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_stops_rather_than_drop_a_call() {
     let kafka = Kafka::start();
-    in_parallel(0..12, async |scene| match scene {
+    in_parallel(0..13, async |scene| match scene {
         0 => on_a_topic_that_was_made_anew(&kafka).await,
         1 => on_records_that_kafka_has_deleted(&kafka).await,
         2 => on_a_letter_that_kafka_will_not_take(&kafka).await,
@@ -22,6 +22,7 @@ async fn a_feed_stops_rather_than_drop_a_call() {
         8 => on_an_offset_that_compaction_may_have_emptied(&kafka).await,
         9 => on_calls_that_were_compacted_while_it_was_away(&kafka).await,
         10 => no_transaction_is_taken_for_a_hole(&kafka).await,
+        11 => before_it_applies_a_record_of_a_topic_that_was_made_anew(&kafka).await,
         _ => on_more_letters_than_can_stay_open(&kafka).await,
     });
 }
@@ -51,6 +52,26 @@ async fn on_a_topic_that_was_made_anew(kafka: &Kafka) {
     assert_stops(&mut feed("restarted"), "made anew");
     let _renamed = feed("renamed --source second");
     assert_eq!(await_calls(&cluster, 120).await, 120);
+}
+
+/// The feed is frozen meanwhile, so that it finds the new topic where the old one was, and already longer.
+async fn before_it_applies_a_record_of_a_topic_that_was_made_anew(kafka: &Kafka) {
+    kafka.create("swapped", PARTITIONS).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let mut running = kafka.feed(&cluster, &format!("calls --topic swapped {MAPPING}"));
+    kafka.send("swapped", "none", calls(0..3)).await;
+    await_calls(&cluster, 3).await;
+
+    kill_process(running.pid(), Signal::STOP).unwrap();
+    let options = AdminOptions::new().request_timeout(Some(PATIENCE));
+    kafka.admin().delete_topics(&["swapped"], &options).await.unwrap();
+    kafka.create("swapped", PARTITIONS).await;
+    let consumer: StreamConsumer = kafka.config().create().unwrap();
+    wait_for("the new topic", || consumer.fetch_watermarks("swapped", 0, PATIENCE).ok().filter(|it| it.1 == 0));
+    kafka.send("swapped", "none", calls(3..33)).await;
+    kill_process(running.pid(), Signal::CONT).unwrap();
+    assert_stops(&mut running, "made anew");
+    assert_eq!(await_calls(&cluster, 3).await, 3, "a new --source would apply them again");
 }
 
 /// A partition that has lost its end and grown again looks like this. Only a broker's disk could make it so, and so it
