@@ -61,7 +61,7 @@ When several new files come together, that costs one more reading of each.
 
 The threshold cannot be low. Three synthetic days of a million calls with one constant time share about 4% of their rows by chance, and must pass. A quarter leaves that far behind, but would
 let through the commonest real overlap, an export that begins an hour before the last one ended. So four rows spread over each end's 64 are kept too, and a file with all four is refused.
-Where two files meet, [one row is enough](bugs/small-overlap-counts-twice.md).
+Where two files meet, [one row is enough](bugs/small-overlap-counts-twice.md). A stretch from the middle is found by [an index in the store](bugs/rows-from-the-middle-count-twice.md).
 To find a small extract we first asked for three sampled rows, which finds one day of a known month only about a third of the time. One row is now enough if it suggests that half of the new file is known:
 a wrong refusal costs an override, and a wrong acceptance cannot be undone.
 

@@ -15,26 +15,36 @@ One is enough to refuse it. That finds every stretch of four rows in a file of a
 
 Sorted files with coarse times do share consecutive rows by chance. So a run must have four different calls, and either different times or four different callers, and a file with one time throughout has none.
 
-The script is narrowed to what is left, which is of two kinds.
+That left a short stretch of a large file, and any part of an old one, which the script showed with `--large` and `--old`. To find every stretch, something must be kept of every row that was ever imported. The leader saves all that it knows in every checkpoint, so it takes an index in the store.
 
-- **Single rows, wherever they are, cannot be told.** Two files with an equal row are the same bytes whether that is one call exported twice or two calls in the same second, so an importer can only guess or refuse.
-  Refusing would turn away sound files: [three synthetic days with one constant time](../files-and-imports.md#knowing-a-file) share about 4% of theirs. Two or three rows together are likelier to be an overlap, but a call and its
-  return look the same, and we drew the line at four. Only an id in the row could settle it, and updates that are sent by the API or a feed have one.
-- **A short stretch of a large file (`--large`), or any of an old one (`--old`), could be told, but not in bounded memory.** To find every stretch of k rows, something must be kept of every k rows that were ever imported: about two bytes a row
-  for runs of four. The leader holds what is known of files, and saves it in every checkpoint, so that cannot be there. It takes an index in the store.
+### A first index, which was not kept
 
-### An index in the store
+It stored every fourth run, in segments that only a listing of the store named. A missing segment let the overlap in without a word, and so did a restored cluster. A damaged one kept a sound file out, anything could be stored under it,
+it refused a sound pair of files with only dates, and files that shared their times cost the square of their rows.
 
-One was built, and is not kept. The importer stored every fourth run of each file through three new requests, in segments that were named for their first and last times. It compared a new file with the segments whose times met its own,
-eight million runs to a reading. With it the script exited 0 under `--large` and under `--old`.
+### The index that is kept
 
-- **Cost.** The store kept 2.0 bytes a row, for good. Four files of 3M rows over the same week were imported in turn, once each way, on a busy machine. The importer took 2.1, 3.2, 3.4 and 3.8 s of CPU, against 1.4 to 1.6 s without it, and the last took
-  162 MiB against 129. By its design, files that share their times cost the square of their rows: each is read once more for every 32M rows of the others.
-- **False refusals.** Twelve pairs of sound files of 183,000 rows were drawn from `tidewater simulate`'s graph: two weeks, or two switches in one week; with seconds, hours or only dates; sorted by time or by caller. Ten passed either way.
-  Both pairs of switches with only dates share a quarter of their rows by chance. The sample of single rows refuses the one that is sorted by caller. The index refused the other too, which has eight equal runs, and which the sample of runs lets in.
-- **It was not sound.** A missing segment let the overlap in without a word, and so did a restored cluster, since no backup had the index. A damaged segment kept a sound file out. A writer could store 80 MiB of rubbish under it, with no budget to stop it.
+The store has a four-byte hash of every row, in segments of 250,000, and the file's samples. The importer joins the hashes of every four rows, or sixteen, of all files whose times meet (`import/index.rs`, `import/stretches.rs`).
 
-None of this shows that it cannot be done. It needs each file's record to name its segments, a place in backups, a budget, a rule for coarse times, and an answer for plain imports while the store is out. Time ran out before those were built.
+- **The record comes first, and implies the segments.** A file's record has its times, and its rows say how many segments there are. Each segment has a checksum, its number and the hash of the whole file. So one that is missing,
+  damaged or of another version is a refusal that names the file, and importing that file again mends it. Only files whose times meet it are kept out meanwhile.
+- **There are no orphans.** A gateway stores a segment only from the source's owner, and only if it has just the size that the leader's record implies. A file that grows replaces its own. Storing first would have spared the moment
+  in which a record has no index, which a second importer now waits out, but would have needed a collector.
+- **No quota bounds it.** A writer who declares a file that it does not have can store four bytes for each declared row, at the rate of its uploads. Writers are trusted with the log's disk in the same way, and a quota would stop honest imports.
+- **Backups copy it, and restores put it back.** A backup does not fail for an index, since the restored cluster notices what it lacks.
+- **Coarse times take sixteen rows.** Twelve pairs of sound files of 183,000 rows were drawn from `tidewater simulate`'s graph: two weeks, or two switches in one week; with seconds, hours or only dates; sorted by time or by caller. The same ten pass
+  with the index as without it. The other two share 27% of their rows, and the sample of single rows refuses them.
+- **While the store is out, rows still go in,** unless they must be compared with an index. The command then waits to store its own. Exiting with 0 at once would be kinder that day, but a job would delete the file, and every later file
+  of its times would need `--anyway`.
+
+### What is left
+
+The script is narrowed to this.
+
+- **A few rows together cannot be told.** Two files with an equal row are the same bytes whether that is one call exported twice or two calls in the same second, so an importer can only guess or refuse.
+  Two or three rows together are likelier to be an overlap, but a call and its return look the same, and we drew the line at four. Only an id in the row could settle it, and updates that are sent by the API or a feed have one.
+- **Nor can rows that are scattered (`--scattered`), short of a quarter.** The same holds for each of them, and sound files do share many: [three days with one constant time](../files-and-imports.md#knowing-a-file) about 4%, and the switches above 1.5% with hours.
+  With seconds they shared under one row in 10,000, so a lower threshold there would be a better guess than ours. It would still be a guess, and none was built.
 
 ## Test
 
@@ -42,7 +52,16 @@ None of this shows that it cannot be done. It needs each file's record to name i
 `consecutive_rows_that_two_sorted_files_may_share_by_chance_do_not_keep_one_out` what must pass. `a_new_file_goes_in_even_if_a_few_rows_are_equal` required that twice ten consecutive rows pass, which is this bug. It now has
 every second row there, and a file with stretches of three.
 
+The tests of `indexes`, in `api`, cover a large file and its restore, growth, an old file, an index that is lost, damaged or stale, a store that refuses, a second importer, and what a gateway takes. All failed on a binary without the index.
+`four_rows_are_enough_if_they_have_seconds_and_differ_and_sixteen_otherwise` has the rule. The script exited 0 under `--large` and `--old` before those were taken out.
+
 ## Cost
 
 Up to 10 KB for each of the last 100 files, in the leader, in every checkpoint and in the list of sources. An import of 3M rows into a new cluster took no more CPU that we could measure.
 A sound file that does share such a run needs `--anyway`. Samples with runs have a new tag, and those without keep their layout, so no version changed.
+
+The index takes four bytes a row in the store and in every backup, for good, and about 20 bytes a file in the leader. Records with one have a new tag too, which an earlier release cannot read, and segments are a new format.
+A file with times is read once more to store its index, all of which is stored again whenever the file is given, and once more if its times meet another's. Four files of 3M rows over the same week were imported in turn, once each way, on a busy machine.
+The importer took 1.9, 3.5, 4.4 and 3.3 s of CPU, against 1.1 to 1.5 s without the index, and at most 184 MiB against 154. Each import reads all of every index whose times meet its own, with 16 bytes of temporary files a row. Nothing larger was measured.
+
+An import without `--anyway` no longer ends while the store is out. A store that has lost indexes keeps out files of their times until the old files are imported again, and for good, short of `--anyway`, if those are gone.

@@ -17,7 +17,9 @@ use tidewater_api::{
     Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery,
     SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
-use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
+use tidewater_model::{
+    Batch, BulkChunk, ClusterId, Import, IndexSegment, Position, Record, Source, Superstep, VertexId,
+};
 
 use crate::gateways::Gateways;
 use crate::session::{ANSWER_LIMIT, Session, answer_limit};
@@ -153,6 +155,26 @@ impl Client {
     pub async fn note_files(&self, files: &ImportedFiles) -> Result<Position, Error> {
         let answer: Acknowledgement = self.session.post_json("/v1/imports/files", files, ANSWER_LIMIT).await?;
         Ok(answer.position)
+    }
+
+    /// Stores a segment of the index of a file that has been [noted](Self::note_files).
+    pub async fn store_index(&self, source: &Source, segment: &IndexSegment) -> Result<(), Error> {
+        self.session.post(&format!("/v1/imports/indexes?source={source}"), BINARY, segment.encode(), CHUNK_LIMIT).await
+    }
+
+    /// Downloads a segment, by its [name](IndexSegment::name). It is not checked.
+    pub async fn index_segment(&self, name: &str) -> Result<Bytes, Error> {
+        let fetching = self.session.persist(CHUNK_LIMIT, |at| async move {
+            at.fetch_bytes(at.request(Method::GET, "/v1/imports/indexes").query(&[("name", name)])).await
+        });
+        fetching.await
+    }
+
+    /// The names of all segments in the store.
+    pub async fn index_names(&self) -> Result<Vec<String>, Error> {
+        self.session
+            .persist(CHUNK_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/admin/indexes")).await })
+            .await
     }
 
     /// Leaves a worker out of the cluster, or with `retired` false lets it back in.

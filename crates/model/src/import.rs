@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Source, Time};
+use crate::{FileIndex, Source, Time};
 
 /// The declaration of an import, which is known from then on by the position of this record.
 ///
@@ -26,15 +26,16 @@ impl Import {
 }
 
 /// What is remembered of a file. Its rows are the ids of one source, counted from 0.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KnownFile {
     /// What it was called when it was last imported. This is only for messages.
     pub name: String,
     /// Its first version and its latest few, shortest first. Each begins with the one before.
     pub versions: Vec<FileVersion>,
     /// Samples of its latest version. Only the [`SAMPLED_MAX`](Self::SAMPLED_MAX) latest files keep theirs.
-    #[serde(default, with = "stored_samples")]
     pub samples: Option<FileSamples>,
+    /// Of its latest version, unless that was imported by a release that kept no indexes.
+    pub index: Option<FileIndex>,
 }
 
 /// The first so many rows of a file.
@@ -62,40 +63,65 @@ pub struct FileSamples {
 impl FileSamples {
     /// The most runs that are kept of one file.
     pub const RUNS_MAX: usize = 1024;
+
+    pub(crate) fn is_bounded(&self) -> bool {
+        self.calls.is_bounded() && self.lines.is_bounded() && self.runs.len() <= Self::RUNS_MAX
+    }
 }
 
-/// Logs and checkpoints that were written before samples had runs stay readable, since samples without any are still
-/// laid out as an `Option` of the other two.
-mod stored_samples {
+/// Logs and checkpoints that were written before files had runs or an index stay readable, since a file without those is
+/// still laid out with an `Option` of the other two samples.
+mod layout {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{FileSamples, RowSample};
+    use super::{FileIndex, FileSamples, FileVersion, KnownFile, RowSample};
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(remote = "KnownFile")]
+    struct Readable {
+        name: String,
+        versions: Vec<FileVersion>,
+        samples: Option<FileSamples>,
+        index: Option<FileIndex>,
+    }
 
     #[derive(Serialize, Deserialize)]
     enum Stored {
         Forgotten,
         Rows(RowSample, RowSample),
         RowsAndRuns(FileSamples),
+        Indexed(FileIndex, Option<FileSamples>),
     }
 
-    pub fn serialize<S: Serializer>(samples: &Option<FileSamples>, to: S) -> Result<S::Ok, S::Error> {
-        match samples.clone() {
-            samples if to.is_human_readable() => samples.serialize(to),
-            None => Stored::Forgotten.serialize(to),
-            Some(FileSamples { calls, lines, runs }) if runs.is_empty() => Stored::Rows(calls, lines).serialize(to),
-            Some(samples) => Stored::RowsAndRuns(samples).serialize(to),
+    impl Serialize for KnownFile {
+        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            if to.is_human_readable() {
+                return Readable::serialize(self, to);
+            }
+            let stored = match (self.index, self.samples.clone()) {
+                (Some(index), samples) => Stored::Indexed(index, samples),
+                (None, None) => Stored::Forgotten,
+                (None, Some(FileSamples { calls, lines, runs })) if runs.is_empty() => Stored::Rows(calls, lines),
+                (None, Some(samples)) => Stored::RowsAndRuns(samples),
+            };
+            (&self.name, &self.versions, stored).serialize(to)
         }
     }
 
-    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<FileSamples>, D::Error> {
-        if from.is_human_readable() {
-            return Option::deserialize(from);
+    impl<'a> Deserialize<'a> for KnownFile {
+        fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+            if from.is_human_readable() {
+                return Readable::deserialize(from);
+            }
+            let (name, versions, stored) = Deserialize::deserialize(from)?;
+            let (index, samples) = match stored {
+                Stored::Forgotten => (None, None),
+                Stored::Rows(calls, lines) => (None, Some(FileSamples { calls, lines, runs: Vec::new() })),
+                Stored::RowsAndRuns(samples) => (None, Some(samples)),
+                Stored::Indexed(index, samples) => (Some(index), samples),
+            };
+            Ok(Self { name, versions, samples, index })
         }
-        Ok(match Stored::deserialize(from)? {
-            Stored::Forgotten => None,
-            Stored::Rows(calls, lines) => Some(FileSamples { calls, lines, runs: Vec::new() }),
-            Stored::RowsAndRuns(samples) => Some(samples),
-        })
     }
 }
 
@@ -137,8 +163,7 @@ impl KnownFile {
     pub fn is_well_formed(&self) -> bool {
         self.name.len() <= Self::NAME_BYTES_MAX
             && (1..=Self::VERSIONS_MAX).contains(&self.versions.len())
-            && self.samples.iter().all(|samples| samples.calls.is_bounded() && samples.lines.is_bounded())
-            && self.runs().len() <= FileSamples::RUNS_MAX
+            && self.samples.iter().all(FileSamples::is_bounded)
     }
 
     /// The [runs](FileSamples::runs) that are kept of it.

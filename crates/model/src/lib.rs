@@ -5,6 +5,7 @@
 mod chunk_copy;
 mod cluster_id;
 pub mod export;
+mod file_index;
 pub mod format;
 pub mod hash;
 mod import;
@@ -16,6 +17,7 @@ mod window;
 
 pub use chunk_copy::ChunkPiece;
 pub use cluster_id::{ClusterId, InvalidClusterId};
+pub use file_index::{FileIndex, IndexSegment};
 pub use import::{FileSamples, FileVersion, Import, KnownFile, RowSample};
 pub use omission::Omission;
 pub use record::{Attributed, BulkChunk, Record};

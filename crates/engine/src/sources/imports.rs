@@ -116,7 +116,7 @@ mod tests {
 
     fn file(number: u64) -> Vec<(Source, KnownFile)> {
         let samples = Some(FileSamples { runs: vec![number], ..FileSamples::default() });
-        vec![(source(number), KnownFile { name: "calls".into(), versions: vec![], samples })]
+        vec![(source(number), KnownFile { name: "calls".into(), versions: vec![], samples, index: None })]
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod evidence;
 mod exports;
 mod health;
 mod imports;
+mod indexes;
 mod inquiries;
 pub mod log;
 mod metrics;
@@ -88,6 +89,7 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(imports::begin))
         .routes(routes!(imports::end))
         .routes(routes!(imports::files))
+        .routes(routes!(indexes::store, indexes::segment))
         .routes(routes!(sources::close))
         .route_layer(needs(Role::Writer));
     let admins = OpenApiRouter::new()
@@ -96,6 +98,7 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(backups::hold))
         .routes(routes!(backups::end_hold))
         .routes(routes!(backups::object))
+        .routes(routes!(indexes::list))
         .routes(routes!(admin::skip))
         .routes(routes!(sources::hand_over))
         .routes(routes!(admin::retire))

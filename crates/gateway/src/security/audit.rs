@@ -87,7 +87,7 @@ impl Policy {
             "/v1/export/{table}" | "/v1/log" | "/v1/admin/retire" | "/v1/admin/migration" => Self::Exempt,
             "/v1/subscribers/{id}" | "/v1/updates" | "/v1/sources" | "/v1/sources/reserve" => Self::Counted,
             "/v1/admin/shadow" => Self::Counted,
-            "/v1/admin/objects" => Self::CountedAfterFirst,
+            "/v1/admin/objects" | "/v1/admin/indexes" => Self::CountedAfterFirst,
             _ if needed == Role::Admin => Self::Each,
             _ if needed == Role::Writer => Self::Counted,
             _ => Self::CountedAfterFirst,

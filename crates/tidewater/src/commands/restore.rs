@@ -10,11 +10,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_engine::{Control, ControlState, Declaration, Restoration, Segment, TimeNote, checkpoint};
 use tidewater_host::{LogError, Store};
-use tidewater_model::{ClusterId, Position, Record, Superstep, Time};
+use tidewater_model::{ClusterId, FileIndex, Position, Record, Superstep, Time};
 use tidewater_storage::StoreSpec;
 
 use super::backup::archive::{
-    Archive, Backup, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name, persist, segment_name,
+    Archive, Backup, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name, index_name, persist,
+    segment_name,
 };
 use crate::node;
 use crate::settings::{self, Settings, Written};
@@ -195,14 +196,17 @@ async fn copy(backup: &Backup, restoration: &Restoration, store: &dyn Store) -> 
     }
     let segments = backup.log.segments.iter().map(|&first| (segment_name(first), Segment::key(cluster, first)));
     let chunks = backup.log.chunks.iter().map(|chunk| (chunk_name(chunk), chunk.key(cluster)));
+    let folder = FileIndex::folder(cluster);
+    let indexes = backup.manifest.index_names().map(|name| (index_name(name), format!("{folder}/{name}")));
     let copy = async |(name, key): (String, String)| put(key, backup.get(&name).await?).await;
-    stream::iter(segments.chain(chunks)).map(Ok).try_for_each_concurrent(OBJECTS_AT_ONCE, copy).await
+    stream::iter(segments.chain(chunks).chain(indexes)).map(Ok).try_for_each_concurrent(OBJECTS_AT_ONCE, copy).await
 }
 
 /// Deletes what an unfinished restore of another backup has left. Nothing can have run under that identity.
 async fn discard(store: &dyn Store, abandoned: ClusterId) -> Result<()> {
     let mut keys = store.list(checkpoint::FOLDER).await?;
     keys.retain(|key| checkpoint::is_key_of(abandoned, key));
+    keys.extend(store.list(&FileIndex::folder(abandoned)).await?);
     for key in keys.into_iter().chain(store.list(&format!("log/{abandoned}")).await?) {
         store.delete(&key).await?;
     }

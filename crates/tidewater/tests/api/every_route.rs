@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde_json::json;
 use tidewater_client::REASON_BYTES_MAX;
 use tidewater_gateway::Role;
-use tidewater_model::{BulkChunk, FileVersion, KnownFile, Record};
+use tidewater_model::{BulkChunk, FileIndex, FileSamples, FileVersion, IndexSegment, KnownFile, Record};
 
 use super::admission::{ROLES, Site};
 use super::*;
@@ -67,6 +67,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
     let (ids, long) = (|count| json!({ "ids": vec![1; count] }), "x".repeat(3_900));
     // The second is more than the workers have room for.
     let chunks = || [50_000, 600_000].map(|rows| chunk(role, rows)).into_iter();
+    let version = FileVersion { rows: MAX, hash: [MAX; 2] };
     Some(match route {
         "POST /v1/updates" => vec![
             rows(|row| format!("{own},{},insert,{},{},,", 2 * row + 1, MAX - row as u64, row)),
@@ -95,11 +96,25 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
             .into(),
         "POST /v1/imports/end" => vec![json(json!({ "import": MAX }))],
         "POST /v1/imports/files" => {
-            let version = FileVersion { rows: MAX, hash: [MAX; 2] };
-            let file =
-                KnownFile { name: long[..KnownFile::NAME_BYTES_MAX].into(), versions: vec![version; 8], samples: None };
+            let index = Some(FileIndex { earliest: 0, latest: u32::MAX, line: MAX });
+            let file = KnownFile {
+                name: long[..KnownFile::NAME_BYTES_MAX].into(),
+                versions: vec![version; 8],
+                samples: None,
+                index,
+            };
             let files = BTreeMap::from_iter(names(KnownFile::PER_RECORD_MAX).into_iter().map(|name| (name, &file)));
             vec![json(json!({ "based_on": MAX, "files": files }))]
+        }
+        "POST /v1/imports/indexes" => {
+            let rows = vec![[u8::MAX; 4]; IndexSegment::ROWS];
+            let segment = IndexSegment { version, number: 0, samples: Some(FileSamples::default()), rows }.encode();
+            [&*own, "star"]
+                .map(|it| Case { query: format!("source={it}"), ..body(BINARY_TYPE, segment.clone()) })
+                .into()
+        }
+        "GET /v1/imports/indexes" => {
+            [IndexSegment::name(&Source::new(&*own).unwrap(), 0), long].map(|it| query(format!("name={it}"))).into()
         }
         "POST /v1/sources/close" => {
             let runs = Vec::from_iter((0..BATCH_UPDATES_MAX as u64).map(|number| [MAX - 2 * number; 2]));
@@ -139,6 +154,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/log/end"
         | "POST /v1/pins"
         | "DELETE /v1/pins/{pin}"
+        | "GET /v1/admin/indexes"
         | "GET /v1/admin/shadow"
         | "POST /v1/admin/shadow/stop"
         | "POST /v1/admin/shadow/promote"

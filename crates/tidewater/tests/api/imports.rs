@@ -18,14 +18,14 @@ use super::*;
 const HEADER: &str = "src,dst,weight,time,cell\n";
 const ROWS_LEFT_OUT: i32 = 3;
 
-fn import_command(url: &str, folder: &Path, arguments: &[&str]) -> Command {
+pub fn import_command(url: &str, folder: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
     command.args(["import", "--url", url]).args(arguments).current_dir(folder);
     command
 }
 
 /// The exit code, and all that was printed.
-fn import(cluster: &Cluster, arguments: &[&str]) -> (i32, String) {
+pub fn import(cluster: &Cluster, arguments: &[&str]) -> (i32, String) {
     let output = import_command(&cluster.gateways().join(","), cluster.dir(), arguments).output().unwrap();
     (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
@@ -281,7 +281,7 @@ async fn importers_that_race_with_versions_of_one_file_count_each_row_once() {
     assert_eq!((calls_in(&cluster).await.len(), accepted[5]), (4_005, 4_005));
 }
 
-fn write_calls(cluster: &Cluster, name: &str, numbers: impl Iterator<Item = u64>) {
+pub fn write_calls(cluster: &Cluster, name: &str, numbers: impl Iterator<Item = u64>) {
     let lines = String::from_iter(numbers.map(|call| format!("{call}0,{call}1,1,{call},a\n")));
     fs::write(cluster.dir().join(name), format!("{HEADER}{lines}")).unwrap();
 }

@@ -16,6 +16,7 @@ mod floors;
 mod halts;
 mod identity;
 mod imports;
+mod indexes;
 mod inquiries;
 mod memory;
 mod models;

@@ -5,6 +5,7 @@
 //! | `manifest` | What the backup is, and the SHA-256 of each of its objects. It is written last |
 //! | `backup-RUN/checkpoint/` | The graph and the ids seen |
 //! | `backup-RUN/records/`, `backup-RUN/imports/` | The log since, and the chunks that it names |
+//! | `backup-RUN/indexes/` | The indexes of imported files |
 //! | `backup-RUN/settings.toml`, `backup-RUN/model.json` | The `[engine]` settings, and the model if there is one |
 //! | `backup-RUN/time` | With a window, the last time that the cluster's clocks agreed on |
 //!
@@ -111,6 +112,10 @@ pub fn segment_name(first: Position) -> String {
 
 pub fn chunk_name(chunk: &BulkChunk) -> String {
     format!("imports/{}", chunk.digest)
+}
+
+pub fn index_name(name: &str) -> String {
+    format!("indexes/{name}")
 }
 
 /// A place for one backup.
@@ -238,6 +243,8 @@ impl Archive {
         for name in [SETTINGS, MODEL, TIME].into_iter().filter(|name| manifest.objects.contains_key(*name)) {
             self.get(manifest, name).await?;
         }
+        let check = async |name| self.get(manifest, &index_name(name)).await.map(drop);
+        stream::iter(manifest.index_names().map(Ok)).try_for_each_concurrent(OBJECTS_AT_ONCE, check).await?;
         Ok(log)
     }
 
@@ -256,6 +263,11 @@ impl Archive {
 impl Manifest {
     pub fn saved_cutoff(&self) -> Position {
         self.saved.as_ref().map_or(0, |saved| saved.cutoff)
+    }
+
+    /// What the store calls the segments of files' indexes.
+    pub fn index_names(&self) -> impl Iterator<Item = &str> {
+        self.objects.keys().filter_map(|name| name.strip_prefix(&index_name("")))
     }
 
     /// What the checkpoint itself calls its objects.

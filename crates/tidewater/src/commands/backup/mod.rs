@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use tidewater_client::Client;
 use tidewater_engine::{Held, Segment};
 use tidewater_model::export::LogEntry;
@@ -16,7 +17,10 @@ use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
 use tidewater_storage::StoreSpec;
 
-use self::archive::{Archive, MODEL, Manifest, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, segment_name};
+use self::archive::{
+    Archive, MODEL, Manifest, OBJECTS_AT_ONCE, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, index_name,
+    segment_name,
+};
 use self::hold::{Unusable, download, holding};
 use crate::connection::Connection;
 use crate::settings::{self, Written};
@@ -95,6 +99,7 @@ impl Draft<'_> {
         skipped.retain(|position, _| *position <= cutoff);
         let after = saved.as_ref().map_or(0, |saved| saved.cutoff);
         self.copy_log(after, cutoff, accepts_loss, &mut skipped).await?;
+        self.copy_indexes().await?;
 
         self.put(SETTINGS, settings::Engine::of(&settings)?.to_file()?.into()).await?;
         if let Some(model) = settings.programs.iter().find_map(|program| program.model.as_ref()) {
@@ -161,6 +166,32 @@ impl Draft<'_> {
                 self.put(&segment_name(segment.first), segment.encode()).await?;
                 segment = Segment { first: position + 1, records: Vec::new() };
                 segment_bytes = 0;
+            }
+        }
+        Ok(())
+    }
+
+    /// They hold no update, and an importer notices one that is missing, damaged or of another version. So the backup is
+    /// made without those that the cluster cannot give.
+    async fn copy_indexes(&self) -> Result<()> {
+        let warn = |error| {
+            eprintln!(
+                "Not all indexes of imported files are in this backup: {error}. A cluster that is restored from it may \
+                 ask for those files again."
+            );
+        };
+        let names = self.client.index_names().await.map_err(warn).unwrap_or_default();
+        let fetch = async |name: String| (self.client.index_segment(&name).await, name);
+        let mut segments = std::pin::pin!(stream::iter(names).map(fetch).buffer_unordered(OBJECTS_AT_ONCE));
+        while let Some((object, name)) = segments.next().await {
+            match object {
+                Ok(object) => self.put(&index_name(&name), object).await?,
+                // Each of the others would use up the patience again.
+                Err(error) if error.is_temporary() => {
+                    warn(error);
+                    break;
+                }
+                Err(error) => warn(error),
             }
         }
         Ok(())

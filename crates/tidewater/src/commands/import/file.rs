@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileSamples, FileVersion, KnownFile, Time};
+use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileSamples, FileVersion, KnownFile, Time};
 use tidewater_records::{CallFile, Flaw, Place, Row};
 
 use super::rejects::Rejects;
@@ -132,6 +132,14 @@ impl CheckedFile {
         self.read_again(&ProgressBar::hidden(), |_, _, _, _| (), deliver)
     }
 
+    /// Reads the file again, and says where the first call is that is wanted.
+    pub fn find(&self, mut is_wanted: impl FnMut(Edge) -> bool) -> Result<Option<Place>> {
+        let mut found = None;
+        let look = |_: &RunningHash, call, _, place| found = found.or_else(|| is_wanted(call).then_some(place));
+        self.read_again(&ProgressBar::hidden(), look, |_| Ok(()))?;
+        Ok(found)
+    }
+
     fn read_again(
         &self,
         progress: &ProgressBar,
@@ -170,6 +178,12 @@ impl CheckedFile {
         self.batches.last().copied()
     }
 
+    /// What its record says of its index, unless it has no rows.
+    pub fn index(&self) -> Option<FileIndex> {
+        let (earliest, latest) = self.summary.times?;
+        Some(FileIndex { earliest, latest, line: *self.samples.lines.smallest.first()? })
+    }
+
     pub fn findings(&self) -> &Findings {
         &self.findings
     }
@@ -186,7 +200,12 @@ impl CheckedFile {
     pub fn describe(&self) -> KnownFile {
         let name = self.path.file_name().unwrap_or_default().to_string_lossy();
         let name = name[..name.floor_char_boundary(KnownFile::NAME_BYTES_MAX)].into();
-        KnownFile { name, versions: Vec::from_iter(self.version()), samples: Some(self.samples.clone()) }
+        KnownFile {
+            name,
+            versions: Vec::from_iter(self.version()),
+            samples: Some(self.samples.clone()),
+            index: self.index(),
+        }
     }
 
     /// A sentence for each kind of row that an import leaves out.

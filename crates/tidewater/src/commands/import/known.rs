@@ -10,12 +10,12 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
 use tidewater_client::SourceStatus;
-use tidewater_model::{FileVersion, KnownFile, Source};
+use tidewater_model::{FileSamples, FileVersion, KnownFile, Source};
 
 use super::file::CheckedFile;
 
 pub const SOURCE_PREFIX: &str = "import:";
-const REMEDY: &str = "Import a file of only its new rows, or give --anyway if all of them are different calls";
+pub const REMEDY: &str = "Import a file of only its new rows, or give --anyway if all of them are different calls";
 
 /// Rows that are to be sent. Each has its number in the file for its `seq`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +49,35 @@ impl KnownFiles {
 
     pub fn files(&self) -> impl Iterator<Item = &KnownFile> {
         self.0.values().map(|entry| &entry.file)
+    }
+
+    pub fn by_source(&self) -> impl Iterator<Item = (&Source, &KnownFile)> {
+        self.0.iter().map(|(source, entry)| (source, &entry.file))
+    }
+
+    /// The latest version of each file that is to have an index.
+    pub fn indexed_versions(&self) -> BTreeMap<FileVersion, &Source> {
+        let indexed = self.by_source().filter(|(_, file)| file.index.is_some());
+        indexed.filter_map(|(source, file)| Some((*file.versions.last()?, source))).collect()
+    }
+
+    /// How many rows a source's file has, or 0 if it has none yet.
+    pub fn rows_of(&self, source: &Source) -> u64 {
+        self.0.get(source).and_then(|entry| entry.file.versions.last()).map_or(0, |version| version.rows)
+    }
+
+    pub fn is_unfinished(&self, source: &Source) -> bool {
+        self.0[source].applied < self.rows_of(source)
+    }
+
+    pub fn describe(&self, source: &Source) -> String {
+        self.0[source].describe()
+    }
+
+    pub fn recall(&mut self, samples: Vec<(Source, Option<FileSamples>)>) {
+        for (source, samples) in samples {
+            self.0.entry(source).and_modify(|entry| entry.file.samples = samples);
+        }
     }
 
     /// Whether the file has rows, and is no version of a known one.

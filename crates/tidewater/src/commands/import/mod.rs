@@ -3,14 +3,17 @@
 //! Nothing is sent until every file has been read to its end ([`file`]) and compared with the files that the cluster
 //! has had ([`known`]). A file is known by its calls, whatever its name or format. Its rows are the ids of one source,
 //! so a file that has grown adds only its new rows, and an import that was interrupted goes on where it stopped.
+//! What is known of a file is partly in the leader's memory, and partly in the store ([`index`]).
 
 mod dry_run;
 mod file;
+mod index;
 mod known;
 mod rejects;
 mod runs;
 mod sample;
 mod send;
+mod stretches;
 #[cfg(test)]
 mod tests;
 
@@ -25,13 +28,19 @@ use tidewater_model::{Import, KnownFile, Position, Source, clock_lead_max};
 use tokio::task::block_in_place;
 
 use self::file::{CheckedFile, Rules};
-use self::known::{KnownFiles, Part, SOURCE_PREFIX};
+use self::index::{Indexer, Unusable};
+use self::known::{Change, KnownFiles, Part, SOURCE_PREFIX};
 use self::sample::Probes;
 use crate::connection::Connection;
 use crate::fields::Fields;
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
+/// How long rows are held back for a store that does not take their file's index.
+const INDEX_PATIENCE: Duration = Duration::from_secs(3);
+/// How long to wait for an index that another importer may be storing.
+const RIVAL_PATIENCE: Duration = Duration::from_secs(60);
+const RIVAL_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -53,6 +62,8 @@ pub struct Arguments {
     #[arg(long)]
     bulk: bool,
     /// Take a file that shares many rows with one imported before. Those rows then count a second time
+    ///
+    /// Nor does the import then wait for the object store, to read the indexes of other files or to keep its own.
     #[arg(long)]
     anyway: bool,
     #[command(flatten)]
@@ -85,17 +96,33 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     rules.time_max = status.window_s.map(|window| present + u64::from(clock_lead_max(window)));
     let client = client.with_patience(PATIENCE);
 
+    let mut indexer = Indexer::default();
     let prepare = async {
         let (position, known) = known_files(&client, 0).await?;
         let mut files = block_in_place(|| check(files, &rules, &known))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
-        let (position, parts) = register(&client, &mut files, position, known, anyway).await?;
-        anyhow::Ok((files, position, parts))
+        let (position, parts, known) = register(&client, &mut indexer, &mut files, position, known, anyway).await?;
+        anyhow::Ok((files, position, parts, known))
     };
-    let (files, position, parts) = prepare.await.context("nothing was imported")?;
+    let (files, position, parts, known) = prepare.await.context("nothing was imported")?;
+    // Before the rows if it can be, so that another importer knows that an index which is missing may yet come.
+    let hasty = client.with_patience(INDEX_PATIENCE);
+    let indexed = indexer.store(&hasty, &files, &known).await;
     let sent = send::send(&client, &files, &parts, bulk).await;
     let position =
         sent.context("the import stopped part way; run it again, and each row will apply once")?.max(position);
+    if let Err(error) = indexed {
+        if !anyway {
+            eprintln!("The rows are durable. Waiting for the store to take their index: {error:#}");
+            let unfinished = "the rows are durable, but their index is not; run it again, and each row will apply once";
+            indexer.store(&client, &files, &known).await.context(unfinished)?;
+        } else if let Err(error) = indexer.store(&hasty, &files, &known).await {
+            eprintln!(
+                "Not every file's index could be stored: {error:#}. Until these files are imported again, one whose \
+                 times meet theirs needs --anyway."
+            );
+        }
+    }
 
     let rows: u64 = parts.iter().map(|part| part.rows.end - part.rows.start).sum();
     let seconds = began.elapsed().as_secs_f64();
@@ -134,17 +161,40 @@ fn search_again(files: &mut [CheckedFile], known: &KnownFiles, progress: &Progre
     files.par_iter_mut().filter(|file| known.lacks(file)).try_for_each(|file| file.search(&probes, progress))
 }
 
-/// Has the cluster remember the files, and returns the rows of each that it lacks.
+/// Has the cluster remember the files, and returns the rows of each that it lacks, and all that it then knows.
 /// If another importer gets in between, its files are compared with these too.
 async fn register(
     client: &Client,
+    indexer: &mut Indexer,
     files: &mut [CheckedFile],
     mut position: Position,
     mut known: KnownFiles,
     may_overlap: bool,
-) -> Result<(Position, Vec<Part>)> {
+) -> Result<(Position, Vec<Part>, KnownFiles)> {
+    let mut waiting_since = None;
+    let begin_wait = || {
+        eprintln!("Waiting for another import, which has not finished, to store its file's index.");
+        Instant::now()
+    };
     'planning: loop {
         let (parts, changes) = known.plan(files, may_overlap)?;
+        if !may_overlap && let Err(error) = compare_with_indexes(client, files, &known, &changes).await {
+            let Some(&Unusable { is_due, .. }) = error.downcast_ref() else { return Err(error) };
+            // A known file that is given again may be the very one whose index is wanted.
+            if indexer.store(client, files, &known).await? {
+                continue;
+            }
+            let earlier = known;
+            (position, known) = known_files(client, position).await?;
+            if !known.has_same_versions(&earlier) {
+                block_in_place(|| search_again(files, &known, &ProgressBar::hidden()))?;
+            } else if is_due && waiting_since.get_or_insert_with(begin_wait).elapsed() < RIVAL_PATIENCE {
+                tokio::time::sleep(RIVAL_PAUSE).await;
+            } else {
+                return Err(error);
+            }
+            continue;
+        }
         for changes in changes.chunks(KnownFile::PER_RECORD_MAX) {
             let record = ImportedFiles { based_on: position, files: changes.iter().cloned().collect() };
             known.update(changes);
@@ -158,8 +208,25 @@ async fn register(
                 continue 'planning;
             }
         }
-        return Ok((position, parts));
+        return Ok((position, parts, known));
     }
+}
+
+/// Refuses what the leader's memory alone would have let in.
+async fn compare_with_indexes(
+    client: &Client,
+    files: &mut [CheckedFile],
+    known: &KnownFiles,
+    changes: &[Change],
+) -> Result<()> {
+    let samples = index::recall_samples(client, files, known).await?;
+    if !samples.is_empty() {
+        let mut known = known.clone();
+        known.recall(samples);
+        block_in_place(|| search_again(files, &known, &ProgressBar::hidden()))?;
+        known.plan(files, false)?;
+    }
+    index::ensure_none_shared(client, files, known, changes).await
 }
 
 fn explain_rows_without_effect(files: &[CheckedFile], rows_sent: u64, status: &Status) {

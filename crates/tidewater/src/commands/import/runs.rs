@@ -34,9 +34,14 @@ impl Run {
         xxh3_64(self.hashes.map(u64::to_le_bytes).as_flattened())
     }
 
+    /// Whether its times are seen to be finer than minutes.
+    pub fn has_seconds(&self) -> bool {
+        self.times.iter().any(|time| time % 60 != 0)
+    }
+
     /// Whether another file is unlikely to have it by chance. One with coarse times that is sorted by caller may well
     /// have a call several times over, or one caller's usual calls.
-    fn is_telling(&self) -> bool {
+    pub fn is_telling(&self) -> bool {
         self.rows >= RUN_ROWS as u64
             && are_distinct(&self.hashes)
             && (!self.times.iter().all_equal() || are_distinct(&self.callers))

@@ -47,8 +47,13 @@ pub struct RowHashes([u64; 2]);
 impl RowHashes {
     #[inline]
     pub fn of(call: Edge, fingerprint: u64) -> Self {
-        Self([xxh3_64([call.src, call.dst, call.time.into()].map(u64::to_le_bytes).as_flattened()), fingerprint])
+        Self([hash_of_call(call), fingerprint])
     }
+}
+
+#[inline]
+pub fn hash_of_call(call: Edge) -> u64 {
+    xxh3_64([call.src, call.dst, call.time.into()].map(u64::to_le_bytes).as_flattened())
 }
 
 /// Takes a file's samples as it is read.
@@ -118,6 +123,7 @@ impl Probes {
         for file in files {
             probes.versions.extend(&file.versions);
             probes.rows.extend(file.samples.iter().flat_map(hashes_of).map(|hash| (hash, ())));
+            probes.rows.extend(file.index.map(|index| (index.line, ())));
             probes.runs.extend(file.runs().iter().map(|&hash| (hash, ())));
         }
         probes.lengths = probes.versions.iter().map(|version| version.rows).collect();
@@ -176,6 +182,10 @@ impl<'a> Search<'a> {
 impl Findings {
     pub fn begins_with(&self, version: &FileVersion) -> bool {
         self.versions.contains(version)
+    }
+
+    pub fn has_row(&self, hash: u64) -> bool {
+        self.rows.contains_key(&hash)
     }
 
     /// Where the file's `rows` run into another file: its last row near their beginning, or its first near their end.
