@@ -34,6 +34,7 @@ The store has a four-byte hash of every row, in segments of 250,000, and the fil
 - **Backups copy it, and restores put it back.** A backup does not fail for an index, since the restored cluster notices what it lacks.
 - **Coarse times take sixteen rows.** Twelve pairs of sound files of 183,000 rows were drawn from `tidewater simulate`'s graph: two weeks, or two switches in one week; with seconds, hours or only dates; sorted by time or by caller. The same ten pass
   with the index as without it. The other two share 27% of their rows, and the sample of single rows refuses them.
+- **Exports that overlap in time need share no stretch,** if they are sorted by caller, say. But the known one then has all 16 of the new one's earliest calls, or of its latest, and that is refused too (`import/extremes.rs`).
 - **While the store is out, rows still go in,** unless they must be compared with an index. The command then waits to store its own. Exiting with 0 at once would be kinder that day, but a job would delete the file, and every later file
   of its times would need `--anyway`.
 
@@ -43,7 +44,7 @@ The script is narrowed to this.
 
 - **A few rows together cannot be told.** Two files with an equal row are the same bytes whether that is one call exported twice or two calls in the same second, so an importer can only guess or refuse.
   Two or three rows together are likelier to be an overlap, but a call and its return look the same, and we drew the line at four. Only an id in the row could settle it, and updates that are sent by the API or a feed have one.
-- **Nor can rows that are scattered (`--scattered`), short of a quarter.** The same holds for each of them, and sound files do share many: [three days with one constant time](../files-and-imports.md#knowing-a-file) about 4%, and the switches above 1.5% with hours.
+- **Nor can rows that are scattered among a file's own (`--scattered`), short of a quarter.** The same holds for each of them, and sound files do share many: [three days with one constant time](../files-and-imports.md#knowing-a-file) about 4%, and the switches above 1.5% with hours.
   With seconds they shared under one row in 10,000, so a lower threshold there would be a better guess than ours. It would still be a guess, and none was built.
 
 ## Test
@@ -52,8 +53,8 @@ The script is narrowed to this.
 `consecutive_rows_that_two_sorted_files_may_share_by_chance_do_not_keep_one_out` what must pass. `a_new_file_goes_in_even_if_a_few_rows_are_equal` required that twice ten consecutive rows pass, which is this bug. It now has
 every second row there, and a file with stretches of three.
 
-The tests of `indexes`, in `api`, cover a large file and its restore, growth, an old file, an index that is lost, damaged or stale, a store that refuses, a second importer, and what a gateway takes. All failed on a binary without the index.
-`four_rows_are_enough_if_they_have_seconds_and_differ_and_sixteen_otherwise` has the rule. The script exited 0 under `--large` and `--old` before those were taken out.
+The tests of `indexes`, in `api`, cover a large file and its restore, shuffled exports, growth, an old file, an index that is lost, damaged or stale, a store that refuses, a second importer, and what a gateway takes. All failed on a binary without the index.
+`four_rows_are_enough_if_they_have_seconds_and_differ_and_sixteen_otherwise` has the rule. Six importers were raced six times, three of them with four rows in common, and one of those three got in each time. The script exited 0 under `--large` and `--old` before those were taken out.
 
 ## Cost
 
@@ -62,6 +63,6 @@ A sound file that does share such a run needs `--anyway`. Samples with runs have
 
 The index takes four bytes a row in the store and in every backup, for good, and about 20 bytes a file in the leader. Records with one have a new tag too, which an earlier release cannot read, and segments are a new format.
 A file with times is read once more to store its index, all of which is stored again whenever the file is given, and once more if its times meet another's. Four files of 3M rows over the same week were imported in turn, once each way, on a busy machine.
-The importer took 1.9, 3.5, 4.4 and 3.3 s of CPU, against 1.1 to 1.5 s without the index, and at most 184 MiB against 154. Each import reads all of every index whose times meet its own, with 16 bytes of temporary files a row. Nothing larger was measured.
+The importer took 2.2, 2.7, 2.8 and 3.2 s of CPU, against 1.1 to 1.5 s without the index, and at most 176 MiB against 154. Each import reads all of every index whose times meet its own, with 16 bytes of temporary files a row. Nothing larger was measured.
 
 An import without `--anyway` no longer ends while the store is out. A store that has lost indexes keeps out files of their times until the old files are imported again, and for good, short of `--anyway`, if those are gone.

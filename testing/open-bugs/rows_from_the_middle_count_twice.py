@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A few rows from the middle of an imported file, which come again in another, are applied twice, with exit 0 and no warning.
 
-Three equal rows may be different calls. With --scattered they are 30, no two of them together. With --control those 30 are together, and the
-second file is refused.
+Three equal rows may be different calls. With --scattered they are 30, no two of them together, in a file
+that has earlier and later calls of its own. With --control those 30 are together, and the second file is refused.
 """
 from cluster import *
 
@@ -14,8 +14,8 @@ with Cluster("--workers", 1) as cluster:
             (cluster.folder / name).write_text("src,dst,weight,time\n" + "".join(part))
         return cluster.run("import", *(cluster.folder / name for name in files), "--url", cluster.url).returncode
 
-    assert imported({"monday.csv": rows[:total]}) == 0
-    code = imported({"tuesday.csv": rows[shared] + rows[total:]})
+    assert imported({"monday.csv": rows[100:total]}) == 0
+    code = imported({"tuesday.csv": rows[:100] + rows[shared] + rows[total:]})
     answer = lambda path: until(lambda: (reply := cluster.call(path))[0] == 200 and reply[1], 600)
     edges = answer(f"/v1/export/edges?min_cutoff={answer('/v1/log/end')['position']}")
     weights = [int(line.split(",")[2]) for line in edges.splitlines()[1:]]

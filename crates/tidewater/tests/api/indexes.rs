@@ -73,6 +73,25 @@ async fn four_rows_from_anywhere_in_a_large_file_are_refused_even_after_a_restor
 }
 
 #[tokio::test]
+async fn exports_whose_times_overlap_a_little_are_refused_however_they_are_sorted() {
+    let cluster = start(&OPTIONS).await;
+    let write = |name, times: std::ops::Range<u64>| {
+        let mut times = Vec::from_iter(times);
+        fastrand::Rng::with_seed(times[0]).shuffle(&mut times);
+        write_busy(&cluster, name, times.into_iter());
+    };
+    write("monday", 10_000..20_000);
+    write("tuesday", 19_980..30_000);
+    write("sunday", 0..10_020);
+    assert_refused(&cluster, &["monday", "tuesday"], "overlap in time");
+    assert_imported(&cluster, &["monday"]);
+    assert_refused(&cluster, &["tuesday"], "earliest calls are also in monday");
+    assert_refused(&cluster, &["sunday"], "latest calls are also in monday");
+    write("tuesday", 20_000..30_000);
+    assert_imported(&cluster, &["tuesday"]);
+}
+
+#[tokio::test]
 async fn only_the_new_rows_of_a_file_that_grows_are_compared_and_all_of_them_are_known_afterwards() {
     let cluster = start(&OPTIONS).await;
     let tuesday = || (30_000..30_100).chain(5_001..5_005).chain(30_100..40_000);

@@ -7,6 +7,7 @@ use indicatif::{HumanCount, ProgressBar};
 use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileSamples, FileVersion, KnownFile, Time};
 use tidewater_records::{CallFile, Flaw, Place, Row};
 
+use super::extremes::Extremes;
 use super::rejects::Rejects;
 use super::sample::{Findings, Probes, RowHashes, RunningHash, Sampler, Search};
 use crate::fields::{Fields, describe_row};
@@ -31,6 +32,7 @@ pub struct CheckedFile {
     /// Its rows up to the end of each batch. The last is the whole file.
     batches: Vec<FileVersion>,
     samples: FileSamples,
+    extremes: Extremes,
     findings: Findings,
     summary: Summary,
     rejects: Rejects,
@@ -86,6 +88,7 @@ impl CheckedFile {
         let mut reading = Reading::begin(path, rules, progress)?;
         let mut hash = RunningHash::default();
         let mut sampler = Sampler::default();
+        let mut extremes = Extremes::default();
         let mut search = Search::new(probes);
         let mut summary = Summary::default();
         let mut rejects = Rejects::default();
@@ -101,6 +104,7 @@ impl CheckedFile {
                 }
                 Ok(call) => {
                     let hashes = RowHashes::of(call, fingerprint);
+                    extremes.add(hash.rows(), call, hashes.of_call());
                     hash.add(call);
                     sampler.add(call, hashes);
                     search.look(&hash, call, hashes, place);
@@ -115,7 +119,17 @@ impl CheckedFile {
             batches.push(hash.version());
         }
         let (samples, findings) = (sampler.finish(), search.finish());
-        Ok(Self { path: path.into(), rules: rules.clone(), batches, samples, findings, summary, rejects, unfinished })
+        Ok(Self {
+            path: path.into(),
+            rules: rules.clone(),
+            batches,
+            samples,
+            extremes,
+            findings,
+            summary,
+            rejects,
+            unfinished,
+        })
     }
 
     /// Reads the file again, to look for more than was known at first.
@@ -182,6 +196,10 @@ impl CheckedFile {
     pub fn index(&self) -> Option<FileIndex> {
         let (earliest, latest) = self.summary.times?;
         Some(FileIndex { earliest, latest, line: *self.samples.lines.smallest.first()? })
+    }
+
+    pub fn extremes(&self) -> &Extremes {
+        &self.extremes
     }
 
     pub fn findings(&self) -> &Findings {

@@ -6,10 +6,11 @@ use std::pin::pin;
 use anyhow::{Context, Result, bail};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, Error};
-use tidewater_model::{FileIndex, FileSamples, FileVersion, IndexSegment, KnownFile, Source};
+use tidewater_model::{Edge, FileIndex, FileSamples, FileVersion, IndexSegment, KnownFile, Source};
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
+use super::extremes::{Contained, ExtremeSearch};
 use super::file::CheckedFile;
 use super::known::{Change, KnownFiles, REMEDY};
 use super::stretches::{Holder, Shared, Stretch, Stretches, Tagger, Window};
@@ -147,9 +148,16 @@ impl NewFile<'_> {
     fn holder(&self, file: usize, stretch: Stretch) -> Holder {
         Holder { file, is_new: stretch.first_row >= self.known_rows, keeps_out: self.index.has_rows() }
     }
+
+    /// The file and the line of a call that it is known to have.
+    fn locate(&self, is_wanted: impl FnMut(Edge) -> bool) -> Result<String> {
+        let place = self.file.find(is_wanted)?.expect("the file has been found to be the same again");
+        Ok(format!("{}: {place}", self.file.path().display()))
+    }
 }
 
-/// Refuses `changes` if the rows that they add have a stretch of another file, whether that is known or among them.
+/// Refuses `changes` if the rows that they add have a stretch of another file, or that has their earliest or latest
+/// calls, whether it is known or among them.
 pub async fn ensure_none_shared(
     client: &Client,
     files: &[CheckedFile],
@@ -176,37 +184,51 @@ pub async fn ensure_none_shared(
         others.any(|other| other.meets(own.index) && (other.has_rows() || own.index.has_rows()))
     };
 
-    let mut stretches = Stretches::holding(STRETCHES_HELD_MAX);
+    let (mut stretches, mut extremes, mut contained) =
+        (Stretches::holding(STRETCHES_HELD_MAX), ExtremeSearch::default(), None);
+    (old.len()..).zip(&new).for_each(|(number, own)| extremes.want(number, own.file.extremes(), own.known_rows));
     for (file, &known_file) in old.iter().enumerate() {
         let (holder, mut window) = (Holder { file, is_new: false, keeps_out: true }, Window::default());
         let mut segments = pin!(segments(client, known, known_file, IndexSegment::count(known_file.1)));
         while let Some(segment) = segments.try_next().await? {
-            let mut found = segment.rows.into_iter().filter_map(|tag| window.add(tag));
+            let mut found =
+                segment.rows.into_iter().inspect(|&tag| extremes.look(tag)).filter_map(|tag| window.add(tag));
             block_in_place(|| found.try_for_each(|stretch| stretches.add(stretch, holder)))?;
         }
+        contained = contained.or(extremes.end_file(file).zip(Some(file)));
     }
     block_in_place(|| {
         for (number, own) in (old.len()..).zip(&new).filter(|(_, own)| meets_another(own)) {
             let (mut tagger, mut window) = (Tagger::default(), Window::default());
             own.file.read_batches(|calls| {
-                let mut found = calls.iter().filter_map(|&call| window.add(tagger.tag(call)));
+                let tags = calls.iter().map(|&call| tagger.tag(call));
+                let mut found = tags.inspect(|&tag| extremes.look(tag)).filter_map(|tag| window.add(tag));
                 found.try_for_each(|stretch| stretches.add(stretch, own.holder(number, stretch)))
             })?;
+            contained = contained.or(extremes.end_file(number).filter(|_| own.index.has_rows()).zip(Some(number)));
         }
-        let Some(Shared { hash, file, other }) = stretches.find_shared()? else { return Ok(()) };
-        let own = &new[file - old.len()];
-        let (mut tagger, mut window) = (Tagger::default(), Window::default());
-        let is_shared = |stretch: Stretch| stretch.hash == hash && own.holder(file, stretch).is_new;
-        let place = own.file.find(|call| window.add(tagger.tag(call)).is_some_and(is_shared))?;
-        let other = match old.get(other) {
+        let describe = |other: usize| match old.get(other) {
             Some((source, _)) => known.describe(source),
             None => new[other - old.len()].file.path().display().to_string(),
         };
+        if let Some(Shared { hash, file, other }) = stretches.find_shared()? {
+            let (own, mut tagger, mut window) = (&new[file - old.len()], Tagger::default(), Window::default());
+            let is_shared = |stretch: Stretch| stretch.hash == hash && own.holder(file, stretch).is_new;
+            bail!(
+                "{}: this row and those just before it are also in {}, in the same order and with the same times, so \
+                 those calls would count twice. {REMEDY}",
+                own.locate(|call| window.add(tagger.tag(call)).is_some_and(is_shared))?,
+                describe(other)
+            );
+        }
+        let Some((Contained { file, is_latest, row }, other)) = contained else { return Ok(()) };
+        let mut rows = 0..;
         bail!(
-            "{}: {}: this row and those just before it are also in {other}, in the same order and with the same times, \
-             so those calls would count twice. {REMEDY}",
-            own.file.path().display(),
-            place.expect("the file has been found to be the same again")
+            "{}: this row and the file's other {} calls are also in {}. The two exports seem to overlap in time, so \
+             those calls would count twice. {REMEDY}",
+            new[file - old.len()].locate(|_| rows.next() == Some(row))?,
+            if is_latest { "latest" } else { "earliest" },
+            describe(other)
         )
     })
 }

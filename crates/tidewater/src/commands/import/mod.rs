@@ -6,6 +6,7 @@
 //! What is known of a file is partly in the leader's memory, and partly in the store ([`index`]).
 
 mod dry_run;
+mod extremes;
 mod file;
 mod index;
 mod known;

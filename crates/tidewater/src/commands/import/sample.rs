@@ -49,6 +49,10 @@ impl RowHashes {
     pub fn of(call: Edge, fingerprint: u64) -> Self {
         Self([hash_of_call(call), fingerprint])
     }
+
+    pub fn of_call(self) -> u64 {
+        self.0[0]
+    }
 }
 
 #[inline]

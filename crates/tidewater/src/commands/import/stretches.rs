@@ -22,6 +22,12 @@ const CHANGES_MIN: usize = LONG_ROWS / 2;
 /// A hash of a row, whose lowest bit says whether it and the three before are enough to know a stretch by.
 pub type Tag = [u8; 4];
 
+/// What a tag says of its own row alone. The other bit depends on earlier rows, which another file need not share.
+#[inline]
+pub fn row_of(tag: Tag) -> u32 {
+    u32::from_le_bytes(tag) & !1
+}
+
 /// Makes the tags of a file's rows, which it must be given in order.
 #[derive(Default)]
 pub struct Tagger(Run);
@@ -53,13 +59,11 @@ pub struct Window {
 impl Window {
     /// Moves on by one row, and returns the stretch that ends there.
     #[inline]
-    pub fn add(&mut self, mut tag: Tag) -> Option<Stretch> {
-        // That bit depends on earlier rows, which another file need not share.
+    pub fn add(&mut self, tag: Tag) -> Option<Stretch> {
         let is_short = tag[0] & 1 == 1;
-        tag[0] &= !1;
         self.rows += 1;
         self.tags.copy_within(1.., 0);
-        self.tags[LONG_ROWS - 1] = tag;
+        self.tags[LONG_ROWS - 1] = row_of(tag).to_le_bytes();
         let is_varied = || self.tags.windows(2).filter(|pair| pair[0] != pair[1]).count() >= CHANGES_MIN;
         let length = if is_short { RUN_ROWS } else { is_varied().then_some(LONG_ROWS)? };
         let first_row = self.rows.checked_sub(length as u64)?;
