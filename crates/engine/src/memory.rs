@@ -37,7 +37,7 @@ pub(crate) const CHUNK_ROW_BYTES: u64 = 128;
 /// An arc in the partitioner, with its share of the coarser levels and the messages. A vertex counts as three arcs.
 pub(crate) const ARC_BYTES: u64 = 16;
 /// A compacted copy of a partition, for each slot in use,
-const COPY_SLOT_BYTES: u64 = 40;
+const COPY_SLOT_BYTES: u64 = 44;
 /// for each end of an edge,
 const COPY_END_BYTES: u64 = 9;
 /// and for each edge that is cut, as the mirrors' lists are made.
@@ -45,7 +45,7 @@ const COPY_CUT_BYTES: u64 = 16;
 /// A graph that has been loaded, for each byte that it takes in a checkpoint,
 pub(crate) const LOADED_BYTES_PER_STORED_BYTE: u64 = 4;
 /// and for each slot. Indexing it takes about as much again.
-pub(crate) const LOADED_SLOT_BYTES: u64 = 48;
+pub(crate) const LOADED_SLOT_BYTES: u64 = 50;
 /// A vertex of a call graph, packed for another worker.
 pub(crate) const PACKED_VERTEX_BYTES: usize = 200;
 /// One step of computing or publishing, for each new vertex. A full run computes a slice at a step, and publishes all,

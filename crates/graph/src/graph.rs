@@ -2,19 +2,19 @@
 
 use std::borrow::Cow;
 
-use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Edge, Mark, Rank, Time, VertexId, Weights, Window};
 
 use crate::adjacency::Adjacency;
 use crate::base::{self, Encoder, MALFORMED};
+use crate::bits::Bits;
 use crate::clock::Clock;
 use crate::column::Column;
 use crate::lists::{Item, Lists};
 use crate::marks::Marks;
 use crate::order::owned_by_closeness;
-use crate::{Counts, EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, journal, prefetch};
+use crate::{Checked, Counts, EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, VertexRef, journal, prefetch};
 
 /// One worker's vertices, edges and mirrors. A clone is a pinned view: it shares whatever has not changed since.
 ///
@@ -37,9 +37,9 @@ use crate::{Counts, EdgePair, IdIndex, Neighbour, NeighbourSlice, Place, Slot, V
 pub struct Graph {
     rank: Rank,
     index: IdIndex,
-    places: Column<Place>,
+    places: Column<Checked<Place>>,
     /// The vertices whose edges are here. It agrees with `places` except while vertices are being handed over.
-    owned: FixedBitSet,
+    owned: Bits,
     marks: Marks,
     adjacency: Adjacency,
     /// It is not saved: the settings have the window, and the sequencer has stream time.
@@ -88,7 +88,7 @@ impl Graph {
     /// Who owns the vertex in a slot.
     #[inline]
     pub fn place(&self, slot: Slot) -> Place {
-        self.places[slot as usize]
+        self.places[slot as usize].get()
     }
 
     /// Prepares for [`Graph::place`].
@@ -112,12 +112,12 @@ impl Graph {
     /// Whether the vertex in a slot is owned here.
     #[inline]
     pub fn owns(&self, slot: Slot) -> bool {
-        self.owned.contains(slot as usize)
+        self.owned.contains(slot)
     }
 
     /// The owned slots, in order. A few may be only [remembered](Graph::is_remembered).
     pub fn owned(&self) -> impl Iterator<Item = Slot> {
-        self.owned.ones().map(|slot| slot as Slot)
+        self.owned.ones()
     }
 
     /// Whether an owned vertex is known fraud.
@@ -180,7 +180,7 @@ impl Graph {
             behind(1).for_each(|slot| self.lists().prefetch_items(slot));
             behind(2).for_each(|slot| {
                 also(slot);
-                self.lists().short(slot).iter().for_each(|neighbour| also(neighbour.key()));
+                self.lists().peek(slot).iter().for_each(|neighbour| also(neighbour.key()));
             });
         };
         (0..3 * STRIDE).for_each(&fetch);
@@ -278,7 +278,7 @@ impl Graph {
     pub fn reassign(&mut self, rank: Rank, new_owner: impl Fn(VertexRef) -> Rank) {
         self.rank = rank;
         let owner = |slot| if self.owns(slot) { rank } else { new_owner(self.vertex_ref(slot)) };
-        self.places = Column::of((0..self.index.slot_count()).map(|slot| Place::new(owner(slot), false)));
+        self.places = Column::of((0..self.index.slot_count()).map(|slot| Checked::new(Place::new(owner(slot), false))));
     }
 
     /// The graph without its free slots, as bytes in parts of about `part_bytes`: the base of a checkpoint. Most of the
@@ -308,7 +308,7 @@ impl Graph {
     /// Checks that a graph which was read and replayed is one that the worker `rank` could have held.
     pub fn checked(mut self, rank: Rank) -> Result<Self, FormatError> {
         let expected_seal = self.expected_seal.take();
-        let mut last_seen_by = vec![Slot::MAX; self.owned.len()];
+        let mut last_seen_by = vec![Slot::MAX; self.index.slot_count() as usize];
         let is_sound = |slot: Slot| {
             let is_misplaced = self.owns(slot) && self.place(slot).owner() != rank;
             last_seen_by[slot as usize] = slot;
@@ -353,9 +353,9 @@ impl Graph {
 
     /// The slot of a vertex, made if need be, with its place brought up to date.
     pub(crate) fn admit(&mut self, vertex: VertexRef) -> Slot {
+        let slot_count = self.index.slot_count();
         let (slot, _) = self.index.insert(vertex.id);
-        if slot as usize == self.owned.len() {
-            self.owned.grow(slot as usize + 1);
+        if slot == slot_count {
             self.places.grow(slot as usize + 1);
             self.adjacency.grow(slot + 1);
         }
@@ -406,7 +406,7 @@ impl Graph {
     pub fn set_place(&mut self, slot: Slot, place: Place) {
         // It seldom differs, and a write would copy a page that a pinned view shares.
         if self.place(slot) != place {
-            self.places[slot as usize] = place;
+            self.places[slot as usize] = Checked::new(place);
         }
     }
 
@@ -426,7 +426,7 @@ impl Graph {
 
     #[inline]
     pub(crate) fn set_owned(&mut self, slot: Slot, is_owned: bool) {
-        self.owned.set(slot as usize, is_owned);
+        self.owned.set(slot, is_owned);
     }
 
     /// Frees slots that nothing refers to.
@@ -436,7 +436,7 @@ impl Graph {
 
     /// Makes an owned vertex a mirror, without its edges and its mark.
     pub(crate) fn disown(&mut self, slot: Slot) {
-        self.owned.remove(slot as usize);
+        self.owned.set(slot, false);
         self.marks.set(slot, None);
         self.adjacency.replace(slot, &[]);
     }
@@ -448,7 +448,7 @@ impl Graph {
         const UNSEEN: Slot = Slot::MAX;
         let mut old_slots = owned_by_closeness(&self);
         let owned_count = old_slots.len();
-        let mut new_slots = vec![UNSEEN; self.owned.len()];
+        let mut new_slots = vec![UNSEEN; self.index.slot_count() as usize];
         old_slots.iter().zip(0..).for_each(|(&old, new)| new_slots[old as usize] = new);
         // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
         let order = old_slots.clone();
@@ -471,7 +471,7 @@ impl Graph {
         }
         drop(self.adjacency);
         let vertices =
-            old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize] });
+            old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize].get() });
         let marks = self.marks.renumbered(&new_slots);
         (
             Self { clock: self.clock, ..Self::assemble(self.rank, vertices, 0..owned_count as Slot, marks, adjacency) },
@@ -486,13 +486,14 @@ impl Graph {
         marks: Marks,
         mut adjacency: Adjacency,
     ) -> Self {
-        let mut owned_bits = FixedBitSet::with_capacity(vertices.len());
-        owned_bits.extend(owned.map(|slot| slot as usize));
+        let mut owned_bits = Bits::default();
+        owned_bits.grow(vertices.len());
+        owned.for_each(|slot| _ = owned_bits.set(slot, true));
         adjacency.grow(vertices.len() as Slot);
         Self {
             rank,
             index: IdIndex::from_ids(vertices.clone().map(|vertex| vertex.id)),
-            places: Column::of(vertices.map(|vertex| vertex.place)),
+            places: Column::of(vertices.map(|vertex| Checked::new(vertex.place))),
             owned: owned_bits,
             marks,
             adjacency,

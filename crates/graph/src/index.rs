@@ -1,8 +1,8 @@
 //! Dense slots for sparse ids.
 //!
 //! A library's hash map would store each id a second time, and could not be cloned cheaply for a pinned view. This is
-//! linear probing over four-byte buckets, each holding a slot and a few bits of its id's hash. The hash is keyed, since
-//! outsiders choose the ids.
+//! linear probing over four-byte buckets, each holding a slot, a few bits of its id's hash, and a bit of parity. The hash is
+//! keyed, since outsiders choose the ids.
 
 mod checked;
 mod ids;
@@ -13,10 +13,12 @@ use tidewater_model::hash::TableKey;
 pub use self::checked::CheckedIndex;
 pub(crate) use self::ids::Ids;
 use crate::column::Column;
-use crate::{PREFETCH_BATCH, Slot, prefetch};
+use crate::parity::{ensure_parity, is_odd};
+use crate::{Checked, PREFETCH_BATCH, Slot, prefetch};
 
 pub(crate) const SLOT_BITS: u32 = 27;
 const SLOT_MASK: u32 = (1 << SLOT_BITS) - 1;
+const PARITY_BIT: u32 = 1 << (u32::BITS - 1);
 const EMPTY: u32 = 0;
 const BUCKETS_MIN: usize = 16;
 /// How full the buckets are when they are made, and when they are made again. There may be any number of them: with a
@@ -41,7 +43,7 @@ pub struct IdIndex {
     bucket_count: usize,
     key: TableKey,
     /// A bit for each slot.
-    free: Column<u32>,
+    free: Column<Checked<u32>>,
     slot_count: Slot,
     length: usize,
     /// No slot below this one is free.
@@ -114,7 +116,7 @@ impl IdIndex {
     /// The slots below [`IdIndex::slot_count`] that are not in use.
     pub(crate) fn free_slots(&self) -> impl Iterator<Item = Slot> {
         let words =
-            (0..self.slot_count).step_by(WORD_SLOTS).filter(|&first| self.free[first as usize / WORD_SLOTS] != 0);
+            (0..self.slot_count).step_by(WORD_SLOTS).filter(|&first| self.free[first as usize / WORD_SLOTS].get() != 0);
         words
             .flat_map(|first| first..self.slot_count.min(first + WORD_SLOTS as Slot))
             .filter(|&slot| !self.is_used(slot))
@@ -123,7 +125,7 @@ impl IdIndex {
     /// Whether a slot holds an id.
     #[inline]
     pub fn is_used(&self, slot: Slot) -> bool {
-        slot < self.slot_count && self.free[slot as usize / WORD_SLOTS] >> (slot as usize % WORD_SLOTS) & 1 == 0
+        slot < self.slot_count && self.free[slot as usize / WORD_SLOTS].get() >> (slot as usize % WORD_SLOTS) & 1 == 0
     }
 
     /// The id in a slot.
@@ -170,7 +172,7 @@ impl IdIndex {
         }
         let slot = self.take_free_slot();
         self.ids.set(slot, id);
-        self.buckets[bucket] = entry(self.key.hash(id), slot);
+        self.buckets[bucket] = with_parity(entry(self.key.hash(id), slot));
         self.reserve(self.length);
         (slot, true)
     }
@@ -181,8 +183,8 @@ impl IdIndex {
         assert_eq!(found, Some(slot), "a slot is freed only once");
         // Later entries of the run move up, so that no tombstones pile up under churn.
         let mut next = self.after(hole);
-        while self.buckets[next] != EMPTY {
-            let ideal = self.ideal(self.key.hash(self.id(slot_of(self.buckets[next]))));
+        while self.entry(next) != EMPTY {
+            let ideal = self.ideal(self.key.hash(self.id(slot_of(self.entry(next)))));
             if self.distance(ideal, next) >= self.distance(hole, next) {
                 self.buckets[hole] = self.buckets[next];
                 hole = next;
@@ -190,7 +192,7 @@ impl IdIndex {
             next = self.after(next);
         }
         self.buckets[hole] = EMPTY;
-        self.free[slot as usize / WORD_SLOTS] |= 1 << (slot as usize % WORD_SLOTS);
+        self.free[slot as usize / WORD_SLOTS].update(|word| word | 1 << (slot as usize % WORD_SLOTS));
         self.length -= 1;
         self.search_from = self.search_from.min(slot);
     }
@@ -215,13 +217,21 @@ impl IdIndex {
         })
     }
 
+    /// What a bucket holds.
+    #[inline]
+    fn entry(&self, bucket: usize) -> u32 {
+        let stored = self.buckets[bucket];
+        ensure_parity(!is_odd(stored.into()));
+        stored & !PARITY_BIT
+    }
+
     /// The bucket where `id` is or would go.
     #[inline]
     fn probe(&self, id: VertexId) -> (usize, Option<Slot>) {
         let hash = self.key.hash(id);
         let (mut bucket, tag) = (self.ideal(hash), tag(hash));
         loop {
-            match self.buckets[bucket] {
+            match self.entry(bucket) {
                 EMPTY => return (bucket, None),
                 entry if entry & !SLOT_MASK == tag && self.id(slot_of(entry)) == id => {
                     return (bucket, Some(slot_of(entry)));
@@ -235,7 +245,7 @@ impl IdIndex {
     #[inline]
     fn run(&self, hash: u64) -> impl Iterator<Item = u32> {
         let buckets = std::iter::successors(Some(self.ideal(hash)), |&bucket| Some(self.after(bucket)));
-        buckets.map(|bucket| self.buckets[bucket]).take_while(|&entry| entry != EMPTY)
+        buckets.map(|bucket| self.entry(bucket)).take_while(|&entry| entry != EMPTY)
     }
 
     #[inline]
@@ -264,10 +274,10 @@ impl IdIndex {
             self.free.grow(self.length / WORD_SLOTS + 1);
             self.length
         } else {
-            let word = (self.search_from as usize / WORD_SLOTS..).find(|&word| self.free[word] != 0);
+            let word = (self.search_from as usize / WORD_SLOTS..).find(|&word| self.free[word].get() != 0);
             let word = word.expect("some slot is free");
-            let bit = self.free[word].trailing_zeros();
-            self.free[word] &= !(1 << bit);
+            let bit = self.free[word].get().trailing_zeros();
+            self.free[word].update(|word| word & !(1 << bit));
             word * WORD_SLOTS + bit as usize
         };
         self.length += 1;
@@ -291,7 +301,7 @@ impl IdIndex {
                     while *buckets.item(bucket) != EMPTY {
                         bucket = self.after(bucket);
                     }
-                    *buckets.item(bucket) = entry(hash, slot);
+                    *buckets.item(bucket) = with_parity(entry(hash, slot));
                 }
             }
         });
@@ -301,11 +311,16 @@ impl IdIndex {
 /// Bits from above those that choose the bucket.
 #[inline]
 fn tag(hash: u64) -> u32 {
-    (hash >> 8) as u32 & !SLOT_MASK
+    (hash >> 8) as u32 & !SLOT_MASK & !PARITY_BIT
 }
 
 fn entry(hash: u64, slot: Slot) -> u32 {
     tag(hash) | (slot + 1)
+}
+
+#[inline]
+fn with_parity(entry: u32) -> u32 {
+    if is_odd(entry.into()) { entry | PARITY_BIT } else { entry }
 }
 
 #[inline]
@@ -347,6 +362,16 @@ mod tests {
                 let probes = probes((0..COUNT).map(|number| pattern(number << shift)));
                 assert!(probes < 1.7, "{probes} probes, at a shift of {shift}");
             }
+        }
+    }
+
+    #[test]
+    fn an_id_whose_bucket_has_changed_is_not_given_a_second_slot() {
+        for bit in 0..u32::BITS {
+            let mut index = IdIndex::from_ids((700..720_u32).map(VertexId::from));
+            let (bucket, _) = index.probe(707);
+            index.buckets[bucket] ^= 1 << bit;
+            assert!(crate::parity::tests::is_noticed(|| index.insert(707)));
         }
     }
 

@@ -11,6 +11,7 @@
 
 mod adjacency;
 mod base;
+mod bits;
 mod clock;
 mod column;
 mod counts;
@@ -23,6 +24,7 @@ mod mirrors;
 mod neighbour;
 mod order;
 mod pages;
+mod parity;
 mod partition;
 mod parts;
 mod prefetch;
@@ -38,6 +40,7 @@ pub use index::{CheckedIndex, IdIndex};
 pub use journal::Journal;
 pub use neighbour::{EdgePair, Neighbour, Place};
 pub use pages::Pages;
+pub use parity::{Checked, ensure_parity};
 pub use partition::{
     Changes, Compacted, EdgeExpiry, Partition, Recount, Renumbering, StagedCalls, VertexRef, WeightChange,
 };

@@ -3,6 +3,9 @@
 //! The lists of 32 neighbouring slots lie end to end in one page, with no gaps. An insert shifts the rest of its page,
 //! a few kilobytes; in return there is never garbage to collect, and memory stays flat under churn. A list too long for
 //! that is kept apart, in buckets. Pages and buckets are copied on write.
+//!
+//! Each short list and each bucket has [parity](crate::parity), which is checked whenever it is read. So a change to
+//! one item of a long list still reads only its bucket.
 
 mod bytes;
 mod long;
@@ -19,6 +22,7 @@ use self::long::LongList;
 use self::page::{PAGE_SLOTS, Page};
 use self::table::PageTable;
 use crate::Slot;
+use crate::parity::Folded;
 use crate::prefetch::prefetch_all;
 
 pub(crate) const SHORT_ITEMS_MAX: usize = 128;
@@ -26,7 +30,7 @@ const LONG_ITEMS_MIN: usize = SHORT_ITEMS_MAX / 2;
 const _: () = assert!(PAGE_SLOTS * (SHORT_ITEMS_MAX + 1) <= u16::MAX as usize);
 
 /// Something kept in a list. No list has two items with the same key.
-pub(crate) trait Item: Copy {
+pub(crate) trait Item: Folded {
     fn key(&self) -> Slot;
 
     /// Two numbers whose sums over a list can be had without scanning a long one.
@@ -89,7 +93,7 @@ impl<T: Item> Lists<T> {
     #[inline]
     pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = &T> {
         let (short, long) = self.parts(slot);
-        short.iter().chain(long.map_or(&[][..], LongList::buckets).iter().flat_map(|bucket| bucket.iter()))
+        short.iter().chain(long.map_or(&[][..], LongList::buckets).iter().flat_map(|bucket| bucket.items()))
     }
 
     /// A slot's items as one slice, which for a long list takes a copy.
@@ -105,6 +109,12 @@ impl<T: Item> Lists<T> {
     #[inline]
     pub(crate) fn short(&self, slot: Slot) -> &[T] {
         self.pages[slot].list(offset(slot))
+    }
+
+    /// The same without a check, and so only for prefetching.
+    #[inline]
+    pub(crate) fn peek(&self, slot: Slot) -> &[T] {
+        self.pages[slot].peek(offset(slot))
     }
 
     /// Where an item is in a short list. Its position changes only when one before it is removed.
@@ -138,7 +148,7 @@ impl<T: Item> Lists<T> {
     /// The second step: its items.
     #[inline]
     pub(crate) fn prefetch_items(&self, slot: Slot) {
-        prefetch_all(self.short(slot));
+        prefetch_all(self.peek(slot));
     }
 
     /// The second step for a list that is to grow or shrink: its items, and the others that will shift.
@@ -150,8 +160,7 @@ impl<T: Item> Lists<T> {
 
     #[inline]
     pub(crate) fn length(&self, slot: Slot) -> usize {
-        let (short, long) = self.parts(slot);
-        long.map_or(short.len(), LongList::length)
+        self.pages[slot].length(offset(slot)).unwrap_or_else(|| self.long(slot).length())
     }
 
     #[inline]
@@ -177,7 +186,7 @@ impl<T: Item> Lists<T> {
             let found = list.iter().position(|item| item.key() == key);
             let old = found.map(|index| list[index]);
             page.splice(offset, found.map_or(list.len()..list.len(), |index| index..index + 1), item.as_slice());
-            (old, page.list(offset).len() > SHORT_ITEMS_MAX)
+            (old, page.length(offset) > Some(SHORT_ITEMS_MAX))
         };
         if is_misfit {
             let items = self.slice(slot).into_owned();
@@ -195,11 +204,12 @@ impl<T: Item> Lists<T> {
         let page = &mut self.pages[slot];
         if page.is_long(offset) {
             self.long.remove(&slot);
+            page.set_long(offset, false);
         }
-        page.set_long(offset, items.len() > SHORT_ITEMS_MAX);
         if items.len() > SHORT_ITEMS_MAX {
             self.long.insert(slot, Arc::new(LongList::new(items)));
             page.splice(offset, 0..page.list(offset).len(), &[]);
+            page.set_long(offset, true);
         } else {
             page.splice(offset, 0..page.list(offset).len(), items);
         }
@@ -220,9 +230,15 @@ impl<T: Item> Lists<T> {
 
     #[inline]
     fn parts(&self, slot: Slot) -> (&[T], Option<&LongList<T>>) {
-        let offset = offset(slot);
-        let page = &self.pages[slot];
-        (page.list(offset), page.is_long(offset).then(|| &*self.long[&slot]))
+        match self.pages[slot].short(offset(slot)) {
+            Some(short) => (short, None),
+            None => (&[], Some(self.long(slot))),
+        }
+    }
+
+    #[inline]
+    fn long(&self, slot: Slot) -> &LongList<T> {
+        self.long.get(&slot).expect("a page knows its long lists")
     }
 }
 
@@ -244,6 +260,12 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    impl Folded for (Slot, u32) {
+        fn folded(&self) -> u64 {
+            (self.0 ^ self.1).into()
+        }
+    }
 
     impl Item for (Slot, u32) {
         fn key(&self) -> Slot {

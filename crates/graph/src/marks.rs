@@ -1,15 +1,15 @@
 //! Which owned slots are flagged or cleared.
 
-use fixedbitset::FixedBitSet;
 use tidewater_model::Mark;
 
 use crate::Slot;
+use crate::bits::Bits;
 
 /// Each set reaches only as far as the last slot that has been in it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Marks {
-    flagged: FixedBitSet,
-    cleared: FixedBitSet,
+    flagged: Bits,
+    cleared: Bits,
     count: u64,
 }
 
@@ -18,7 +18,7 @@ impl Marks {
 
     #[inline]
     pub(crate) fn has(&self, slot: Slot, mark: Mark) -> bool {
-        self.bits(mark).contains(slot as usize)
+        self.bits(mark).contains(slot)
     }
 
     #[inline]
@@ -29,11 +29,7 @@ impl Marks {
     pub(crate) fn set(&mut self, slot: Slot, mark: Option<Mark>) {
         self.count = self.count + u64::from(mark.is_some()) - u64::from(self.get(slot).is_some());
         for (bits, kind) in [(&mut self.flagged, Mark::Flagged), (&mut self.cleared, Mark::Cleared)] {
-            if mark == Some(kind) {
-                bits.grow_and_insert(slot as usize);
-            } else if bits.contains(slot as usize) {
-                bits.remove(slot as usize);
-            }
+            bits.set(slot, mark == Some(kind));
         }
     }
 
@@ -43,7 +39,7 @@ impl Marks {
 
     /// The slots that have one mark, in order.
     pub(crate) fn slots(&self, mark: Mark) -> impl Iterator<Item = Slot> {
-        self.bits(mark).ones().map(|slot| slot as Slot)
+        self.bits(mark).ones()
     }
 
     /// The same marks on other slots.
@@ -56,7 +52,7 @@ impl Marks {
     }
 
     #[inline]
-    fn bits(&self, mark: Mark) -> &FixedBitSet {
+    fn bits(&self, mark: Mark) -> &Bits {
         match mark {
             Mark::Flagged => &self.flagged,
             Mark::Cleared => &self.cleared,

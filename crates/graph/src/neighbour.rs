@@ -1,5 +1,6 @@
 //! What a partition stores about a vertex and each of its neighbours.
 
+use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Rank, Weights};
 
@@ -7,7 +8,8 @@ use crate::Slot;
 use crate::clock::TimedWeight;
 
 /// Who owns a vertex, and whether it is treated as a hub.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(transparent)]
 pub struct Place(u16);
 
 impl Place {

@@ -1,8 +1,7 @@
 //! A set of slots that costs what it holds.
 
-use fixedbitset::FixedBitSet;
-
 use crate::Slot;
+use crate::bits::Bits;
 
 /// A set of slots. Emptying it costs what it holds, not what it could hold.
 ///
@@ -14,7 +13,7 @@ use crate::Slot;
 /// ```
 #[derive(Debug, Default)]
 pub struct SlotSet {
-    bits: FixedBitSet,
+    bits: Bits,
     members: Vec<Slot>,
 }
 
@@ -22,10 +21,10 @@ impl SlotSet {
     /// Adds a slot, if it is not there yet.
     #[inline]
     pub fn insert(&mut self, slot: Slot) {
-        if slot as usize >= self.bits.len() {
+        if slot as usize >= self.bits.reach() {
             self.bits.grow((slot as usize + 1).next_power_of_two());
         }
-        if !self.bits.put(slot as usize) {
+        if !self.bits.set(slot, true) {
             self.members.push(slot);
         }
     }
@@ -33,7 +32,7 @@ impl SlotSet {
     /// Whether a slot is there.
     #[inline]
     pub fn contains(&self, slot: Slot) -> bool {
-        self.bits.contains(slot as usize)
+        self.bits.contains(slot)
     }
 
     /// The slots, in the order in which they were added.
@@ -43,19 +42,19 @@ impl SlotSet {
 
     /// Empties the set.
     pub fn clear(&mut self) {
-        std::mem::take(&mut self.members).into_iter().for_each(|slot| self.bits.remove(slot as usize));
+        std::mem::take(&mut self.members).into_iter().for_each(|slot| _ = self.bits.set(slot, false));
     }
 
     /// Empties the set. The slots come out in order, which is the order of their data in memory.
     pub fn take_sorted(&mut self) -> Vec<Slot> {
         let mut members = std::mem::take(&mut self.members);
-        if members.len() > self.bits.len() / 512 {
+        if members.len() > self.bits.reach() / 512 {
             members.clear();
-            members.extend(self.bits.ones().map(|slot| slot as Slot));
+            members.extend(self.bits.ones());
             self.bits.clear();
         } else {
             members.sort_unstable();
-            members.iter().for_each(|&slot| self.bits.remove(slot as usize));
+            members.iter().for_each(|&slot| _ = self.bits.set(slot, false));
         }
         members
     }

@@ -1,6 +1,6 @@
 //! Who owns each of the vertices whose home is this worker. No node has a map of all of them.
 
-use tidewater_graph::{IdIndex, Place, VertexRef, owner_checksum, prefetch};
+use tidewater_graph::{Checked, IdIndex, Place, VertexRef, owner_checksum, prefetch};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 use tidewater_placement::partitioner::Hints;
@@ -19,7 +19,7 @@ pub(super) struct Directory {
     rank: Rank,
     homes: Homes,
     index: IdIndex,
-    places: Vec<Place>,
+    places: Vec<Checked<Place>>,
     checksum: u64,
     /// For each worker, how many new vertices this home may still send there in this superstep.
     vacancies: Vec<u64>,
@@ -45,7 +45,7 @@ impl Directory {
     }
 
     pub(super) fn find(&self, id: VertexId) -> Option<Place> {
-        self.index.slot(id).map(|slot| self.places[slot as usize])
+        self.index.slot(id).map(|slot| self.places[slot as usize].get())
     }
 
     pub(super) fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone) {
@@ -108,10 +108,10 @@ impl Directory {
 
     fn set(&mut self, id: VertexId, place: Option<Place>) {
         let (slot, is_new) = self.index.insert(id);
-        self.places.resize(self.index.slot_count() as usize, Place::default());
-        let old = (!is_new).then_some(self.places[slot as usize]);
+        self.places.resize(self.index.slot_count() as usize, Checked::default());
+        let old = (!is_new).then(|| self.places[slot as usize].get());
         match place {
-            Some(place) => self.places[slot as usize] = place,
+            Some(place) => self.places[slot as usize] = Checked::new(place),
             None => self.index.remove(slot),
         }
         let checksum = |place: Option<Place>| place.map_or(0, |place| owner_checksum(id, place.owner()));

@@ -9,7 +9,6 @@ use std::borrow::Cow;
 use super::overflow::Overflow;
 use crate::Slot;
 use crate::lists::{ByteLists, Item, Lists, SHORT_ITEMS_MAX};
-use crate::prefetch::prefetch_all;
 
 /// This byte says that the count is kept by neighbour. It is also what programs see of such a count.
 const CLIPPED: u8 = u8::MAX;
@@ -25,7 +24,7 @@ impl CommonCounts {
     /// Whether any of a vertex's counts may be other than zero.
     #[inline]
     pub(super) fn has_any(&self, slot: Slot) -> bool {
-        !self.by_position.list(slot).is_empty() || self.by_neighbour.has_any(slot)
+        !self.by_position.is_empty(slot) || self.by_neighbour.has_any(slot)
     }
 
     #[inline]
@@ -96,7 +95,7 @@ impl CommonCounts {
     #[inline]
     pub(super) fn prefetch(&self, slots: &[Slot]) {
         slots.get(12).into_iter().for_each(|&slot| self.by_position.prefetch_page(slot));
-        slots.get(6).into_iter().for_each(|&slot| prefetch_all(self.by_position.list(slot)));
+        slots.get(6).into_iter().for_each(|&slot| self.by_position.prefetch_items(slot));
     }
 
     /// Forgets the count of a neighbour that is about to be removed.

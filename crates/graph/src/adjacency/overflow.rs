@@ -1,7 +1,11 @@
 //! The true values of a field that packing has clipped, for the few edge pairs that need them.
 
+use tidewater_model::Weights;
+
 use crate::Slot;
+use crate::clock::TimedWeight;
 use crate::lists::{Item, Lists};
+use crate::parity::Folded;
 
 /// It reaches only as far as the last slot that has had such a value.
 #[derive(Clone, Debug, Default)]
@@ -13,13 +17,37 @@ struct Entry<T> {
     value: T,
 }
 
-impl<T: Copy> Item for Entry<T> {
+impl<T: Folded> Folded for Entry<T> {
+    #[inline]
+    fn folded(&self) -> u64 {
+        self.other.folded() ^ self.value.folded()
+    }
+}
+
+impl Folded for Weights {
+    #[inline]
+    fn folded(&self) -> u64 {
+        (self.made ^ self.received).into()
+    }
+}
+
+impl Folded for TimedWeight {
+    #[inline]
+    fn folded(&self) -> u64 {
+        match *self {
+            Self::Total { weight, minute } => (weight ^ minute).into(),
+            Self::ByTick(ring) => ring.into_iter().fold(1, |all, weight| all ^ weight).into(),
+        }
+    }
+}
+
+impl<T: Folded> Item for Entry<T> {
     fn key(&self) -> Slot {
         self.other
     }
 }
 
-impl<T: Copy> Overflow<T> {
+impl<T: Folded> Overflow<T> {
     #[cold]
     pub(super) fn get(&self, slot: Slot, other: Slot) -> T {
         self.0.get(slot, other).expect("what is clipped is kept whole too").value

@@ -16,6 +16,7 @@ use tidewater_model::{Weights, Window};
 use crate::clock::TimedWeight;
 use crate::index::SLOT_BITS;
 use crate::lists::Item;
+use crate::parity::Folded;
 use crate::{Neighbour, Slot};
 
 const RECEIVED: Field = Field { shift: 0, width: 6 };
@@ -70,6 +71,13 @@ impl Packed {
     #[inline]
     pub(super) fn has_clipped_times(self) -> bool {
         WHEN.get(self.0) == WHEN.max()
+    }
+}
+
+impl Folded for Packed {
+    #[inline]
+    fn folded(&self) -> u64 {
+        self.0
     }
 }
 

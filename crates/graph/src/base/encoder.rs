@@ -2,16 +2,16 @@
 
 use std::ops::Range;
 
-use fixedbitset::FixedBitSet;
 use tidewater_model::Rank;
 
 use super::columns::{Column, Writer};
 use crate::adjacency::Adjacency;
+use crate::bits::Bits;
 use crate::clock::TimedWeight;
 use crate::counts::Sign;
 use crate::index::Ids;
 use crate::marks::Marks;
-use crate::{Counts, IdIndex, Neighbour, Place, Slot, VertexRef};
+use crate::{Checked, Counts, IdIndex, Neighbour, Place, Slot, VertexRef};
 
 /// Each slot's number in the base, which has no free slots. Every neighbour's is looked up, and at two bits a slot that
 /// seldom misses the cache.
@@ -57,7 +57,7 @@ pub struct Encoder {
     written: Counts,
     ids: Ids,
     adjacency: Adjacency,
-    owned: FixedBitSet,
+    owned: Bits,
     dense: DenseNumbers,
     unwritten: Range<Slot>,
     /// The list being written.
@@ -69,9 +69,9 @@ impl Encoder {
     pub(crate) fn new(
         rank: Rank,
         index: &IdIndex,
-        places: &crate::column::Column<Place>,
+        places: &crate::column::Column<Checked<Place>>,
         marks: &Marks,
-        owned: FixedBitSet,
+        owned: Bits,
         adjacency: Adjacency,
         part_bytes: usize,
     ) -> Self {
@@ -80,7 +80,7 @@ impl Encoder {
         writer.put(Column::Other, rank as u32);
         writer.put(Column::Other, index.used_count() as u32);
         for slot in index.slots_from(0) {
-            write_vertex(&mut writer, VertexRef { id: index.id(slot), place: places[slot as usize] });
+            write_vertex(&mut writer, VertexRef { id: index.id(slot), place: places[slot as usize].get() });
         }
         for mark in Marks::KINDS {
             writer.put(Column::Other, marks.slots(mark).count() as u32);
@@ -102,7 +102,7 @@ impl Encoder {
         let Self { writer, written, ids, adjacency, owned, dense, list, .. } = self;
         // In the order in which the decoder comes by them: those written here, and then those written at their other
         // end.
-        let is_written = |neighbour: &Neighbour| neighbour.other < slot && owned.contains(neighbour.other as usize);
+        let is_written = |neighbour: &Neighbour| neighbour.other < slot && owned.contains(neighbour.other);
         list.clear();
         adjacency.iter(slot).for_each(|neighbour| list.push(neighbour));
         list.iter().for_each(|neighbour| ids.prefetch(neighbour.other));

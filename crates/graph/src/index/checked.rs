@@ -99,7 +99,7 @@ impl CheckedIndex {
     fn surely_lacks(&self, id: VertexId) -> bool {
         let (index, block) = (&self.index, block_of(&self.index, id));
         let buckets = std::iter::successors(Some(block * BLOCK_BUCKETS), |&bucket| Some(index.after(bucket)));
-        let entries = buckets.take(index.bucket_count).map(|bucket| index.buckets[bucket]).enumerate();
+        let entries = buckets.take(index.bucket_count).map(|bucket| index.entry(bucket)).enumerate();
         let entries = entries.take_while(|&(passed, entry)| passed < BLOCK_BUCKETS || entry != EMPTY);
         let ids = entries.filter(|&(_, entry)| entry != EMPTY).map(|(_, entry)| index.id(slot_of(entry)));
         let sum = ids
@@ -181,7 +181,7 @@ mod tests {
     fn an_id_is_not_denied_after_it_has_changed_or_been_marked_as_free() {
         for slot in 0..IDS.count() as Slot {
             assert_never_denies(|index| index.ids.set(slot, index.id(slot) ^ 1 << (slot % 12)));
-            assert_never_denies(|index| index.free[slot as usize / 32] ^= 1 << (slot % 32));
+            assert_never_denies(|index| index.free[slot as usize / 32].update(|word| word ^ 1 << (slot % 32)));
         }
     }
 
@@ -191,7 +191,7 @@ mod tests {
             for harm in [|_| EMPTY, |entry| entry ^ 2, |entry| entry ^ 1 << 30] {
                 assert_never_denies(|index| {
                     let (bucket, _) = index.probe(id);
-                    index.buckets[bucket] = harm(index.buckets[bucket]);
+                    index.buckets[bucket] = crate::index::with_parity(harm(index.entry(bucket)));
                 });
             }
         }

@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use tidewater_model::VertexId;
 
+use crate::parity::{ensure_parity, is_odd};
 use crate::{Pages, Slot, prefetch};
 
 /// From four bytes an id, a page then just fits one of the allocator's sizes, which are 512 bytes apart.
-const PAGE_IDS: usize = 507;
+const PAGE_IDS: usize = 492;
+const PARITY_BYTES: usize = PAGE_IDS.div_ceil(8);
 const WORD_BYTES: usize = size_of::<VertexId>();
 
-/// A page's length tells its width. It ends in padding, so that a whole word can be read at every id.
+/// A page's length tells its width. It ends in a bit of parity for each id, so a whole word can be read at every one.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ids(Pages<u8>);
 
@@ -40,6 +42,7 @@ impl Ids {
         // One word in nine lies across two cache lines.
         prefetch(&page[start]);
         prefetch(&page[start + WORD_BYTES - 1]);
+        prefetch(&page[parity_byte(page, slot as usize % PAGE_IDS)]);
     }
 
     /// `slot` is at most one beyond the highest so far.
@@ -63,7 +66,7 @@ impl Ids {
 
 fn page_of(ids: &[VertexId]) -> Arc<[u8]> {
     let width = bytes_for(ids.iter().fold(0, |bits, id| bits | id));
-    let mut page = vec![0; (PAGE_IDS - 1) * width + WORD_BYTES];
+    let mut page = vec![0; PAGE_IDS * width + PARITY_BYTES];
     ids.iter().enumerate().for_each(|(position, &id)| write(&mut page, position, id));
     page.into()
 }
@@ -72,7 +75,7 @@ fn bytes_for(id: VertexId) -> usize {
     (id | 1).ilog2() as usize / 8 + 1
 }
 
-/// The length is a little under 512 bytes for each byte of width.
+/// The length is about 512 bytes for each byte of width.
 #[inline]
 fn width(page: &[u8]) -> usize {
     (page.len() + 256) / 512
@@ -80,13 +83,22 @@ fn width(page: &[u8]) -> usize {
 
 #[inline]
 fn read(page: &[u8], position: usize) -> VertexId {
-    let word = page[position * width(page)..].first_chunk().expect("a page ends in padding");
-    VertexId::from_le_bytes(*word) & VertexId::MAX >> (8 * (WORD_BYTES - width(page)))
+    let word = page[position * width(page)..].first_chunk().expect("the parity comes after the last id");
+    let id = VertexId::from_le_bytes(*word) & VertexId::MAX >> (8 * (WORD_BYTES - width(page)));
+    ensure_parity(page[parity_byte(page, position)] >> (position % 8) & 1 == u8::from(is_odd(id)));
+    id
+}
+
+#[inline]
+fn parity_byte(page: &[u8], position: usize) -> usize {
+    page.len() - PARITY_BYTES + position / 8
 }
 
 fn write(page: &mut [u8], position: usize, id: VertexId) {
     let width = width(page);
     page[position * width..][..width].copy_from_slice(&id.to_le_bytes()[..width]);
+    let (byte, shift) = (parity_byte(page, position), position % 8);
+    page[byte] = page[byte] & !(1 << shift) | u8::from(is_odd(id)) << shift;
 }
 
 #[cfg(test)]
@@ -94,6 +106,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::parity::tests::{flip, is_noticed};
 
     fn id() -> impl Strategy<Value = VertexId> {
         (any::<VertexId>(), 0..64_u32).prop_map(|(bits, shift)| bits >> shift)
@@ -104,6 +117,16 @@ mod tests {
         let mut ids = Ids::new((447_700_900_000..).take(3 * PAGE_IDS));
         ids.set(PAGE_IDS as Slot, VertexId::MAX);
         assert!(ids.0.iter().map(|page| width(page)).eq([5, 8, 5]));
+    }
+
+    #[test]
+    fn an_id_that_has_changed_is_neither_read_nor_widened() {
+        for bit in 40..80 {
+            let mut ids = Ids::new((447_700_900_000..).take(3));
+            flip(ids.0.edit(0), bit);
+            assert_eq!(ids.get(2), 447_700_900_002);
+            assert!(is_noticed(|| ids.get(1)) && is_noticed(|| ids.set(3, VertexId::MAX)));
+        }
     }
 
     proptest! {

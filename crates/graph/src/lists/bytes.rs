@@ -3,6 +3,7 @@
 use super::table::PageTable;
 use super::{SHORT_ITEMS_MAX, offset};
 use crate::Slot;
+use crate::prefetch::prefetch_all;
 
 /// Every byte past the end of a list is zero, and so is every list past the last page. Zeros alone take no memory.
 #[derive(Clone, Debug, Default)]
@@ -14,6 +15,11 @@ impl ByteLists {
     #[inline]
     pub(crate) fn list(&self, slot: Slot) -> &[u8] {
         if self.pages.reaches(slot) { self.pages[slot].list(offset(slot)) } else { &[] }
+    }
+
+    #[inline]
+    pub(crate) fn is_empty(&self, slot: Slot) -> bool {
+        !self.pages.reaches(slot) || self.pages[slot].length(offset(slot)) == Some(0)
     }
 
     /// Returns the old byte.
@@ -36,6 +42,14 @@ impl ByteLists {
     pub(crate) fn prefetch_page(&self, slot: Slot) {
         if self.pages.reaches(slot) {
             self.pages[slot].prefetch(offset(slot));
+        }
+    }
+
+    /// The second step: its bytes.
+    #[inline]
+    pub(crate) fn prefetch_items(&self, slot: Slot) {
+        if self.pages.reaches(slot) {
+            prefetch_all(self.pages[slot].peek(offset(slot)));
         }
     }
 

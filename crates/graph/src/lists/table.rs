@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::page::{PAGE_SLOTS, Page};
 use crate::Slot;
+use crate::parity::Folded;
 use crate::prefetch::prefetch;
 
 const GROUP_PAGES: usize = 32;
@@ -36,7 +37,7 @@ impl<T> Default for PageTable<T> {
     }
 }
 
-impl<T: Copy> PageTable<T> {
+impl<T: Folded> PageTable<T> {
     /// Makes room for `slot_count` lists.
     pub(super) fn grow(&mut self, slot_count: Slot) {
         while self.groups.len() * GROUP_SLOTS < slot_count as usize {

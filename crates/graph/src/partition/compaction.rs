@@ -10,7 +10,7 @@ use tidewater_model::Mark;
 
 use super::{Partition, VertexRef};
 
-use crate::{Counts, EdgePair, Graph, PREFETCH_BATCH, Slot};
+use crate::{Checked, Counts, EdgePair, Graph, PREFETCH_BATCH, Slot};
 
 /// A vertex with its slot in the original.
 type Original = (VertexRef, Slot);
@@ -71,14 +71,14 @@ impl PendingChanges {
 /// For each slot after a compaction, the one that it had before.
 #[derive(Debug)]
 pub struct Renumbering {
-    old_slots: Vec<Slot>,
+    old_slots: Vec<Checked<Slot>>,
     first_unused: Slot,
 }
 
 impl Renumbering {
     /// `old_slots` are distinct, and below `first_unused`.
     pub fn new(old_slots: Vec<Slot>, first_unused: Slot) -> Self {
-        Self { old_slots, first_unused }
+        Self { old_slots: old_slots.into_iter().map(Checked::new).collect(), first_unused }
     }
 
     /// A slot that was free after the compaction, or is newer, gets one that was never in use. So no two get the same,
@@ -86,7 +86,7 @@ impl Renumbering {
     #[inline]
     pub fn old_slot(&self, slot: Slot) -> Slot {
         let beyond = || self.first_unused + (slot - self.old_slots.len() as Slot);
-        self.old_slots.get(slot as usize).copied().unwrap_or_else(beyond)
+        self.old_slots.get(slot as usize).map_or_else(beyond, |old| old.get())
     }
 }
 

@@ -47,10 +47,37 @@ async fn start_with_an_edge(checkpoint_interval: &str) -> Cluster {
     cluster
 }
 
-/// At the caller's end, whose neighbour has slot 1.
+/// An edge at the caller's end, whose neighbour has slot 1.
+fn packed_edge(weight: u64, minute: u32) -> [u8; 8] {
+    (u64::from(minute) << 38 | 1 << 11 | weight << 6).to_le_bytes()
+}
+
+/// By two bits that cancel in the list's parity, so that it is left to the seals.
 fn spoil_edge(cluster: &Cluster) {
-    let packed = |weight: u64| (u64::from(MINUTE) << 38 | 1 << 11 | weight << 6).to_le_bytes();
-    spoil(cluster, "worker-0", &packed(29), &packed(28));
+    spoil(cluster, "worker-0", &packed_edge(29, MINUTE), &packed_edge(28, MINUTE ^ 1));
+}
+
+#[tokio::test]
+async fn an_edge_of_which_a_bit_has_changed_is_never_computed_with() {
+    let cluster = start(&["--workers", "1", "--programs", "fraud", "--checkpoint-interval", "1h"]).await;
+    let call = |src, dst, weight| insert(src, dst, weight, MINUTE * 60);
+    let pairs = (1..=6).flat_map(|src| (1..=6).map(move |dst| (src, dst)));
+    let others = pairs.filter(|&(src, dst)| src != dst && src + dst != 3).map(|(src, dst)| call(src, dst, 3));
+    apply(&cluster, "a", &Vec::from_iter([call(1, 2, 17), Change::Flag(1)].into_iter().chain(others))).await;
+    let mut turns = 0..;
+    // A slow machine may cause a recovery first, and then the harm is done again.
+    eventually("the worker to notice", async || {
+        let turn = turns.next().unwrap();
+        spoil(&cluster, "worker-0", &packed_edge(17, MINUTE), &packed_edge(1, MINUTE));
+        // The caller's flag goes and comes back, so that it is computed again from all its edges.
+        apply(&cluster, &format!("gone-{turn}"), &[Change::Unflag(1)]).await;
+        apply(&cluster, &format!("back-{turn}"), &[Change::Flag(1)]).await;
+        // Each of 15 pairs counts for two at both its ends. An answer that showed any edge would check it.
+        let inside = get(&cluster, "/v1/rings?raw=true").await.json()["rings"][0]["inside"].as_u64();
+        assert!(matches!(inside, None | Some(60)), "{inside:?}");
+        inside.is_some() && cluster.log("worker-0").contains("something that was stored has changed in memory")
+    })
+    .await;
 }
 
 /// On a slow machine the scrub may find it before the read does.
