@@ -60,8 +60,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A vertex that has vanished still keeps its program from converging",
         file: "crates/engine/src/compute/converging/mod.rs",
-        find: "if self.restless > 0 {",
-        replace: "if self.restless == u64::MAX {",
+        find: "if self.restless.get() > 0 {",
+        replace: "if self.restless.get() == u64::MAX {",
     },
     Bug {
         name: "A triangle with two changed sides is credited from both",

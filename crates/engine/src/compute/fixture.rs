@@ -113,3 +113,14 @@ impl Program for ByDegree {
 pub(super) fn rows(bytes: &[u8]) -> Vec<(VertexId, u64)> {
     bytes.chunks(16).map(|row| bytemuck::pod_read_unaligned::<[u64; 2]>(row).into()).collect()
 }
+
+/// Changes one bit, as faulty memory would.
+pub(super) fn flip<T: bytemuck::Pod>(items: &mut [T], bit: usize) {
+    bytemuck::cast_slice_mut::<T, u8>(items)[bit / 8] ^= 1 << (bit % 8);
+}
+
+/// Whether a reading ends with the panic for wrong parity.
+pub(super) fn is_noticed<T>(read: impl FnOnce() -> T) -> bool {
+    let panic = std::panic::catch_unwind(std::panic::AssertUnwindSafe(read)).err();
+    panic.is_some_and(|panic| panic.downcast_ref::<&str>().is_some_and(|it| it.contains("has changed in memory")))
+}

@@ -5,7 +5,7 @@
 
 use std::marker::PhantomData;
 
-use tidewater_graph::PREFETCH_BATCH;
+use tidewater_graph::{Checked, PREFETCH_BATCH};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
 use tidewater_programs::Program;
@@ -17,7 +17,7 @@ use crate::error::EpochError;
 use crate::peers::{Channel, Inbox};
 
 /// The groups whose home is this worker, each with its members in the order of their ids.
-pub(super) struct Groups<P: Program>(Map<u64, Members>, PhantomData<P>);
+pub(super) struct Groups<P: Program>(Map<Checked<u64>, Members>, PhantomData<P>);
 
 /// A member's new outcome, or its leaving.
 struct MemberChange<Outcome> {
@@ -41,7 +41,7 @@ impl<P: Program> Groups<P> {
         let groups = self.0.len() + arriving.sum::<usize>();
         // The table has a power of two of buckets, at most seven eighths of them full, and a control byte for each.
         let buckets = if groups > self.0.capacity() { (groups * 8 / 7).next_power_of_two() } else { 0 };
-        (buckets * (size_of::<(u64, Members)>() + 1)) as u64
+        (buckets * (size_of::<(Checked<u64>, Members)>() + 1)) as u64
     }
 
     /// Takes in the members that have joined, changed or left, and writes the rows and ranks that this changes.
@@ -73,12 +73,12 @@ impl<P: Program> Groups<P> {
     pub(super) fn publish_all(&self, program: &P, writer: &mut PublicationWriter) {
         let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
         let mut ahead = self.0.values().skip(PREFETCH_BATCH / 4);
-        for (&key, packed) in &self.0 {
+        for (key, packed) in &self.0 {
             ahead.next().into_iter().for_each(Members::prefetch);
             packed.unpack(&mut members, &mut buffer);
             merged.clear();
             merged.extend(members.iter().map(|&member| (member, None)));
-            publish(program, key, &[], &merged, writer);
+            publish(program, key.get(), &[], &merged, writer);
         }
     }
 
@@ -92,17 +92,17 @@ impl<P: Program> Groups<P> {
         let by_group: Vec<_> = changes.chunk_by(|first, second| first.key == second.key).collect();
         let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
         for batch in by_group.chunks(PREFETCH_BATCH) {
-            batch.iter().filter_map(|changes| self.0.get(&changes[0].key)).for_each(Members::prefetch);
+            batch.iter().filter_map(|changes| self.0.get(&Checked::new(changes[0].key))).for_each(Members::prefetch);
             for &changes in batch {
                 let key = changes[0].key;
-                let packed = self.0.entry(key).or_default();
+                let packed = self.0.entry(Checked::new(key)).or_default();
                 packed.unpack(&mut members, &mut buffer);
                 merge(&members, changes, &mut merged);
                 if let Some(writer) = &mut writer {
                     publish(program, key, &members, &merged, writer);
                 }
                 if merged.is_empty() {
-                    self.0.remove(&key);
+                    self.0.remove(&Checked::new(key));
                 } else {
                     packed.pack(merged.iter().map(|(member, _)| *member), &mut buffer);
                 }

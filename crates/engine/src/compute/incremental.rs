@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_graph::{Checked, Partition, Renumbering, Slot};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
 use tidewater_programs::{Hubs, Program, Schema, Totals};
@@ -36,7 +36,7 @@ pub(super) struct Incremental<P: Program> {
     // What lasts from one superstep to the next.
     values: RoundValues<P::Value>,
     /// By round, over the whole graph.
-    totals: Vec<Totals>,
+    totals: Vec<Checked<Totals>>,
     tallies: Tallies,
     margins: Margins,
     outcomes: Outcomes<P>,
@@ -67,7 +67,7 @@ impl<P: Program> Incremental<P> {
             rounds: schema.rounds,
             workers: homes.count(),
             values: RoundValues::new(schema.rounds),
-            totals: vec![Totals::default(); schema.rounds],
+            totals: vec![Checked::default(); schema.rounds],
             tallies: Tallies::new(schema.rounds),
             margins: Margins::new(schema.rounds),
             outcomes: Outcomes::new(homes),
@@ -175,7 +175,7 @@ impl<P: Program> Incremental<P> {
     }
 
     fn gather<'a>(&'a self, round: usize, partition: &'a Partition) -> Gather<'a, P> {
-        Gather::new(&self.program, round, self.values.round(round), self.totals[round], &self.tallies, partition)
+        Gather::new(&self.program, round, self.values.round(round), self.totals[round].get(), &self.tallies, partition)
     }
 
     /// Stores a round's changed values and passes them on. Their number decides whether the next round is dense.
@@ -195,7 +195,7 @@ impl<P: Program> Incremental<P> {
     fn absorb_values(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
         let TotalsChange(change) = inbox.sum_for(self.number);
         if change != Totals::default() {
-            self.totals[round] = std::array::from_fn(|index| self.totals[round][index].wrapping_add(change[index]));
+            self.totals[round].update(|totals| std::array::from_fn(|index| totals[index].wrapping_add(change[index])));
             self.active.insert_all();
         }
 

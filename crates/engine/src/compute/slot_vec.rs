@@ -7,13 +7,15 @@
 //!
 //! Growing and widening copy one page, so neither costs more in a larger partition. After a compaction too, the items
 //! are moved a few pages at a time. Until its page is reached, a slot is read and written under its old number.
+//!
+//! Each item is followed by a bit of parity, which is checked whenever the item is read or replaced.
 
 use std::sync::Arc;
 
 use bytemuck::{Pod, zeroed_vec};
-use tidewater_graph::{Renumbering, Slot, prefetch};
+use tidewater_graph::{Renumbering, Slot, ensure_parity, prefetch};
 
-use super::words::{self, difference, from_words, width, word};
+use super::words::{self, difference, from_words, is_odd, width, word};
 
 /// Few enough to pack again within a millisecond, and enough that the list of pages stays in the cache.
 const PAGE_SLOTS: usize = if cfg!(test) { 1 << 6 } else { 1 << 16 };
@@ -22,10 +24,36 @@ const WORD_BITS: usize = u64::BITS as usize;
 /// One item for each slot. A slot that was never set has some item that another was given, or zeros if none was.
 #[derive(Clone)]
 pub(super) struct SlotVec<T> {
-    base: Option<T>,
+    base: Option<WithParity<T>>,
     pages: Vec<Page<T>>,
     /// While there is this, it stands for every slot beyond the pages.
     unmoved: Option<Box<Unmoved<T>>>,
+}
+
+/// An item, or a difference of two, with the parity that it had when it was set.
+#[derive(Clone, Copy)]
+struct WithParity<T> {
+    item: T,
+    is_odd: bool,
+}
+
+impl<T: Pod> WithParity<T> {
+    #[inline(always)]
+    fn new(item: T) -> Self {
+        Self { item, is_odd: is_odd(&item) }
+    }
+
+    /// One check of this does for both.
+    #[inline(always)]
+    fn difference(self, other: Self) -> Self {
+        Self { item: difference(&self.item, &other.item), is_odd: self.is_odd != other.is_odd }
+    }
+
+    #[inline(always)]
+    fn checked(self) -> T {
+        ensure_parity(is_odd(&self.item) == self.is_odd);
+        self.item
+    }
 }
 
 /// The items as they were before a compaction.
@@ -38,7 +66,7 @@ struct Unmoved<T> {
 /// A borrowed [`SlotVec`], which a loop can keep in registers.
 #[derive(Clone, Copy)]
 pub(super) struct SlotView<'a, T> {
-    base: T,
+    base: WithParity<T>,
     pages: &'a [Page<T>],
     unmoved: Option<&'a Unmoved<T>>,
 }
@@ -50,12 +78,13 @@ impl<T: Pod> SlotVec<T> {
 
     /// One in which a slot that was never set has zeros.
     pub(super) fn zeroed() -> Self {
-        Self { base: Some(T::zeroed()), pages: Vec::new(), unmoved: None }
+        Self { base: Some(WithParity::new(T::zeroed())), pages: Vec::new(), unmoved: None }
     }
 
     #[inline(always)]
     pub(super) fn view(&self) -> SlotView<'_, T> {
-        SlotView { base: self.base.unwrap_or_else(T::zeroed), pages: &self.pages, unmoved: self.unmoved.as_deref() }
+        let base = self.base.unwrap_or_else(|| WithParity::new(T::zeroed()));
+        SlotView { base, pages: &self.pages, unmoved: self.unmoved.as_deref() }
     }
 
     /// Returns the old item.
@@ -68,12 +97,12 @@ impl<T: Pod> SlotVec<T> {
             }
             self.pages.resize_with(number + 1, || Page::blank(0, &[]));
         }
-        let base = *self.base.get_or_insert(item);
-        let kept = difference(&item, &base);
+        let base = *self.base.get_or_insert_with(|| WithParity::new(item));
+        let kept = difference(&item, &base.item);
         if !self.pages[number].fits(position, &kept) {
             self.make_room(number, position, &kept);
         }
-        difference(&self.pages[number].set(position, &kept), &base)
+        self.pages[number].set(position, &kept).difference(base).checked()
     }
 
     /// Packs a page again. It gets the first page's widths at least, or it would find them out a bit at a time.
@@ -83,7 +112,7 @@ impl<T: Pod> SlotVec<T> {
         let old = &self.pages[number];
         let mut page = Page::blank(old.capacity.max(position + 1), &[*kept, old.masks, self.pages[0].masks]);
         if old.item_bits > 0 {
-            page.fill((0..old.capacity).map(|position| old.get(position)));
+            page.fill((0..old.capacity).map(|position| old.get(position).checked()));
         }
         self.pages[number] = page;
     }
@@ -102,8 +131,9 @@ impl<T: Pod> SlotVec<T> {
         while let (Some(unmoved), 1..) = (&self.unmoved, *budget) {
             let (old, first) = (unmoved.items.view(), (self.pages.len() * PAGE_SLOTS) as Slot);
             let end = slot_count.min(first + PAGE_SLOTS as Slot);
-            let item = |slot| if is_kept(slot) { old.get(unmoved.renumbering.old_slot(slot)) } else { old.base };
-            let differences = Vec::from_iter((first..end).map(|slot| difference(&item(slot), &old.base)));
+            let base = old.base.checked();
+            let item = |slot| if is_kept(slot) { old.get(unmoved.renumbering.old_slot(slot)) } else { base };
+            let differences = Vec::from_iter((first..end).map(|slot| difference(&item(slot), &base)));
             let mut page = Page::blank(differences.len(), &differences);
             page.fill(differences.iter().copied());
             self.pages.push(page);
@@ -122,14 +152,14 @@ impl<T: Pod> SlotView<'_, T> {
         // The rare case gives a place and not an item. An item would come back through memory, and so would every other
         // then, which stalls each read of a part of it.
         let found = self.pages.get(number).map(|page| (page, position)).or_else(|| self.unmoved?.locate(slot));
-        found.map_or(self.base, |(page, position)| difference(&page.get(position), &self.base))
+        found.map_or(self.base, |(page, position)| page.get(position).difference(self.base)).checked()
     }
 
     #[inline(always)]
     pub(super) fn prefetch(self, slot: Slot) {
         let (number, position) = locate(slot);
         if let Some(page) = self.pages.get(number)
-            && let Some([first, second]) = page.words_at(position * page.item_bits)
+            && let Some([first, second]) = page.words_at(position * page.stride)
         {
             prefetch(first);
             prefetch(second);
@@ -159,12 +189,14 @@ fn locate(slot: Slot) -> (usize, usize) {
     (slot as usize / PAGE_SLOTS, slot as usize % PAGE_SLOTS)
 }
 
-/// Items end to end, followed by zeros.
+/// Items end to end, each with its parity, followed by zeros.
 #[derive(Clone)]
 struct Page<T> {
     bits: Box<[u64]>,
     capacity: usize,
     item_bits: usize,
+    /// The same with the parity, which an item of no bits does not need.
+    stride: usize,
     /// Each word of this is the number of bits that are kept of that word of an item,
     widths: T,
     /// and each of this has those bits set.
@@ -176,20 +208,25 @@ impl<T: Pod> Page<T> {
     fn blank(count: usize, items: &[T]) -> Self {
         let widths: T = from_words(|index| width(items.iter().fold(0, |all, item| all | word(item, index))).into());
         let masks = from_words(|index| ((1_u128 << word(&widths, index)) - 1) as u64);
-        let item_bits = (0..words::count::<T>()).map(|index| word(&widths, index) as usize).sum();
-        let capacity = count.next_power_of_two();
-        Self { bits: zeroed_vec(capacity * item_bits / WORD_BITS + 2).into(), capacity, item_bits, widths, masks }
+        let item_bits: usize = (0..words::count::<T>()).map(|index| word(&widths, index) as usize).sum();
+        let (capacity, stride) = (count.next_power_of_two(), item_bits + item_bits.min(1));
+        Self { bits: zeroed_vec(capacity * stride / WORD_BITS + 2).into(), capacity, item_bits, stride, widths, masks }
     }
 
     /// Sets the first items of a blank page. Its memory is not resident until it is written, so zeros are left out.
     #[inline]
     fn fill(&mut self, items: impl Iterator<Item = T>) {
-        let (bits, widths) = (&mut *self.bits, self.widths);
+        let (bits, widths, parity_bits) = (&mut *self.bits, self.widths, self.stride - self.item_bits);
         let (mut next, mut pending, mut pending_bits) = (0, 0_u128, 0);
         for item in items {
-            for index in 0..words::count::<T>() {
-                pending |= u128::from(word(&item, index)) << (pending_bits % WORD_BITS);
-                pending_bits += word(&widths, index) as usize;
+            for index in 0..=words::count::<T>() {
+                let (field, width) = if index < words::count::<T>() {
+                    (word(&item, index), word(&widths, index) as usize)
+                } else {
+                    (is_odd(&item).into(), parity_bits)
+                };
+                pending |= u128::from(field) << (pending_bits % WORD_BITS);
+                pending_bits += width;
                 if pending as u64 != 0 {
                     bits[next] = pending as u64;
                 }
@@ -203,15 +240,16 @@ impl<T: Pod> Page<T> {
     }
 
     #[inline(always)]
-    fn get(&self, position: usize) -> T {
-        let mut bit = position * self.item_bits;
+    fn get(&self, position: usize) -> WithParity<T> {
+        let mut bit = position * self.stride;
         let mut ahead = self.read(bit);
-        from_words(|index| {
+        let item = from_words(|index| {
             let (width, found) = (word(&self.widths, index) as usize, ahead & word(&self.masks, index));
             bit += width;
             ahead = if self.item_bits < WORD_BITS { ahead >> (width % WORD_BITS) } else { self.read(bit) };
             found
-        })
+        });
+        WithParity { item, is_odd: ahead & 1 == 1 }
     }
 
     #[inline(always)]
@@ -222,15 +260,16 @@ impl<T: Pod> Page<T> {
 
     /// Returns the old item. The new one must fit.
     #[inline(always)]
-    fn set(&mut self, position: usize, item: &T) -> T {
+    fn set(&mut self, position: usize, item: &T) -> WithParity<T> {
         let old = self.get(position);
-        let mut bit = position * self.item_bits;
+        let mut bit = position * self.stride;
         for index in 0..words::count::<T>() {
-            let flipped = u128::from(word(&old, index) ^ word(item, index)) << (bit % WORD_BITS);
+            let flipped = u128::from(word(&old.item, index) ^ word(item, index)) << (bit % WORD_BITS);
             self.bits[bit / WORD_BITS] ^= flipped as u64;
             self.bits[bit / WORD_BITS + 1] ^= (flipped >> WORD_BITS) as u64;
             bit += word(&self.widths, index) as usize;
         }
+        self.bits[bit / WORD_BITS] ^= u64::from(old.is_odd != is_odd(item)) << (bit % WORD_BITS);
         old
     }
 
@@ -255,6 +294,7 @@ mod tests {
     use proptest::test_runner::TestCaseResult;
 
     use super::*;
+    use crate::compute::fixture::{flip, is_noticed};
 
     const SLOTS: Slot = 3 * PAGE_SLOTS as Slot;
 
@@ -271,6 +311,31 @@ mod tests {
         items.compact(&Arc::new(Renumbering::new(Vec::from_iter(0..SLOTS), SLOTS)));
         items.continue_compaction(SLOTS, |slot| slot > PAGE_SLOTS as Slot, &mut (SLOTS as usize));
         assert_eq!(item_bits(&items), [0, 6, 6]);
+    }
+
+    #[test]
+    fn an_item_that_has_changed_is_neither_read_nor_replaced_nor_moved() {
+        let sequels: [fn(&mut SlotVec<[u64; 2]>); 4] = [
+            |items| _ = items.view().get(1),
+            |items| _ = items.set(1, [0, 0]),
+            |items| _ = items.set(2, [u64::MAX, u64::MAX]),
+            |items| {
+                items.compact(&Arc::new(Renumbering::new(vec![2, 1, 0], 3)));
+                items.continue_compaction(3, |_| true, &mut 3);
+            },
+        ];
+        for (sequel, largest) in sequels.into_iter().flat_map(|sequel| [(sequel, 9), (sequel, u64::MAX)]) {
+            let mut sound = SlotVec::new();
+            (0..).zip([[0, 0], [largest, 5], [3, 7]]).for_each(|(slot, item)| _ = sound.set(slot, item));
+            assert!(!is_noticed(|| sequel(&mut sound.clone())));
+            for bit in sound.pages[0].stride..2 * sound.pages[0].stride {
+                let mut items = sound.clone();
+                flip(&mut items.pages[0].bits, bit);
+                assert!(is_noticed(|| sequel(&mut items)));
+            }
+            flip(&mut sound.base.as_mut().unwrap().item, 70);
+            assert!(is_noticed(|| sequel(&mut sound)));
+        }
     }
 
     /// Sets items that differ from one another in a few bits or in many, and meanwhile follows a compaction.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Graph, Renumbering, Slot};
+use tidewater_graph::{Checked, Graph, Renumbering, Slot};
 use tidewater_model::VertexId;
 use tidewater_model::format::FormatError;
 use tidewater_model::hash::Map;
@@ -16,7 +16,7 @@ use crate::peers::SendBuffers;
 /// Each owned hub's tally in each round.
 pub(super) struct Tallies {
     rounds: usize,
-    by_hub: Map<Slot, Vec<Tally>>,
+    by_hub: Map<Checked<Slot>, Vec<Tally>>,
 }
 
 /// One hub's tallies as they travel: by round, each key and amount. It is empty for any other vertex.
@@ -33,16 +33,17 @@ impl Tallies {
 
     #[inline]
     pub(super) fn get(&self, hub: Slot, round: usize) -> Option<&Tally> {
-        self.by_hub.get(&hub).map(|tallies| &tallies[round])
+        self.by_hub.get(&Checked::new(hub)).map(|tallies| &tallies[round])
     }
 
     /// Starts a hub's tallies, given all its votes in each round.
     pub(super) fn count<Votes: IntoIterator<Item = Vote>>(&mut self, hub: Slot, mut votes: impl FnMut(usize) -> Votes) {
-        self.by_hub.insert(hub, (0..self.rounds).map(|round| votes(round).into_iter().collect()).collect());
+        self.by_hub
+            .insert(Checked::new(hub), (0..self.rounds).map(|round| votes(round).into_iter().collect()).collect());
     }
 
     pub(super) fn remove(&mut self, slot: Slot) {
-        self.by_hub.remove(&slot);
+        self.by_hub.remove(&Checked::new(slot));
     }
 
     /// Takes in a round's changes of votes. Returns the hubs that they were for.
@@ -58,20 +59,21 @@ impl Tallies {
             let slot = known_slot(graph.index(), id)?;
             // Votes may have been sent before the news that their hub is no longer one.
             if graph.place(slot).is_hub() {
-                self.by_hub.entry(slot).or_insert_with(|| vec![Tally::default(); self.rounds])[round].add(key, change);
+                let tallies = self.by_hub.entry(Checked::new(slot));
+                tallies.or_insert_with(|| vec![Tally::default(); self.rounds])[round].add(key, change);
                 hubs.push(slot);
             }
         }
         for &hub in &hubs {
-            self.by_hub.entry(hub).and_modify(|tallies| tallies[round].settle());
+            self.by_hub.entry(Checked::new(hub)).and_modify(|tallies| tallies[round].settle());
         }
         Ok(hubs)
     }
 
     /// Gives up the tallies of a vertex that is leaving.
     pub(super) fn pack(&mut self, slot: Slot) -> PackedTallies {
-        let tallies = self.by_hub.remove(&slot).unwrap_or_default();
-        PackedTallies(tallies.into_iter().map(|tally| tally.amounts.into_iter().collect()).collect())
+        let tallies = self.by_hub.remove(&Checked::new(slot)).unwrap_or_default();
+        PackedTallies(tallies.iter().map(|tally| tally.amounts().collect()).collect())
     }
 
     pub(super) fn unpack(&mut self, slot: Slot, PackedTallies(rounds): &PackedTallies) {
@@ -84,17 +86,18 @@ impl Tallies {
     pub(super) fn compact(&mut self, renumbering: &Renumbering, graph: &Graph) {
         let mut old = std::mem::take(&mut self.by_hub);
         let hubs = graph.owned().filter(|&slot| graph.place(slot).is_hub());
-        self.by_hub.extend(hubs.filter_map(|hub| Some((hub, old.remove(&renumbering.old_slot(hub))?))));
+        let mut take = |hub| old.remove(&Checked::new(renumbering.old_slot(hub)));
+        self.by_hub.extend(hubs.filter_map(|hub| Some((Checked::new(hub), take(hub)?))));
     }
 }
 
 /// The votes that a hub gets in one round.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tally {
-    amounts: Map<u64, u64>,
-    total: u64,
-    /// The greatest amount, and the least key that has it.
-    winner: Option<(u64, Reverse<u64>)>,
+    amounts: Map<Checked<u64>, Checked<u64>>,
+    total: Checked<u64>,
+    /// The greatest amount, and the least key that has it. The amount is 0 if there are no votes.
+    winner: Checked<[u64; 2]>,
     /// The winner has lost votes, so another key may be ahead. It holds a small share of a hub's votes, so this is
     /// rare.
     is_winner_in_doubt: bool,
@@ -103,31 +106,42 @@ pub(super) struct Tally {
 impl Tally {
     #[inline]
     pub(super) fn winner(&self) -> Option<u64> {
-        self.winner.map(|(_, Reverse(key))| key)
+        let [amount, key] = self.winner.get();
+        (amount > 0).then_some(key)
     }
 
     #[inline]
     pub(super) fn total(&self) -> u64 {
-        self.total
+        self.total.get()
+    }
+
+    /// Each key with its amount.
+    fn amounts(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.amounts.iter().map(|(key, amount)| (key.get(), amount.get()))
     }
 
     fn add(&mut self, key: u64, change: i64) {
-        self.total = self.total.wrapping_add_signed(change);
+        self.total.update(|total| total.wrapping_add_signed(change));
         self.is_winner_in_doubt |= change < 0 && self.winner() == Some(key);
-        let amount = self.amounts.entry(key).or_default();
-        *amount = amount.wrapping_add_signed(change);
-        match *amount {
-            0 => _ = self.amounts.remove(&key),
-            amount => self.winner = self.winner.max(Some((amount, Reverse(key)))),
+        let amount = self.amounts.entry(Checked::new(key)).or_default();
+        amount.update(|amount| amount.wrapping_add_signed(change));
+        match amount.get() {
+            0 => _ = self.amounts.remove(&Checked::new(key)),
+            amount => self.winner.update(|winner| ahead(winner, (key, amount))),
         }
     }
 
     /// Must follow a run of [`Tally::add`].
     fn settle(&mut self) {
         if std::mem::take(&mut self.is_winner_in_doubt) {
-            self.winner = self.amounts.iter().map(|(&key, &amount)| (amount, Reverse(key))).max();
+            self.winner = Checked::new(self.amounts().fold([0; 2], ahead));
         }
     }
+}
+
+/// The winner so far, unless a key with an amount above 0 beats it.
+fn ahead(winner: [u64; 2], (key, amount): (u64, u64)) -> [u64; 2] {
+    std::cmp::max_by_key(winner, [amount, key], |&[amount, key]| (amount, Reverse(key)))
 }
 
 impl FromIterator<Vote> for Tally {
@@ -173,7 +187,7 @@ mod tests {
     use tidewater_programs::plurality;
 
     use super::*;
-    use crate::compute::fixture::Fixture;
+    use crate::compute::fixture::{Fixture, flip, is_noticed};
 
     /// Sends the changes as a worker would to itself.
     fn deliver(changes: VoteChanges, tallies: &mut Tallies, graph: &Graph) -> Vec<Slot> {
@@ -188,6 +202,18 @@ mod tests {
         changes.replace(graph.slot(1), None, Some(Vote { key: 7, amount: 1 }));
         assert_eq!(deliver(changes, &mut tallies, &graph), []);
         assert!(tallies.get(graph.slot(1), 1).is_none());
+    }
+
+    #[test]
+    fn a_tally_that_has_changed_is_not_read() {
+        let sound = Tally::from_iter([Vote { key: 7, amount: 9 }, Vote { key: 8, amount: 1 }]);
+        let [mut winner, mut total, mut amounts] = [(); 3].map(|()| sound.clone());
+        flip(std::slice::from_mut(&mut winner.winner), 64);
+        flip(std::slice::from_mut(&mut total.total), 4);
+        flip(std::slice::from_mut(amounts.amounts.get_mut(&Checked::new(8)).unwrap()), 4);
+        assert!(is_noticed(|| winner.winner()) && is_noticed(|| total.total()) && is_noticed(|| amounts.add(8, 1)));
+        amounts.add(7, -1);
+        assert!(is_noticed(|| amounts.settle()));
     }
 
     proptest! {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{IdIndex, PREFETCH_BATCH, Renumbering, Slot};
+use tidewater_graph::{Checked, IdIndex, PREFETCH_BATCH, Renumbering, Slot};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Word;
@@ -36,6 +36,9 @@ struct Entry<Value> {
     value: Value,
 }
 
+/// An entry as the lists keep it.
+type Kept<Value> = Checked<Entry<Value>>;
+
 /// What is kept by slot. Each number has a word to itself, so that its high zeros take no room.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -48,8 +51,8 @@ struct Head<Value> {
 }
 
 impl<Value: Word> Head<Value> {
-    fn of(entries: &[Entry<Value>], place: Place) -> Self {
-        let [first, last] = [entries[0], entries[entries.len() - 1]];
+    fn of(entries: &[Kept<Value>], place: Place) -> Self {
+        let [first, last] = [entries[0].get(), entries[entries.len() - 1].get()];
         Self { last_round: last.round.into(), changes: place.pack(), first: first.value, last: last.value }
     }
 }
@@ -85,8 +88,8 @@ impl Place {
 
 /// The changes that do not fit in heads.
 struct Lists<Value> {
-    shared: Vec<Entry<Value>>,
-    own: Vec<Vec<Entry<Value>>>,
+    shared: Vec<Kept<Value>>,
+    own: Vec<Vec<Kept<Value>>>,
     /// How many entries those of `own` have room for.
     own_capacity: usize,
 }
@@ -119,7 +122,7 @@ impl<'a, Value: Word> History<'a, Value> {
         match Place::unpack(self.head.changes) {
             Place::Head => {}
             Place::Shared(position) => {
-                for entry in &self.lists.shared[position..] {
+                for entry in self.lists.shared[position..].iter().map(|entry| entry.get()) {
                     if entry.round > round {
                         return (value, entry.round);
                     }
@@ -153,27 +156,27 @@ impl<'a, Value: Word> History<'a, Value> {
 }
 
 /// How many entries are from earlier rounds. A full run asks only about the last few, so those are tried first.
-fn count_before<Value: Word>(entries: &[Entry<Value>], round: Round) -> usize {
+fn count_before<Value: Word>(entries: &[Kept<Value>], round: Round) -> usize {
     let last_few = entries.len().saturating_sub(4);
-    let start = if entries[last_few].round < round { last_few } else { 0 };
-    start + entries[start..].partition_point(|entry| entry.round < round)
+    let start = if entries[last_few].get().round < round { last_few } else { 0 };
+    start + entries[start..].partition_point(|entry| entry.get().round < round)
 }
 
 /// [`History::at`] for a list of all its entries.
 #[inline(never)]
-fn search<Value: Word>(entries: &[Entry<Value>], round: Round) -> (Value, Round) {
+fn search<Value: Word>(entries: &[Kept<Value>], round: Round) -> (Value, Round) {
     let next = count_before(entries, round + 1);
-    (entries[next - 1].value, entries.get(next).map_or(NEVER, |entry| entry.round))
+    (entries[next - 1].get().value, entries.get(next).map_or(NEVER, |entry| entry.get().round))
 }
 
 /// [`Histories::set`] for a list of all its entries. Only those around the round can become equal, and be merged.
-fn edit<Value: Word>(entries: &mut Vec<Entry<Value>>, round: Round, value: Value) {
+fn edit<Value: Word>(entries: &mut Vec<Kept<Value>>, round: Round, value: Value) {
     let start = count_before(entries, round);
-    let next = start + usize::from(entries.get(start).is_some_and(|entry| entry.round == round));
-    let has_value = |position: usize| entries.get(position).is_some_and(|entry| { entry.value } == value);
+    let next = start + usize::from(entries.get(start).is_some_and(|entry| entry.get().round == round));
+    let has_value = |position: usize| entries.get(position).is_some_and(|entry| { entry.get().value } == value);
     let end = next + usize::from(has_value(next));
     let is_change = !start.checked_sub(1).is_some_and(has_value);
-    entries.splice(start..end, is_change.then_some(Entry { round, value }));
+    entries.splice(start..end, is_change.then(|| Checked::new(Entry { round, value })));
 }
 
 /// A borrowed [`Histories`], which a loop can keep in registers.
@@ -211,7 +214,7 @@ pub(super) struct Histories<Value: Copy> {
     /// The size of the lists after the last sweep.
     swept_size: usize,
     /// The history that is being written.
-    draft: Vec<Entry<Value>>,
+    draft: Vec<Kept<Value>>,
 }
 
 impl<Value: Word> Histories<Value> {
@@ -242,7 +245,7 @@ impl<Value: Word> Histories<Value> {
             self.heads.set(slot, Head::of(entries, Place::Own(number)));
         } else {
             self.draft.clear();
-            self.draft.extend(history.entries());
+            self.draft.extend(history.entries().map(Checked::new));
             edit(&mut self.draft, round, new);
             self.store_draft(slot);
         }
@@ -292,7 +295,7 @@ impl<Value: Word> Histories<Value> {
                 index.prefetch(batch.iter().map(|&(id, _)| id), |slot| self.view().prefetch(slot));
                 for (id, entries) in batch.drain(..) {
                     self.draft.clear();
-                    self.draft.extend_from_slice(entries);
+                    self.draft.extend(entries.iter().copied().map(Checked::new));
                     self.store_draft(known_slot(index, id)?);
                 }
             }
@@ -302,12 +305,12 @@ impl<Value: Word> Histories<Value> {
 
     /// What the lists take. Growing or sweeping them may take as much again for a moment.
     pub(super) fn list_bytes(&self) -> u64 {
-        (self.lists.size() * size_of::<Entry<Value>>()) as u64
+        (self.lists.size() * size_of::<Kept<Value>>()) as u64
     }
 
     /// The part of that which is for histories with lists of their own.
     pub(super) fn own_list_bytes(&self) -> u64 {
-        (self.lists.own_capacity * size_of::<Entry<Value>>()) as u64
+        (self.lists.own_capacity * size_of::<Kept<Value>>()) as u64
     }
 
     /// Drops the entries that no slot in use refers to, if there may be many.
@@ -330,7 +333,7 @@ impl<Value: Word> Histories<Value> {
                 }
                 _ => {
                     self.draft.clear();
-                    self.draft.extend(History { head, lists: &lists }.entries());
+                    self.draft.extend(History { head, lists: &lists }.entries().map(Checked::new));
                     self.store_draft(slot);
                 }
             }
@@ -363,6 +366,7 @@ mod tests {
     use tidewater_model::hash::mix;
 
     use super::*;
+    use crate::compute::fixture::{flip, is_noticed};
 
     fn values(histories: &Histories<u8>, slot: Slot) -> Vec<u8> {
         (0..8).map(|round| histories.view().of(slot).at(round).0).collect()
@@ -384,6 +388,16 @@ mod tests {
         assert_eq!(histories.view().of(0).at(3), (5, 6));
         histories.set(0, 6, 5);
         assert_eq!(histories.view().of(0).at(3), (5, NEVER));
+    }
+
+    #[test]
+    fn an_entry_that_has_changed_is_not_read() {
+        let (mut short, mut long) = (falling(), falling());
+        (7..40).for_each(|round| _ = long.set(0, round, round as u8));
+        let last_but_one = short.lists.shared.len() - 2;
+        flip(&mut short.lists.shared[last_but_one..], 32);
+        flip(&mut long.lists.own[0][2..], 32);
+        assert!(is_noticed(|| values(&short, 0)) && is_noticed(|| values(&long, 0)));
     }
 
     #[test]

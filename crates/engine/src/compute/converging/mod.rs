@@ -20,7 +20,7 @@ mod tests;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{PREFETCH_BATCH, Partition, Renumbering, Slot, SlotSet, WeightChange};
+use tidewater_graph::{Checked, PREFETCH_BATCH, Partition, Renumbering, Slot, SlotSet, WeightChange};
 use tidewater_model::{Rank, Weights};
 use tidewater_programs::{ConvergingProgram, Hubs, ROUND_LIMIT_MAX, Schema};
 
@@ -57,7 +57,7 @@ pub(super) struct Converging<P: ConvergingProgram> {
     // What lasts from one superstep to the next.
     histories: Histories<P::Value>,
     /// Over the whole graph.
-    restless: u64,
+    restless: Checked<u64>,
 
     // What is empty between supersteps.
     /// The round that all workers are in.
@@ -85,7 +85,7 @@ impl<P: ConvergingProgram> Converging<P> {
             limit,
             workers: homes.count(),
             histories: Histories::new(),
-            restless: 0,
+            restless: Checked::default(),
             round: None,
             slice_vertices: 0,
             agenda: Agenda::new(limit),
@@ -239,7 +239,7 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
             }
         }
         // A history has a change in the last round only if some earlier superstep has counted it.
-        if self.restless > 0 {
+        if self.restless.get() > 0 {
             let vanished = changes.touched.as_slice().iter().filter(|&&slot| !partition.exists(slot));
             let restless = vanished.filter(|&&slot| !is_created(slot) && self.is_restless(slot)).count();
             self.restless_change = (restless as u64).wrapping_neg();
@@ -286,7 +286,7 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
             self.edit_mirrors(round, message?, partition)?;
         }
         self.histories.sweep_if_due(partition.index());
-        self.restless = self.restless.wrapping_add(inbox.sum_for::<Restless>(self.number).0);
+        self.restless.update(|restless| restless.wrapping_add(inbox.sum_for::<Restless>(self.number).0));
 
         self.round = inbox.least(self.number);
         if self.round != Some(0) {
@@ -308,7 +308,7 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
     }
 
     fn has_converged(&self) -> bool {
-        self.restless == 0
+        self.restless.get() == 0
     }
 
     fn long_history_bytes(&self) -> u64 {
