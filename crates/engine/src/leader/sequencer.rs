@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_graph::Checked;
 use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, Record, Source, SourceChange, Time, Window};
 
 use super::read_ahead::Logged;
@@ -75,7 +76,7 @@ pub struct Sequencer {
     #[serde(skip)]
     landmark: Option<Landmark>,
     /// The greatest time of any insert so far.
-    stream_time: Time,
+    stream_time: Checked<Time>,
     /// Where a logged advance last took it.
     advanced_to: Option<Time>,
     /// Copied on write, so that a checkpoint costs the superstep only a pointer.
@@ -122,16 +123,16 @@ impl Sequencer {
 
     /// The time from which the window is counted.
     pub fn stream_time(&self) -> Time {
-        self.stream_time
+        self.stream_time.get()
     }
 
     pub(crate) fn is_advanced(&self) -> bool {
-        self.advanced_to == Some(self.stream_time)
+        self.advanced_to == Some(self.stream_time())
     }
 
     pub(crate) fn advance(&mut self, time: Time) {
-        if time > self.stream_time {
-            (self.stream_time, self.advanced_to) = (time, Some(time));
+        if time > self.stream_time() {
+            (self.stream_time, self.advanced_to) = (Checked::new(time), Some(time));
         }
     }
 
@@ -160,7 +161,7 @@ impl Sequencer {
     /// How many of a record's updates would be neither repeats nor outside the window, if it came next.
     /// A chunk's rows are not known here, so all count as being as late as its latest.
     pub(super) fn count_effective(&self, record: &Record, window: Option<Time>) -> u64 {
-        let horizon = Horizon { window, time: self.stream_time };
+        let horizon = Horizon { window, time: self.stream_time() };
         match record {
             Record::Batch(batch) => {
                 let has_effect = |change| match change {
@@ -186,7 +187,7 @@ impl Sequencer {
     pub(super) fn doubts_latest(&self, chunk: &BulkChunk) -> bool {
         let Some(last) = chunk.seqs().and_then(Iterator::max) else { return false };
         let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=last));
-        chunk.latest > Some(self.stream_time) && !repeats.is_empty() && repeats != [chunk.seq..=last]
+        chunk.latest > Some(self.stream_time()) && !repeats.is_empty() && repeats != [chunk.seq..=last]
     }
 
     /// The latest time among those of a chunk's rows that would be applied if it came next.
@@ -230,7 +231,7 @@ impl Sequencer {
                 }
                 match update.change {
                     Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => continue,
-                    Change::Insert(edge) => self.stream_time = self.stream_time.max(edge.time),
+                    Change::Insert(edge) => self.stream_time.update(|time| time.max(edge.time)),
                     _ => {}
                 }
                 apply(update.change);
@@ -245,7 +246,7 @@ impl Sequencer {
         let seqs = seqs.start..=seqs.max()?;
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
-            self.stream_time = self.stream_time.max(chunk.latest.unwrap_or(0));
+            self.stream_time.update(|time| time.max(chunk.latest.unwrap_or(0)));
             let chunk = chunk.without_sketch();
             AdmittedChunk { chunk, position: self.position, repeats, horizon: Horizon::default() }
         })

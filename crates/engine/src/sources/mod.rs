@@ -6,6 +6,7 @@
 mod feeds;
 mod heirs;
 mod imports;
+mod name;
 mod seen;
 mod skipped_marks;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Record, Source, So
 use self::feeds::{AnnouncedFeeds, signs_of_a_feed, topic_of_sign};
 use self::heirs::Heirs;
 pub(crate) use self::imports::{Imports, OpenImport};
+use self::name::Name;
 use self::seen::Seen;
 pub use self::skipped_marks::SkippedMarks;
 pub use self::verdict::{Intent, Verdict};
@@ -104,7 +106,7 @@ pub struct SourcePage {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sources {
-    entries: BTreeMap<Source, Entry>,
+    entries: BTreeMap<Name, Entry>,
     by_token: BTreeMap<Arc<str>, Holdings>,
     /// The sources that could be over a budget of gaps, so that no superstep has to look at the rest.
     with_many_gaps: BTreeSet<Source>,
@@ -135,7 +137,7 @@ struct Entry {
 impl Sources {
     pub(crate) fn seen(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>)> {
         self.entries.iter().flat_map(|(source, entry)| {
-            entry.seen.runs_down_from(u64::MAX).map(move |(first, last)| (source, first..=last))
+            entry.seen.runs_down_from(u64::MAX).map(move |(first, last)| (source.get(), first..=last))
         })
     }
 
@@ -233,7 +235,7 @@ impl Sources {
 
     pub(crate) fn figures(&self, budgets: SourceBudgets) -> SourceFigures {
         let over_budget =
-            self.with_many_gaps.iter().filter(|source| self.entries[source].seen.gaps() > budgets.gaps_per_source);
+            self.with_many_gaps.iter().filter(|source| self.entries[*source].seen.gaps() > budgets.gaps_per_source);
         let tokens = self.by_token.keys().cloned().map(Some).chain([None]);
         let tokens_over_budget = tokens.filter(|token| self.held_by(token.as_deref()).gaps > budgets.gaps_per_token());
         SourceFigures {
@@ -253,7 +255,8 @@ impl Sources {
             _ => prefix.as_ref().map_or(Bound::Unbounded, Bound::Included),
         };
         let prefix = prefix.as_ref().map_or("", Source::as_str);
-        let entries = self.entries.range((start, Bound::Unbounded));
+        let entries =
+            self.entries.range::<Source, _>((start, Bound::Unbounded)).map(|(name, entry)| (name.get(), entry));
         let entries = entries.take_while(|(source, _)| source.as_str().starts_with(prefix));
         let reports = entries.filter(|(_, entry)| owner.is_none() || entry.owner == *owner).map(|(source, entry)| {
             let Entry { owner, seen, repeats } = entry.clone();
@@ -328,8 +331,9 @@ impl Sources {
         }
         let partitions = format!("{topic}:");
         let entries = self.entries.range(Source::new(&*partitions).ok()?..);
-        let entries = entries.take_while(|(source, _)| source.as_str().starts_with(&partitions));
-        let mut entries = self.entries.get_key_value(&topic).into_iter().chain(entries);
+        let entries = entries.take_while(|(source, _)| source.get().as_str().starts_with(&partitions));
+        let entries = self.entries.get_key_value(&topic).into_iter().chain(entries);
+        let mut entries = entries.map(|(name, entry)| (name.get(), entry));
         let barred = entries.find(|(source, entry)| {
             entry.owner.as_deref().is_some_and(|owner| owner != token) && signs_of_a_feed(source).any(|it| it == *sign)
         });
@@ -349,7 +353,7 @@ impl Sources {
 
     /// Creates the source if need be. Without a token, it keeps any owner that it has.
     fn give(&mut self, source: &Source, token: Option<&str>) {
-        let entry = self.entries.entry(source.clone()).or_default();
+        let entry = self.entries.entry(Name::new(source.clone())).or_default();
         let Some(token) = token else { return };
         let (holdings, gaps) = (self.by_token.entry(token.into()), entry.seen.gaps());
         let previous = entry.owner.replace(Arc::clone(holdings.key()));
@@ -367,7 +371,7 @@ impl Sources {
     fn edit<T>(&mut self, source: &Source, change: impl FnOnce(&mut Entry) -> T) -> T {
         let entry = match self.entries.get_mut(source) {
             Some(entry) => entry,
-            None => self.entries.entry(source.clone()).or_default(),
+            None => self.entries.entry(Name::new(source.clone())).or_default(),
         };
         let before = entry.seen.gaps();
         let outcome = change(entry);

@@ -1,4 +1,6 @@
 //! The numbers that one source has used, as runs. It takes memory for each gap, and none for each number.
+//!
+//! The numbers have parity, since one that changed in memory would drop a new update or count an old one again.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -6,6 +8,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use tidewater_graph::Checked;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -13,9 +16,9 @@ pub(super) enum Seen {
     #[default]
     Nothing,
     /// The first and the last number. Most sources are like this, and need no allocation.
-    Run(u64, u64),
+    Run(Checked<u64>, Checked<u64>),
     /// The last number of each run, by its first. No two touch. A checkpoint shares them while it is being saved.
-    Runs(Arc<BTreeMap<u64, u64>>),
+    Runs(Arc<BTreeMap<Checked<u64>, Checked<u64>>>),
 }
 
 impl Seen {
@@ -28,13 +31,14 @@ impl Seen {
             Self::Runs(runs) => runs,
         };
         let runs = Arc::make_mut(&mut shared);
-        while let Some((&start, &end)) = runs.range(..=seqs.end().saturating_add(1)).next_back()
+        while let Some((start, end)) = runs.range(..=Checked::new(seqs.end().saturating_add(1))).next_back().map(read)
             && end.saturating_add(1) >= *seqs.start()
         {
-            runs.remove(&start);
+            runs.remove(&Checked::new(start));
             repeats.extend(Some(start.max(*seqs.start())..=end.min(*seqs.end())).filter(|both| !both.is_empty()));
             (first, last) = (first.min(start), last.max(end));
         }
+        let [first, last] = [first, last].map(Checked::new);
         runs.insert(first, last);
         *self = if runs.len() == 1 { Self::Run(first, last) } else { Self::Runs(shared) };
         repeats.reverse();
@@ -81,12 +85,16 @@ impl Seen {
     /// The runs that start at `seq` or below, the highest first.
     pub(super) fn runs_down_from(&self, seq: u64) -> impl Iterator<Item = (u64, u64)> {
         let (one, many) = match self {
-            Self::Run(first, last) if *first <= seq => (Some((*first, *last)), None),
-            Self::Runs(runs) => (None, Some(runs.range(..=seq).rev())),
+            Self::Run(first, last) if first.get() <= seq => (Some((first, last)), None),
+            Self::Runs(runs) => (None, Some(runs.range(..=Checked::new(seq)).rev())),
             _ => (None, None),
         };
-        one.into_iter().chain(many.into_iter().flatten().map(|(&first, &last)| (first, last)))
+        one.into_iter().chain(many.into_iter().flatten()).map(read)
     }
+}
+
+fn read((first, last): (&Checked<u64>, &Checked<u64>)) -> (u64, u64) {
+    (first.get(), last.get())
 }
 
 impl Serialize for Seen {
@@ -116,6 +124,14 @@ mod tests {
     use tidewater_model::hash::mix_all;
 
     use super::*;
+
+    #[test]
+    #[should_panic = "has changed in memory"]
+    fn a_number_that_has_changed_in_memory_decides_nothing() {
+        let mut last = Checked::new(12);
+        bytemuck::bytes_of_mut(&mut last)[0] ^= 4;
+        Seen::Run(Checked::new(0), last).insert(10..=12);
+    }
 
     #[test]
     fn it_agrees_with_a_plain_set_at_both_ends_of_the_range() {
