@@ -1,4 +1,4 @@
-# An edge that changed in memory was served without end by a quiet cluster, and is still computed with for a while
+# An edge that changed in memory was served without end by a quiet cluster
 
 ## How it showed
 
@@ -17,17 +17,11 @@ Compaction makes the seals anew, and if their total is not the running one, all 
   The last few vertices of a page of edges are checked with the next page, so an export that breaks off may have had a wrong row, and one that ends normally has not.
 - Between supersteps, each worker checks 50,000 slots and ends of edges every two seconds, round and round (`crates/engine/src/worker/scrubber.rs`). A failure ends the epoch, and the next computes everything from a sound graph.
 
-## What was tried
-
-The rest stays open, and `spoilt_edge_is_computed_with_until_the_scrub` shows it: programs use edges unchecked, so a result that is computed between the change and the scrub gets a sound seal, and is served until the recovery is over.
-Degrees, the export of owners, and mirrors' places are read unchecked. Programs' values, counts of common neighbours, the ids that have been seen and a superstep's figures have no checksum in memory, and no scrub.
-
-More checksums could shorten that, and none was built. They could not close it. A check is a reading of memory, and the use is another: a bit that changes after the one and before the other, or in a register, a pointer or the code that checks,
-gives a result that is sealed like any other. The worker then has no state that differs from a sound run's on some other input. Only a second computation tells the two apart, which is what replicas and `verify` are, or memory that corrects errors.
+That left results to be [computed from a changed edge or value](spoilt-memory-is-computed-with.md), whose file also says what still remains.
 
 ## Test
 
-The first script exits 0. `a_spoilt_edge_is_neither_exported_nor_shown_as_a_contact` and `an_idle_worker_finds_a_spoilt_edge_that_nobody_reads` change a bit in a real worker, and both failed on a binary without the fix.
+The script exits 0. `a_spoilt_edge_is_neither_exported_nor_shown_as_a_contact` and `an_idle_worker_finds_a_spoilt_edge_that_nobody_reads` change an edge in a real worker, and both failed on a binary without the fix.
 Two tests in `crates/graph/src/partition/tests.rs` try six harms, followed by writes, compactions and a departure. A false alarm would end an epoch, so the tests of compaction and of expiry now scrub too, as every worker in the simulator does.
 
 The scrub could now satisfy `a_spoilt_edge_is_not_saved_and_comes_back_as_it_was`, so `a_base_that_lacks_its_seal_is_never_finished_and_ends_the_epoch` holds the check of a base by itself.

@@ -1,0 +1,51 @@
+# A bit that changed in a worker's graph or values was computed with, and several bits still can be
+
+## How it showed
+
+One bit of an edge's weight was changed in the only worker's memory, and its caller's flag was removed and set again. The ring's weight was then served as 59, where it is 60, until [the scrub](spoilt-edge-is-served-until-the-next-base.md) came to the edge.
+With one bit of a source's name changed, an update that was sent again counted again. Reading the code showed that programs' values, margins, tallies, groups and histories, counts of common neighbours, places and the ids that have been seen had no check at all.
+
+`spoilt_edge_is_computed_with_until_the_scrub` was meant to show the first, and exited 0 with the bug there. It changed another of the caller's edges, and `fraud` follows such a change without reading the rest of the list.
+
+## Cause
+
+The seals cover 16 vertices at once and take a hash of each edge, which is too much for every reading. So only exports and the scrub checked them.
+
+## Fix
+
+Each container now keeps parity beside what it holds, and checks it in the accessors through which everything is read or replaced (`crates/graph/src/parity.rs`). No caller has to remember a check, and each costs about what the reading does.
+
+| What | Its parity |
+|---|---|
+| A short list: edges, large weights and times, counts of common neighbours, a mirror's neighbours, the schedule of expiry | Six bits for its items, and its length modulo three, so that a degree is checked without reading the list |
+| A hub's list | A byte for each bucket, so that a change to one edge still reads one bucket |
+| An id, a bucket of an index, and a program's value, outcome, margin or count of triangles | One bit each |
+| A place, 32 slots' flags or bits of a set, a slot's number before a compaction, a total, a tally's key and amount, a group's key, its members, an entry of a history, a source's name, each end of a run of its ids, and stream time | A byte each |
+
+A key is checked whenever it is compared or hashed, so a map does not deny one that has changed. Wrong parity ends the process, as a broken seal of a result does. The scrub reads the graph through the same accessors.
+Programs' values have no scrub: one that nobody reads is in no result.
+
+## What was tried
+
+The rest stays open, and `two_spoilt_bits_cancel` shows its first part.
+
+- **Several bits can cancel.** The seals still find those in edges and flags, but only at an export, a base or the scrub. Longer checks would make this rarer, at a price on every reading, and none of any length sees every change.
+- **Work in progress has no check:** a value between its check and its use, a superstep's lists and messages, and a compaction's map of slots while the copy is made. A worker that is misled there has no state that differs from a sound run's
+  on some other input. Only a second computation tells the two apart, which is what replicas and `verify` are.
+- **Bookkeeping has none:** pointers, the sizes, secrets and control bytes of tables, a superstep's figures, settings and models, imports, sources' owners, and what gateways and coordinators keep. The plain data among these could be
+  given parity in the same way, field by field, and was not. Pointers and the insides of libraries' tables cannot.
+
+## Test
+
+`an_edge_of_which_a_bit_has_changed_is_never_computed_with` plays the scene above on a real worker, and got 59 from a binary without the fix. With one bit of the name in place of two, `two_spoilt_bits_cancel` exits 1 without the fix and 0 with it.
+Each container has a unit test that changes bits in it, and all 14 failed with the check switched off.
+
+The older tests that spoil an edge in a real worker now change two bits that cancel, and those of `index/checked.rs` keep the parity right, so that they still try the seals and the sums.
+
+## Cost
+
+These are from builds with the tests' profile, on a busy machine. In the simulator, CPU time rose by 5% for the calm scenario, 8% for hubs, 10% for programs that converge, and 2% for the ageing test.
+A whole run of `tidewater bench --workers 2 --subscribers 200000 --bulk --rate 5000 --duration 5` took 31 seconds of user time where it had taken 27.5, twice each, and placement made about a third fewer moves in that time. No release build was measured.
+
+By the layout, a slot takes about a byte more for each kind of list that it has, one for its place, and a bit for each round of each program, both in values and in margins. A group takes nine bytes more, and a source eight.
+Those runs were too noisy to show it. The estimates of a compacted copy and of a loaded graph have risen by four and two bytes a slot. No format has changed.
