@@ -16,7 +16,7 @@ And only a coordinator that had itself started without the store looked at recei
 ## Fix
 
 Notes are kept as far behind the cutoff as a leader remembers records, which is 1,024. Before a sweep deletes receipts it compares the latest 64 with the update log, and keeps them if that does not answer (`coordinator/sweeper.rs`).
-The write is lost all the same, and answers are given without it until then. If more than 1,024 records have been served, there is an error in the coordinator's log, but no halt.
+The write is lost all the same, and answers are given without it until then. A loss that was older than 1,024 records [halted nothing](late-loss-halts-nothing.md) at first.
 
 ## Test
 

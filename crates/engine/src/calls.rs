@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Host};
 use tidewater_model::format::Format;
 
-const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 12 };
-const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 12 };
+const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 13 };
+const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 13 };
 
 /// A question for another node, and the type of its answer. [`requests!`] declares them.
 pub(crate) trait Request: Clone + Send + Sync {

@@ -131,8 +131,8 @@ mod tests {
     use tidewater_host::MemoryCluster;
 
     use super::*;
-    use crate::Epoch;
     use crate::tasks::race;
+    use crate::{Epoch, Landmark};
 
     #[test]
     fn a_second_keeper_is_waited_for_but_not_a_frozen_one() {
@@ -156,7 +156,7 @@ mod tests {
     #[test]
     fn the_disk_has_the_last_write_and_the_last_superstep_in_whatever_order_they_came() {
         let (cluster, epoch) = (MemoryCluster::default(), Epoch::on_machines(["m"]));
-        let write = |acknowledged| Milestone { acknowledged, ..Milestone::new(&epoch, 0) };
+        let write = |position| Milestone::of_write(&epoch, Landmark::new(position, b"write"));
         let superstep = |number| Milestone::new(&epoch, number);
         let (host, before, after) = (cluster.host(), Entrusted::default(), Entrusted::default());
         let keeping = async {

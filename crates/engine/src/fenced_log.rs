@@ -40,6 +40,7 @@ impl Fence {
         let served = state.declared.landmark.filter(|landmark| landmark.position > state.restored_cutoff());
         let waiting = state.waiting_writes.last().filter(|write| write.position > state.declared.cutoff);
         let last_skipped = state.skipped.last_key_value().map_or(0, |(position, _)| *position);
+        let last_skipped = last_skipped.max(state.lost_writes.accepted().next_back().map_or(0, |lost| lost.position));
         Self { end: state.declared.cutoff.max(state.waiting_writes.end()), served, waiting, last_skipped }
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{ClusterId, Position, Superstep};
 
-use crate::Epoch;
+use crate::{Epoch, Landmark};
 
 /// Where milestones are, in the store and in a worker's cache.
 pub(crate) const FOLDER: &str = "milestones";
@@ -24,11 +24,30 @@ pub struct Milestone {
     pub(crate) superstep: Superstep,
     /// A position of the update log that it knew to have been acknowledged, or 0.
     pub(crate) acknowledged: Position,
+    /// That of the record there, if this stands in for its receipt.
+    pub(crate) checksum: Option<u64>,
 }
 
 impl Milestone {
     pub(crate) fn new(epoch: &Epoch, superstep: Superstep) -> Self {
-        Self { cluster: epoch.cluster, epoch: epoch.number, nonce: epoch.nonce, superstep, acknowledged: 0 }
+        Self {
+            cluster: epoch.cluster,
+            epoch: epoch.number,
+            nonce: epoch.nonce,
+            superstep,
+            acknowledged: 0,
+            checksum: None,
+        }
+    }
+
+    /// The fact that the control log had a note of this write.
+    pub(crate) fn of_write(epoch: &Epoch, write: Landmark) -> Self {
+        Self { acknowledged: write.position, checksum: Some(write.checksum), ..Self::new(epoch, 0) }
+    }
+
+    /// The write whose receipt it stands in for, if any.
+    pub(crate) fn write(&self) -> Option<Landmark> {
+        Some(Landmark { position: self.acknowledged, checksum: self.checksum? })
     }
 
     /// All that a store or a cache holds, of any cluster.
@@ -42,6 +61,10 @@ impl Milestone {
     }
 
     pub(crate) fn from_name(name: &str) -> Option<Self> {
+        let (name, checksum) = match name.split_once('_') {
+            Some((name, checksum)) => (name, Some(u64::from_str_radix(checksum, 16).ok()?)),
+            None => (name, None),
+        };
         let [cluster, epoch, nonce, superstep, acknowledged] = Vec::from_iter(name.split('-'))[..] else { return None };
         Some(Self {
             cluster: cluster.parse().ok()?,
@@ -49,6 +72,7 @@ impl Milestone {
             nonce: u64::from_str_radix(nonce, 16).ok()?,
             superstep: superstep.parse().ok()?,
             acknowledged: acknowledged.parse().ok()?,
+            checksum,
         })
     }
 
@@ -58,8 +82,9 @@ impl Milestone {
 
     /// Its key, without the folder.
     pub(crate) fn name(&self) -> String {
-        let Self { cluster, epoch, nonce, superstep, acknowledged } = self;
-        format!("{cluster}-{epoch}-{nonce:016x}-{superstep}-{acknowledged}")
+        let Self { cluster, epoch, nonce, superstep, acknowledged, checksum } = self;
+        let checksum = checksum.map_or_else(String::new, |checksum| format!("_{checksum:016x}"));
+        format!("{cluster}-{epoch}-{nonce:016x}-{superstep}-{acknowledged}{checksum}")
     }
 }
 

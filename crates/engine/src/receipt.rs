@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use tidewater_host::{Host, Store, StoreError};
 use tidewater_model::ClusterId;
 
-use crate::Landmark;
 use crate::tasks::race;
 use crate::watched::Watched;
+use crate::{ControlState, Landmark, Milestone};
 
 const FOLDER: &str = "receipts";
 /// Writes wait for no put that has taken longer than this.
@@ -33,6 +34,12 @@ impl Receipt {
         Ok(store.list(FOLDER).await?.iter().filter_map(|key| Self::from_key(key)).collect())
     }
 
+    /// The same, with what shows whether the store is that of another copy of the cluster.
+    pub(crate) async fn list_with_milestones(store: &dyn Store) -> Result<StoredReceipts, StoreError> {
+        let (receipts, milestones) = try_join(Self::list(store), Milestone::list(store)).await?;
+        Ok(StoredReceipts { receipts, milestones })
+    }
+
     fn from_key(key: &str) -> Option<Self> {
         let name = key.strip_prefix(FOLDER)?.strip_prefix('/')?;
         let [cluster, position, checksum] = Vec::from_iter(name.split('-'))[..] else { return None };
@@ -42,6 +49,23 @@ impl Receipt {
 
     pub(crate) fn key(&self) -> String {
         format!("{FOLDER}/{}-{}-{:016x}", self.cluster, self.write.position, self.write.checksum)
+    }
+}
+
+/// The receipts in a store that may not be the cluster's.
+#[derive(Default)]
+pub(crate) struct StoredReceipts {
+    receipts: Vec<Receipt>,
+    milestones: Vec<Milestone>,
+}
+
+impl StoredReceipts {
+    /// Those that are the cluster's. One node's wrong `store` must halt nobody, so there are none if that has been
+    /// used by a copy of the cluster which has gone another way.
+    pub(crate) fn vouched_by(mut self, state: &ControlState) -> Vec<Receipt> {
+        let is_own = !self.milestones.iter().any(|milestone| state.lacks(milestone));
+        self.receipts.retain(|receipt| is_own && state.cluster == Some(receipt.cluster));
+        self.receipts
     }
 }
 

@@ -498,6 +498,21 @@ fn the_receipt_of_a_lost_write_is_heeded_by_coordinators_that_never_stopped() {
 }
 
 #[test]
+fn nothing_is_served_in_the_place_of_a_write_whose_gateway_stopped_at_once() {
+    passes(Scenario::StoppedGateway, 10, &[]);
+}
+
+#[test]
+fn a_loss_halts_the_cluster_however_late_its_receipt_is_found() {
+    passes(Scenario::OldReceipt, 10, &["losses behind a checkpoint"]);
+}
+
+#[test]
+fn a_loss_halts_the_cluster_when_a_worker_returns_that_noted_the_write() {
+    passes(Scenario::LateWorker, 15, &[]);
+}
+
+#[test]
 fn no_write_is_taken_while_the_store_and_every_worker_are_away() {
     passes(Scenario::NoWitness, 10, &[]);
 }

@@ -198,6 +198,7 @@ impl ControlState {
         epoch.number == self.epoch_number() + 1
             && self.cluster.is_none_or(|cluster| cluster == epoch.cluster)
             && !self.is_being_restored()
+            && self.lost_writes.halt().is_none()
             && !epoch.members.is_empty()
             && epoch.replica < epoch.replicas
             && epoch.replicas <= REPLICAS_MAX

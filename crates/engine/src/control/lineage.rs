@@ -18,6 +18,8 @@ pub(crate) struct PastClaim {
     position: Position,
     /// The highest superstep that had been declared before it.
     superstep: Superstep,
+    /// The last write that had been noted before it.
+    acknowledged: Position,
 }
 
 impl ControlState {
@@ -32,6 +34,7 @@ impl ControlState {
             replica: epoch.replica,
             position,
             superstep,
+            acknowledged: self.waiting_writes.end(),
         });
     }
 
@@ -54,7 +57,7 @@ impl ControlState {
         let successor = own.and_then(|own| claims.find(|claim| claim.replica == own.replica));
         self.cluster == Some(milestone.cluster)
             && (milestone.epoch > self.epoch_number()
-                || milestone.acknowledged > self.waiting_writes.end()
+                || milestone.acknowledged > successor.map_or(self.waiting_writes.end(), |next| next.acknowledged)
                 || own.is_some_and(|own| own.nonce != milestone.nonce)
                 || milestone.superstep > successor.map_or(self.declared.superstep, |next| next.superstep))
     }
@@ -67,7 +70,7 @@ mod tests {
     use tidewater_model::ClusterId;
 
     use super::*;
-    use crate::{ControlRecord, Declaration};
+    use crate::{ControlRecord, Declaration, Landmark};
 
     #[test]
     fn a_log_lacks_what_it_never_reached_even_once_it_has_gone_further() {
@@ -82,6 +85,9 @@ mod tests {
         assert_eq!([(1, 7, 5), (2, 7, 6), (2, 7, 20)].map(lacks), [false; 3]);
         assert_eq!([(1, 7, 6), (2, 8, 6), (2, 7, 21), (3, 7, 20)].map(lacks), [true; 4]);
         assert!(!state.lacks(&Milestone::new(&Epoch { cluster: ClusterId::from_seed(9), ..epoch(3, 7) }, 99)));
+        let write = Landmark::new(3, b"write");
+        state.apply(6, ControlRecord::Acknowledged(write));
+        assert_eq!([1, 2].map(|number| state.lacks(&Milestone::of_write(&epoch(number, 7), write))), [true, false]);
         let own = state.milestone().unwrap();
         assert_eq!((state.lacks(&own), Milestone::from_key(&own.key())), (false, Some(own)));
     }

@@ -8,6 +8,7 @@ mod completions;
 mod compression;
 mod disputes;
 mod lineage;
+mod lost_writes;
 mod meetings;
 mod numbering;
 mod replica;
@@ -261,12 +262,7 @@ impl Control {
         let log_end = self.host.updates.end().await.unwrap_or(position);
         loop {
             self.propose(&ControlRecord::Skip { position, accepts_loss, log_end }).await?;
-            let outcome = self.read(|state| match state.skipped.contains_key(&position) {
-                true => Some(Ok(())),
-                // If it is allowed by now, the record came just before the halt.
-                false => state.may_skip(position, accepts_loss).err().map(Err),
-            });
-            if let Some(outcome) = outcome {
+            if let Some(outcome) = self.read(|state| state.outcome_of_skip(position, accepts_loss)) {
                 return Ok(outcome);
             }
         }

@@ -33,6 +33,7 @@ pub enum Dismissal {
     Trusted,
     StayedDown,
     SwitchedOff,
+    WriteLost,
     MissedSkip,
 }
 
@@ -45,6 +46,7 @@ impl fmt::Display for Dismissal {
             Self::Trusted => "an operator has chosen to trust its checkpoints",
             Self::StayedDown => "it was down for so long that the log was trimmed without it",
             Self::SwitchedOff => "a program has been switched off",
+            Self::WriteLost => "the update log had lost a write",
             Self::MissedSkip => "a position of the update log was skipped while it was down",
         })
     }

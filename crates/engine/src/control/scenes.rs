@@ -192,6 +192,8 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Greeting(12),
         ControlRecord::Lease(16),
         ControlRecord::Acknowledged(crate::Landmark::new(13, b"waiting")),
+        ControlRecord::Lost(crate::Landmark::new(13, b"lost")),
+        ControlRecord::Found(crate::Landmark::new(13, b"found")),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::Site { coordinators: vec![], store: "/store".into() }),
         ControlRecord::Move(crate::Site { coordinators: vec!["c:7402".into()], store: "/store".into() }),

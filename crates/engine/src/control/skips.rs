@@ -36,6 +36,20 @@ impl Skips {
 }
 
 impl ControlState {
+    /// What has come of a skip that has been logged. `None` if it is allowed by now, and so came just before the halt.
+    pub(super) fn outcome_of_skip(&self, position: Position, accepts_loss: bool) -> Option<Result<(), SkipError>> {
+        if self.lost_writes.is_open_at(position) {
+            let refusal = SkipError::WouldLose(position, "the update log has lost a write there".into());
+            return (!accepts_loss).then_some(Err(refusal));
+        }
+        let is_loss_accepted = self.lost_writes.accepted().any(|write| write.position == position);
+        match self.may_skip(position, accepts_loss) {
+            _ if self.skipped.contains_key(&position) => Some(Ok(())),
+            Err(SkipError::NotHaltedOn(_)) if is_loss_accepted => Some(Ok(())),
+            outcome => outcome.err().map(Err),
+        }
+    }
+
     /// What would be left out by skipping this position, if that is allowed.
     ///
     /// Every replica must have halted on something that it cannot read, and one on this. Those epochs apply nothing more,

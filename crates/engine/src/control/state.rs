@@ -15,13 +15,14 @@ use tidewater_model::format::{Format, FormatError};
 use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
 use super::lineage::PastClaim;
+use super::lost_writes::LostWrites;
 use super::{
     Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
     SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatus, WorkerStatuses, compression,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Site};
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 13 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 14 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +95,10 @@ pub enum ControlRecord {
     Move(Site),
     /// A gateway counts on no later handover shutting anyone out up to this position of the update log.
     Lease(Position),
+    /// The update log lacks this acknowledged write. No epoch runs until it is found, or a `Skip` accepts its loss.
+    Lost(Landmark),
+    /// It has that write again.
+    Found(Landmark),
 }
 
 /// Why a position may not be skipped.
@@ -185,6 +190,7 @@ pub struct ControlState {
     pub(crate) completed: Option<Completion>,
     /// What the update log is known to hold, beyond the declared cutoff.
     pub(crate) waiting_writes: WaitingWrites,
+    pub(crate) lost_writes: LostWrites,
     pub(crate) numbering: Numbering,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
     pub(crate) epochs_claimed: u64,
@@ -287,7 +293,8 @@ impl ControlState {
         let own =
             self.replica(replica).halted.as_ref().filter(|halt| !halt.unreadable.as_ref().is_some_and(is_skipped));
         // A shadow's release is on trial, so its word that the log has changed stops nobody else.
-        own.or_else(|| self.serving().filter_map(|(_, other)| other.halted.as_ref()).find(|halt| halt.is_shared))
+        let shared = || self.serving().filter_map(|(_, other)| other.halted.as_ref()).find(|halt| halt.is_shared);
+        self.lost_writes.halt().or(own).or_else(shared)
     }
 
     /// Why the cluster has halted, if every serving replica has.
@@ -325,6 +332,11 @@ impl ControlState {
             }
             ControlRecord::Halt { epoch, halt } => {
                 self.replicas.iter_mut().for_each(|replica| replica.halt(epoch, halt.clone()));
+            }
+            ControlRecord::Lost(write) => self.note_lost(write),
+            ControlRecord::Found(write) => self.note_found(write),
+            ControlRecord::Skip { position, accepts_loss: true, .. } if self.lost_writes.is_open_at(position) => {
+                self.accept_loss_at(position)
             }
             ControlRecord::Skip { position, accepts_loss, log_end } => self.skip(position, accepts_loss, log_end),
             ControlRecord::TakeOver { term, coordinator } if term == self.term + 1 => {

@@ -10,6 +10,7 @@ mod diagnosis;
 mod failure_detector;
 mod garbage_collector;
 mod halts;
+mod lost_writes;
 mod membership;
 mod outages;
 mod provenance;
@@ -237,7 +238,8 @@ impl Coordinator {
             self.collect_garbage(control, store).await
         };
         let collecting = race(collecting, provenance::examine_workers(control, self.state.witnesses()));
-        let assisting = race(self.stand_by(control), race(collecting, self.log_statuses(control)));
+        let looking = lost_writes::keep_looking(control, self.state.witnesses(), || self.is_active(control));
+        let assisting = race(self.stand_by(control), race(race(collecting, looking), self.log_statuses(control)));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
     }
 
@@ -246,7 +248,7 @@ impl Coordinator {
         self.state.witnesses().lock().note_store_asked();
         let receipts = provenance::check(&self.host, control).await?;
         self.state.witnesses().lock().note_store_compared();
-        if was_in_time { Ok(()) } else { provenance::check_passed_receipts(control, &receipts).await.map(drop) }
+        if was_in_time { Ok(()) } else { lost_writes::check_passed_receipts(control, &receipts).await.map(drop) }
     }
 
     fn is_active(&self, control: &Control) -> bool {
@@ -291,6 +293,7 @@ impl Coordinator {
                 Decision::Wait => {}
                 // On a log that has gone back, a new epoch would give old superstep numbers new meanings.
                 Decision::Claim { .. } if !control.read(|state| self.state.witnesses().lock().agree(state)) => {}
+                Decision::Claim { .. } if control.read(|state| state.lost_writes.halt().is_some()) => {}
                 Decision::Claim { members, reason } => {
                     tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
                     let claim = control.read(|state| self.claim(state, newest + 1, replica, members, reason));

@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const GLANCE_LIMIT: Duration = Duration::from_secs(4);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// A gateway needs only its last receipt, but one that may not delete leaves them all, and a start must not wait for those.
-const RECEIPTS_MAX: usize = 64;
+pub(super) const RECEIPTS_MAX: usize = 64;
 const EXAMINATION_PAUSE: Duration = Duration::from_millis(250);
 
 /// Compares the control log with the store's milestones, if those are soon to be had. Returns whether they were.
@@ -36,33 +36,8 @@ pub(super) async fn glance(control: &Control) -> Result<bool, CoordinatorError> 
     note_receipts(control, &receipts).await.map(|()| true)
 }
 
-/// A cluster that did not read its receipts in time may have served other records in the places of lost writes. Such a
-/// write is logged, and a leader that has taken the other record halts on it. Returns whether the log answered.
-pub(super) async fn check_passed_receipts(control: &Control, receipts: &[Receipt]) -> Result<bool, CoordinatorError> {
-    let host = control.host();
-    let is_passed = |write: &Landmark| {
-        control.read(|state| write.position <= state.declared.cutoff && !state.skipped.contains_key(&write.position))
-    };
-    for write in last_writes(control, receipts).into_iter().filter(is_passed) {
-        match host.runtime.within(GLANCE_LIMIT, write.is_in(&*host.updates)).await {
-            Some(Ok(false)) => {
-                tracing::error!(
-                    "the update log is not what it was: the store has a receipt for another record at position {}, \
-                     so an acknowledged write has been lost",
-                    write.position
-                );
-                control.propose(&ControlRecord::Acknowledged(write)).await?;
-            }
-            // Garbage collection must not wait for a log that is down.
-            None | Some(Err(LogError::Unavailable(_))) => return Ok(false),
-            Some(_) => {}
-        }
-    }
-    Ok(true)
-}
-
 /// The cluster's latest writes that have these receipts, in the order of the log.
-fn last_writes(control: &Control, receipts: &[Receipt]) -> Vec<Landmark> {
+pub(super) fn last_writes(control: &Control, receipts: &[Receipt]) -> Vec<Landmark> {
     let cluster = control.read(|state| state.cluster);
     let own = receipts.iter().filter(|receipt| cluster == Some(receipt.cluster));
     own.map(|receipt| receipt.write).sorted().tail(RECEIPTS_MAX).collect()

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_host::{Store, StoreError};
 
-use super::provenance::check_passed_receipts;
+use super::lost_writes::check_passed_receipts;
 use crate::receipt::Receipt;
 use crate::tasks::Task;
 use crate::{Control, ControlState, Milestone};

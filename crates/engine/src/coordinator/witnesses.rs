@@ -17,11 +17,19 @@ pub(super) struct Witnesses {
     doubts: BTreeMap<String, Vec<Milestone>>,
     /// One that it still lacked at its true end.
     disproved: BTreeMap<String, Milestone>,
+    /// By worker, a write that it was entrusted with, until the control log's note of that is seen or it has been checked.
+    unnoted: BTreeMap<String, Milestone>,
+    /// The last that was checked against the update log.
+    checked: BTreeMap<String, Milestone>,
 }
 
 impl Witnesses {
     /// Notes what a worker remembers. Returns false if that has been disproved.
     pub(super) fn hear(&mut self, worker: &str, milestones: &[Milestone], state: &ControlState) -> bool {
+        let is_news = |it: &&Milestone| is_unnoted(it, state) && self.checked.get(worker) != Some(it);
+        if let Some(&write) = milestones.iter().find(is_news) {
+            self.unnoted.entry(worker.into()).or_insert(write);
+        }
         if self.disproved.get(worker).is_some_and(|disproved| milestones.contains(disproved)) {
             return false;
         }
@@ -74,4 +82,18 @@ impl Witnesses {
     pub(super) fn disproved(&self) -> impl Iterator<Item = &String> {
         self.disproved.keys()
     }
+
+    /// The writes that workers remember, and of which the control log has no note as far as it has been read.
+    pub(super) fn unnoted_writes(&mut self, state: &ControlState) -> Vec<Milestone> {
+        self.unnoted.retain(|_, milestone| is_unnoted(milestone, state));
+        self.unnoted.values().copied().collect()
+    }
+
+    pub(super) fn note_checked(&mut self, milestone: Milestone) {
+        self.checked.extend(self.unnoted.extract_if(.., |_, unnoted| *unnoted == milestone));
+    }
+}
+
+fn is_unnoted(milestone: &Milestone, state: &ControlState) -> bool {
+    state.cluster == Some(milestone.cluster) && milestone.write().is_some_and(|it| !state.waiting_writes.contains(it))
 }

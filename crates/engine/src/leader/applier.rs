@@ -15,6 +15,7 @@ use super::{Preview, Purpose, Sequencer, Wave};
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::SendBuffers;
+use crate::receipt::Receipt;
 use crate::shard::{RoutedUpdate, read_chunk};
 use crate::tasks::RETRY_PAUSE;
 use crate::{ControlState, Epoch, Flaw, Landmark, SourceFigures, StreamTime, Stretch};
@@ -149,7 +150,12 @@ impl LogApplier {
 
     /// Fails if a record that has been taken is not the one that a gateway has noted in its place.
     pub(super) fn compare_with_notes(&mut self, control: &ControlState) -> Result<(), EpochError> {
-        self.taken.compare(&control.waiting_writes)
+        self.taken.compare(control)
+    }
+
+    /// Has the writes with these receipts count as noted.
+    pub(super) fn expect(&mut self, receipts: &[Receipt]) {
+        self.taken.expect(receipts);
     }
 
     /// Waits until there is a record to take.

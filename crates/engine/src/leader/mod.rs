@@ -40,11 +40,14 @@ pub(crate) use self::sequencer::AdmittedChunk;
 pub use self::sequencer::Sequencer;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::receipt::Receipt;
 use crate::tasks::{Task, race};
 use crate::{Arrival, Control, ControlRecord, ControlState, Epoch, Stamp, Summary};
 
 /// How often an idle leader looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
+/// The longest that an epoch's first superstep waits for the store. Coordinators look at the receipts too, but later.
+const RECEIPTS_LIMIT: Duration = Duration::from_millis(500);
 
 /// The leader of one epoch.
 ///
@@ -243,7 +246,13 @@ impl Leader {
     async fn await_work(&mut self) -> Result<(), EpochError> {
         if self.scheduler.is_first() {
             // Writes may have been noted while this epoch was loading its checkpoint.
-            return try_join(self.applier.await_first_calls(), self.control.catch_up().err_into()).await.map(drop);
+            let reading = try_join(self.applier.await_first_calls(), self.control.catch_up().err_into());
+            // One that no leader was there to read, and whose gateway stopped before noting it, has only its receipt.
+            let listing = self.host.runtime.within(RECEIPTS_LIMIT, Receipt::list_with_milestones(&*self.host.store));
+            let (_, stored) = try_join(reading, listing.map(Ok)).await?;
+            let stored = stored.and_then(Result::ok).unwrap_or_default();
+            self.applier.expect(&self.control.read(|state| stored.vouched_by(state)));
+            return Ok(());
         }
         self.applier.check()?;
         while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {

@@ -9,7 +9,8 @@ use tidewater_model::{Position, Record};
 use super::read_ahead::Logged;
 use crate::control::WaitingWrites;
 use crate::error::EpochError;
-use crate::{Flaw, Stretch};
+use crate::receipt::Receipt;
+use crate::{ControlState, Flaw, Stretch};
 
 /// A gateway's note may come after its record's place has been taken, so this many are remembered.
 const REMEMBERED: usize = WaitingWrites::LATENESS_MAX;
@@ -21,11 +22,13 @@ pub(super) struct TakenRecords {
     /// There is none for a position that an operator has skipped.
     checksums: VecDeque<Option<u64>>,
     last: Position,
+    /// The writes whose receipts were in the store when the epoch began.
+    receipts: WaitingWrites,
 }
 
 impl Default for TakenRecords {
     fn default() -> Self {
-        Self { checksums: VecDeque::with_capacity(CAPACITY), last: 0 }
+        Self { checksums: VecDeque::with_capacity(CAPACITY), last: 0, receipts: WaitingWrites::default() }
     }
 }
 
@@ -35,10 +38,15 @@ impl TakenRecords {
         self.last = logged.position;
     }
 
-    /// Fails if another record was taken in the place of one of these writes.
-    pub(super) fn compare(&mut self, writes: &WaitingWrites) -> Result<(), EpochError> {
+    pub(super) fn expect(&mut self, receipts: &[Receipt]) {
+        receipts.iter().for_each(|receipt| self.receipts.note(receipt.write, 0));
+    }
+
+    /// Fails if another record was taken in the place of a write that is noted or expected.
+    pub(super) fn compare(&mut self, control: &ControlState) -> Result<(), EpochError> {
         let first = self.last + 1 - self.checksums.len() as Position;
-        for write in writes.among(first..=self.last) {
+        let writes = [&control.waiting_writes, &self.receipts].map(|writes| writes.among(first..=self.last));
+        for write in writes.into_iter().flatten().filter(|&write| !control.lost_writes.is_accepted(write)) {
             if self.checksums[(write.position - first) as usize].is_some_and(|taken| taken != write.checksum) {
                 let how = format!("position {} is not the record that was acknowledged", write.position);
                 return Err(EpochError::LogChanged(how, Flaw::Lacks(Stretch::of(write))));
@@ -63,14 +71,14 @@ mod tests {
         let mut taken = TakenRecords::default();
         for (record, position) in [Record::Meeting, skipped, Record::Meeting].into_iter().zip(5..) {
             taken.note(&Logged { position, checksum: position, record, token: None, yields_to_feeds: false, bytes: 0 });
-            taken.compare(&WaitingWrites::default()).unwrap();
+            taken.compare(&ControlState::default()).unwrap();
         }
         for (position, checksum, is_sound) in
             [(4, 0, true), (5, 5, true), (5, 0, false), (6, 0, true), (7, 0, false), (8, 0, true)]
         {
-            let mut writes = WaitingWrites::default();
-            writes.note(Landmark { position, checksum }, 7);
-            assert_eq!(taken.compare(&writes).is_ok(), is_sound, "at {position}");
+            let mut control = ControlState::default();
+            control.waiting_writes.note(Landmark { position, checksum }, 7);
+            assert_eq!(taken.compare(&control).is_ok(), is_sound, "at {position}");
         }
     }
 }

@@ -48,5 +48,5 @@ impl WriteNotes {
 async fn entrust_note(control: &Control, write: Landmark) -> bool {
     let witnesses = |state: &ControlState| Some((Voters::of(state).workers, state.newest_epoch()?.clone()));
     let Some((workers, epoch)) = control.read(witnesses) else { return true };
-    entrust(control.host(), &workers, Milestone { acknowledged: write.position, ..Milestone::new(&epoch, 0) }).await
+    entrust(control.host(), &workers, Milestone::of_write(&epoch, write)).await
 }

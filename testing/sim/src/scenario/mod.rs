@@ -20,7 +20,8 @@ use self::scripted::mended_logs;
 use self::scripted::misleading_stores;
 use self::scripted::witnesses::Distraction;
 use self::scripted::{
-    feeds, healing, health, logs, nodes, programs, readers, replicas, sickness, stops, storage, time, turns, witnesses,
+    feeds, healing, health, late_losses, logs, nodes, programs, readers, replicas, sickness, stops, storage, time,
+    turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -251,6 +252,12 @@ pub enum Scenario {
     ReceiptAfterRestart,
     /// The receipt of a lost write is heeded by coordinators that never stopped
     ReceiptWithoutStart,
+    /// Nothing is served in the place of a write that the log has lost under running coordinators
+    StoppedGateway,
+    /// A loss halts the cluster however long after it the receipt is found
+    OldReceipt,
+    /// A loss halts the cluster when a worker returns that has noted the write
+    LateWorker,
 }
 
 impl Scenario {
@@ -365,6 +372,9 @@ impl Scenario {
             Self::ReceiptBehindNotes => witnesses::overlooked_receipt(load, Distraction::Notes).await,
             Self::ReceiptAfterRestart => witnesses::overlooked_receipt(load, Distraction::Restart).await,
             Self::ReceiptWithoutStart => witnesses::overlooked_receipt(load, Distraction::NoStart).await,
+            Self::StoppedGateway => late_losses::stopped_gateway(load).await,
+            Self::OldReceipt => late_losses::old_receipt(load).await,
+            Self::LateWorker => late_losses::late_worker(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
@@ -445,8 +455,11 @@ impl Scenario {
             Self::ReceiptBehindNotes | Self::ReceiptAfterRestart | Self::ReceiptWithoutStart => {
                 settings.trim_after = None
             }
-            Self::LostWriteWithoutStore | Self::ShortRollbackWithoutStore | Self::LateReceipt => {
+            Self::LostWriteWithoutStore | Self::ShortRollbackWithoutStore | Self::LateReceipt | Self::LateWorker => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
+            }
+            Self::StoppedGateway | Self::OldReceipt => {
+                (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2]))
             }
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
             Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed | Self::CutOffFeed => setup.replicas = 2,

@@ -24,11 +24,11 @@ enum Witness {
     Store,
 }
 
-fn all_workers(cluster: &Cluster) -> Vec<usize> {
+pub(super) fn all_workers(cluster: &Cluster) -> Vec<usize> {
     cluster.nodes_where(|it| matches!(it.role, Role::Worker | Role::Spare))
 }
 
-fn crash_all(cluster: &Cluster) {
+pub(super) fn crash_all(cluster: &Cluster) {
     cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.crash(node));
 }
 

@@ -1,0 +1,120 @@
+//! Acknowledged writes that the update log has been found to lack.
+//!
+//! A leader remembers only its last records, and its halt lasts only as long as its epoch. A loss that is logged here stops
+//! every replica however late it was found, until the log has the write again or an operator has accepted that it has not.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::Position;
+
+use crate::{ControlState, Dismissal, Halt, Landmark};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LostWrites {
+    /// Those that stop the cluster, each with what to say of it.
+    open: BTreeMap<Landmark, Halt>,
+    /// Kept for good, since a witness may bring one up again at any time.
+    accepted: BTreeSet<Landmark>,
+}
+
+impl LostWrites {
+    pub(crate) fn open(&self) -> impl Iterator<Item = Landmark> {
+        self.open.keys().copied()
+    }
+
+    pub(crate) fn accepted(&self) -> impl DoubleEndedIterator<Item = Landmark> {
+        self.accepted.iter().copied()
+    }
+
+    pub(crate) fn is_accepted(&self, write: Landmark) -> bool {
+        self.accepted.contains(&write)
+    }
+
+    pub(crate) fn is_open_at(&self, position: Position) -> bool {
+        self.open().any(|write| write.position == position)
+    }
+
+    /// Why no epoch may run, if none may.
+    pub(crate) fn halt(&self) -> Option<&Halt> {
+        self.open.values().next()
+    }
+}
+
+impl ControlState {
+    pub(super) fn note_lost(&mut self, write: Landmark) {
+        if self.lost_writes.is_accepted(write) {
+            return;
+        }
+        let reason = format!(
+            "the update log is not what it was: it has lost the write that was acknowledged at position {0}, and perhaps \
+             others just before. Put the newer log back if nothing has been served in its place. Otherwise restore a \
+             backup, or run `tidewater skip {0} --accept-loss` and have the writers send again what they sent around then",
+            write.position
+        );
+        self.lost_writes.open.insert(write, Halt { reason, unreadable: None, is_shared: true });
+        let running = self.replicas.iter_mut().filter(|replica| replica.is_running(replica.epoch_number()));
+        running.for_each(|replica| replica.dismiss(Dismissal::WriteLost));
+        self.revision += 1;
+    }
+
+    pub(super) fn note_found(&mut self, write: Landmark) {
+        if self.lost_writes.open.remove(&write).is_some() {
+            self.look_at_the_log_again();
+        }
+    }
+
+    /// The record that has taken the position was acknowledged too, and stays.
+    pub(super) fn accept_loss_at(&mut self, position: Position) {
+        let LostWrites { open, accepted } = &mut self.lost_writes;
+        accepted.extend(open.extract_if(.., |write, _| write.position == position).map(|(write, _)| write));
+        self.look_at_the_log_again();
+    }
+
+    /// A leader may have halted on the same loss. If it was something else, the next epoch halts again.
+    fn look_at_the_log_again(&mut self) {
+        for replica in &mut self.replicas {
+            if replica.halted.take_if(|halt| halt.is_shared).is_some() {
+                replica.dismiss(Dismissal::WriteLost);
+            }
+        }
+        self.revision += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{ControlRecord, Epoch};
+
+    #[test]
+    fn a_loss_stops_every_epoch_until_the_write_is_found_or_just_that_loss_is_accepted() {
+        let claim = |number| ControlRecord::Claim(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
+        let skip = |position, accepts_loss| ControlRecord::Skip { position, accepts_loss, log_end: 9 };
+        let [write, rival] = [&b"write"[..], b"rival"].map(|payload| Landmark::new(7, payload));
+        let halt = Halt { reason: String::new(), unreadable: None, is_shared: true };
+        let mut state = ControlState::default();
+        for (record, is_halted, epoch) in [
+            (claim(1), false, 1),
+            (ControlRecord::Lost(write), true, 1),
+            (claim(2), true, 1),
+            (ControlRecord::Found(rival), true, 1),
+            (ControlRecord::Found(write), false, 1),
+            (claim(2), false, 2),
+            (ControlRecord::Halt { epoch: 2, halt }, true, 2),
+            (ControlRecord::Lost(write), true, 2),
+            (skip(7, false), true, 2),
+            (skip(8, true), true, 2),
+            (skip(7, true), false, 2),
+            (claim(3), false, 3),
+            (ControlRecord::Lost(write), false, 3),
+            (ControlRecord::Lost(rival), true, 3),
+        ] {
+            state.apply(state.position + 1, record.clone());
+            assert_eq!((state.halt_in_force().is_some(), state.epoch_number()), (is_halted, epoch), "{record:?}");
+            assert!(!(is_halted && state.replica(0).is_running(epoch)) && state.skipped.is_empty(), "{record:?}");
+        }
+    }
+}
