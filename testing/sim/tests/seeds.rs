@@ -513,6 +513,11 @@ fn a_loss_halts_the_cluster_when_a_worker_returns_that_noted_the_write() {
 }
 
 #[test]
+fn a_worker_that_can_read_neither_a_chunk_nor_its_copy_holds_nobody_up() {
+    passes(Scenario::CopyOutOfReach, 10, &["copies out of reach"]);
+}
+
+#[test]
 fn no_write_is_taken_while_the_store_and_every_worker_are_away() {
     passes(Scenario::NoWitness, 10, &[]);
 }

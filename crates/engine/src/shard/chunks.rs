@@ -66,7 +66,7 @@ impl Fetch {
 
     /// A chunk is part of the log, so one that is missing or damaged, and has no copy there, is as grave as a damaged
     /// record. The copy also stands in during an outage. Without one that is waited out, since a new epoch would only
-    /// meet it again.
+    /// meet it again. A lost chunk is not waited for, since this worker may be the only one that cannot read the log.
     async fn finish(
         self,
         host: &Host,
@@ -97,7 +97,10 @@ impl Fetch {
                     }
                     (Ok(None), Some(reason)) => return Err(lost(reason)),
                     (Ok(None), None) => may_have_copy = false,
-                    (Err(error), _) => tracing::warn!("could not read an import's copy, and will try again: {error}"),
+                    (Err(error), Some(_)) => return Err(EpochError::CopyOutOfReach(position, error)),
+                    (Err(error), None) => {
+                        tracing::warn!("could not read an import's copy, and will try again: {error}")
+                    }
                 }
             }
             host.runtime.sleep(RETRY_PAUSE).await;

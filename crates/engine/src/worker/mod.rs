@@ -236,7 +236,7 @@ impl Worker {
     async fn take_part(&self, epoch: Arc<Epoch>, control: ControlState, store: Arc<dyn Store>) {
         let state = &*self.state;
         let rank = epoch.members.iter().position(|member| *member == state.config.member);
-        // Only a leader uses the logs. One that has been found with others looks again, in case it was not at fault.
+        // As a rule only a leader uses the logs. One that has been found with others looks again, in case it was not at fault.
         if rank == Some(Epoch::LEADER) || state.status.has_foreign_logs() {
             state.status.note_foreign_logs(!own_logs::has_claim(&state.host, &epoch, &control).await);
         }
@@ -270,6 +270,10 @@ impl Worker {
                 let runtime = &state.host.runtime;
                 runtime.sleep((began + OUT_OF_MEMORY_PAUSE).saturating_sub(runtime.now())).await;
             }
+        }
+        // The next epoch leaves it out, unless others fail too. It looks at its logs again then.
+        if matches!(error, EpochError::CopyOutOfReach(..)) {
+            state.status.note_foreign_logs(true);
         }
         state.status.give_up(&epoch, &error);
         // Writes may have been noted since the epoch began, and other replicas have gone on.

@@ -258,6 +258,8 @@ pub enum Scenario {
     OldReceipt,
     /// A loss halts the cluster when a worker returns that has noted the write
     LateWorker,
+    /// A worker that can read neither a chunk nor the log's copy of it is left out
+    CopyOutOfReach,
 }
 
 impl Scenario {
@@ -375,6 +377,7 @@ impl Scenario {
             Self::StoppedGateway => late_losses::stopped_gateway(load).await,
             Self::OldReceipt => late_losses::old_receipt(load).await,
             Self::LateWorker => late_losses::late_worker(load).await,
+            Self::CopyOutOfReach => logs::copy_out_of_reach(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
             Self::LongRecovery => storage::long_recovery(load).await,
@@ -461,6 +464,7 @@ impl Scenario {
             Self::StoppedGateway | Self::OldReceipt => {
                 (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2]))
             }
+            Self::CopyOutOfReach => (setup.workers, settings.trim_after) = (setup.workers.max(3), None),
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
             Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed | Self::CutOffFeed => setup.replicas = 2,
             Self::ExposedPlacement => {

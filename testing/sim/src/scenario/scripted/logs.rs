@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use tidewater_engine::{ControlRecord, Epoch, Wanted, WorkerStatus};
-use tidewater_model::Record;
+use tidewater_model::{BulkChunk, ChunkPiece, Edge, Record, Source};
 
 use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
@@ -292,6 +292,33 @@ pub(crate) async fn leader_on_other_logs(load: &Load) -> Verdict {
         world.observer.take_warnings("logs are not the cluster's") as u64,
     );
     recovery(load).await
+}
+
+/// The store lacks some chunks, and one of the workers that are to read their copies has empty logs. The others go on.
+pub(crate) async fn copy_out_of_reach(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    recovery(load).await?;
+    let members = cluster.control().replica(0).members().to_vec();
+    let node = cluster.workers().into_iter().find(|&node| name(node) == members[1].name).expect("it is a node");
+    let logging = async {
+        world.private_logs.lock().insert(node, [world.updates.copy(0), world.control.copy(0)]);
+        for seq in 0..4 * members.len() as u64 {
+            let edge = Edge { src: 1, dst: 2, weight: 1, time: 0 };
+            let (chunk, bytes) = BulkChunk::pack(Source::new("lost").expect("it is a valid name"), seq, &[edge]);
+            cluster.history.objects.lock().insert(chunk.digest.to_string(), bytes.clone());
+            world.updates.push(world, &ChunkPiece { earlier: Vec::new(), bytes }.encode_after(Record::Bulk(chunk)));
+        }
+    };
+    Fault::Crash(cluster.workers(), Disk::Intact).during(cluster, logging).await;
+    load.during(world.sleep(A_WHILE * 8)).await;
+    progress(load, GATEWAYS[0]).await?;
+    world.observer.count("copies out of reach", world.observer.take_warnings("cannot read its copy") as u64);
+    move_to(cluster, node, None).await;
+    let verdict = recovery(load).await;
+    world.observer.take_warnings("the log's copy stands in");
+    world.observer.take_warnings("logs are not the cluster's");
+    verdict
 }
 
 /// A worker returns to a running cluster with a disk from a copy of it that has got further.
