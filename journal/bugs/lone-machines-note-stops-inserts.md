@@ -14,6 +14,8 @@ That fix let a note that a lone machine had left put any number of machines in d
 Such a note gives way to several machines if the cluster has had no call, or if their time lies between stream time and the note. In the first case the cluster is as good as new, and in the second the window moves less far than by the note.
 
 The doubt stays if the lone machine has dated calls by its wrong time, or was behind and has taken calls. The newcomers' time would then empty the graph, or lies before calls that it has, and they may share a bad time server.
+`lone_clock_dates_calls_and_stops_inserts` shows that with a clock that is a year behind, and that `confirm-time` ends it. It stays open: every node reads the same as if the first clock had been right and the newcomers a year ahead,
+and to believe them then would empty the graph for good.
 
 ## Test
 
