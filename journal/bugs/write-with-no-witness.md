@@ -25,4 +25,4 @@ Two of the three cases of `the_loss_of_a_write_is_noticed_though_the_store_took_
 
 There is none while the store works. Writes stop while the store is out and no worker of the newest epochs can be reached or can sync. That is two faults, unless one machine has the store and all the workers, whose loss stops reads as well.
 A gateway that is cut off from all but the logs takes no writes.
-By reading, so does a cluster whose store and workers share one ext4 or XFS disk that is wholly full, since a worker's first note needs a block for its folder. Making that folder at the start should cure it, and was not tried.
+So did [a cluster whose store and workers share one disk that is wholly full](full-disk-has-no-room-for-a-note.md), at first.

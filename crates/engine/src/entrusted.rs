@@ -20,6 +20,9 @@ use crate::{Member, Milestone};
 
 /// Within the folder of a worker's own milestones, so that one listing finds both.
 const FOLDER: &str = "milestones/entrusted";
+/// An empty object that a worker's disk should have from its start. A disk that is wholly full may take no new object,
+/// but lets one be renamed. Writes depend on that if the store is on the same disk.
+pub const SPARE_NOTE: &str = "milestones/entrusted/spare";
 /// The longest that workers are waited for at a time.
 const LIMIT: Duration = Duration::from_secs(1);
 /// The wait for a second copy, which outlasts the loss of any one. It is short, so that a frozen replica stays hidden.
@@ -72,7 +75,7 @@ impl Entrusted {
     }
 
     pub(crate) async fn keep_saving(&self, host: &Host) -> Infallible {
-        join(self.write.keep_saving(host), self.superstep.keep_saving(host)).await.0
+        join(self.write.keep_saving(host, Some(SPARE_NOTE)), self.superstep.keep_saving(host, None)).await.0
     }
 
     fn like(&self, milestone: Milestone) -> &Newest {
@@ -109,12 +112,16 @@ impl Newest {
         self.0.until(outcome).await
     }
 
-    async fn keep_saving(&self, host: &Host) -> Infallible {
+    async fn keep_saving(&self, host: &Host, spare: Option<&str>) -> Infallible {
         let key = |milestone: Milestone| format!("{FOLDER}/{}", milestone.name());
         loop {
             let newest = self.0.until(|known| known.wanted).await;
             // What stops every node at once is likely to be a power cut.
-            let is_saved = host.cache.put_synced(&key(newest), Bytes::new()).await.is_ok();
+            let mut is_saved = host.cache.put_synced(&key(newest), Bytes::new()).await.is_ok();
+            let older = self.0.with(|known| known.on_disk.first().copied());
+            for needless in older.map(key).as_deref().into_iter().chain(spare) {
+                is_saved = is_saved || host.cache.rename_synced(needless, &key(newest)).await.is_ok();
+            }
             let replaced = self.0.update(|known| {
                 known.wanted.take_if(|wanted| *wanted == newest);
                 if is_saved { std::mem::replace(&mut known.on_disk, vec![newest]) } else { Vec::new() }
@@ -128,11 +135,61 @@ impl Newest {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_host::MemoryCluster;
+    use std::sync::Arc;
+
+    use async_trait::async_trait;
+    use tidewater_host::{MemoryCluster, Store, StoreError};
 
     use super::*;
     use crate::tasks::race;
     use crate::{Epoch, Landmark};
+
+    /// A disk that takes no new object.
+    struct Full(Arc<dyn Store>);
+
+    #[async_trait]
+    impl Store for Full {
+        async fn put(&self, _key: &str, _object: Bytes) -> Result<(), StoreError> {
+            Err(StoreError::Unavailable("it is full".into()))
+        }
+
+        async fn rename_synced(&self, from: &str, to: &str) -> Result<(), StoreError> {
+            self.0.rename_synced(from, to).await
+        }
+
+        async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
+            self.0.get(key).await
+        }
+
+        async fn contains(&self, key: &str) -> Result<bool, StoreError> {
+            self.0.contains(key).await
+        }
+
+        async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+            self.0.list(folder).await
+        }
+
+        async fn delete(&self, key: &str) -> Result<(), StoreError> {
+            self.0.delete(key).await
+        }
+    }
+
+    #[test]
+    fn a_disk_that_takes_no_new_object_still_notes_one_write_after_another() {
+        let (cluster, epoch) = (MemoryCluster::default(), Epoch::on_machines(["m"]));
+        let write = |position| Milestone::of_write(&epoch, Landmark::new(position, b"write"));
+        let (disk, before, after) = (cluster.host().cache, Entrusted::default(), Entrusted::default());
+        let host = Host { cache: Arc::new(Full(Arc::clone(&disk))), ..cluster.host() };
+        let keeping = async {
+            assert!(!before.keep(&host, write(1)).await);
+            disk.put(SPARE_NOTE, Bytes::new()).await.unwrap();
+            assert!(!before.keep(&host, Milestone::new(&epoch, 1)).await);
+            assert!(before.keep(&host, write(2)).await && before.keep(&host, write(3)).await);
+        };
+        cluster.block_on(race(keeping, async { match before.keep_saving(&host).await {} }));
+        after.recall(&cluster.block_on(disk.list("milestones")).unwrap());
+        assert_eq!(Vec::from_iter(after.remembered()), [write(3)]);
+    }
 
     #[test]
     fn a_second_keeper_is_waited_for_but_not_a_frozen_one() {

@@ -62,6 +62,7 @@ pub use control::{
     TrialError, TrustError, WorkerStatus, WorkerStatuses,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
+pub use entrusted::SPARE_NOTE;
 pub use epoch::{Epoch, Homes, Member};
 pub use error::EpochError;
 pub use flaw::{Flaw, Stretch};

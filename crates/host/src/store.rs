@@ -26,6 +26,12 @@ pub trait Store: Send + Sync {
         self.put(key, object).await
     }
 
+    /// Gives an object another name, and that outlasts a power cut too. In a node's cache it needs no room on the disk.
+    async fn rename_synced(&self, from: &str, to: &str) -> Result<(), StoreError> {
+        self.put_synced(to, self.get(from).await?).await?;
+        self.delete(from).await
+    }
+
     /// The whole object.
     async fn get(&self, key: &str) -> Result<Bytes, StoreError>;
 

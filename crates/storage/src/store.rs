@@ -258,6 +258,14 @@ impl Store for Objects {
         self.synced.as_deref().unwrap_or(self).put(key, object).await
     }
 
+    async fn rename_synced(&self, from: &str, to: &str) -> Result<(), StoreError> {
+        let rename = |store: Endpoint, from: Key| {
+            let to = Key::from(to);
+            async move { in_time(store.rename(&from, &to)).await }
+        };
+        self.synced.as_deref().unwrap_or(self).in_turn(from, rename).await
+    }
+
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
         self.get_from(self.favourite.load(Ordering::Relaxed), key).await
     }
