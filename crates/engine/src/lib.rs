@@ -42,6 +42,7 @@ pub mod publish;
 mod reader;
 mod receipt;
 pub mod rehearsal;
+mod replaced_receipts;
 mod restored_log;
 mod semaphore;
 mod settings;

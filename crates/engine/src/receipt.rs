@@ -4,17 +4,17 @@
 //! Like a [milestone](crate::Milestone), a receipt is an empty object whose name says everything.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use tidewater_host::{Host, Store, StoreError};
+use tidewater_host::{Store, StoreError};
 use tidewater_model::ClusterId;
 
+use crate::replaced_receipts::ReplacedReceipts;
 use crate::tasks::race;
 use crate::watched::Watched;
-use crate::{ControlState, Landmark, Milestone};
+use crate::{Control, ControlState, Landmark, Milestone};
 
 const FOLDER: &str = "receipts";
 /// Writes wait for no put that has taken longer than this.
@@ -100,7 +100,13 @@ impl Receipts {
     }
 
     /// Whatever this leaves behind, the coordinator collects.
-    pub(crate) async fn keep_saving(&self, host: &Host) -> Infallible {
+    pub(crate) async fn keep_saving(&self, control: &Control) -> Infallible {
+        let replaced = ReplacedReceipts::default();
+        race(self.keep_putting(control, &replaced), replaced.keep_checking(control.host())).await
+    }
+
+    async fn keep_putting(&self, control: &Control, replaced: &ReplacedReceipts) -> Infallible {
+        let host = control.host();
         loop {
             let newest = self.0.until(|known| known.wanted.filter(|_| known.wanted != known.stored)).await;
             let key = newest.key();
@@ -113,8 +119,7 @@ impl Receipts {
                 let next = self.0.until(|known| (known.wanted != Some(newest)).then_some(()));
                 race(next, host.runtime.sleep(RETRY_PAUSE)).await;
             } else if let Some(older) = self.0.update(|known| known.stored.replace(newest)) {
-                let store = Arc::clone(&host.store);
-                host.runtime.spawn(Box::pin(async move { drop(store.delete(&older.key()).await) }));
+                replaced.add(control, older);
             }
         }
     }

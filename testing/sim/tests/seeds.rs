@@ -503,6 +503,11 @@ fn nothing_is_served_in_the_place_of_a_write_whose_gateway_stopped_at_once() {
 }
 
 #[test]
+fn a_later_write_does_not_hide_a_lost_one_while_the_workers_are_away() {
+    passes(Scenario::LaterWrite, 10, &[]);
+}
+
+#[test]
 fn a_loss_halts_the_cluster_however_late_its_receipt_is_found() {
     passes(Scenario::OldReceipt, 10, &["losses behind a checkpoint"]);
 }

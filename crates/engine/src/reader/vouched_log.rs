@@ -108,7 +108,7 @@ impl VouchedLog {
 
     /// Runs until the control log fails.
     pub(super) async fn run(&self) -> Result<(), ControlError> {
-        let saving = async { match self.receipts.keep_saving(self.control.host()).await {} };
+        let saving = async { match self.receipts.keep_saving(&self.control).await {} };
         let noting = self.notes.keep_noting(&self.control, &self.receipts);
         let noting = race(race(self.keep_noting_writes(), noting), saving);
         race(race(self.keep_asking(), self.store_witness.keep_looking(&self.control)), noting).await
@@ -346,7 +346,7 @@ mod tests {
         // Only its receipts are run, so no look ever ends.
         let (runtime, log) = (cluster.host().runtime, cluster.block_on(left_alone(&cluster, &epoch)));
         for position in 1..=3 {
-            let saving = async { match log.receipts.keep_saving(log.control.host()).await {} };
+            let saving = async { match log.receipts.keep_saving(&log.control).await {} };
             assert_eq!(cluster.block_on(race(log.append("write".into()), saving)), Ok(position));
             assert_eq!(runtime.now(), Duration::from_secs(1));
         }

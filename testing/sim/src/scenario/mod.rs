@@ -260,6 +260,8 @@ pub enum Scenario {
     LateWorker,
     /// A worker that can read neither a chunk nor the log's copy of it is left out
     CopyOutOfReach,
+    /// A gateway's later write does not hide the loss of an earlier one while the workers are away
+    LaterWrite,
 }
 
 impl Scenario {
@@ -375,6 +377,7 @@ impl Scenario {
             Self::ReceiptAfterRestart => witnesses::overlooked_receipt(load, Distraction::Restart).await,
             Self::ReceiptWithoutStart => witnesses::overlooked_receipt(load, Distraction::NoStart).await,
             Self::StoppedGateway => late_losses::stopped_gateway(load).await,
+            Self::LaterWrite => late_losses::later_write(load).await,
             Self::OldReceipt => late_losses::old_receipt(load).await,
             Self::LateWorker => late_losses::late_worker(load).await,
             Self::CopyOutOfReach => logs::copy_out_of_reach(load).await,
@@ -461,7 +464,7 @@ impl Scenario {
             Self::LostWriteWithoutStore | Self::ShortRollbackWithoutStore | Self::LateReceipt | Self::LateWorker => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
-            Self::StoppedGateway | Self::OldReceipt => {
+            Self::StoppedGateway | Self::OldReceipt | Self::LaterWrite => {
                 (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2]))
             }
             Self::CopyOutOfReach => (setup.workers, settings.trim_after) = (setup.workers.max(3), None),

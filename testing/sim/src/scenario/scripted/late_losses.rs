@@ -83,6 +83,21 @@ pub(crate) async fn stopped_gateway(load: &Load) -> Verdict {
     goes_on_only_when_accepted(load, position).await
 }
 
+/// The same, but the gateway runs on. It writes just before and just after, so that it never notes the lost write.
+pub(crate) async fn later_write(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let earlier = unread_write(load).await?;
+    let position = write_to_lose(cluster).await;
+    world.updates.tamper(|log| log.truncate(earlier as usize));
+    (earlier..position).for_each(|_| _ = world.updates.push(world, &Record::Advance(0).encode()));
+    world.within(A_WHILE, client::write(cluster, &GATEWAYS[..1], &Write::flag("later", 2))).await;
+    world.sleep(A_WHILE).await;
+    boot_all(load);
+    halts_with_advice(cluster, position).await?;
+    require!("refuses", cluster.control().declared.cutoff < position, "another record was served at {position}");
+    goes_on_only_when_accepted(load, position).await
+}
+
 /// The cluster starts without the store, on a log that has lost a write. Before the coordinators see its receipt, many
 /// records are served, or the workers recover from a later checkpoint.
 pub(crate) async fn old_receipt(load: &Load) -> Verdict {

@@ -1,0 +1,28 @@
+# A gateway's later write hid the loss of an earlier one
+
+## How it showed
+
+By reading, and then in `later_write_hides_a_lost_one`. The workers were away. Within a second, a flag was acknowledged, the update log lost it, another gateway filled its place, and the first gateway wrote again.
+When the workers were back, a read at the flag's position was answered without it, and nothing halted.
+
+## Cause
+
+A gateway keeps only its last receipt, and notes only one waiting write in each second. Both take a later write for proof of the earlier ones. Its fence notices a log that is too short, but not one that has been filled again.
+
+## Fix
+
+While the control log shows that no leader is at work, a gateway reads its writes back before it deletes their receipts (`replaced_receipts.rs`). It keeps that of a lost write, and [the next leader halts on it](late-loss-halts-nothing.md).
+
+## What was tried
+
+The script now shows the remainder, in which the leader has stopped reading but has yet to be missed. That lasts for a failure timeout, or for as long as no coordinator can log it.
+
+A cure is possible, and was not built: to read back every write, or to give each record its gateway's previous one for the leader to compare. The first has each gateway of a healthy cluster read the whole log, and the second changes the log's format.
+
+## Test
+
+`a_later_write_does_not_hide_a_lost_one_while_the_workers_are_away`, in the simulator, which failed with the reading switched off.
+
+## Cost
+
+There is none while a leader is at work. Otherwise a gateway that takes writes opens one reader a second, and reads that second's records. Its receipts of that second wait in the store. No write waits.
