@@ -146,6 +146,11 @@ impl<F: Fn() -> Fence + Send + Sync> Log for FencedLog<F> {
         self.host.updates.end().await
     }
 
+    async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
+        self.host.runtime.within(CHECK_LIMIT, self.check()).await.ok_or_else(unchecked)??;
+        self.host.updates.proven_end(filler).await
+    }
+
     async fn check_appends(&self) -> Result<(), LogError> {
         self.host.updates.check_appends().await
     }

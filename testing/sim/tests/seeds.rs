@@ -467,6 +467,11 @@ fn the_loss_of_the_last_superstep_is_noticed_without_any_workers_disk() {
 }
 
 #[test]
+fn supersteps_never_go_back_though_no_witness_of_the_last_is_left() {
+    passes(Scenario::ForgottenSupersteps, 30, &[]);
+}
+
+#[test]
 fn the_loss_of_a_write_is_noticed_though_the_store_took_no_receipt() {
     let reached = ["writes known to the control log", "writes known to workers", "receipts stored late"];
     passes(Scenario::LostWriteWithoutStore, 30, &reached);

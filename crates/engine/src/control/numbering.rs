@@ -6,10 +6,14 @@
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Superstep};
 
+use super::Declaration;
+
 /// The most replicas that a cluster can have: one for each last digit of a superstep's number.
 pub const REPLICAS_MAX: usize = 10;
 const PER_TURN: u64 = REPLICAS_MAX as u64;
 const PER_CUTOFF: u64 = 100 * PER_TURN;
+/// What a lone replica allows for supersteps that took no record, such as those that only migrate.
+const IDLE_LEAP: u64 = 1_000_000;
 
 /// The rule in force. It changes only with a claim that leaves no epoch running under the old one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +40,21 @@ impl Numbering {
         let Self::ByCutoff { origin } = self else { return Some(last + 1) };
         let start = origin + cutoff * PER_CUTOFF;
         (start + replica as u64..start + PER_CUTOFF).step_by(REPLICAS_MAX).find(|&number| number > last)
+    }
+
+    /// Whether a leader that remembers no later superstep than this one cannot tell that the control log has all that were
+    /// shown. Among replicas it is usual to have missed some, since the others go on.
+    pub(crate) fn leaves_doubt(self, remembered: Superstep, completed: Superstep) -> bool {
+        remembered < completed && (self == Self::Counted || remembered == 0)
+    }
+
+    /// A number above any that the control log may have lost after `last`, up to this cutoff.
+    pub(crate) fn leap(self, last: Declaration, cutoff: Position) -> Superstep {
+        match self {
+            Self::Counted => last.superstep + IDLE_LEAP + (cutoff - last.cutoff) * PER_CUTOFF,
+            // Only the last turn of that cutoff is left.
+            Self::ByCutoff { .. } => self.first_of(cutoff + 1) - PER_TURN - 1,
+        }
     }
 
     /// Whether this replica may give this number to this cutoff.

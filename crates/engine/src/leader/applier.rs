@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewater_host::{Host, LogError};
 use tidewater_model::{Change, Position, Record, Update};
 
+use super::doubt::Doubt;
 use super::full_run::{FullRun, is_large_backlog};
 use super::preview::first_imported;
 use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
@@ -37,6 +38,7 @@ pub(super) struct LogApplier {
     inherited_landmark: Option<Landmark>,
     /// The last records that are known to be in the log, and that the next superstep must reach.
     awaited: Stretch,
+    doubt: Option<Doubt>,
     read_ahead: ReadAhead,
     wave_bytes_max: u64,
     sequencer: Sequencer,
@@ -82,6 +84,8 @@ pub(super) struct Applied {
     pub is_large: bool,
     /// Whether its last record is a meeting.
     pub is_meeting: bool,
+    /// Whether its number has to allow for a [`Doubt`].
+    pub is_in_doubt: bool,
 }
 
 impl LogApplier {
@@ -105,6 +109,7 @@ impl LogApplier {
             inherited,
             inherited_landmark: control.declared.landmark,
             awaited: inherited,
+            doubt: None,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
             sequencer,
@@ -141,6 +146,11 @@ impl LogApplier {
             self.awaited = Stretch::of(Landmark::new(position, &payload));
         }
         Ok(())
+    }
+
+    /// Has the next superstep allow for others that the control log may have lost.
+    pub(super) fn allow_for(&mut self, doubt: Doubt) {
+        self.doubt = Some(doubt);
     }
 
     /// Fails if no record can follow those that have been taken.
@@ -308,6 +318,12 @@ impl LogApplier {
             self.fill_backlog();
             return Ok(None);
         }
+        if let Some(doubt) = &mut self.doubt
+            && doubt.await_record(&self.read_ahead, self.sequencer.position()).await
+        {
+            self.fill_backlog();
+            return Ok(None);
+        }
         let (now, full_run) =
             (self.host.runtime.now(), self.full_run.as_mut().filter(|_| self.phase != Phase::InPlace));
         let until =
@@ -327,7 +343,7 @@ impl LogApplier {
         Ok(())
     }
 
-    fn applied(&self) -> Applied {
+    fn applied(&mut self) -> Applied {
         let (sequencer, full_run) = (&self.sequencer, self.full_run.as_ref());
         Applied {
             cutoff: sequencer.position(),
@@ -339,6 +355,7 @@ impl LogApplier {
             has_import: full_run.is_some_and(FullRun::has_import),
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),
             is_meeting: self.meeting == Some(sequencer.position()),
+            is_in_doubt: self.doubt.take().is_some(),
         }
     }
 

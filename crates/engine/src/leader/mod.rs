@@ -7,6 +7,7 @@ mod applier;
 mod cadence;
 mod catch_up;
 mod company;
+mod doubt;
 mod full_run;
 mod import_wait;
 mod pacing;
@@ -30,6 +31,7 @@ use tidewater_model::hash::mix_all;
 pub(crate) use self::applier::address;
 use self::applier::{Applied, LogApplier};
 use self::cadence::Cadence;
+use self::doubt::Doubt;
 pub use self::pacing::Placing;
 pub(crate) use self::plan::{Purpose, SuperstepPlan, Wave};
 use self::preview::Preview;
@@ -42,7 +44,7 @@ use crate::error::EpochError;
 use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::receipt::Receipt;
 use crate::tasks::{Task, race};
-use crate::{Arrival, Control, ControlRecord, ControlState, Epoch, Stamp, Summary};
+use crate::{Arrival, Control, ControlRecord, ControlState, Epoch, Milestone, Stamp, Summary};
 
 /// How often an idle leader looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
@@ -118,6 +120,15 @@ impl Leader {
             committing: None,
             meeting: None,
             waited: Duration::ZERO,
+        }
+    }
+
+    /// Takes note of what this worker remembers, before the first superstep.
+    pub(crate) fn recall(&mut self, milestones: &[Milestone]) {
+        let own = milestones.iter().filter(|milestone| milestone.cluster == self.epoch.cluster);
+        let remembered = own.map(|milestone| milestone.superstep).max().unwrap_or(0);
+        if self.control.read(|state| state.numbering.leaves_doubt(remembered, state.highest_completed())) {
+            self.applier.allow_for(Doubt::new(&self.host, self.control.clone()));
         }
     }
 

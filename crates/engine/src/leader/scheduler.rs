@@ -123,11 +123,14 @@ impl Scheduler {
             has_import,
             is_large,
             is_meeting,
+            is_in_doubt,
         } = applied;
         let has_news = is_full_run || cutoff > self.declared.cutoff;
         // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
         let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
-        let superstep = above(control.declared.superstep).or_else(|| above(0)).expect("a used-up cutoff is moved on");
+        let lost = if is_in_doubt { self.numbering.leap(self.declared, cutoff) } else { 0 };
+        let floors = [lost.max(control.declared.superstep), control.declared.superstep, 0];
+        let superstep = floors.into_iter().find_map(above).expect("a used-up cutoff is moved on");
         self.declared = Declaration { superstep, cutoff, log_checksum, landmark };
         if has_news {
             self.pacing.note_news(now);

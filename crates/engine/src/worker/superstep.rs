@@ -62,7 +62,10 @@ impl<'a> Driver<'a> {
         worker.status.note_pace(Pace::begin);
         let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
         let reporter = Reporter::start(&peers);
-        let Recovered { shard, leader, fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
+        let Recovered { shard, mut leader, fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
+        if let Some(leader) = &mut leader {
+            leader.recall(&worker.milestones.remembered());
+        }
         let mut driver = Self {
             waves: Waves::new(fallback),
             programs: Programs::default(),

@@ -262,6 +262,8 @@ pub enum Scenario {
     CopyOutOfReach,
     /// A gateway's later write does not hide the loss of an earlier one while the workers are away
     LaterWrite,
+    /// Numbers and cutoffs go on upwards though the control log has lost supersteps that nobody remembers
+    ForgottenSupersteps,
 }
 
 impl Scenario {
@@ -366,6 +368,7 @@ impl Scenario {
             Self::ReadOnACopy => logs::read_on_a_copy(load).await,
             Self::LostYoungWrite => logs::lost_young_write(load).await,
             Self::ShortRollback => logs::short_rollback(load).await,
+            Self::ForgottenSupersteps => witnesses::forgotten_supersteps(load).await,
             Self::MendedUnseen => mended_logs::unseen(load).await,
             Self::MendedBeyondCutoff => mended_logs::beyond_cutoff(load).await,
             Self::LostWriteWithoutStore => witnesses::lost_write_without_store(load).await,
@@ -450,7 +453,11 @@ impl Scenario {
             Self::CoordinatorsApart => setup.spares = 0,
             Self::EmptyGraph => settings.window = Some(pick(rng, [5, 30])),
             // A simulated log cannot go back to before a trim.
-            Self::RolledBackLogs | Self::ShortRollback | Self::ShortUpdateLog | Self::RememberingStart => {
+            Self::RolledBackLogs
+            | Self::ShortRollback
+            | Self::ShortUpdateLog
+            | Self::RememberingStart
+            | Self::ForgottenSupersteps => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000);
                 setup.replicas = pick(rng, [1, 1, 2]);
             }

@@ -6,7 +6,7 @@ use tidewater_engine::Epoch;
 use super::logs::{put_back, refuses_everything, refuses_writes, restart_all, roll_back};
 use super::{A_WHILE, warm_up};
 use crate::checks::{PATIENCE, Verdict, progress, recovery, require, surplus_receipts};
-use crate::client;
+use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
 use crate::faults::{Disk, Fault};
 use crate::load::Load;
@@ -134,6 +134,42 @@ pub(crate) async fn short_rollback_without_store(load: &Load) -> Verdict {
     refuses_everything(load).await?;
     require!("refuses", world.observer.take_warnings("it was wiped or rolled back") > 0, "nobody said why");
     restart_all(cluster, Disk::Intact, || put_back(logs, originals)).await;
+    recovery(load).await
+}
+
+/// Supersteps are shown in an outage of the store. The control log loses them, and every worker its disk, so nothing can
+/// refuse that log. The cluster must go on above them all the same.
+pub(crate) async fn forgotten_supersteps(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    warm_up(load).await?;
+    recovery(load).await?;
+    let showing = async {
+        progress(load, GATEWAYS[0]).await?;
+        let control_end = world.control.end();
+        for _ in 0..20 {
+            progress(load, GATEWAYS[0]).await?;
+        }
+        let last = progress(load, GATEWAYS[0]).await?.stamp;
+        crash_all(cluster);
+        world.sleep(A_WHILE).await;
+        Ok((control_end, last))
+    };
+    let (control_end, last) = Fault::DeadStore.during(cluster, showing).await?;
+    all_workers(cluster).into_iter().for_each(|node| cluster.node(node).disk.objects.lock().clear());
+    // The judges would look for these answers' supersteps in the control log.
+    cluster.history.reads.lock().clear();
+    restart_all(cluster, Disk::Intact, || world.control.tamper(|log| log.truncate(control_end as usize))).await;
+    let reading = async {
+        loop {
+            if let Ok(answer) = client::read_without_floor(cluster, GATEWAYS[0], Question::Summary, A_WHILE).await {
+                return answer.stamp;
+            }
+        }
+    };
+    let first = world.within(PATIENCE, reading).await;
+    let is_later = first.is_some_and(|first| first.superstep > last.superstep && first.cutoff >= last.cutoff);
+    require!("forwards", is_later, "{last:?} was followed by {first:?}");
     recovery(load).await
 }
 

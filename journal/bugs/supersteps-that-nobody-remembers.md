@@ -1,0 +1,34 @@
+# Supersteps went back when the control log had lost them and no witness was left
+
+## How it showed
+
+The independent check's `superstep_known_only_to_lost_disks`. Supersteps were shown while the store was out. Then every node stopped, the control log was put back to an earlier state, and the workers lost their disks.
+A gateway that had shown superstep 110 showed 10, and superstep 14 had two cutoffs. No update was lost.
+
+## Cause
+
+Nothing was left by which to [refuse that log](last-moment-lost-while-the-store-is-out.md), and the next leader counted on from its last number.
+
+## Fix
+
+The log cannot be refused, but to go on above whatever it may have lost does a sound cluster no harm. A leader does so if it does not remember the control log's last completed superstep, or, among replicas, if it remembers none (`leader/doubt.rs`).
+Its first superstep takes the update log to its proven end, so no lost superstep had a later cutoff. A lone replica then leaves out a million numbers, and a thousand for each record since the last declared cutoff.
+Among replicas the number follows from the cutoff, so the leader takes that cutoff's last turn.
+
+The first version asked the log for its end, which may be out of date. Two of the test's 30 seeds then gave a lower cutoff.
+The second appended its empty record in the place of a lost write, which `the_loss_of_a_write_is_noticed_though_the_store_took_no_receipt` caught. The append is now fenced.
+
+## What was tried
+
+`control_log_goes_back_twice` shows what is left. If the same state of the control log comes back a second time, with no witness again and no write in between, the second leader finds every byte as the first did, and takes the same number.
+Only a clock could tell the two apart. A leap to the present time was weighed and not built: one wrong clock would then put the numbers beyond the leap that a restore makes, so that those went back instead.
+By reading, the leap is also too short if more supersteps than it leaves out were lost, and the cutoff may be too low if the update log takes no appends just then and gives an old end, or is silent for 30 s.
+
+## Test
+
+`supersteps_never_go_back_though_no_witness_of_the_last_is_left`, in the simulator, with one replica and with two. The check's script exits with 0.
+
+## Cost
+
+A lone replica's superstep numbers leap by a million or more whenever a spare, or a worker with an empty or stale disk, becomes the leader. Such a leader appends one empty record to a Kafka log, and shows nothing until it has read that far.
+No format changed.
