@@ -36,6 +36,7 @@ use crate::world::World;
 use crate::{Campaign, Report};
 
 /// What happens to the cluster. The five promises are checked in all of them.
+// A seed is mixed with its scenario's place here, so a new one goes at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
     /// No faults; every superstep is compared with the reference
@@ -88,8 +89,6 @@ pub enum Scenario {
     LostImport,
     /// A record that cannot be read halts the cluster until it is skipped
     SkippedRecord,
-    /// It is skipped though a replica is down, which follows the skip when it returns
-    SkipWithoutAReplica,
     /// A program that panics, or gives a value too large for its column, is switched off, and the others go on
     FailingProgram,
     /// With the log trimmed, a dead store and a damaged checkpoint lose nothing
@@ -264,6 +263,8 @@ pub enum Scenario {
     LaterWrite,
     /// Numbers and cutoffs go on upwards though the control log has lost supersteps that nobody remembers
     ForgottenSupersteps,
+    /// A record is skipped though a replica is down, which follows the skip when it returns
+    SkipWithoutAReplica,
 }
 
 impl Scenario {
