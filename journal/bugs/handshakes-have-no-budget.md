@@ -24,5 +24,6 @@ The script exits 0: 506 handshakes a second took 0.48 cores, where 2,024 had tak
 
 Callers who share a flooding address wait behind it for new connections, and so do probes of health from there. No gateway can tell them apart before the handshake. That now begins at 500 greetings a second for each core,
 or 500 in all if no token is connected from the address. Before, it began when the cores were used up, at about 1,800 each, and open connections suffered too.
+A stranger with many addresses, as under IPv6, has a place in the queue for each. From the same rate on, every new connection then waits for up to 4,096 handshakes, which is 8 s divided by the number of cores.
 
 Handshakes are counted and not timed, so a large RSA key takes a greater share of the cores. Accepting a connection and reading its greeting are still charged to nobody.

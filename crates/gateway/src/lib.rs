@@ -12,6 +12,7 @@ mod entries;
 mod exported_log;
 mod floors;
 mod front;
+mod greeting;
 mod health;
 mod http;
 mod identity;

@@ -145,6 +145,8 @@ pub const UNLOGGED_CHUNK_SECONDS: u32 = 24 * 3600;
 pub const ANONYMOUS_CONNECTIONS_MAX: usize = 4096;
 /// The time for a TLS handshake, and for the head of a request. It therefore also ends idle connections.
 pub const HEAD_LIMIT: Duration = Duration::from_secs(30);
+/// A caller's first TLS message. An ordinary one has a tenth of this at most.
+pub const GREETING_BYTES_MAX: usize = 32 << 10;
 /// A connection's buffer, and so the head of a request.
 pub const HEAD_BYTES_MAX: usize = 128 << 10;
 /// How long a client may take none of its answer.

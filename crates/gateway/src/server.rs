@@ -12,11 +12,11 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::rustls::server::Acceptor;
-use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
+use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
 use crate::connections::{Connection, Connections};
+use crate::greeting::Greeting;
 use crate::limits::{HEAD_BYTES_MAX, HEAD_LIMIT, SEND_STALL_LIMIT};
 use crate::security::Security;
 
@@ -64,15 +64,15 @@ async fn serve_connection(
     stream.set_nodelay(true).ok();
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(SEND_STALL_LIMIT));
-    let stream = Box::pin(stream);
+    let mut stream = Box::pin(stream);
     match tls {
         None => serve_http(stream, peer, connection, router).await,
         Some(tls) => {
             let handshake = async {
                 // The turn comes after the greeting, or a caller could save up turns and spend them all at once.
-                let greeted = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+                let greeting = Greeting::read(&mut stream).await?;
                 security.admit_handshake(peer.0, &connection).await;
-                greeted.into_stream(tls.config().clone()).await
+                greeting.answer(&tls, stream).await
             };
             if let Ok(Ok(stream)) = tokio::time::timeout(HEAD_LIMIT, handshake).await {
                 serve_http(stream, peer, connection, router).await;

@@ -9,11 +9,12 @@ use futures::future::join_all;
 use tempfile::TempDir;
 use tidewater_client::{Credentials, Error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::*;
 
 const SUBSCRIBER: u64 = 447_700_900_123;
+const HANDSHAKE_RECORD: u8 = 22;
 
 fn make(folder: &Path, arguments: &[&str]) -> String {
     let output = Command::new(BINARY).args(arguments).current_dir(folder).output().unwrap();
@@ -121,7 +122,6 @@ async fn tls_greeting(client: reqwest::Client) -> Vec<u8> {
 
 #[tokio::test]
 async fn a_stranger_who_repeats_a_tls_greeting_is_answered_500_times_a_second_at_most() {
-    const HANDSHAKE_RECORD: u8 = 22;
     let guarded = Guarded::start().await;
     let greeting = tls_greeting(guarded.http()).await;
     let gateway = guarded.cluster.gateways()[0].trim_start_matches("https://").parse().unwrap();
@@ -138,6 +138,32 @@ async fn a_stranger_who_repeats_a_tls_greeting_is_answered_500_times_a_second_at
     let began = Instant::now();
     join_all((0..6).map(greet_often)).await;
     assert!(began.elapsed() > Duration::from_secs(1), "600 were answered in {:?}", began.elapsed());
+}
+
+/// The same greeting with an extension of this much padding, in records of 100 bytes.
+fn padded(greeting: &[u8], padding: u16) -> Vec<u8> {
+    let (header, mut message) = (&greeting[..3], greeting[5..].to_vec());
+    message.extend([0, 21].into_iter().chain(padding.to_be_bytes()).chain((0..padding).map(|_| 0)));
+    // The length of the extensions comes after a session's id, the ciphers and the one method of compression.
+    let ciphers = 39 + usize::from(message[38]);
+    let extensions = ciphers + 2 + usize::from(message[ciphers + 1]) + 2;
+    for at in [2, extensions] {
+        let length = u16::try_from(message.len() - at - 2).unwrap();
+        message[at..at + 2].copy_from_slice(&length.to_be_bytes());
+    }
+    message.chunks(100).flat_map(|part| [header, &[0, part.len() as u8], part].concat()).collect()
+}
+
+#[tokio::test]
+async fn a_tls_greeting_may_come_in_pieces_but_a_gateway_keeps_no_more_than_32_kib_of_one() {
+    let guarded = Guarded::start().await;
+    let greeting = tls_greeting(guarded.http()).await;
+    for (padding, answer) in [(0, Some(HANDSHAKE_RECORD)), (25_000, Some(HANDSHAKE_RECORD)), (35_000, None)] {
+        let mut stream =
+            TcpStream::connect(guarded.cluster.gateways()[0].trim_start_matches("https://")).await.unwrap();
+        stream.write_all(&padded(&greeting, padding)).await.ok();
+        assert_eq!(stream.read_u8().await.ok(), answer, "with {padding} bytes of padding");
+    }
 }
 
 #[tokio::test]
