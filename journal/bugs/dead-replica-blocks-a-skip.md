@@ -25,6 +25,15 @@ The simulator's `a_replica_that_is_down_blocks_no_skip_and_follows_it_when_it_re
 It failed when dead replicas were waited for, and when a new coordinator did not list their workers. When the skip left the epoch running, 12 of 200 seeds showed wrong answers or replicas that differed.
 The scenes in `control/scenes/skips.rs` play the rules record by record. The script exits 0.
 
+## What a review found
+
+The first form of the fix had three faults. Each was found by reading, and has a scene in `control/scenes/skips.rs` that failed with that form. None was played on a real cluster.
+
+- A replica that had halted because the update log had changed, and then died, counted as merely down. Another could then skip what it took for a stray, with no loss accepted, and an acknowledged update at that position would have been
+  left out once the log was put back. The skip is now refused until a serving replica has looked at the log again.
+- While a third replica was down, a shadow's word that the position may hold updates was dropped with the rest of its evidence. It counts again.
+- If the dead replica had saved the position in a checkpoint that could not be read, the refusal advised accepting the loss, and said the same when that was done. It now says to start that replica's workers, or give it new ones.
+
 ## Cost
 
 A replica that only seemed to be down has one more recovery. An operator who accepts a loss no longer has the absent replica's word that it cannot read the record either.

@@ -62,20 +62,29 @@ impl ControlState {
     pub fn may_skip(&self, position: Position, accepts_loss: bool) -> Result<&Omission, SkipError> {
         let has_not_halted = |(_, it): &(usize, &ReplicaState)| it.epoch.is_some() && it.unreadable().is_none();
         let others = Vec::from_iter(self.replicas.iter().enumerate().filter(has_not_halted));
+        let on_it =
+            self.replicas.iter().filter_map(|it| Some((it, it.unreadable().filter(|(at, _)| *at == position)?)));
         // A shadow's release is on trial, so its word alone overrules nobody.
-        let witnesses = self.replicas.iter().filter(|replica| others.is_empty() || !replica.is_shadow());
-        let on_it = witnesses.filter_map(ReplicaState::unreadable).filter(|(at, _)| *at == position);
-        let worst = on_it.max_by_key(|(_, omission)| omission.may_lose_updates);
+        let is_attested = others.is_empty() || on_it.clone().any(|(witness, _)| !witness.is_shadow());
+        let worst = on_it.map(|(_, (_, omission))| omission).max_by_key(|omission| omission.may_lose_updates);
         let are_others_down = others.iter().all(|(_, other)| self.is_down(other));
-        let (_, omission) = worst.filter(|_| are_others_down).ok_or(SkipError::NotHaltedOn(position))?;
+        let omission = worst.filter(|_| is_attested && are_others_down).ok_or(SkipError::NotHaltedOn(position))?;
+        // The log that is put back may have updates at this position.
+        if let Some((number, _)) = self.serving().find(|(_, it)| it.halted.as_ref().is_some_and(|halt| halt.is_shared))
+        {
+            return Err(SkipError::LogChanged(number));
+        }
         let keeps_it = |replica: &ReplicaState| {
             let has_tried_them = replica.unreadable().is_some_and(|(at, _)| *at <= position);
             replica.checkpoints.iter().any(|kept| kept.cutoff >= position) && !(accepts_loss && has_tried_them)
         };
-        if self.replicas.iter().any(keeps_it) {
-            Err(SkipError::Checkpointed(position))
-        } else if let Some((number, _)) = others.iter().find(|(_, other)| other.declared.cutoff >= position) {
+        let is_kept = self.replicas.iter().any(keeps_it);
+        let reader = others.iter().find(|(_, other)| other.declared.cutoff >= position);
+        // The refusal over a checkpoint ends by advising to accept the loss, which does not give up an absent replica's.
+        if let Some((number, _)) = reader.filter(|_| accepts_loss || !is_kept) {
             Err(SkipError::MayHaveBeenRead(position, *number))
+        } else if is_kept {
+            Err(SkipError::Checkpointed(position))
         } else if omission.may_lose_updates && !accepts_loss {
             Err(SkipError::WouldLose(position, omission.reason.clone()))
         } else {

@@ -115,6 +115,11 @@ pub enum SkipError {
     )]
     MayHaveBeenRead(Position, usize),
     #[error(
+        "replica {0} has found that the update log is not what it was. Put the log back, and restart a worker of another \
+         replica"
+    )]
+    LogChanged(usize),
+    #[error(
         "a checkpoint holds position {0}. If another replica has saved it, restart a worker of the one that halted on it; \
          otherwise that checkpoint cannot be read, and is given up if you accept the loss explicitly"
     )]
