@@ -19,4 +19,4 @@ It now asks only the controllers. If their listener is secured, it does so throu
 ## Cost
 
 Each node of a secured Kafka runs a second Java process, with a heap of at most 128 MB, and needs a Java with the module `jdk.compiler`. The relay uses classes of Kafka 4.4 that are not a public interface.
-Under an authorizer, which was not tested, the nodes' principal needs more rights than a broker's.
+Under an authorizer the nodes' principal needs more rights than a broker's. With it as a super user, an election after a full stop that emptied the last leader's disk was tried by hand, and lost nothing.

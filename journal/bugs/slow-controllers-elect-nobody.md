@@ -15,6 +15,11 @@ Four sets of longer limits, given as `controller.quorum.fetch.timeout.ms`, `elec
 The cluster stood still with each. So it did with the fetch limit left at 1000, and 10000 for the election's limit, its backoff and requests. A new follower starts its fetch timer before it syncs its state and that file's folder,
 so the timer has run out before it first fetches, whatever the other limits are. Fetch limits over 3000 were not tried. They would lengthen the pause after every loss of a machine that has a controller and a broker, and a slower disk would defeat them too.
 
+With 10000 for all three, and longer limits for the brokers' sessions and sockets too, writes still did not resume within the minute.
+
+Syncs of 0.2 s stop the cluster as well, and syncs of 0.1 s do not. At 0.2 s, 2000 for the election's limit and for requests was enough, in one run. The guide gives that as advice. It is not the default,
+since every split vote on sound disks would take up to four times as long.
+
 ## Test
 
 The script, which is expected to fail.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""While each sync on all three controllers' disks takes 0.7 s, they elect no leader. If a broker is lost then, writes stop."""
+"""While each sync on all three controllers' disks takes 0.7 s, they elect no leader. If a broker is lost then, writes stop. So they do at 0.2 s."""
 
 # Its outcome depends on timing.
 from brokers import *

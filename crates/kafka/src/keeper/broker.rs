@@ -31,6 +31,8 @@ const DEFERENCE: Duration = Duration::from_secs(10);
 const ABSENCE_LIMIT: Duration = Duration::from_secs(30);
 /// How long a broker with nothing to do lets the controllers wait for news, which costs them less than to be asked again.
 const NEWS_PATIENCE: Duration = Duration::from_millis(1500);
+/// Longer than Kafka tries to register. One that has given up may be unable to end while it is held at its gate.
+const REGISTRATION_LIMIT: Duration = Duration::from_secs(60);
 const START_KEY: &str = "start";
 /// Kafka would believe these over the segments, which are all that is compared. The first says that the broker has what
 /// it had. The second says, with no checksum, how far each log is trimmed, and followers trim as far as their leader.
@@ -63,6 +65,12 @@ pub(super) struct Broker {
     token: String,
     /// Once Kafka may start, how far the controllers' log reached then.
     admitted: Option<i64>,
+    /// From then on, Kafka's name for the disk.
+    disk: Option<Uuid>,
+    /// When Kafka was first seen at its gate.
+    loaded: Option<Instant>,
+    /// Whether Kafka has been seen to have registered while this was the latest start under its id.
+    has_registered: bool,
     /// By the key of the partition's outlines.
     vacancies: BTreeMap<String, Vacancy>,
     /// Until Kafka starts, the name of each log that has been inspected, and whether it has lost files.
@@ -122,13 +130,13 @@ impl Duty for Broker {
         }
         self.incomplete.clear();
         self.seal_manifest(post);
-        self.admitted = Some(self.metadata.reach.1);
+        (self.admitted, self.disk) = (Some(self.metadata.reach.1), post.node.disk_id());
         let paths = UNTRUSTED_FILES.map(|name| post.node.data().join(name));
         paths.iter().try_for_each(|path| unless_missing(fs::remove_file(path)).map_err(at(path)))
     }
 
     fn needs_gate(&self) -> bool {
-        !self.manifest.is_empty()
+        !self.manifest.is_empty() || self.metadata.image.is_registered(self.id)
     }
 
     fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error> {
@@ -139,7 +147,9 @@ impl Duty for Broker {
         if let Some(name) = self.manifest.shortfalls(&post.node.folder).pop() {
             return Ok(Some(Restart::Because(format!("its copy of {name} has lost files since it was inspected"))));
         }
-        if is_at_gate && let Some(process) = post.shared.process.lock().as_mut() {
+        if self.may_pass(is_at_gate)
+            && let Some(process) = post.shared.process.lock().as_mut()
+        {
             process.open_gate();
         }
         let quorum = quorum?;
@@ -196,6 +206,9 @@ impl Broker {
             metadata,
             token,
             admitted: None,
+            disk: None,
+            loaded: None,
+            has_registered: false,
             vacancies,
             incomplete,
             manifest,
@@ -231,11 +244,25 @@ impl Broker {
         self.vacancies.get(&outline_key(partition)).filter(|it| it.outline.epoch == partition.epoch)
     }
 
+    /// Whether Kafka may leave its gate. Once it has registered, no other process has its id without ending its claim.
+    fn may_pass(&mut self, is_at_gate: bool) -> bool {
+        self.has_registered |= is_own(&self.metadata.image, self.id, &self.token, self.admitted, self.disk);
+        self.loaded = self.loaded.or(is_at_gate.then(Instant::now));
+        is_at_gate && self.has_registered
+    }
+
     /// Says why, if only a new process can take its part.
     fn is_in_the_way(&self) -> Option<String> {
         let image = &self.metadata.image;
         if self.admitted.is_some_and(|since| image.is_displaced(self.id, since)) {
             return Some("it was taken for absent, and Kafka does not register twice".into());
+        }
+        // Registered later, this process would inherit whatever the other has become by then, such as a last leader.
+        if !self.has_registered && image.note(self.id, START_KEY) != Some(&self.token) {
+            return Some("another start under its id has been noted before it could register".into());
+        }
+        if !self.has_registered && self.loaded.is_some_and(|since| since.elapsed() > REGISTRATION_LIMIT) {
+            return Some("it has loaded its logs, but has not registered".into());
         }
         // That order names no epoch, so it may have been meant for an earlier process.
         let is_replaced = image.note(self.id, repair::LOST_KEY).is_some() && image.held_by(self.id).next().is_none();
@@ -369,11 +396,10 @@ impl Broker {
 
     /// Has this broker elected in a partition that it may lead, and in any others that have the same usher.
     fn elect(&mut self, post: &Post, quorum: &Quorum, now: Instant) -> Result<(), Error> {
-        let (id, token) = (self.id, &self.token);
+        let (id, token, admitted, disk) = (self.id, &self.token, self.admitted, self.disk);
         let is_fit = |vacancies: &BTreeMap<String, Vacancy>, image: &Image, partition: &PartitionState| {
             let vacancy = vacancies.get(&outline_key(partition)).filter(|vacancy| vacancy.lull == partition.lull);
-            // Another machine may have been given this id, and another disk, during a pause.
-            let is_own = image.note(id, START_KEY) == Some(token);
+            let is_own = is_own(image, id, token, admitted, disk);
             vacancy.is_some_and(Vacancy::may_lead) && is_own && image.could_lead(id, partition)
         };
         let image = &self.metadata.image;
@@ -436,6 +462,11 @@ impl Vacancy {
             partition.replicas
         ))
     }
+}
+
+/// Whether the process that Kafka knows by this id is that of this start. Another machine may have been given the id too.
+fn is_own(image: &Image, id: i32, token: &str, admitted: Option<i64>, disk: Option<Uuid>) -> bool {
+    image.note(id, START_KEY) == Some(token) && admitted.is_some_and(|since| image.is_process(id, since, disk))
 }
 
 /// The first format of outlines. A topic that is made anew has another id.

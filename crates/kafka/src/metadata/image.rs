@@ -166,6 +166,12 @@ impl Image {
         self.brokers.get(&broker).is_some_and(|it| it.displaced.is_some())
     }
 
+    /// Whether a broker is a process that registered at or after this offset, and with this disk if that is known.
+    pub fn is_process(&self, broker: i32, since: i64, disk: Option<Uuid>) -> bool {
+        let has_disk = |it: &Registration| disk.is_none_or(|disk| it.disks.contains(&disk));
+        self.brokers.get(&broker).is_some_and(|it| it.displaced.is_none() && it.epoch >= since && has_disk(it))
+    }
+
     /// Whether a placeholder has displaced a process that registered at or after this offset of the controllers' log.
     pub fn is_displaced(&self, broker: i32, since: i64) -> bool {
         self.brokers.get(&broker).and_then(|it| it.displaced).is_some_and(|epoch| epoch >= since)

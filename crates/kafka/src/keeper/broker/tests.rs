@@ -69,7 +69,7 @@ fn a_broker_that_discards_its_log_under_a_lone_leader_is_fit_no_more() {
 fn a_process_that_is_unregistered_starts_again_unless_it_has_been_replaced() {
     let top = tempfile::tempdir().unwrap();
     let mut broker = Broker::new(&mut post(top.path(), Vec::new()));
-    broker.admitted = Some(10);
+    (broker.admitted, broker.has_registered) = (Some(10), true);
     for (epoch, is_own) in [(9, false), (10, true)] {
         broker.metadata.image.enter(1, epoch, true);
         assert_eq!(broker.is_in_the_way(), None);
@@ -99,12 +99,7 @@ fn a_replica_counts_as_lost_when_it_is_declared_so_and_not_when_it_is_unregister
 fn an_usher_that_undoes_every_election_gives_way_to_a_placeholder() {
     let (top, (controller, orders)) = (tempfile::tempdir().unwrap(), controller_without_news());
     let mut post = post(top.path(), vec![controller]);
-    let mut broker = Broker::new(&mut post);
-    (broker.metadata.image, broker.metadata.reach) = (Image::of(vacant()), (1, 20));
-    broker.metadata.image.enter(1, 10, true);
-    broker.metadata.image.enter(2, 11, true);
-    broker.metadata.image.set_note(1, START_KEY, &broker.token);
-    broker.vacancies.insert(outline_key(&vacant()), fit(&vacant(), History::default()));
+    let mut broker = heir(&mut post);
     let quorum = persist(|| post.controllers.quorum());
     let began = Instant::now();
     // On a starved machine an order may time out, which leaves an attempt unfinished.
@@ -117,6 +112,62 @@ fn an_usher_that_undoes_every_election_gives_way_to_a_placeholder() {
     assert!(attempt(&mut broker, 31).contains(&ApiKey::UnregisterBroker));
     broker.metadata.image.remove(2);
     assert!(attempt(&mut broker, 32).contains(&ApiKey::BrokerRegistration));
+}
+
+#[test]
+fn a_keeper_has_no_process_elected_but_its_own() {
+    let (top, (controller, orders)) = (tempfile::tempdir().unwrap(), controller_without_news());
+    let mut post = post(top.path(), vec![controller]);
+    let mut broker = heir(&mut post);
+    let quorum = persist(|| post.controllers.quorum());
+    let gives_orders = |broker: &mut Broker| {
+        persist(|| broker.elect(&post, &quorum, Instant::now()));
+        orders.try_iter().any(|kind| kind == ApiKey::BrokerHeartbeat)
+    };
+
+    broker.admitted = Some(11);
+    assert!(!gives_orders(&mut broker), "that process registered before this one started");
+    broker.admitted = Some(10);
+    broker.disk = Some(Uuid::from_u128(700));
+    assert!(!gives_orders(&mut broker), "that process does not have this disk");
+    broker.disk = None;
+    assert!(gives_orders(&mut broker));
+}
+
+#[test]
+fn a_process_serves_only_if_it_registers_before_another_start_under_its_id() {
+    let top = tempfile::tempdir().unwrap();
+    let started = || {
+        let mut broker = Broker::new(&mut post(top.path(), Vec::new()));
+        broker.metadata.image.enter(1, 5, true);
+        broker.metadata.image.set_note(1, START_KEY, &broker.token);
+        broker.admitted = Some(10);
+        assert!(broker.needs_gate(), "its disk is empty, but its id has been in use");
+        broker
+    };
+    let (mut early, mut late) = (started(), started());
+    assert!(!early.may_pass(true));
+    early.metadata.image.enter(1, 10, true);
+    assert!(early.may_pass(true));
+    early.metadata.image.set_note(1, START_KEY, "another");
+    assert_eq!(early.is_in_the_way(), None);
+
+    assert_eq!(late.is_in_the_way(), None);
+    late.metadata.image.set_note(1, START_KEY, "another");
+    late.metadata.image.enter(1, 10, true);
+    assert!(!late.may_pass(true) && late.is_in_the_way().is_some());
+}
+
+/// It is fit to lead the [`vacant`] partition, whose last leader has registered too.
+fn heir(post: &mut Post) -> Broker {
+    let mut broker = Broker::new(post);
+    (broker.metadata.image, broker.metadata.reach) = (Image::of(vacant()), (1, 20));
+    broker.metadata.image.enter(1, 10, true);
+    broker.metadata.image.enter(2, 11, true);
+    broker.metadata.image.set_note(1, START_KEY, &broker.token);
+    broker.vacancies.insert(outline_key(&vacant()), fit(&vacant(), History::default()));
+    broker.admitted = Some(10);
+    broker
 }
 
 fn persist<T>(mut call: impl FnMut() -> Result<T, Error>) -> T {
