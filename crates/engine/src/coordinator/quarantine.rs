@@ -44,7 +44,9 @@ impl Quarantine {
         let record = self.records.entry(name.into()).or_default();
         record.was_unreachable |= failure == Failure::Unreachable;
         record.failures += if failure == Failure::Unreachable { FAILURES_MAX } else { 1 };
-        if record.failures >= FAILURES_MAX {
+        // A worker that is still left out was only used for want of others, so it has wasted no chance.
+        let is_left_out = now < record.free_from && !record.length.is_zero();
+        if record.failures >= FAILURES_MAX && !is_left_out {
             record.length = (record.length * 2).clamp(LENGTH_MIN, LENGTH_MAX);
         }
         record.free_from = now + record.length;
@@ -62,5 +64,20 @@ impl Quarantine {
 
     pub(super) fn holds(&self, name: &str, now: Duration) -> bool {
         self.records.get(name).is_some_and(|record| now < record.free_from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quarantine_doubles_only_for_a_chance_that_came_after_its_end() {
+        let (mut quarantine, at) = (Quarantine::default(), Duration::from_secs);
+        quarantine.blame(1, "a", Failure::Unreachable, at(0));
+        quarantine.blame(2, "a", Failure::Absence, at(20));
+        assert_eq!([49, 50].map(|time| quarantine.holds("a", at(time))), [true, false]);
+        quarantine.blame(3, "a", Failure::Absence, at(55));
+        assert_eq!([114, 115].map(|time| quarantine.holds("a", at(time))), [true, false]);
     }
 }
