@@ -354,9 +354,9 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A gateway never deletes a receipt",
-        file: "crates/engine/src/receipt.rs",
-        find: "store.delete(&older.key())",
-        replace: "store.contains(&older.key())",
+        file: "crates/engine/src/replaced_receipts.rs",
+        find: "store.delete(&receipt.key())",
+        replace: "store.contains(&receipt.key())",
     },
     Bug {
         name: "The log is trimmed behind the fastest replica",
