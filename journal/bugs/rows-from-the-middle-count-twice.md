@@ -28,7 +28,7 @@ The store has a four-byte hash of every row, in segments of 250,000, and the fil
 
 - **The record comes first, and implies the segments.** A file's record has its times, and its rows say how many segments there are. Each segment has a checksum, its number and the hash of the whole file. So one that is missing,
   damaged or of another version is a refusal that names the file, and importing that file again mends it. Only files whose times meet it are kept out meanwhile.
-- **There are no orphans.** A gateway stores a segment only from the source's owner, and only if it has just the size that the leader's record implies. A file that grows replaces its own. Storing first would have spared the moment
+- **There are no orphans,** but for those of files that came in while a backup was made. A gateway stores a segment only from the source's owner, and only if it has just the size that the leader's record implies. A file that grows replaces its own. Storing first would have spared the moment
   in which a record has no index, which a second importer now waits out, but would have needed a collector.
 - **No quota bounds it.** A writer who declares a file that it does not have can store four bytes for each declared row, at the rate of its uploads. Writers are trusted with the log's disk in the same way, and a quota would stop honest imports.
 - **Backups copy it, and restores put it back.** A backup does not fail for an index, since the restored cluster notices what it lacks.
@@ -37,6 +37,16 @@ The store has a four-byte hash of every row, in segments of 250,000, and the fil
 - **Exports that overlap in time need share no stretch,** if they are sorted by caller, say. But the known one then has all 16 of the new one's earliest calls, or of its latest, and that is refused too (`import/extremes.rs`).
 - **While the store is out, rows still go in,** unless they must be compared with an index. The command then waits to store its own. Exiting with 0 at once would be kinder that day, but a job would delete the file, and every later file
   of its times would need `--anyway`.
+
+### What an attack on it found
+
+- **Its downloads were counted too late.** An answer is charged once it is whole, so one writer with 1,900 connections had a gateway fetch a segment for each, and took it from 84 MiB to 1,031 MiB.
+  Room is now taken before the store is asked, and the same flood reaches 157 MiB (`a_token_with_no_room_for_an_answer_has_no_segment_fetched`).
+- **The refusal's advice went round in a circle.** If two growing files had both lost their index, importing either said to import the other. Nor does another token store an index. It now says to give both to one command, with the owner's token
+  (`two_growing_files_that_have_both_lost_their_index_go_in_as_the_refusal_says`).
+- **A lost index kept files out after all its calls had left the window,** though those can no longer count. Such an index is now neither read nor stored (`the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_window`).
+
+None of the three tests passed without its change. Two bugs that the index brought stay open: [a false file](false-file-keeps-imports-out.md), and [growth with age](indexes-outlast-the-window.md).
 
 ### What is left
 

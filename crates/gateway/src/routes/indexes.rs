@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 
 use crate::cluster::Cluster;
 use crate::http::{Query, Upload};
-use crate::limits::{INDEX_BODY, SOURCE_PAGE_COST};
+use crate::limits::{INDEX_BODY, Resource, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::{LEADER_LIMIT, Writes};
@@ -81,11 +81,14 @@ pub struct SegmentName {
 )]
 pub async fn segment(
     State(cluster): State<Arc<Cluster>>,
+    Extension(caller): Extension<Caller>,
     Query(SegmentName { name }): Query<SegmentName>,
 ) -> Result<Response, Refusal> {
     if !IndexSegment::is_name(&name) {
         return Err(Refusal::malformed("that is not the name of a segment"));
     }
+    // An answer is counted only once it is whole, and by then each of a token's connections could have fetched one.
+    let _room = caller.account.take(Resource::AnswerBytes, IndexSegment::BYTES_MAX)?;
     match cluster.store().await?.get(&key(&cluster, &name)?).await {
         Err(missing @ StoreError::Missing(_)) => Err(Refusal::new(StatusCode::NOT_FOUND, missing)),
         object => Ok(([(CONTENT_TYPE, BINARY)], object?).into_response()),

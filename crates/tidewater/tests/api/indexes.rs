@@ -1,9 +1,11 @@
 //! The indexes of imported files, by which any stretch of a file is known again, however large or old that is.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::time::Instant;
 
 use tidewater_client::{Error, ImportedFiles};
 use tidewater_gateway::Role;
@@ -165,6 +167,73 @@ async fn an_index_that_is_lost_damaged_or_stale_keeps_out_only_files_of_its_time
         assert_imported(&cluster, &["sound", "monday"]);
     }
     assert!(edges(&cluster).await.iter().all(|edge| edge[2] == 1));
+}
+
+#[tokio::test]
+async fn two_growing_files_that_have_both_lost_their_index_go_in_as_the_refusal_says() {
+    let cluster = start(&OPTIONS).await;
+    let grow = |end| {
+        write_calls(&cluster, "north", (2..end).step_by(2));
+        write_calls(&cluster, "south", (1..end).step_by(2));
+    };
+    grow(200);
+    assert_imported(&cluster, &["north", "south"]);
+    segments(&cluster).into_iter().try_for_each(fs::remove_file).unwrap();
+    grow(400);
+    for file in ["north", "south"] {
+        assert_refused(&cluster, &[file], "Give that file to this command too");
+    }
+    assert_imported(&cluster, &["north", "south"]);
+    assert_eq!(segments(&cluster).len(), 2);
+}
+
+#[tokio::test]
+async fn the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_window() {
+    let cluster = start(&[&OPTIONS[..], &["--window", "700s"]].concat()).await;
+    write_calls(&cluster, "monday", 1..101);
+    assert_imported(&cluster, &["monday"]);
+    segments(&cluster).into_iter().try_for_each(fs::remove_file).unwrap();
+    fs::write(cluster.dir().join("late"), "src,dst,time\n1,2,50\n3,4,899\n").unwrap();
+    let advance = async |time: u32| {
+        apply(&cluster, &format!("clock.{time}"), &[insert(5, 6, 1, time)]).await;
+        let end = cluster.client().log_end().await.unwrap().position;
+        for client in cluster.client().for_each_gateway() {
+            client.status(Wanted::including(end)).await.unwrap();
+        }
+    };
+    // A call may count for up to a seventh longer than the window.
+    advance(899).await;
+    assert_refused(&cluster, &["late"], "is not in the store");
+    advance(900).await;
+    assert_imported(&cluster, &["late"]);
+}
+
+#[tokio::test]
+async fn a_token_with_no_room_for_an_answer_has_no_segment_fetched() {
+    const SHARE_BYTES: u64 = 64 << 20;
+    let site = Site::start(&OPTIONS).await;
+    let (owner, source) = (site.client(Role::Writer), Source::new("file").unwrap());
+    owner.store_index(&source, &note_file(&owner, &source).await).await.unwrap();
+    // One unread answer then takes the whole share.
+    fs::File::create(&segments(&site.cluster)[0]).unwrap().set_len(SHARE_BYTES).unwrap();
+    let ask = |number| {
+        let mut stream = TcpStream::connect(site.cluster.gateways()[0].trim_start_matches("http://")).unwrap();
+        let (name, token) = (IndexSegment::name(&source, number), site.token(Role::Writer));
+        let request = format!("GET /v1/imports/indexes?name={name} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut status = String::new();
+        BufReader::new(&stream).read_line(&mut status).ok();
+        (stream, status)
+    };
+    let began = Instant::now();
+    loop {
+        // The second is missing, which only the store could say. An answer is not held for ever, hence the loop.
+        let [(_unread, _), (_, status)] = [0, 1].map(ask);
+        if status.contains("429") {
+            break;
+        }
+        assert!(began.elapsed() < PATIENCE, "{status}");
+    }
 }
 
 #[tokio::test]

@@ -22,8 +22,9 @@ const STRETCHES_HELD_MAX: usize = 1 << 22;
 /// The store lacks a segment that is needed, or has one that is damaged or of another version of the file.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "it is not known whether these calls are also in {file}, because that file's index {flaw}. Import that file again, \
-     which stores its index and counts no row twice, or give --anyway if all of these are different calls"
+    "it is not known whether these calls are also in {file}, because that file's index {flaw}. Give that file to this \
+     command too, with the token that imported it, which stores its index and counts no row twice. Or give --anyway if \
+     all of these are different calls"
 )]
 pub struct Unusable {
     file: String,

@@ -10,7 +10,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
 use tidewater_client::SourceStatus;
-use tidewater_model::{FileSamples, FileVersion, KnownFile, Source};
+use tidewater_model::{FileSamples, FileVersion, KnownFile, Source, Time};
 
 use super::file::CheckedFile;
 
@@ -45,6 +45,11 @@ impl KnownFiles {
             Some((source, Entry { file: file?, applied: lowest_open.unwrap_or(u64::MAX) }))
         });
         Self(entries.collect())
+    }
+
+    /// Takes the files that have no call after `time` to have no index.
+    pub fn forget_indexes_until(&mut self, time: Time) {
+        self.0.values_mut().for_each(|entry| _ = entry.file.index.take_if(|index| index.latest <= time));
     }
 
     pub fn files(&self) -> impl Iterator<Item = &KnownFile> {

@@ -25,7 +25,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use rayon::prelude::*;
 use tidewater_client::{Client, ImportedFiles, Status, Wanted};
-use tidewater_model::{Import, KnownFile, Position, Source, clock_lead_max};
+use tidewater_model::{Import, KnownFile, Position, Source, Time, Window, clock_lead_max};
 use tokio::task::block_in_place;
 
 use self::file::{CheckedFile, Rules};
@@ -97,12 +97,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     rules.time_max = status.window_s.map(|window| present + u64::from(clock_lead_max(window)));
     let client = client.with_patience(PATIENCE);
 
-    let mut indexer = Indexer::default();
+    let (mut indexer, expired) = (Indexer::default(), latest_expired(&status));
     let prepare = async {
-        let (position, known) = known_files(&client, 0).await?;
+        let (position, known) = known_files(&client, 0, expired).await?;
         let mut files = block_in_place(|| check(files, &rules, &known))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
-        let (position, parts, known) = register(&client, &mut indexer, &mut files, position, known, anyway).await?;
+        let (position, parts, known) =
+            register(&client, &mut indexer, &mut files, position, known, expired, anyway).await?;
         anyhow::Ok((files, position, parts, known))
     };
     let (files, position, parts, known) = prepare.await.context("nothing was imported")?;
@@ -134,10 +135,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
 }
 
-/// The files that the cluster has had, and the position that the list is as of.
-async fn known_files(client: &Client, min_cutoff: Position) -> Result<(Position, KnownFiles)> {
+/// The latest time whose calls have all left the window, for good.
+fn latest_expired(status: &Status) -> Option<Time> {
+    let length = status.window_s?;
+    status.stream_time.checked_sub(length)?.checked_sub(Window::new(length).step())
+}
+
+/// The files that the cluster has had, and the position that the list is as of. Calls that have `expired` cannot count
+/// twice, so a file that has no others needs no index.
+async fn known_files(client: &Client, min_cutoff: Position, expired: Option<Time>) -> Result<(Position, KnownFiles)> {
     let (position, sources) = client.sources_as_of(Some(Source::new(SOURCE_PREFIX)?), min_cutoff).await?;
-    Ok((position, KnownFiles::of(sources)))
+    let mut known = KnownFiles::of(sources);
+    expired.into_iter().for_each(|time| known.forget_indexes_until(time));
+    Ok((position, known))
 }
 
 /// Reads the files side by side. If several are new, each is read once more, to look for the rows of the others.
@@ -170,6 +180,7 @@ async fn register(
     files: &mut [CheckedFile],
     mut position: Position,
     mut known: KnownFiles,
+    expired: Option<Time>,
     may_overlap: bool,
 ) -> Result<(Position, Vec<Part>, KnownFiles)> {
     let mut waiting_since = None;
@@ -186,7 +197,7 @@ async fn register(
                 continue;
             }
             let earlier = known;
-            (position, known) = known_files(client, position).await?;
+            (position, known) = known_files(client, position, expired).await?;
             if !known.has_same_versions(&earlier) {
                 block_in_place(|| search_again(files, &known, &ProgressBar::hidden()))?;
             } else if is_due && waiting_since.get_or_insert_with(begin_wait).elapsed() < RIVAL_PATIENCE {
@@ -200,7 +211,7 @@ async fn register(
             let record = ImportedFiles { based_on: position, files: changes.iter().cloned().collect() };
             known.update(changes);
             let expected = known;
-            (position, known) = known_files(client, client.note_files(&record).await?).await?;
+            (position, known) = known_files(client, client.note_files(&record).await?, expired).await?;
             if !known.has_same_versions(&expected) {
                 // Comparing samples would be quicker, but those of a large file and a small one seldom meet.
                 if known.changed_since(&expected).next().is_some() {

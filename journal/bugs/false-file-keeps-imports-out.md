@@ -1,0 +1,25 @@
+# A writer that declares a false file keeps other imports out, and can fill the store
+
+## How it showed
+
+`false_file_keeps_imports_out` declares a file whose times meet all others, and never stores its index. Another token's import of a sound file then exits 1. The same writer stores 20 indexes of files that have sent no row, and all are taken.
+
+## Cause
+
+It came with [the index](rows-from-the-middle-count-twice.md). A missing index must be a refusal, or an overlap would get in unnoticed, and nothing shows whether a declared file exists.
+An honest file does the same if it has stray dates, and both it and its index are gone. Uploads of segments are charged to the token's rate, but nothing bounds their sum, and trimming does not reach them.
+
+## What was tried
+
+No cure was built. Passing over a file that has sent no row would let two racing importers both in, and a false one need only send a row. Bounding an index by the rows that its source has had fails too, since a writer can close any ids, as the script does.
+A fixed quota would stop honest imports one day.
+
+The way out works: an admin takes the source over, and declares its file without an index. The script's `--control` does that, and the import then goes in. Rubbish must be deleted from the store by hand.
+
+## Test
+
+The script, which is expected to fail.
+
+## Cost
+
+None, since nothing changed. No row is lost or counted twice, `--anyway` still imports, and feeds and the API are not kept out.

@@ -1,0 +1,24 @@
+# The index of an imported file is kept after its calls have left the window
+
+## How it showed
+
+`indexes_outlast_the_window` imports four files, each ten windows after the last. The graph then has the calls of one, and the store the indexes of four. Every backup copies them.
+
+## Cause
+
+It came with [the index](rows-from-the-middle-count-twice.md), which nothing deletes. Without a window it is needed for good.
+
+## What was tried
+
+Importers no longer read or store the index of a file whose calls have all left the window, so such an index may be deleted, by hand or by a rule of the bucket's. Deleting one that is needed causes a refusal, and never a wrong count.
+
+A collector was not built, though one is possible. Only the leader knows each file's times, and a key does not hold them. A file that grows keeps its keys, so a collector could delete the index that had just replaced an old one.
+Keys with the file's latest time in them would settle both, but growth would then leave orphans in a cluster without a window.
+
+## Test
+
+The script, which is expected to fail. `the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_window`, in `api`, shows that deleting is safe.
+
+## Cost
+
+Four bytes for each imported row, in the store and in every backup.
