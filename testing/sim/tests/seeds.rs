@@ -98,6 +98,11 @@ fn a_feed_is_resumed_with_no_gap_though_its_replica_was_lost_meanwhile() {
 }
 
 #[test]
+fn a_feed_tells_the_brief_crossings_that_only_another_replica_has_shown() {
+    passes(Scenario::BriefCrossing, 30, &["brief crossings told"]);
+}
+
+#[test]
 fn no_reader_goes_back_to_a_replica_that_lags() {
     passes(Scenario::LaggingReplica, 100, &["reads beside a lagging replica"]);
 }

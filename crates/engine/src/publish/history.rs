@@ -2,12 +2,13 @@
 //!
 //! A superstep only appends them to a buffer, while it has them in hand anyway. Looking for crossings of a threshold is
 //! left to whoever asks. A row in which only ids changed cannot cross one, and most rows are such,
-//! so they are left out.
+//! so they are left out, or with several replicas left to `relabellings.rs`.
 //!
 //! The history is published with its table, so it holds completed supersteps and nothing else.
 //! It starts anew with each table, and forgets its oldest supersteps when it is full; an answer says what it covers.
 
-use std::ops::Bound::{Excluded, Included};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
@@ -16,12 +17,13 @@ use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Row, Schema};
 
+use super::relabellings::Relabellings;
 use super::seal::ensure_whole;
 use super::{Layout, Stamp};
 use crate::Limits;
 
 /// What it takes to keep a superstep, besides its changes.
-const ENTRY_BYTES: usize = 200;
+pub(super) const ENTRY_BYTES: usize = 200;
 /// With several replicas a history reaches back over this many meetings, so that a feed can change replica.
 pub(crate) const HISTORY_MEETINGS: usize = 3;
 /// For that it may grow to this many times its usual size.
@@ -84,6 +86,7 @@ pub(crate) struct History {
     meetings: [Superstep; HISTORY_MEETINGS],
     present: Changes,
     present_bytes: usize,
+    relabellings: Relabellings,
 }
 
 /// For each program, a run of: an id, the packed row before, and the packed row after.
@@ -101,6 +104,7 @@ impl History {
             meetings: [0; HISTORY_MEETINGS],
             present: vec![Vec::new(); layout.schemas.len()],
             present_bytes: 0,
+            relabellings: Relabellings::new(layout.schemas.len(), layout.epoch.settings.limits.history_bytes_max),
         }
     }
 
@@ -109,11 +113,16 @@ impl History {
     pub(crate) fn note(&mut self, id: VertexId, program: usize, before: &[u8], after: &[u8]) {
         let has_room = self.complete_after.is_some() && self.present_bytes <= self.bytes_max();
         let is_homed = self.layout.epoch.homes().of(id) == self.rank;
-        if has_room && is_homed && changes_level(&self.layout.schemas[program], before, after) {
+        if !has_room || !is_homed {
+            return;
+        }
+        if changes_level(&self.layout.schemas[program], before, after) {
             for part in [&id.to_le_bytes(), before, after] {
                 self.present[program].extend_from_slice(part);
                 self.present_bytes += part.len();
             }
+        } else if self.layout.epoch.replicas > 1 && before != after {
+            self.relabellings.note(id, program, before);
         }
     }
 
@@ -125,6 +134,7 @@ impl History {
         }
         self.complete_after.get_or_insert(stamp.superstep);
         self.note_end(stamp);
+        self.relabellings.close(stamp.superstep);
         if self.present_bytes > 0 {
             let runs = self.present.iter_mut().map(|run| Box::<[u8]>::from(std::mem::take(run)).into());
             let changes: Changes = runs.collect();
@@ -179,6 +189,39 @@ impl History {
         let first = self.ends.range(..=after).next_back().map_or(after, |(&superstep, _)| superstep);
         found.ends = self.ends.range(first..=found.through).map(|(_, &end)| end).collect();
         Some(found)
+    }
+
+    /// Each row as its superstep had it: as the next change found it, or else as it is at `present`. `None` unless every
+    /// change since then is known, which takes several replicas.
+    pub(super) fn past_rows(
+        &self,
+        program: usize,
+        wanted: &[(Superstep, VertexId)],
+        present: impl Fn(VertexId) -> Row,
+    ) -> Option<Vec<Row>> {
+        let (schema, after) = (self.layout.schemas.get(program)?, wanted.iter().map(|it| it.0).min()?);
+        if self.layout.epoch.replicas == 1 || after < self.complete_after? {
+            return None;
+        }
+        let changes = self.past.range((Excluded(after), Unbounded)).map(|(&superstep, (stamp, changes, seal))| {
+            ensure_whole(seal_of(superstep, stamp, changes) == *seal);
+            (superstep, &changes[program][..], 2)
+        });
+        let relabellings = self.relabellings.after(after, program)?.map(|(superstep, run)| (superstep, run, 1));
+        let (ids, mut rows_before) = (BTreeSet::from_iter(wanted.iter().map(|it| it.1)), BTreeMap::new());
+        for (superstep, run, rows_each) in changes.chain(relabellings) {
+            let items = run.chunks(size_of::<VertexId>() + rows_each * schema.row_bytes());
+            for (id, rows) in items.filter_map(<[u8]>::split_first_chunk) {
+                if let Some(&id) = ids.get(&VertexId::from_le_bytes(*id)) {
+                    rows_before.entry((id, superstep)).or_insert_with(|| schema.unpack(rows));
+                }
+            }
+        }
+        let row = |&(superstep, id): &(Superstep, VertexId)| {
+            let mut later = rows_before.range((Excluded((id, superstep)), Included((id, Superstep::MAX))));
+            later.next().map_or_else(|| present(id), |(_, &row)| row)
+        };
+        Some(wanted.iter().map(row).collect())
     }
 
     fn limits(&self) -> &Limits {
@@ -313,6 +356,18 @@ mod tests {
         assert_eq!(outline(&found), (3, 5, 200));
         assert_eq!(Vec::from_iter(found.ends.iter().map(|end| end.cutoff)), [3, 4, 5]);
         assert_eq!(outline(&ask(&history_among(2, &[400, 400, 400, 400], limits), 1)), (4, 5, 400));
+    }
+
+    #[test]
+    fn a_past_row_has_the_ids_that_it_had_then_or_is_not_given() {
+        let past = |bytes_max, wanted: &[_]| {
+            let history = history_among(2, &[0, 1], Limits { history_bytes_max: bytes_max, ..Limits::default() });
+            let rows = history.past_rows(0, wanted, |_| tidewater_programs::row([7, 7]))?;
+            Some(Vec::from_iter(rows.iter().map(|row| (row[0], row[1]))))
+        };
+        assert_eq!(past(1 << 20, &[(1, 0), (2, 0), (2, 9), (3, 9)]), Some(vec![(5, 0), (4, 0), (5, 0), (7, 7)]));
+        assert_eq!(past(1 << 20, &[(0, 9)]), None);
+        assert_eq!([1, 2].map(|superstep| past(15_000, &[(superstep, 9)])), [None, Some(vec![(5, 0)])]);
     }
 
     #[test]

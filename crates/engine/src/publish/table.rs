@@ -10,7 +10,7 @@ use rpds::RedBlackTreeMapSync;
 use tidewater_graph::{CheckedIndex, IdIndex, PREFETCH_BATCH, Pages, Slot, prefetch_all};
 use tidewater_model::format::FormatError;
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Rank, VertexId};
+use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Row, Schema};
 
 use super::digest::RunningDigest;
@@ -92,6 +92,12 @@ impl Table {
 
     pub(crate) fn get(&self, id: VertexId) -> Option<VertexResult> {
         self.index.find(id).map(|slot| self.result(slot))
+    }
+
+    /// The rows that vertices of this home had in recent supersteps. `None` if those are no longer known.
+    pub(crate) fn past_rows(&self, program: usize, wanted: &[(Superstep, VertexId)]) -> Option<Vec<Row>> {
+        let vacant = self.layout.schemas.get(program)?.vacant_row();
+        self.history.past_rows(program, wanted, |id| self.get(id).map_or(vacant, |result| result.rows[program]))
     }
 
     /// The slots in use, from `first` upwards. Those that are passed over are checked too, and so is each id, since a

@@ -2,7 +2,10 @@
 //!
 //! A feed's place is a superstep, whose number names its replica and its cutoff. `trail.rs` has what makes a change of
 //! replica seamless. A feed that is resumed reads that back from its replica's history, so any gateway can take over.
-//! The gateway that it had before needs no history, since it has kept the trail.
+//! The gateway that it had before needs no history, since it has kept the trail. `other_replicas.rs` adds to each run
+//! what crossed and came back unseen by its replica.
+
+mod other_replicas;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tidewater_model::{Position, Superstep};
 
+use self::other_replicas::Bookmark;
 use super::selector::LAG_MAX;
 use super::trail::{LeftTrail, Trail};
 use super::view::{ReplicaView, View};
@@ -34,6 +38,8 @@ pub struct Feed {
     told: Superstep,
     /// What led there, and the layout that it was last read under. `None` until it has been read back.
     trail: Option<(Trail, Arc<Layout>)>,
+    /// Its places in the other replicas.
+    bookmarks: Vec<Bookmark>,
     /// Since when it has been unable both to go on and to change replica, and when it last tried.
     stuck: Option<(Duration, Duration)>,
 }
@@ -58,7 +64,14 @@ impl Feed {
         after: Superstep,
         threshold: impl Fn(&Layout) -> Result<Threshold, ReadError> + Send + Sync + 'static,
     ) -> Self {
-        Self { reader: reader.clone(), threshold: Box::new(threshold), told: after, trail: None, stuck: None }
+        Self {
+            reader: reader.clone(),
+            threshold: Box::new(threshold),
+            told: after,
+            trail: None,
+            bookmarks: Vec::new(),
+            stuck: None,
+        }
     }
 
     /// The superstep that the last run ended with.
@@ -107,17 +120,18 @@ impl Feed {
             let threshold = |layout: &Layout| (self.threshold)(layout).ok();
             self.trail = self.reader.0.left_trails.take(self.told, self.cutoff_of(self.told), threshold);
         }
-        let (run, layout) = loop {
+        let ((run, layout), has_moved) = loop {
             match race(self.reason_to_leave(own).map(Ok), self.follow(own, wanted)).await? {
                 Step::Recalled(run, layout) => {
                     let trail = Trail::of(&run, (self.threshold)(&layout)?.column, self.cutoff_of(self.told));
                     self.trail = Some((trail, layout));
                 }
-                Step::Advanced(run, layout) => break (run, layout),
-                Step::Forgotten => break self.leave(None).await?,
-                Step::Failed => break self.leave(Some(own)).await?,
+                Step::Advanced(run, layout) => break ((run, layout), false),
+                Step::Forgotten => break (self.leave(None).await?, true),
+                Step::Failed => break (self.leave(Some(own)).await?, true),
             }
         };
+        let run = self.with_other_replicas(run, &layout, has_moved).await?;
         let column = (self.threshold)(&layout)?.column;
         let mut trail = match self.trail.take() {
             Some((trail, _)) if run.after <= self.told => trail,
@@ -269,11 +283,20 @@ impl Feed {
     }
 
     async fn page(&self, replica: &ReplicaView, after: Superstep) -> Result<Crossings, ReadError> {
+        self.page_within(replica, after, SEARCH_LIMIT).await
+    }
+
+    async fn page_within(
+        &self,
+        replica: &ReplicaView,
+        after: Superstep,
+        limit: Duration,
+    ) -> Result<Crossings, ReadError> {
         let request =
             to_worker::Crossings { proof: replica.proof(), threshold: (self.threshold)(replica.layout())?, after };
         let epoch = &replica.layout().epoch;
         let homes = epoch.addresses(0..epoch.members.len());
-        let asking = ask_all(&self.reader.0.host, &homes, &request, SEARCH_LIMIT);
+        let asking = ask_all(&self.reader.0.host, &homes, &request, limit);
         let answers = race(asking, self.view().epoch_after(epoch).map(|()| Vec::new())).await;
         let answers: Option<_> = answers.into_iter().map(Option::flatten).collect();
         let run = answers.and_then(Crossings::merge).ok_or(ReadError::Unavailable)?;

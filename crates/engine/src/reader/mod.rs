@@ -12,6 +12,7 @@ mod cluster_clock;
 mod common_floor;
 mod comparison;
 mod feed;
+mod interleaving;
 mod pin;
 mod replica;
 mod selector;

@@ -142,7 +142,7 @@ impl LeftTrails {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use tidewater_programs::row;
 
     use super::*;
@@ -151,7 +151,7 @@ mod tests {
     const THRESHOLD: Threshold = Threshold { program: 0, column: 0, value: 5 };
 
     /// What a replica sees that ends supersteps at these cutoffs, if vertex `id` has `values[id][cutoff]`.
-    fn run(values: &[&[u64]], cutoffs: &[Position]) -> Crossings {
+    pub(in crate::reader) fn run(values: &[&[u64]], cutoffs: &[Position]) -> Crossings {
         let stamp = |cutoff| Stamp { superstep: cutoff, cutoff, ..Stamp::default() };
         let mut crossings = Vec::new();
         for (pair, (values, id)) in itertools::iproduct!(cutoffs.windows(2), values.iter().zip(0..)) {

@@ -40,6 +40,23 @@ pub(super) fn told(cluster: &Cluster) -> Verdict {
     Ok(())
 }
 
+/// Every crossing from one superstep to the next, whichever replicas they are of, has been told since this one. That
+/// holds while every replica keeps up and answers.
+pub(crate) fn told_of_every_replica(cluster: &Cluster, since: Superstep) -> Verdict {
+    let Some(followed) = cluster.history.feed.lock().clone() else { return Ok(()) };
+    let mut client = Client { followed: &followed, oracle: Oracle::new(cluster), across: BTreeSet::new(), cutoff: 0 };
+    let mut due = 0;
+    for (&superstep, &cutoff) in declared_cutoffs(cluster).range(since..=followed.told()) {
+        let across = client.truly_across(cutoff)?;
+        due += if superstep > since { across.symmetric_difference(&client.across).count() } else { 0 };
+        client.across = across;
+    }
+    let crossings = followed.runs.iter().flat_map(|run| &run.crossings);
+    let told = crossings.filter(|crossing| crossing.stamp.superstep > since).count();
+    require!("told", told == due, "the replicas showed {due} crossings after {since}, and {told} were told");
+    Ok(())
+}
+
 fn declared_cutoffs(cluster: &Cluster) -> BTreeMap<Superstep, Position> {
     let mut state = tidewater_engine::ControlState::default();
     let mut cutoffs = BTreeMap::new();

@@ -1,6 +1,6 @@
 //! One small check for each promise, judging the clients' history against the logs and a one-machine reference.
 
-mod feed;
+pub(crate) mod feed;
 mod liveness;
 mod oracle;
 mod promises;

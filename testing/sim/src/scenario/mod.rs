@@ -265,6 +265,8 @@ pub enum Scenario {
     ForgottenSupersteps,
     /// A record is skipped though a replica is down, which follows the skip when it returns
     SkipWithoutAReplica,
+    /// A feed tells what crosses and comes back between two supersteps of its replica, if another has shown it
+    BriefCrossing,
 }
 
 impl Scenario {
@@ -294,6 +296,7 @@ impl Scenario {
             Self::OrphanedFeed => feeds::orphaned_feed(load).await,
             Self::CutOffFeed => feeds::cut_off_feed(load).await,
             Self::TrailingFeed => feeds::trailing_feed(load).await,
+            Self::BriefCrossing => feeds::brief_crossing(load).await,
             Self::ResumedFeed => feeds::resumed_feed(load).await,
             Self::FaultInEach => replicas::fault_in_each(load).await,
             Self::ExposedPlacement => replicas::exposed_placement(load).await,
@@ -407,6 +410,7 @@ impl Scenario {
             Self::Storm => pick(rng, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => rng.usize(1..=3),
             Self::SwitchingFeed | Self::TrailingFeed | Self::ResumedFeed | Self::FaultInEach => rng.usize(2..=3),
+            Self::BriefCrossing => rng.usize(1..=3),
             Self::TakingTurns | Self::Promotion | Self::DifferingReplica | Self::AbandonedReplica => rng.usize(1..=3),
             Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed | Self::CutOffFeed => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
@@ -437,6 +441,10 @@ impl Scenario {
         if matches!(self, Self::TrailingFeed | Self::ResumedFeed | Self::OrphanedFeed | Self::CutOffFeed) {
             // Some programs have no column that a feed could watch.
             settings.programs = vec!["pagerank:rounds=2".into()];
+        }
+        if self == Self::BriefCrossing {
+            // The rows of the second have ids, which must be those of their own superstep.
+            settings.programs = vec![pick(rng, ["pagerank:rounds=2", "fraud"]).into()];
         }
         match self {
             Self::WrongClock | Self::FullWindow => settings.window = Some(pick(rng, [5, 30, 200])),
@@ -486,7 +494,7 @@ impl Scenario {
                 (settings.limits.control_records_kept, settings.window) = (pick(rng, [20, 1_000_000]), None);
                 setup.replicas = if self == Self::FailingShadow { pick(rng, [2, 3]) } else { pick(rng, [1, 2, 2, 3]) };
             }
-            Self::SwitchingFeed | Self::ResumedFeed => {
+            Self::SwitchingFeed | Self::ResumedFeed | Self::BriefCrossing => {
                 // With the least waves a replica could not keep up with these writes, and a full run leaves a gap.
                 settings.limits = Limits { page_items_max: settings.limits.page_items_max, ..Limits::default() };
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)

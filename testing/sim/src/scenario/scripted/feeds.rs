@@ -9,6 +9,7 @@ use tidewater_engine::{ControlState, Feed, Wanted};
 
 use super::replicas::{FEED_LATENESS_MAX, keep_writing};
 use super::{A_WHILE, warm_up};
+use crate::checks::feed::told_of_every_replica;
 use crate::checks::{Verdict, Violation, progress, recovery, require};
 use crate::client::{self, Question};
 use crate::cluster::GATEWAYS;
@@ -79,6 +80,32 @@ pub(crate) async fn resumed_feed(load: &Load) -> Verdict {
     let writes = keep_writing(load, Duration::from_millis(10)).map(|never| match never {});
     let run = async { select(pin!(resuming), pin!(writes)).await.factor_first().0 };
     Fault::between(workers, workers, Effect::Delay(2)).during(cluster, run).await?;
+    recovery(load).await
+}
+
+/// Amid many writes, each replica in turn gets no updates for too short a time to be left, and then takes them all in one
+/// superstep. The feed tells what the others have shown meanwhile.
+pub(crate) async fn brief_crossing(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let (mut feed, _) = open_at_the_present(load).await?;
+    let (since, replicas) = (feed.told(), cluster.setup.lock().replicas);
+    let pausing = async {
+        for replica in (0..replicas).cycle().take(6) {
+            let pause = Fault::between(Parties::nodes(cluster.workers_of(replica)), Parties::UPDATES, Effect::Hold);
+            pause.during(cluster, world.sleep(PAUSE * 4)).await;
+            world.sleep(PAUSE * 6).await;
+        }
+    };
+    let following = async {
+        loop {
+            _ = follower::advance(cluster, &mut feed).await;
+            world.sleep(PAUSE).await;
+        }
+    };
+    let busy =
+        async { select(pin!(following), pin!(keep_writing(load, Duration::from_millis(10)))).await.factor_first().0 };
+    select(pin!(pausing), pin!(busy)).await;
+    told_of_every_replica(cluster, since)?;
     recovery(load).await
 }
 

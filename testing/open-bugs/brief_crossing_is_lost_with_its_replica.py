@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""With two replicas, a score that crosses a threshold and comes back is shown by a read, but a feed of alerts tells neither of it nor of a gap.
+"""With two replicas, a feed of alerts tells neither of a brief crossing nor of a gap, if the only replica that showed it fails before the feed has read it.
 
-One replica is paused meanwhile, and takes the flag and its removal in one superstep. The feed is opened afterwards, at a place in that
-replica, so the length of the pause does not matter. With --control nothing is paused.
+One replica is paused meanwhile, and takes the flag and its removal in one superstep. Then the other, which showed the flag, is frozen,
+and the feed is opened at a place in the first. With --control it is not frozen.
 """
 import itertools
 from by_hand import *
@@ -36,7 +36,7 @@ with ByHand(workers=1, replicas=2, engine='programs = ["fraud"]') as cluster:
         cluster.await_running(replicas=2, limit_s=180)
         place = mark("flag", brief + 1)["superstep"]
         replica = place % 10
-        IS_CONTROL or cluster.processes[str(replica)].send_signal(signal.SIGSTOP)
+        cluster.processes[str(replica)].send_signal(signal.SIGSTOP)
         shown = mark("flag", brief)
         assert shown["score"] == 1000, shown
         mark("unflag", brief)
@@ -44,7 +44,9 @@ with ByHand(workers=1, replicas=2, engine='programs = ["fraud"]') as cluster:
         cluster.processes[str(replica)].send_signal(signal.SIGCONT)
         assert until(lambda: has_caught_up(replica, last["cutoff"]), 180), cluster.health()
 
+        IS_CONTROL or cluster.processes[str(1 - replica)].send_signal(signal.SIGSTOP)
         events = events_until_told(place, brief + 2)
+        cluster.processes[str(1 - replica)].send_signal(signal.SIGCONT)
         if events and events[-1]["type"] != "gap":
             if not any(alert["id"] == brief for event in events for alert in event.get("alerts", [])):
                 verdict(True, f"superstep {shown['superstep']} showed a score of 1000, and a feed went from {place} to {events[-1]['superstep']} with no word of it")
