@@ -32,9 +32,11 @@ async fn a_subscriber_whose_id_is_spoilt_is_never_denied() {
     apply(&cluster, "b", &[Change::Flag(OTHER)]).await;
     // An index keeps these side by side in five bytes each, in either order.
     let packed = |ids: [u64; 2]| Vec::from_iter(ids.iter().flat_map(|id| id.to_le_bytes().into_iter().take(5)));
+    // By two bits, which leaves it to the index's sums. Wrong parity in the graph's own index could also end the worker
+    // between these two, when the second would find no process.
     let harm = || {
-        spoil(&cluster, "worker-0", &packed([OTHER, FLAGGED]), &packed([OTHER, FLAGGED ^ 1]));
-        spoil(&cluster, "worker-0", &packed([FLAGGED, OTHER]), &packed([FLAGGED ^ 1, OTHER]));
+        spoil(&cluster, "worker-0", &packed([OTHER, FLAGGED]), &packed([OTHER, FLAGGED ^ 0b11]));
+        spoil(&cluster, "worker-0", &packed([FLAGGED, OTHER]), &packed([FLAGGED ^ 0b11, OTHER]));
     };
     assert_always_answered_rightly(&cluster, harm).await;
 }
@@ -48,13 +50,13 @@ async fn start_with_an_edge(checkpoint_interval: &str) -> Cluster {
 }
 
 /// An edge at the caller's end, whose neighbour has slot 1.
-fn packed_edge(weight: u64, minute: u32) -> [u8; 8] {
-    (u64::from(minute) << 38 | 1 << 11 | weight << 6).to_le_bytes()
+fn packed_edge(weight: u64) -> [u8; 8] {
+    (u64::from(MINUTE) << 38 | 1 << 11 | weight << 6).to_le_bytes()
 }
 
-/// By two bits that cancel in the list's parity, so that it is left to the seals.
+/// By two bits of its weight that cancel in the list's parity, so that it is left to the seals.
 fn spoil_edge(cluster: &Cluster) {
-    spoil(cluster, "worker-0", &packed_edge(29, MINUTE), &packed_edge(28, MINUTE ^ 1));
+    spoil(cluster, "worker-0", &packed_edge(29), &packed_edge(29 ^ 0b101));
 }
 
 #[tokio::test]
@@ -68,7 +70,7 @@ async fn an_edge_of_which_a_bit_has_changed_is_never_computed_with() {
     // A slow machine may cause a recovery first, and then the harm is done again.
     eventually("the worker to notice", async || {
         let turn = turns.next().unwrap();
-        spoil(&cluster, "worker-0", &packed_edge(17, MINUTE), &packed_edge(1, MINUTE));
+        spoil(&cluster, "worker-0", &packed_edge(17), &packed_edge(1));
         // The caller's flag goes and comes back, so that it is computed again from all its edges.
         apply(&cluster, &format!("gone-{turn}"), &[Change::Unflag(1)]).await;
         apply(&cluster, &format!("back-{turn}"), &[Change::Flag(1)]).await;
