@@ -22,6 +22,9 @@ Each container now keeps parity beside what it holds, and checks it in the acces
 | An id, a bucket of an index, and a program's value, outcome, margin or count of triangles | One bit each |
 | A place, 32 slots' flags or bits of a set, a slot's number before a compaction, a total, a tally's key and amount, a group's key, its members, an entry of a history, a source's name, each end of a run of its ids, and stream time | A byte each |
 
+A review found three things that this had left out, and they now have parity too: the widths in which a page of values is packed, each worker's own copy of stream time, and the leader's position in the log.
+Checking the widths at every reading took up to a tenth more CPU, so they are checked once in each superstep, after it has computed and before it commits.
+
 A key is checked whenever it is compared or hashed, so a map does not deny one that has changed. Wrong parity ends the process, as a broken seal of a result does. The scrub reads the graph through the same accessors.
 Programs' values have no scrub: one that nobody reads is in no result.
 
@@ -40,12 +43,16 @@ The rest stays open, and `two_spoilt_bits_cancel` shows its first part.
 `an_edge_of_which_a_bit_has_changed_is_never_computed_with` plays the scene above on a real worker, and got 59 from a binary without the fix. With one bit of the name in place of two, `two_spoilt_bits_cancel` exits 1 without the fix and 0 with it.
 Each container has a unit test that changes bits in it, and all 14 failed with the check switched off.
 
-The older tests that spoil an edge in a real worker now change two bits that cancel, and those of `index/checked.rs` keep the parity right, so that they still try the seals and the sums.
+`a_page_whose_layout_has_changed_is_neither_packed_again_nor_outlasts_a_superstep`, `a_stream_time_that_has_changed_dates_no_call` and `a_position_that_has_changed_in_memory_is_no_cutoff` failed before those three had theirs.
+
+The older tests that spoil an edge's weight or an id in a real worker now change two bits of it that cancel, and those of `index/checked.rs` keep the parity right, so that they still try the seals and the sums.
 
 ## Cost
 
 These are from builds with the tests' profile, on a busy machine. In the simulator, CPU time rose by 5% for the calm scenario, 8% for hubs, 10% for programs that converge, and 2% for the ageing test.
 A whole run of `tidewater bench --workers 2 --subscribers 200000 --bulk --rate 5000 --duration 5` took 31 seconds of user time where it had taken 27.5, twice each, and placement made about a third fewer moves in that time. No release build was measured.
+Placement is paced by the time that its steps take, so it gets as far, but later: with `--settle 90` it settled in 11 seconds twice, where it had taken 9 and 10, at a cut of 7.5% and 7.8% against 8.1% and 7.4%. The workers then took 98 and 100 bytes an edge, where they had taken 95.
+All these figures are from before the review's three additions.
 
 By the layout, a slot takes about a byte more for each kind of list that it has, one for its place, and a bit for each round of each program, both in values and in margins. A group takes nine bytes more, and a source eight.
-Those runs were too noisy to show it. The estimates of a compacted copy and of a loaded graph have risen by four and two bytes a slot. No format has changed.
+The estimates of a compacted copy and of a loaded graph have risen by four and two bytes a slot. No format has changed.

@@ -42,8 +42,9 @@ pub struct Graph {
     owned: Bits,
     marks: Marks,
     adjacency: Adjacency,
-    /// It is not saved: the settings have the window, and the sequencer has stream time.
-    clock: Clock,
+    /// These are not saved: the settings have the window, and the sequencer has stream time.
+    window: Option<Window>,
+    now: Checked<Time>,
     /// What the last delta that was replayed says that its [seal](Counts::seal) is, until that has been checked.
     expected_seal: Option<u64>,
 }
@@ -243,7 +244,7 @@ impl Graph {
     /// down: to the minute, or with a window to the earliest time at which the latest call would have had the same end.
     pub fn edge(&self, slot: Slot, neighbour: Neighbour) -> Option<Edge> {
         let (src, made) = (self.id(slot), neighbour.edges.made);
-        self.clock.latest(src, made).map(|time| Edge {
+        self.clock().latest(src, made).map(|time| Edge {
             src,
             dst: self.id(neighbour.other),
             weight: made.weight(),
@@ -340,11 +341,11 @@ impl Graph {
 
     #[inline]
     pub(crate) fn clock(&self) -> Clock {
-        self.clock
+        Clock { window: self.window, now: self.now.get() }
     }
 
     pub(crate) fn set_clock(&mut self, clock: Clock) {
-        self.clock = clock;
+        (self.window, self.now) = (clock.window, Checked::new(clock.now));
     }
 
     pub(crate) fn reserve(&mut self, count: usize) {
@@ -473,10 +474,8 @@ impl Graph {
         let vertices =
             old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize].get() });
         let marks = self.marks.renumbered(&new_slots);
-        (
-            Self { clock: self.clock, ..Self::assemble(self.rank, vertices, 0..owned_count as Slot, marks, adjacency) },
-            old_slots,
-        )
+        let copy = Self::assemble(self.rank, vertices, 0..owned_count as Slot, marks, adjacency);
+        (Self { window: self.window, now: self.now, ..copy }, old_slots)
     }
 
     pub(crate) fn assemble(
@@ -497,8 +496,23 @@ impl Graph {
             owned: owned_bits,
             marks,
             adjacency,
-            clock: Clock::default(),
+            window: None,
+            now: Checked::default(),
             expected_seal: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::parity::tests::{flip, is_noticed};
+
+    #[test]
+    fn a_stream_time_that_has_changed_dates_no_call() {
+        let mut graph = Graph::new(0);
+        graph.set_clock(Clock { window: Some(Window::new(700)), now: 1_000 });
+        flip(std::slice::from_mut(&mut graph.now), 12);
+        assert!(is_noticed(|| graph.clock()));
     }
 }

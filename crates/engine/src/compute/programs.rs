@@ -135,6 +135,8 @@ impl Programs {
 
     /// Moves about an instalment's worth of values to their new slots, which takes some milliseconds. The partition
     /// must have been committed. Returns whether none are left.
+    ///
+    /// It also checks the parity of how values are packed, so every superstep calls it before its results count.
     pub fn continue_compaction(&mut self, partition: &Partition, limits: &Limits) -> bool {
         let mut budget = limits.instalment_bytes_max.div_ceil(size_of::<u64>());
         self.common.iter_mut().for_each(|common| common.continue_compaction(partition, &mut budget));

@@ -8,7 +8,9 @@
 //! Growing and widening copy one page, so neither costs more in a larger partition. After a compaction too, the items
 //! are moved a few pages at a time. Until its page is reached, a slot is read and written under its old number.
 //!
-//! Each item is followed by a bit of parity, which is checked whenever the item is read or replaced.
+//! Each item is followed by a bit of parity, which is checked whenever the item is read or replaced. An item that was read
+//! from the wrong bits would pass half the time, so each page's layout has parity too. Checking that at every reading
+//! would cost too much. It is checked before the page is dropped, and in each superstep before any result counts.
 
 use std::sync::Arc;
 
@@ -110,6 +112,7 @@ impl<T: Pod> SlotVec<T> {
     #[inline(never)]
     fn make_room(&mut self, number: usize, position: usize, kept: &T) {
         let old = &self.pages[number];
+        old.ensure_layout();
         let mut page = Page::blank(old.capacity.max(position + 1), &[*kept, old.masks, self.pages[0].masks]);
         if old.item_bits > 0 {
             page.fill((0..old.capacity).map(|position| old.get(position).checked()));
@@ -126,8 +129,10 @@ impl<T: Pod> SlotVec<T> {
     }
 
     /// Moves pages of items to their new slots, and takes their number from `budget`, until none or nothing is left.
-    /// Only the slots that `is_kept` keep theirs.
+    /// Only the slots that `is_kept` keep theirs. First it checks every page's layout, even with nothing to move.
     pub(super) fn continue_compaction(&mut self, slot_count: Slot, is_kept: impl Fn(Slot) -> bool, budget: &mut usize) {
+        let generations = std::iter::successors(Some(&*self), |items| Some(&items.unmoved.as_ref()?.items));
+        generations.flat_map(|items| &items.pages).for_each(Page::ensure_layout);
         while let (Some(unmoved), 1..) = (&self.unmoved, *budget) {
             let (old, first) = (unmoved.items.view(), (self.pages.len() * PAGE_SLOTS) as Slot);
             let end = slot_count.min(first + PAGE_SLOTS as Slot);
@@ -201,6 +206,8 @@ struct Page<T> {
     widths: T,
     /// and each of this has those bits set.
     masks: T,
+    /// Of all the above but the bits.
+    layout_parity: u64,
 }
 
 impl<T: Pod> Page<T> {
@@ -210,7 +217,18 @@ impl<T: Pod> Page<T> {
         let masks = from_words(|index| ((1_u128 << word(&widths, index)) - 1) as u64);
         let item_bits: usize = (0..words::count::<T>()).map(|index| word(&widths, index) as usize).sum();
         let (capacity, stride) = (count.next_power_of_two(), item_bits + item_bits.min(1));
-        Self { bits: zeroed_vec(capacity * stride / WORD_BITS + 2).into(), capacity, item_bits, stride, widths, masks }
+        let bits = zeroed_vec(capacity * stride / WORD_BITS + 2).into();
+        let page = Self { bits, capacity, item_bits, stride, widths, masks, layout_parity: 0 };
+        Self { layout_parity: page.folded_layout(), ..page }
+    }
+
+    fn folded_layout(&self) -> u64 {
+        let sizes = (self.capacity ^ self.item_bits ^ self.stride) as u64;
+        (0..words::count::<T>()).fold(sizes, |all, index| all ^ word(&self.widths, index) ^ word(&self.masks, index))
+    }
+
+    fn ensure_layout(&self) {
+        ensure_parity(self.folded_layout() == self.layout_parity);
     }
 
     /// Sets the first items of a blank page. Its memory is not resident until it is written, so zeros are left out.
@@ -335,6 +353,26 @@ mod tests {
             }
             flip(&mut sound.base.as_mut().unwrap().item, 70);
             assert!(is_noticed(|| sequel(&mut sound)));
+        }
+    }
+
+    #[test]
+    fn a_page_whose_layout_has_changed_is_neither_packed_again_nor_outlasts_a_superstep() {
+        let harms: [fn(&mut Page<u64>, usize); 5] = [
+            |page, bit| page.widths ^= 1 << bit,
+            |page, bit| page.masks ^= 1 << bit,
+            |page, bit| page.stride ^= 1 << bit,
+            |page, bit| page.item_bits ^= 1 << bit,
+            |page, bit| page.capacity ^= 1 << bit,
+        ];
+        for (harm, bit) in harms.into_iter().flat_map(|harm| (0..8).map(move |bit| (harm, bit))) {
+            let mut items = SlotVec::new();
+            (0..16).for_each(|slot| _ = items.set(slot, u64::from(slot)));
+            harm(&mut items.pages[0], bit);
+            assert!(is_noticed(|| items.continue_compaction(16, |_| true, &mut 0)));
+            assert!(is_noticed(|| items.set(20, u64::MAX)));
+            items.compact(&Arc::new(Renumbering::new(Vec::from_iter(0..16), 16)));
+            assert!(is_noticed(|| items.continue_compaction(16, |_| false, &mut 16)));
         }
     }
 

@@ -68,7 +68,7 @@ fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
 /// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sequencer {
-    position: Position,
+    position: Checked<Position>,
     /// Of the record at `position`, and of all records up to it.
     last_checksum: u64,
     log_checksum: u64,
@@ -85,7 +85,7 @@ pub struct Sequencer {
 
 impl Sequencer {
     pub(crate) fn position(&self) -> Position {
-        self.position
+        self.position.get()
     }
 
     pub(super) fn last_checksum(&self) -> u64 {
@@ -138,7 +138,7 @@ impl Sequencer {
 
     /// Moves on to the next record, whose bytes have this checksum.
     pub fn reach(&mut self, position: Position, checksum: u64) {
-        (self.position, self.last_checksum) = (position, checksum);
+        (self.position, self.last_checksum) = (Checked::new(position), checksum);
         self.log_checksum = running_checksum(self.log_checksum, position, checksum);
     }
 
@@ -206,7 +206,7 @@ impl Sequencer {
         apply: impl FnMut(Change),
     ) -> Option<AdmittedChunk> {
         if record.updates() > 0 {
-            self.landmark = Some(Landmark { position: self.position, checksum: self.last_checksum });
+            self.landmark = Some(Landmark { position: self.position(), checksum: self.last_checksum });
         }
         match record {
             Record::Batch(batch) => self.admit_batch(&batch, limits, apply),
@@ -237,7 +237,7 @@ impl Sequencer {
                 apply(update.change);
             }
         }
-        sources.note_skipped_marks(self.position, skipped_marks, limits.skipped_marks_max);
+        sources.note_skipped_marks(self.position.get(), skipped_marks, limits.skipped_marks_max);
     }
 
     /// `None` if every row was seen before.
@@ -248,12 +248,12 @@ impl Sequencer {
         (repeats != [seqs]).then(|| {
             self.stream_time.update(|time| time.max(chunk.latest.unwrap_or(0)));
             let chunk = chunk.without_sketch();
-            AdmittedChunk { chunk, position: self.position, repeats, horizon: Horizon::default() }
+            AdmittedChunk { chunk, position: self.position(), repeats, horizon: Horizon::default() }
         })
     }
 
     pub(crate) fn change_source(&mut self, change: SourceChange) {
-        Arc::make_mut(&mut self.sources).apply(self.position, change);
+        Arc::make_mut(&mut self.sources).apply(self.position.get(), change);
     }
 }
 
@@ -263,6 +263,15 @@ mod tests {
 
     fn chunk(seq: u64, rows: u64) -> BulkChunk {
         BulkChunk { rows, ..BulkChunk::pack(Source::new("import").unwrap(), seq, &[]).0 }
+    }
+
+    #[test]
+    #[should_panic = "has changed in memory"]
+    fn a_position_that_has_changed_in_memory_is_no_cutoff() {
+        let mut sequencer = Sequencer::default();
+        sequencer.reach(12, 0);
+        bytemuck::bytes_of_mut(&mut sequencer.position)[0] ^= 2;
+        assert_eq!(sequencer.position(), 12);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Going over the graph again and again between supersteps, to find what has changed in memory.
 //!
-//! Programs compute with the edges unchecked, and a quiet cluster may never save another base. Without this, results
-//! that a spoilt edge has made wrong would be served without end.
+//! Programs check only the edges' parity, in which bits can cancel, and a quiet cluster may never save another base.
+//! Without this, results that such an edge has made wrong would be served without end.
 
 use std::time::Duration;
 
