@@ -20,4 +20,4 @@ It also compares the id after it has fetched each batch, and before it writes it
 ## Cost
 
 One question to Kafka for each batch. It is asked while the cluster notes the batch's last records, which the batch waited for already. This was not timed.
-Any broker may answer it. By reading, one that has yet to hear that the topic was deleted, while another already serves the new one's records, would still give the old id.
+At first any broker could answer it, which left [a remainder](stale-broker-hides-a-remade-topic.md).

@@ -7,6 +7,7 @@ use tidewater_model::hash::checksum;
 
 use crate::Error;
 use crate::holes::{Finding, Holes};
+use crate::kafka::RETRY_PAUSE;
 use crate::probe::{Found, Probe};
 use crate::topic::Topic;
 
@@ -61,7 +62,15 @@ pub(crate) async fn find_change(
             _ => match holes.search(partition, offset..=offset).await? {
                 Finding::Hole(_) if holes.is_accepted(partition, offset) => break,
                 Finding::Hole(_) => return Ok(Some(Change::Removed(offset))),
-                Finding::Whole | Finding::Unknown(_) => return Ok(Some(Change::Replaced(offset))),
+                Finding::Whole if probe.has_reached(offset)? => return Ok(Some(Change::Replaced(offset))),
+                _ if topic.offsets_reaching(partition, offset + 1).await?.end <= offset => {
+                    return Ok(Some(Change::Replaced(offset)));
+                }
+                // The partition has the offset, so a consumer has met an outage, or a leader that has been replaced.
+                _ => {
+                    tracing::warn!("waiting for a broker that has offset {offset} of partition {partition}");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
             },
         }
     }

@@ -5,7 +5,7 @@
 //! stops instead.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
 use rdkafka::error::KafkaError;
-use rdkafka::message::OwnedMessage;
+use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
 use tokio::sync::watch;
@@ -26,7 +26,7 @@ use crate::figures::{PartitionFigures, unix_time};
 use crate::fingerprint::{Change, Fingerprint, find_change};
 use crate::holes::{Finding, Holes};
 use crate::inserts::{Insert, write};
-use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lost_place, next_arrivals, sift};
+use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lost_place, next_arrivals, server_of, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing};
 use crate::mapping::Flaw;
 use crate::probe::Probe;
@@ -106,12 +106,13 @@ impl<'a> Follower<'a> {
         let mut arrivals = consumer.stream();
         let mut resumed = Some(Partitions::new());
         let mut deadline = Instant::now();
+        let keep = |record: BorrowedMessage<'_>| (record.detach(), server_of(&record));
         loop {
-            let (mut records, mut is_blocked) = (Vec::new(), false);
+            let (mut served, mut is_blocked) = (Vec::new(), false);
             tokio::select! {
-                mut arrived = next_arrivals(&mut arrivals, |arrival| arrival.map(|record| record.detach())) => {
+                mut arrived = next_arrivals(&mut arrivals, |arrival| arrival.map(keep)) => {
                     let lost = arrived.extract_if(.., |arrival| arrival.as_ref().is_err_and(is_lost_place)).count();
-                    (records, is_blocked) = sift(arrived)?;
+                    (served, is_blocked) = sift(arrived)?;
                     // The library may lose its place at a damaged batch, which must be set aside before the feed resumes.
                     if lost > 0 && !is_blocked {
                         resumed = None;
@@ -131,8 +132,10 @@ impl<'a> Follower<'a> {
                 deadline = Instant::now() + SETTLE_EVERY;
             }
             if let Some(partitions) = &mut resumed {
-                self.apply(&records, &mut dead_letters, partitions).await?;
-                if is_blocked {
+                let (records, servers): (Vec<_>, BTreeSet<_>) = served.into_iter().unzip();
+                if !self.apply(&records, &servers, &mut dead_letters, partitions).await? {
+                    resumed = None;
+                } else if is_blocked {
                     self.set_unreadable_aside(&mut dead_letters, std::mem::take(partitions)).await?;
                     resumed = None;
                 } else {
@@ -169,8 +172,8 @@ impl<'a> Follower<'a> {
         let standings = self.ledger.standings(assigned.into_iter()).await?;
         self.ensure_same_topic().await?;
         let mut kept = Vec::new();
-        for &partition in standings.keys() {
-            kept.push(self.topic.offsets(partition).await?);
+        for (&partition, standing) in &standings {
+            kept.push(self.topic.offsets_reaching(partition, standing.read_below).await?);
         }
         // The topic may have been made anew while those were asked for.
         self.ensure_same_topic().await?;
@@ -253,13 +256,14 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    /// Writes each record, or sets it aside.
+    /// Writes each record, or sets it aside. Returns false, having done neither, if they must be fetched again.
     async fn apply(
         &self,
         records: &[OwnedMessage],
+        servers: &BTreeSet<i32>,
         dead_letters: &mut DeadLetters<'_>,
         partitions: &mut Partitions,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let sources =
             BTreeMap::from_iter(partitions.keys().map(|&partition| (partition, self.ledger.calls(partition))));
         let mut inserts = Vec::new();
@@ -281,8 +285,12 @@ impl<'a> Follower<'a> {
         let marks = last_records.into_iter().filter_map(|(partition, it)| Some((partition, Fingerprint::of(it)?)));
         let noted = self.ledger.note_last_records(marks.collect());
         // The library goes on in a topic that was made anew, whose calls would be applied again under its new source.
-        let checked = async { if records.is_empty() { Ok(()) } else { self.ensure_same_topic().await } };
-        try_join(noted, checked).await?;
+        let checked = async { Ok(self.topic.was_served_as(self.topic_id, servers)) };
+        match try_join(noted, checked).await?.1 {
+            Some(true) => {}
+            Some(false) => return Err(self.made_anew()),
+            None => return Ok(false),
+        }
         let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
         flawed.extend(write(self.client, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
         dead_letters.send(&flawed).await?;
@@ -293,7 +301,7 @@ impl<'a> Follower<'a> {
             let newest_call = u64::from(time).min(unix_time());
             self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.newest_call = newest_call);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Only for when every record that the consumer has delivered has been applied, the last of which are these.

@@ -224,6 +224,13 @@ pub(crate) async fn next_arrivals<C: ConsumerContext, T>(
     arrived
 }
 
+/// The id of the broker from which a record was fetched.
+#[allow(unsafe_code)]
+pub(crate) fn server_of(record: &BorrowedMessage<'_>) -> i32 {
+    // SAFETY: the record is alive.
+    unsafe { rdkafka::bindings::rd_kafka_message_broker_id(record.ptr()) }
+}
+
 /// The records that have arrived, and whether they end at a batch that cannot be unpacked. The library may have passed
 /// over that one, so whatever came after it is left out, and the consumer must be given its places anew.
 pub(crate) fn sift<T>(arrived: Vec<Result<T, KafkaError>>) -> Result<(Vec<T>, bool), KafkaError> {

@@ -3,6 +3,8 @@
 //! Kafka takes a batch that the library then cannot unpack, because it is too large or is damaged. The library reports
 //! that without naming the partition, and never says where the batch ends. A probe finds out both.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -12,12 +14,13 @@ use rdkafka::message::OwnedMessage;
 use rdkafka::{Offset, TopicPartitionList};
 use tokio::task::block_in_place;
 
-use crate::kafka::{Reports, is_lost_place, is_unreadable_batch, wait_out};
+use crate::kafka::{Reports, is_lost_place, is_unreadable_batch, server_of, wait_out};
 use crate::{Error, Kafka};
 
 pub(crate) struct Probe {
     consumer: Arc<StreamConsumer<Reports>>,
     topic: String,
+    servers: RefCell<BTreeSet<i32>>,
 }
 
 /// What comes next in a partition.
@@ -31,7 +34,7 @@ pub(crate) enum Found {
 
 impl Probe {
     pub fn new(kafka: &Kafka, topic: &str) -> Result<Self, Error> {
-        Ok(Self { consumer: kafka.probing_consumer()?, topic: topic.into() })
+        Ok(Self { consumer: kafka.probing_consumer()?, topic: topic.into(), servers: RefCell::default() })
     }
 
     /// What is at this offset, or else the first thing after it.
@@ -46,7 +49,10 @@ impl Probe {
     pub async fn next(&self) -> Result<Found, Error> {
         loop {
             match self.consumer.recv().await {
-                Ok(record) => return Ok(Found::Record(record.detach())),
+                Ok(record) => {
+                    self.servers.borrow_mut().insert(server_of(&record));
+                    return Ok(Found::Record(record.detach()));
+                }
                 Err(KafkaError::PartitionEOF(_)) => return Ok(Found::Nothing),
                 Err(error) if is_lost_place(&error) => return Ok(Found::Nothing),
                 Err(error) if is_unreadable_batch(&error) => {
@@ -56,6 +62,17 @@ impl Probe {
                 Err(error) => wait_out(error)?,
             }
         }
+    }
+
+    /// Whether it has come upon a record or a marker at this offset or beyond, in the partition where it is.
+    pub fn has_reached(&self, offset: u64) -> Result<bool, Error> {
+        let is_past = |place| matches!(place, Offset::Offset(next) if next.cast_unsigned() > offset);
+        Ok(self.consumer.position()?.elements().iter().any(|it| is_past(it.offset())))
+    }
+
+    /// The brokers that have served the records that it found.
+    pub fn servers(&self) -> BTreeSet<i32> {
+        self.servers.borrow().clone()
     }
 
     /// All the offsets of the batch that comes first from `from` on, if it cannot be unpacked.

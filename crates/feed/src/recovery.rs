@@ -14,7 +14,7 @@ use tidewater_model::{BATCH_UPDATES_MAX, Edge};
 
 use crate::dead_letters::Origin;
 use crate::inserts::{Insert, write};
-use crate::kafka::{Reports, next_arrivals, sift};
+use crate::kafka::{RETRY_PAUSE, Reports, next_arrivals, sift};
 use crate::ledger::Ledger;
 use crate::probe::{Found, Probe};
 use crate::topic::{Topic, TopicId};
@@ -195,23 +195,31 @@ impl<'a> Recovery<'a> {
 
     /// The offsets and calls of the records that a pointer stands for. What cannot be had any more is one that is no call.
     async fn follow(&self, origin: &Origin, topic: &str, last: u64) -> Result<Vec<(u64, Option<Edge>)>, Error> {
-        let nothing = vec![(origin.offset, None)];
-        let partitions = self.kafka.partitions(topic)?.unwrap_or(0);
-        let Some(first) = i64::try_from(origin.offset).ok().filter(|_| (origin.partition as usize) < partitions) else {
-            return Ok(nothing);
-        };
-        let (probe, mut calls) = (Probe::new(self.kafka, topic)?, Vec::new());
-        let mut found = probe.at(origin.partition, Offset::Offset(first)).await?;
-        while let Found::Record(record) = &found
-            && let offset = record.offset().cast_unsigned()
-            && offset <= last
-        {
-            let call = self.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis());
-            calls.push((offset, call.ok()));
-            found = if offset < last { probe.next().await? } else { Found::Nothing };
+        let (nothing, home) = (vec![(origin.offset, None)], Topic::new(self.kafka, topic)?);
+        loop {
+            let partitions = self.kafka.partitions(topic)?.unwrap_or(0);
+            let Some(first) = i64::try_from(origin.offset).ok().filter(|_| (origin.partition as usize) < partitions)
+            else {
+                return Ok(nothing);
+            };
+            let (probe, mut calls) = (Probe::new(self.kafka, topic)?, Vec::new());
+            let mut found = probe.at(origin.partition, Offset::Offset(first)).await?;
+            while let Found::Record(record) = &found
+                && let offset = record.offset().cast_unsigned()
+                && offset <= last
+            {
+                let call = self.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis());
+                calls.push((offset, call.ok()));
+                found = if offset < last { probe.next().await? } else { Found::Nothing };
+            }
+            if calls.is_empty() {
+                return Ok(nothing);
+            }
+            match home.was_served_as(origin.topic_id, &probe.servers()) {
+                Some(is_same) => return Ok(if is_same { calls } else { nothing }),
+                None => tokio::time::sleep(RETRY_PAUSE).await,
+            }
         }
-        let is_had = !calls.is_empty() && Topic::new(self.kafka, topic)?.id().await? == origin.topic_id;
-        Ok(if is_had { calls } else { nothing })
     }
 
     /// The offset in a letter from another topic of the same name would use up the id of some other call.

@@ -27,10 +27,10 @@ async fn a_feed_stops_rather_than_drop_a_call() {
     });
 }
 
-const MAPPING: &str = "--src from.number --dst to";
+pub(super) const MAPPING: &str = "--src from.number --dst to";
 
 #[track_caller]
-fn assert_stops(feed: &mut Process, words: &str) {
+pub(super) fn assert_stops(feed: &mut Process, words: &str) {
     assert_eq!(feed.wait().code(), Some(78), "a supervisor must not restart it");
     assert!(feed.output().contains(words), "{}", feed.output());
 }
