@@ -9,10 +9,12 @@ use std::time::Duration;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tidewater_host::LogError;
+use tidewater_model::Position;
 
 use super::CoordinatorError;
-use super::provenance::{RECEIPTS_MAX, last_writes};
+use super::provenance::last_writes;
 use super::witnesses::Witnesses;
+use crate::control::WaitingWrites;
 use crate::receipt::Receipt;
 use crate::{Control, ControlRecord, ControlState, Landmark};
 
@@ -159,11 +161,13 @@ async fn explain_halt(control: &Control) -> Result<bool, CoordinatorError> {
     let Some(Ok(stored)) = host.runtime.within(LOOK_LIMIT, Receipt::list_with_milestones(&*host.store)).await else {
         return Ok(false);
     };
-    let (receipts, noted) = control.read(|state| {
-        let waiting = state.waiting_writes.among(state.declared.cutoff + 1..=u64::MAX);
-        (stored.vouched_by(state), Vec::from_iter(waiting.take(RECEIPTS_MAX)))
+    // All that a leader heeds, or its halt could never be ended. A note may have come after its position was served.
+    let writes = control.read(|state| {
+        let mut receipts = WaitingWrites::default();
+        stored.vouched_by(state).iter().for_each(|receipt| receipts.note(receipt.write, 0));
+        receipts.among(0..=Position::MAX).merge(state.waiting_writes.among(0..=Position::MAX)).dedup().collect_vec()
     });
-    for write in last_writes(control, &receipts).into_iter().chain(noted).sorted().dedup() {
+    for write in writes {
         match look_up(control, write).await {
             Finding::NoAnswer => return Ok(false),
             Finding::Nothing => break,
@@ -172,4 +176,42 @@ async fn explain_halt(control: &Control) -> Result<bool, CoordinatorError> {
         }
     }
     Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use tidewater_host::MemoryCluster;
+
+    use super::*;
+    use crate::{Declaration, Epoch};
+
+    #[test]
+    fn a_loss_that_halts_a_leader_is_logged_wherever_it_is_among_the_receipts_or_the_notes() {
+        let epoch = Arc::new(Epoch { number: 1, ..Epoch::on_machines(["m"]) });
+        for (position, cutoff, is_noted) in [(10, 0, false), (190, 0, true), (10, 20, true)] {
+            let cluster = MemoryCluster::default();
+            let logged = cluster.block_on(async {
+                let control = Control::connect(&cluster.host()).await.unwrap();
+                control.propose(&ControlRecord::Claim(Arc::clone(&epoch))).await.unwrap();
+                for write in (1..=200).map(|position| Landmark::new(position, b"write")) {
+                    let payload = if write.position == position { "rival" } else { "write" };
+                    cluster.host().updates.append(payload.into()).await.unwrap();
+                    if is_noted {
+                        control.propose(&ControlRecord::Acknowledged(write)).await.unwrap();
+                    } else {
+                        let key = Receipt { cluster: epoch.cluster, write }.key();
+                        control.host().store.put(&key, Bytes::new()).await.unwrap();
+                    }
+                }
+                let declaration = Declaration { superstep: 1, cutoff, ..Declaration::default() };
+                control.propose(&ControlRecord::Declare { epoch: 1, declaration }).await.unwrap();
+                assert!(explain_halt(&control).await.unwrap());
+                control.read(|state| Vec::from_iter(state.lost_writes.open()))
+            });
+            assert_eq!(logged, [Landmark::new(position, b"write")], "at cutoff {cutoff}, noted: {is_noted}");
+        }
+    }
 }
