@@ -14,7 +14,7 @@ Both let a file be renamed. A worker makes a spare file in that folder when it s
 
 ## Test
 
-`a_disk_that_takes_no_new_object_still_notes_one_write_after_another`, and `a_worker_starts_with_a_spare_file_that_can_become_the_note_of_a_write` in `operations`. The first failed with the renaming switched off. No test fills one, since to mount it needs root.
+`a_disk_that_takes_no_new_object_still_notes_one_write_after_another`, and `a_worker_starts_with_a_spare_file_that_can_become_the_note_of_a_write` in `operations`. The first failed with the renaming switched off, and the second without the spare file. No test fills one, since to mount it needs root.
 
 ## Cost
 

@@ -22,13 +22,19 @@ The second appended its empty record in the place of a lost write, which `the_lo
 
 `control_log_goes_back_twice` shows what is left. If the same state of the control log comes back a second time, with no witness again and no write in between, the second leader finds every byte as the first did, and takes the same number.
 Only a clock could tell the two apart. A leap to the present time was weighed and not built: one wrong clock would then put the numbers beyond the leap that a restore makes, so that those went back instead.
+
+`control_log_goes_back_with_a_disk` shows that once is enough if the leader's disk goes back to the same moment: superstep 15 was followed by 5. That leader too finds every byte as the one before it did.
+To leap at every restart would help only where there had been a write in between, and would add an append to every start, so it was not built. By reading, a leader has no doubt either if the control log
+has gone back to before its first completed superstep, or if it is one of several replicas' and remembers any superstep at all.
+
 By reading, the leap is also too short if more supersteps than it leaves out were lost, and the cutoff may be too low if the update log takes no appends just then and gives an old end, or is silent for 30 s.
 
 ## Test
 
-`supersteps_never_go_back_though_no_witness_of_the_last_is_left`, in the simulator, with one replica and with two. The check's script exits with 0.
+`supersteps_never_go_back_though_no_witness_of_the_last_is_left`, in the simulator, with one replica and with two. With the doubt switched off, 26 of its 30 seeds fail. The check's script exits with 0.
 
 ## Cost
 
 A lone replica's superstep numbers leap by a million or more whenever a spare, or a worker with an empty or stale disk, becomes the leader. Such a leader appends one empty record to a Kafka log, and shows nothing until it has read that far.
+Among replicas it uses up its cutoff's numbers, so every replica's next superstep, even one for an export or a checkpoint, waits until the update log takes a record.
 No format changed.

@@ -102,7 +102,7 @@ impl Receipts {
     /// Whatever this leaves behind, the coordinator collects.
     pub(crate) async fn keep_saving(&self, control: &Control) -> Infallible {
         let replaced = ReplacedReceipts::default();
-        race(self.keep_putting(control, &replaced), replaced.keep_checking(control.host())).await
+        race(self.keep_putting(control, &replaced), replaced.keep_checking(control)).await
     }
 
     async fn keep_putting(&self, control: &Control, replaced: &ReplacedReceipts) -> Infallible {

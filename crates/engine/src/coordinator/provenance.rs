@@ -8,7 +8,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join3};
+use futures::future::{try_join, try_join_all, try_join3};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tidewater_host::{Host, LogError};
@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const GLANCE_LIMIT: Duration = Duration::from_secs(4);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// A gateway needs only its last receipt, but one that may not delete leaves them all, and a start must not wait for those.
-pub(super) const RECEIPTS_MAX: usize = 64;
+const RECEIPTS_MAX: usize = 64;
 const EXAMINATION_PAUSE: Duration = Duration::from_millis(250);
 
 /// Compares the control log with the store's milestones, if those are soon to be had. Returns whether they were.
@@ -45,13 +45,12 @@ pub(super) fn last_writes(control: &Control, receipts: &[Receipt]) -> Vec<Landma
 
 /// Logs the writes that no superstep has taken, so that gateways and leaders hold the update log to them.
 async fn note_receipts(control: &Control, receipts: &[Receipt]) -> Result<(), CoordinatorError> {
-    for write in last_writes(control, receipts) {
-        let is_news =
-            |state: &ControlState| write.position > state.declared.cutoff && !state.waiting_writes.contains(write);
-        if control.read(is_news) {
-            control.propose(&ControlRecord::Acknowledged(write)).await?;
-        }
-    }
+    let mut writes = last_writes(control, receipts);
+    control
+        .read(|state| writes.retain(|&it| it.position > state.declared.cutoff && !state.waiting_writes.contains(it)));
+    // All at once, since gateways hold many while a leader has stopped.
+    let notes = Vec::from_iter(writes.into_iter().map(ControlRecord::Acknowledged));
+    try_join_all(notes.iter().map(|note| control.propose(note))).await?;
     Ok(())
 }
 
