@@ -38,12 +38,15 @@ and the quickest would have to wait for the slowest, or else a pause would again
 ## Test
 
 `a_feed_tells_the_brief_crossings_that_only_another_replica_has_shown` runs the scenario `brief-crossing`, which counts the crossings from each replica's superstep to the next by the reference. With the reading of other replicas
-switched off, 29 seeds of 30 failed, and with it none. The audit's script told 10 crossings of 10, three times. The rest is shown by brief_crossing_is_lost_with_its_replica.py, among the open bugs.
+switched off, 29 seeds of 30 failed, and with it none. The audit's script told 10 crossings of 10, three times. The rest is shown by brief_crossing_is_lost_with_its_replica.py and brief_crossing_is_lost_after_a_recovery.py, among the open bugs.
+
+Since events of two replicas now alternate without any move, the fault test of replicas also looks in the gateways' logs for a feed that has changed replica with no gap.
 
 ## Cost
 
 - With several replicas, a feed asks every replica's homes, and goes at the pace of the slowest that is less than a second behind. When another replica fails, alerts wait up to a second or two for it.
   With two replicas of one worker under a steady stream, on a busy machine, the median time from a flag to its alert was 81 and 84 ms, against 75 and 71 before.
 - Each home keeps up to 4 MiB more, only with several replicas.
-- Until a replica with wrong results is found out, feeds on the others may pass on its brief crossings, as reads may show its scores. Each is undone within the same run, and no gap follows.
+- Until a replica with wrong results is found out, feeds on the others may pass on its brief crossings, as reads may show its scores. [A gap then follows](false-crossing-has-no-gap.md).
+- A token's feeds fetch two at a time, and keep their turn while they wait for another replica, so with many feeds those waits can add up. This was not measured.
 - Requests and responses have version 14.

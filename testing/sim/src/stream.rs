@@ -39,7 +39,12 @@ pub(crate) struct Write {
 impl Write {
     /// One flag, as the first update of a source.
     pub(crate) fn flag(source: &str, id: VertexId) -> Self {
-        let batch = Batch::numbered(Source::new(source).expect("it is a valid name"), 0, [Change::Flag(id)]);
+        Self::of(source, Change::Flag(id))
+    }
+
+    /// One change, as the first update of a source.
+    pub(crate) fn of(source: &str, change: Change) -> Self {
+        let batch = Batch::numbered(Source::new(source).expect("it is a valid name"), 0, [change]);
         Self { record: Record::Batch(batch), object: None }
     }
 }

@@ -103,6 +103,11 @@ fn a_feed_tells_the_brief_crossings_that_only_another_replica_has_shown() {
 }
 
 #[test]
+fn a_feed_that_has_passed_on_a_wrong_replicas_crossings_has_a_gap_once_that_is_found_out() {
+    passes(Scenario::FalseCrossing, 20, &["false crossings told"]);
+}
+
+#[test]
 fn no_reader_goes_back_to_a_replica_that_lags() {
     passes(Scenario::LaggingReplica, 100, &["reads beside a lagging replica"]);
 }

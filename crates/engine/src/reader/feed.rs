@@ -7,6 +7,7 @@
 
 mod other_replicas;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub struct Feed {
     trail: Option<(Trail, Arc<Layout>)>,
     /// Its places in the other replicas.
     bookmarks: Vec<Bookmark>,
+    /// The refused epochs of which the client has been told nothing since its last gap.
+    past_refusals: BTreeSet<u64>,
     /// Since when it has been unable both to go on and to change replica, and when it last tried.
     stuck: Option<(Duration, Duration)>,
 }
@@ -64,12 +67,16 @@ impl Feed {
         after: Superstep,
         threshold: impl Fn(&Layout) -> Result<Threshold, ReadError> + Send + Sync + 'static,
     ) -> Self {
+        // A place does not say which replicas' crossings led to it, so any that was running then may have been among them.
+        let refused = reader.0.selector.view().serving().into_refused_epochs();
+        let is_past_them = reader.0.control.read(|state| after > state.refused_through);
         Self {
             reader: reader.clone(),
             threshold: Box::new(threshold),
             told: after,
             trail: None,
             bookmarks: Vec::new(),
+            past_refusals: if is_past_them { refused } else { BTreeSet::new() },
             stuck: None,
         }
     }
@@ -133,6 +140,10 @@ impl Feed {
         };
         let run = self.with_other_replicas(run, &layout, has_moved).await?;
         let column = (self.threshold)(&layout)?.column;
+        let run = if self.has_new_refusal(&run, &layout).await? { Crossings::gap(run.through) } else { run };
+        if has_moved && run.after <= self.told && layout.epoch.replica != own {
+            tracing::info!(from = own, to = layout.epoch.replica, "a feed of alerts has changed replica with no gap");
+        }
         let mut trail = match self.trail.take() {
             Some((trail, _)) if run.after <= self.told => trail,
             _ => Trail::at(self.cutoff_of(run.after)),
@@ -141,6 +152,24 @@ impl Feed {
         trail.forget_before(self.horizon(trail.cutoff()));
         self.trail = Some((trail, layout));
         Ok(run)
+    }
+
+    /// Whether another epoch has been found to have wrong results. Whichever replica the feed is with, it may have told
+    /// of that epoch's crossings, and only a gap takes them back.
+    ///
+    /// A place beyond a refusal must mean that the gap has been told, so the log is first read up to the run's end. Of two
+    /// replicas that differ both are refused, and no feed gets past that.
+    async fn has_new_refusal(&mut self, run: &Crossings, layout: &Layout) -> Result<bool, ReadError> {
+        let control = &self.reader.0.control;
+        if layout.epoch.replicas > 2 {
+            let reading = control.until(|state| (state.declared.superstep >= run.through).then_some(()));
+            let read = self.reader.0.host.runtime.within(LAG_MAX, reading).await;
+            read.and_then(Result::ok).ok_or(ReadError::Unavailable)?;
+        }
+        // The view may be a moment behind the log, and until it refuses an epoch the feed may yet tell of that.
+        let refused = self.view().serving().into_refused_epochs();
+        let before = std::mem::replace(&mut self.past_refusals, refused);
+        Ok(control.read(|state| !state.refused_epochs.is_subset(&before)))
     }
 
     /// After an attempt to leave has failed, the replica is given some time in peace before the next.

@@ -32,6 +32,11 @@ impl Serving {
         self.replicas.clone()
     }
 
+    /// The epochs whose results have differed from another replica's.
+    pub(super) fn into_refused_epochs(self) -> BTreeSet<u64> {
+        self.refused_epochs
+    }
+
     /// Whether this superstep of this epoch may be shown. That the epoch has ended is no obstacle, since its homes
     /// answer until the next one has recovered.
     ///

@@ -40,7 +40,10 @@ fn each_replica_is_killed_frozen_and_wiped_and_alerts_are_right_at_their_own_cut
         workers.iter().for_each(|name| fixture.end(name, Node::kill));
     }
     await_both_in_step(&fixture);
+    // Events of two replicas alternate also where a feed only adds the other's brief crossings, so ask the gateways too.
+    let logs = ["gateway-0", "gateway-1"].map(|name| fixture.cluster.log(name));
     let service = fixture.assert_promises_held().service;
+    assert!(logs.iter().any(|log| log.contains("has changed replica with no gap")), "the feed never left its replica");
     assert!(service.feed_switches > 0, "the feed never changed replica without a gap");
     assert!(service.alerts_recomputed > 0, "no alert was judged at its own cutoff");
 

@@ -267,6 +267,8 @@ pub enum Scenario {
     SkipWithoutAReplica,
     /// A feed tells what crosses and comes back between two supersteps of its replica, if another has shown it
     BriefCrossing,
+    /// A feed that has passed on a wrong replica's crossings has a gap once that is found out
+    FalseCrossing,
 }
 
 impl Scenario {
@@ -297,6 +299,7 @@ impl Scenario {
             Self::CutOffFeed => feeds::cut_off_feed(load).await,
             Self::TrailingFeed => feeds::trailing_feed(load).await,
             Self::BriefCrossing => feeds::brief_crossing(load).await,
+            Self::FalseCrossing => feeds::false_crossing(load).await,
             Self::ResumedFeed => feeds::resumed_feed(load).await,
             Self::FaultInEach => replicas::fault_in_each(load).await,
             Self::ExposedPlacement => replicas::exposed_placement(load).await,
@@ -410,7 +413,7 @@ impl Scenario {
             Self::Storm => pick(rng, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => rng.usize(1..=3),
             Self::SwitchingFeed | Self::TrailingFeed | Self::ResumedFeed | Self::FaultInEach => rng.usize(2..=3),
-            Self::BriefCrossing => rng.usize(1..=3),
+            Self::BriefCrossing | Self::FalseCrossing => rng.usize(1..=3),
             Self::TakingTurns | Self::Promotion | Self::DifferingReplica | Self::AbandonedReplica => rng.usize(1..=3),
             Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed | Self::CutOffFeed => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
@@ -540,6 +543,9 @@ impl Scenario {
             Self::DifferingReplica => {
                 settings.programs = vec![Echo::NAME.into()];
                 setup.replicas = pick(rng, [2, 3]);
+            }
+            Self::FalseCrossing => {
+                (settings.programs, settings.limits, setup.replicas) = (vec![Echo::NAME.into()], Limits::default(), 3)
             }
             Self::AbandonedReplica => {
                 settings.trim_after = Some(Duration::from_secs(pick(rng, [0, 4, 40])));

@@ -5,18 +5,23 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select;
-use tidewater_engine::{ControlState, Feed, Wanted};
+use tidewater_engine::{ControlState, Crossings, Feed, Layout, Threshold, Wanted};
+use tidewater_model::hash::mix_all;
+use tidewater_model::{Change, Superstep};
 
 use super::replicas::{FEED_LATENESS_MAX, keep_writing};
+use super::turns::{are_all_in_step, until};
 use super::{A_WHILE, warm_up};
 use crate::checks::feed::told_of_every_replica;
 use crate::checks::{Verdict, Violation, progress, recovery, require};
 use crate::client::{self, Question};
-use crate::cluster::GATEWAYS;
+use crate::cluster::{Cluster, GATEWAYS};
+use crate::echo::Flaw;
 use crate::faults::{Disk, Fault};
 use crate::follower::{self, GAPS};
 use crate::load::Load;
 use crate::operator::change_replicas;
+use crate::stream::Write;
 use crate::world::{Effect, Parties};
 
 const GATEWAY: usize = GATEWAYS[0];
@@ -109,6 +114,61 @@ pub(crate) async fn brief_crossing(load: &Load) -> Verdict {
     recovery(load).await
 }
 
+/// One replica of three has a value cross and come back that never did, while the others get no updates, and a feed on
+/// a sound one passes that on. Once the replica is found out the feed has a gap, and so has one that is resumed from there.
+pub(crate) async fn false_crossing(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.stream.lock().has_imports = false;
+    recovery(load).await?;
+    until(cluster, "progress", "all were in step", are_all_in_step).await?;
+    // The flaw turns a result's last bit, so it alone lifts this flagged loner to the threshold.
+    let echo = |id| mix_all([id, 1, 0]);
+    let id = (1 << 40..).find(|&id| echo(id) % 2 == 0).expect("half of them are even");
+    let threshold = move |_: &Layout| Ok(Threshold { program: 0, column: 0, value: echo(id) + 1 });
+    let start = progress(load, GATEWAY).await?.stamp.superstep;
+    let mut feed = Feed::new(&cluster.reader(GATEWAY).await, start, threshold);
+    world.sleep(A_WHILE / 4).await;
+
+    // Nobody reads until the next meeting, since nothing is promised of this replica's answers before it.
+    let faulty = (feed.replica().expect("there are three replicas") + 1) % 3;
+    let epoch = cluster.control().replica(faulty).epoch_number();
+    cluster.workers_of(faulty).into_iter().for_each(|it| *cluster.node(it).flaw.lock() = Some(Flaw::UntilFullRun));
+    let sound = (0..3).filter(|&it| it != faulty).flat_map(|it| cluster.workers_of(it));
+    let writing = async {
+        // A read of the log that is already under way brings the first record by itself.
+        let changes = [Change::Flag(id + 1), Change::Flag(id), Change::Unflag(id), Change::Flag(id + 2)];
+        for (source, change) in ["first", "up", "down", "last"].into_iter().zip(changes) {
+            client::write(cluster, &GATEWAYS, &Write::of(source, change)).await;
+            world.sleep(PAUSE * 2).await;
+        }
+    };
+    Fault::between(Parties::nodes(sound), Parties::UPDATES, Effect::Hold).during(cluster, writing).await;
+    let runs = runs_within(cluster, &mut feed, PAUSE * 10).await;
+    let is_misled = runs.iter().flat_map(|(_, run)| &run.crossings).any(|crossing| crossing.id == id);
+    let has_gap = |runs: &[(Superstep, Crossings)]| runs.iter().any(|(told, run)| run.after > *told);
+    let is_owed = is_misled && !has_gap(&runs);
+    world.observer.count("false crossings told", is_owed);
+
+    // The feed goes on while its gateway cannot learn of the difference.
+    let unaware = async {
+        until(cluster, "compared", "the difference was found", |it| it.refused_epochs.contains(&epoch)).await?;
+        world.sleep(PAUSE * 4).await;
+        progress(load, GATEWAYS[1]).await?;
+        Ok(runs_within(cluster, &mut feed, A_WHILE / 4).await)
+    };
+    let cut = Fault::between(Parties::nodes([GATEWAY]), Parties::CONTROL, Effect::Hold);
+    let is_owed = !has_gap(&cut.during(cluster, unaware).await?) && is_owed;
+    world.observer.take_warnings("results differ");
+    let resumed = Feed::new(&cluster.reader(GATEWAYS[1]).await, feed.told(), threshold);
+    progress(load, GATEWAYS[1]).await?;
+    for (mut feed, kind) in [(feed, "open"), (resumed, "resumed")] {
+        let runs = runs_within(cluster, &mut feed, A_WHILE / 2).await;
+        require!("told", !is_owed || has_gap(&runs), "a false crossing was followed by no gap in the {kind} feed");
+    }
+    load.during(until(cluster, "compared", "they agreed again", are_all_in_step)).await?;
+    recovery(load).await
+}
+
 /// A client comes back with a place in a replica that has been dropped. The one that is left still answers from its old
 /// epoch, whose history goes back to the empty graph, but numbers no longer tell cutoffs. So the feed has a gap.
 pub(crate) async fn orphaned_feed(load: &Load) -> Verdict {
@@ -180,6 +240,17 @@ pub(crate) async fn cut_off_feed(load: &Load) -> Verdict {
         world.sleep(PAUSE).await;
     }
     recovery(load).await
+}
+
+/// What a feed that is not on record tells in so long, each run with the place that it followed.
+async fn runs_within(cluster: &Cluster, feed: &mut Feed, time: Duration) -> Vec<(Superstep, Crossings)> {
+    let (end, mut runs) = (cluster.world.now() + time, Vec::new());
+    while cluster.world.now() < end {
+        let told = feed.told();
+        runs.extend(feed.next(PAUSE).await.map(|run| (told, run)));
+        cluster.world.sleep(PAUSE).await;
+    }
+    runs
 }
 
 /// A feed that has caught up with a cluster at rest, and its replica.

@@ -42,7 +42,7 @@ pub(super) async fn until(
     Ok(())
 }
 
-fn are_all_in_step(state: &ControlState) -> bool {
+pub(super) fn are_all_in_step(state: &ControlState) -> bool {
     state.replica_numbers().all(|replica| state.is_in_step(replica))
 }
 
