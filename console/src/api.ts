@@ -22,6 +22,8 @@ export const access = new Signal<"granted" | "wanted" | "refused">("granted");
 export const written = new Signal(0);
 
 let latestSeen = 0;
+/** In a cluster that has gone back to a copy, a greater superstep can have a lower cutoff. */
+let cutoffSeen = 0;
 /** The cluster that answered first. This page's supersteps and positions mean nothing in any other. */
 let cluster: string | null = null;
 
@@ -69,7 +71,10 @@ async function send(path: string, query: Query, body?: object, signal = AbortSig
   if (path !== "alerts" && found && found !== cluster) {
     throw new Refusal(409, "this is now another cluster, or one restored from a backup; reload the page");
   }
-  if (found === cluster) latestSeen = Math.max(latestSeen, Number(response.headers.get("tidewater-superstep")));
+  if (found === cluster) {
+    latestSeen = Math.max(latestSeen, Number(response.headers.get("tidewater-superstep")));
+    cutoffSeen = Math.max(cutoffSeen, Number(response.headers.get("tidewater-cutoff")));
+  }
   if (response.ok) return response;
   if (response.status === 401 && token === sessionStorage.getItem(TOKEN_KEY)) access.set(token ? "refused" : "wanted");
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
@@ -81,7 +86,7 @@ export async function get<T>(path: string, query: Query = {}): Promise<T> {
   return decode(await (await send(path, query)).text());
 }
 
-const wanted = () => ({ min_superstep: latestSeen, min_cutoff: written.value, wait_ms: 2000 });
+const wanted = () => ({ min_superstep: latestSeen, min_cutoff: Math.max(written.value, cutoffSeen), wait_ms: 2000 });
 
 export async function read<T>(path: string, query: Query = {}, body?: object): Promise<T & Stamp> {
   return decode(await (await send(path, { ...query, ...wanted() }, body)).text());

@@ -18,6 +18,9 @@ Among replicas the number follows from the cutoff, so the leader takes that cuto
 The first version asked the log for its end, which may be out of date. Two of the test's 30 seeds then gave a lower cutoff.
 The second appended its empty record in the place of a lost write, which `the_loss_of_a_write_is_noticed_though_the_store_took_no_receipt` caught. The append is now fenced.
 
+The leap also took away a guard. A cold copy that starts on empty disks now has greater numbers than its original, so a client that kept only the last superstep took its older answers, and `a_client_refuses_an_answer_from_before_one_that_it_has_had` failed.
+The Rust client and the console now keep the last cutoff too, as the Python client always has.
+
 ## What was tried
 
 `control_log_goes_back_twice` shows what is left. If the same state of the control log comes back a second time, with no witness again and no write in between, the second leader finds every byte as the first did, and takes the same number.

@@ -80,7 +80,7 @@ impl<A: DeserializeOwned> Alerts<A> {
                 Error::Unexpected(error.to_string())
             })?;
             self.place = AlertPlace { cluster: self.session.cluster(), superstep: event.superstep() };
-            self.session.saw(event.superstep());
+            self.session.saw(event.superstep(), 0);
             return Ok(event);
         }
     }

@@ -356,7 +356,8 @@ impl Client {
             Ok(Download::new(gateway.url(), gateway.send(request).await?))
         });
         let download = download.await?;
-        self.session.saw(download.stamp()?.superstep);
+        let Stamp { superstep, cutoff } = download.stamp()?;
+        self.session.saw(superstep, cutoff);
         Ok(download)
     }
 
@@ -381,7 +382,7 @@ impl Client {
             let request =
                 gateway.request(Method::POST, "/v1/pins").query(query).query(&self.session.not_behind(wanted));
             let Stamped { superstep, cutoff, value: Pinned { pin, copies_agree } } = gateway.fetch(request).await?;
-            self.session.saw(superstep);
+            self.session.saw(superstep, cutoff);
             let client = Self { session: self.session.only(gateway, PINNED_PATIENCE) };
             Ok((Pin::new(client, pin, Stamp { superstep, cutoff }), copies_agree == Some(true)))
         });

@@ -1,6 +1,7 @@
 //! Trying again on any gateway, and never reading backwards.
 //!
-//! Every request is safe to repeat, so one loop serves them all. Each read asks for at least the latest superstep seen.
+//! Every request is safe to repeat, so one loop serves them all. Each read asks for at least the latest superstep seen,
+//! and its cutoff. In a cluster that has gone back to a copy, a greater number can have a lower cutoff.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,12 +23,13 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// How long a gateway may take over an ordinary request, besides any wait that the request asks for.
 pub const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 
-/// Clones share their connections, and the latest superstep that any of them has seen.
+/// Clones share their connections, and the latest superstep and cutoff that any of them has seen.
 #[derive(Clone)]
 pub struct Session {
     gateways: Arc<Gateways>,
     patience: Duration,
     latest_seen: Arc<AtomicU64>,
+    cutoff_seen: Arc<AtomicU64>,
     is_feed: bool,
 }
 
@@ -37,6 +39,7 @@ impl Session {
             gateways: Arc::new(gateways),
             patience: Duration::from_secs(60),
             latest_seen: Arc::default(),
+            cutoff_seen: Arc::default(),
             is_feed: false,
         }
     }
@@ -151,7 +154,7 @@ impl Session {
             Ok(answer) => Ok(answer.map(Some)),
             Err(Error::Refused(problem)) => match problem.superstep.zip(problem.cutoff) {
                 Some((superstep, cutoff)) if problem.status == 404 => {
-                    self.saw(superstep);
+                    self.saw(superstep, cutoff);
                     Ok(Stamped { superstep, cutoff, value: None })
                 }
                 _ => Err(Error::Refused(problem)),
@@ -180,15 +183,21 @@ impl Session {
             gateway.fetch(gateway.request(Method::GET, path).query(query).query(&self.not_behind(wanted))).await
         });
         let answer: Stamped<T> = answer.await?;
-        self.saw(answer.superstep);
+        self.saw(answer.superstep, answer.cutoff);
         Ok(answer)
     }
 
     pub fn not_behind(&self, wanted: Wanted) -> Wanted {
-        Wanted { min_superstep: wanted.min_superstep.max(self.latest_seen.load(Ordering::SeqCst)), ..wanted }
+        Wanted {
+            min_superstep: wanted.min_superstep.max(self.latest_seen.load(Ordering::SeqCst)),
+            min_cutoff: wanted.min_cutoff.max(self.cutoff_seen.load(Ordering::SeqCst)),
+            ..wanted
+        }
     }
 
-    pub fn saw(&self, superstep: Superstep) {
+    /// The cutoff is 0 if it was not told.
+    pub fn saw(&self, superstep: Superstep, cutoff: Position) {
+        self.cutoff_seen.fetch_max(cutoff, Ordering::SeqCst);
         self.latest_seen.fetch_max(superstep, Ordering::SeqCst);
     }
 
@@ -205,7 +214,7 @@ impl Session {
             gateway.fetch(request.header(CONTENT_TYPE, "application/json").body(body.clone())).await
         });
         let answer: Stamped<T> = answer.await?;
-        self.saw(answer.superstep);
+        self.saw(answer.superstep, answer.cutoff);
         Ok(answer)
     }
 
