@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -198,7 +199,15 @@ impl Node {
     pub fn wipe(&self) {
         self.freeze();
         wait_for("a disk to be wiped", || fs::remove_dir_all(&self.dir).ok());
-        self.kill();
+        self.kill_with_spoilt_disk();
+    }
+
+    /// Kills a node whose disk was changed while it was frozen. The supervisor watches Kafka's disks, and may have been first.
+    pub fn kill_with_spoilt_disk(&self) {
+        match kill_process(self.process_id(), Signal::KILL) {
+            Err(Errno::SRCH) if matches!(&*self.role, "broker" | "controller") => {}
+            outcome => outcome.unwrap_or_else(|error| panic!("cannot kill {}: {error}", self.name)),
+        }
     }
 
     /// Whether every thread has stopped or ended.
@@ -220,8 +229,11 @@ impl Node {
     }
 
     fn signal(&self, signal: Signal) {
-        let pid = Pid::from_raw(self.pid).expect("a process id is positive");
-        kill_process(pid, signal).unwrap_or_else(|error| panic!("cannot signal {}: {error}", self.name));
+        kill_process(self.process_id(), signal).unwrap_or_else(|error| panic!("cannot signal {}: {error}", self.name));
+    }
+
+    fn process_id(&self) -> Pid {
+        Pid::from_raw(self.pid).expect("a process id is positive")
     }
 }
 
@@ -239,6 +251,14 @@ while True:
         fcntl.flock(segment, operation)
         time.sleep(0.001)
 ";
+
+    #[test]
+    fn only_a_node_of_kafkas_may_be_gone_before_it_is_killed_with_its_disk() {
+        // No process can have this id.
+        let gone = |role: &str| Node { name: "gone".into(), role: role.into(), pid: i32::MAX, dir: PathBuf::new() };
+        let outcome = |role| std::panic::catch_unwind(|| gone(role).kill_with_spoilt_disk()).is_ok();
+        assert_eq!(["broker", "controller", "worker"].map(outcome), [true, true, false]);
+    }
 
     #[test]
     fn a_node_can_be_frozen_with_the_lock_of_a_segment() {
