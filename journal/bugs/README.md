@@ -5,14 +5,17 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Open, wholly or in part
 
+- [With two replicas, a crossing that a read showed is neither told nor in a gap](brief-crossing-is-not-told.md)
 - [In the local log, one flipped bit stopped the cluster until an operator mended it, and heavier damage still can](damage-that-the-local-log-cannot-pass.md)
-- [While one replica is down, the other cannot skip what it cannot read](dead-replica-blocks-a-skip.md)
 - [A token that reserves ids takes one more source in each epoch](each-epoch-adds-a-source.md)
+- [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [In a Kafka that Tidewater does not run, one broker's old disk can erase the others](foreign-kafka-elects-an-old-disk.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
-- [A stranger's TLS handshakes are charged to nobody](handshakes-have-no-budget.md)
 - [A bulk import that was acknowledged into a copy of the store was missing when the original was back](import-lost-with-a-copy-of-the-store.md)
+- [The index of an imported file is kept after its calls have left the window](indexes-outlast-the-window.md)
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
+- [A lost write whose witness spoke late did not always halt the cluster](late-loss-halts-nothing.md)
+- [A gateway's later write hid the loss of an earlier one](later-write-hides-a-lost-one.md)
 - [Several machines that started with one wrong time emptied a windowed graph](machines-agree-on-a-wrong-time.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
 - [A feed's memory has no hard limit](one-batch-fills-a-feed.md)
@@ -21,9 +24,11 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [One slow link between two workers is never noticed](one-slow-link-is-kept.md)
 - [Rows from the middle of an imported file count twice if another has them too](rows-from-the-middle-count-twice.md)
 - [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
-- [An edge that changed in memory was served without end by a quiet cluster, and is still computed with for a while](spoilt-edge-is-served-until-the-next-base.md)
+- [A bit that changed in a worker's graph or values was computed with, and several bits still can be](spoilt-memory-is-computed-with.md)
 - [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
+- [Supersteps went back when the control log had lost them and no witness was left](supersteps-that-nobody-remembers.md)
 - [Of two machines, one with a copy of the store is not left out](two-machines-differ-on-the-store.md)
+- [With two machines under one broker's id, the wrong one was elected and erased the log](two-machines-with-one-brokers-id.md)
 - [A first import that cannot be placed is acknowledged, and may not fit](unplaceable-import-does-not-fit.md)
 - [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
 - [A writer with a feed's token, or with none, could use up the feed's ids](writer-with-a-feeds-token-closes-its-ids.md)
@@ -50,6 +55,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A list of flags with a byte-order mark and no header lost its first number](byte-order-mark-loses-a-flag.md)
 - [`certificates` made three files that every account could read](certificates-are-readable-by-all.md)
 - [A gateway and a coordinator on one copy of the store acknowledged a chunk while the workers were away](chunk-saved-on-a-coordinators-word.md)
+- [Two leads about the log's copies of chunks were no bugs](chunks-in-the-log-two-leads.md)
 - [Clients sent tokens and bodies in the clear to a gateway that was given as secured](clients-send-secrets-in-the-clear.md)
 - [A gateway that started beside one machine with a wrong clock believed it](clock-is-wrong-at-the-start.md)
 - [An update with a closed id is acknowledged and dropped](closed-ids-are-dropped.md)
@@ -61,6 +67,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [In the local log, damage to a record that nobody needed halted every recovery](damage-behind-a-checkpoint.md)
 - [One damaged disk of Kafka's kept `up` from starting, or hung every reader](damaged-kafka-disk-stops-the-cluster.md)
 - [A call counted once from its topic and again from its dead letter](dead-letter-counts-twice.md)
+- [While one replica was down, the other could not skip what it could not read](dead-replica-blocks-a-skip.md)
+- [A feed whose topic was deleted as it asked for the policy blamed a missing right](deleted-topic-is-blamed-on-a-right.md)
 - [A reader could take a deposed Kafka leader's word that records were lost](denied-reader-asks-too-seldom.md)
 - [A dense ring of a thousand numbers stopped every result for many seconds](dense-ring-stalls-suspicion.md)
 - [The samples for production used a plain Kafka, and left the store's secrets readable](deployment-samples-leak.md)
@@ -69,6 +77,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Batches with no updates took the leader to many times its memory limit](empty-batches-exhaust-the-leader.md)
 - [A full cluster with an empty graph refused imports and flags for good](empty-graph-refuses-an-import.md)
 - [A cluster whose graph was empty refused inserts for good](empty-graph-stays-full.md)
+- [A feed passed on a wrong replica's crossings, and had no gap when that was found out](false-crossing-has-no-gap.md)
 - [A writer that called itself a feed could stop another token's writes](false-feed-shuts-out-a-writer.md)
 - [One worker's fast clock stopped all supersteps on Kafka](fast-clock-stops-supersteps-on-kafka.md)
 - [A feed only logged a dead letter that Kafka refused, and records that Kafka had deleted](feed-goes-on-past-lost-records.md)
@@ -83,17 +92,21 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A coordinator that woke behind a trimmed control log ended the cluster](frozen-coordinator-ends-the-cluster.md)
 - [A node that froze with the local log's lock stopped all the others](frozen-lock-holder-stops-everyone.md)
 - [While the store was out, a frozen replica delayed every write by a second](frozen-witness-delays-writes.md)
+- [Writes stopped when the store and every worker shared one disk that was wholly full](full-disk-has-no-room-for-a-note.md)
 - [One token's gaps or flags filled the memory for good](gaps-and-marks-pass-the-memory-limit.md)
 - [A gateway that was left behind by a move acknowledged writes that were never applied](gateway-left-behind.md)
 - [A gateway that was left running across a restore went on acknowledging writes into the old logs](gateway-left-running-across-a-restore.md)
 - [A gateway on an old copy of the logs acknowledged writes that were never applied](gateway-on-a-copy-of-the-log.md)
 - [A gateway on a copy of the logs answered from an older superstep than another had shown](gateway-on-a-copy-reads-the-past.md)
 - [A half-written last line was imported as a call](half-written-line-is-imported.md)
+- [A leader's halt on a lost write could not always be accepted](halt-on-a-loss-could-not-be-accepted.md)
 - [A halt that began with the leader's own append outlasted the log's being put back](halt-on-the-leaders-own-append-lasts.md)
 - [A halt on a changed update log lasted if the log was put back unseen, or only beyond what its epoch began with](halt-outlasts-a-log-that-is-put-back-unseen.md)
 - [A halt on a changed update log lasted after the log was put back](halt-outlasts-a-log-that-is-put-back.md)
 - [A halt outlasted its cause, new workers, and with two replicas even a restart](halt-outlasts-its-cause.md)
 - [A feed dropped calls whose ids another writer had used, if an operator had made its mark](handed-over-mark-hides-used-ids.md)
+- [A stranger's TLS handshakes were charged to nobody](handshakes-have-no-budget.md)
+- [A broker that hung while it loaded its logs undid every election of another](hung-broker-undoes-elections.md)
 - [An idle gateway called itself well on a full disk](idle-gateway-calls-itself-well.md)
 - [An import was acknowledged into an unmounted share, and lost when the share came back](import-lost-with-an-unmounted-store.md)
 - [A bulk import waited for the store, though the log had a copy](import-waits-for-the-store.md)
@@ -106,6 +119,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A hub with over 134 million contacts crashed its owner in every epoch](largest-hub-crashes-its-worker.md)
 - [Calls that had already left the window were acknowledged without a word](late-calls-are-dropped-without-a-word.md)
 - [A keeper's order that arrived late gave a partition to a replica that was behind](late-order-elects-a-laggard.md)
+- [A late order unregistered a broker that had returned, and it stayed out](late-order-unregisters-a-broker.md)
 - [The receipt of a lost write was overlooked, and then deleted](late-receipts-overlooked.md)
 - [A gateway's lease on its grants did not run out while its machine was suspended](lease-outlives-a-suspension.md)
 - [The list of sources showed an analyst another token's source in `next`](list-of-sources-shows-other-names.md)
@@ -117,6 +131,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A broker that has lost the first file of a log has the others delete theirs when it leads](lost-first-segment-trims-every-replica.md)
 - [A pin that a recovery had ended was answered "try again" for ever](lost-pin-says-try-again.md)
 - [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
+- [A halt on the update log's missing files blamed the checkpoints, and outlasted the files' return](missing-files-pass-for-a-trim.md)
 - [After a replacement was started with the wrong id and stopped, the next one set about evicting a live broker](mistaken-replacement-evicts-a-live-broker.md)
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
 - [A partition that was being moved to a lost broker was never whole again](move-waits-for-a-lost-broker.md)
@@ -127,6 +142,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Coordinators and gateways gave up on a Kafka that was slow to start](nodes-give-up-on-a-slow-kafka.md)
 - [A checkpoint's object that was put again vouched for a store that had been replaced](object-put-again-vouches-for-a-replaced-store.md)
 - [A header whose name is not UTF-8 aborted whatever read the dead letters](odd-header-aborts-a-recovery.md)
+- [In the local log, a damaged header of a segment that nobody needed halted the next recovery](old-header-halts-the-local-log.md)
 - [A source's old owner could write and close it after a handover was acknowledged](old-owner-writes-after-a-handover.md)
 - [One bad answer of the store halted the cluster, with advice to throw safe rows away](one-bad-answer-of-the-store.md)
 - [After a full stop, one broker's old, empty or damaged disk erased the other replicas](one-brokers-disk-erases-the-others.md)
@@ -145,6 +161,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A properties file could undo a fixed Kafka setting by its other name](properties-undo-fixed-settings.md)
 - [The Python client said that nothing was applied when 20,000 calls were](python-error-hides-what-was-written.md)
 - [The Python client sent other numbers than were in the frame](python-frames-are-misread.md)
+- [A worker's quarantine doubled although it had had no new chance](quarantine-doubles-without-a-chance.md)
 - [An idle gateway whose login may not write to the update log called itself well](read-only-login-looks-well.md)
 - [Reads alternated between replicas with different programs](reads-flap-between-programs.md)
 - [Receipts that a gateway could not delete held up trimming](receipts-pile-up.md)
@@ -156,10 +173,12 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A chunk that the store refused to keep was copied into the log at every attempt](refused-chunk-fills-the-log.md)
 - [A feed skipped calls in a partition that had lost its end and grown again](regrown-partition-loses-calls.md)
 - [A relay could merge its senders' instalments into a frame of over 2 GiB](relay-merges-frames-past-the-limit.md)
+- [A running feed applied calls of a topic that was made anew, and its own advice then applied them again](remade-topic-counts-calls-twice.md)
 - [Calls in a topic that was made anew were dropped as repeats](remade-topic-drops-calls.md)
 - [A field that a record had twice was read by guessing](repeated-field-is-guessed.md)
 - [A chunk's repeated row moved stream time](repeated-row-moves-stream-time.md)
 - [Rows that were never applied held results back, and steered a first import](repeats-count-as-an-import.md)
+- [A leader that was cut off and replaced made a sound feed stop, and ask for a new source](replaced-leader-stops-a-feed.md)
 - [When a broker's replacement was lost too, a sound replica could be dropped, and a takeover be reported falsely](replacement-is-lost-too.md)
 - [A replica shrank to fewer workers than could hold the graph](replica-shrinks-below-its-graph.md)
 - [A reservation gave out ids that had been closed](reserve-hands-out-closed-ids.md)
@@ -179,12 +198,15 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Transfers that shared a slow link were thrown away before they ended, for ever](slow-transfers-thrown-away.md)
 - [A small overlap between two imported files counts twice](small-overlap-counts-twice.md)
 - [A token that had used up its sources could not even flag a number](sources-are-never-freed.md)
+- [An edge that changed in memory was served without end by a quiet cluster](spoilt-edge-is-served-until-the-next-base.md)
 - [A bit that changed in memory was served by a lone replica, could hide a subscriber in any, and could be saved as the truth](spoilt-memory-beyond-the-seals.md)
 - [Replicas never noticed a result that was spoilt in memory](spoilt-result-is-served-without-end.md)
+- [A broker that had not heard of a remade topic let a feed apply its calls under the old source](stale-broker-hides-a-remade-topic.md)
 - [An old end from a deposed Kafka leader could halt the cluster](stale-end-halts-a-leader.md)
 - [An audit file that stalled took the whole gateway down](stalled-audit-stops-calls.md)
 - [One stray quotation mark dropped the rest of a file](stray-quote-drops-rows.md)
 - [A read with no floor could be older than another gateway's earlier answer](superstep-goes-back-across-gateways.md)
+- [A fault test failed when `up` ended a wiped broker before the test did](test-kills-a-broker-that-is-gone.md)
 - [A fault test gave up on making its own topics](test-of-a-stale-leader-gave-up-on-its-topics.md)
 - [Two tests could not see the guards against wrong clocks being undone](tests-blind-to-the-clock-guards.md)
 - [No test saw four fixes being undone](tests-blind-to-three-store-guards-and-the-key.md)
@@ -199,15 +221,18 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Two importers at once missed an overlap between a large file and a small one](two-importers-miss-an-overlap.md)
 - [Two requests at once could retire the last two workers](two-retirements-at-once.md)
 - [Two versions of a file that were imported at the same moment counted twice](two-versions-of-a-file-count-twice.md)
+- [A feed passed over calls that compaction had removed, once the policy was set back](undone-compaction-hides-lost-calls.md)
 - [Chunks that were never logged were stored without limit, for ever](unlogged-chunks-have-no-budget.md)
 - [`up` started a cluster that admitted everyone, though tokens had been asked for](up-drops-its-security.md)
 - [`up` took the dying nodes of a killed cluster for a running one](up-takes-dying-nodes-for-a-running-cluster.md)
 - [`verify` passed while reads gave wrong results](verify-passes-wrong-results.md)
+- [TLS greetings that waited for their turn could take gigabytes of a gateway's memory](waiting-greetings-fill-a-gateway.md)
 - [A topic that was weakened under a running cluster acknowledged updates with one copy](weakened-topic.md)
 - [A feed that might not read its topic's settings still passed over calls that compaction had removed](withheld-policy-hides-compaction.md)
 - [A worker whose folder was the store's deleted checkpoints as its own stale cache](worker-folder-is-the-store.md)
 - [One worker with a wrong log halted every replica](worker-on-another-log.md)
 - [With tokens on, any account on the machine could read the graph from a worker's port](worker-port-bypasses-tokens.md)
+- [A worker that could read neither a chunk nor the log's copy of it held every superstep up](worker-waits-for-a-copy-it-cannot-read.md)
 - [A worker that reached no log hung any recovery in which it had to fall back](worker-without-logs-hangs-a-recovery.md)
 - [Three workers with one name ended every epoch](workers-with-one-name-end-every-epoch.md)
 - [A write that is being appended can be logged after a handover](write-on-its-way-passes-a-handover.md)
