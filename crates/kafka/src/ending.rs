@@ -19,7 +19,7 @@ const BAD_SETTINGS: [&str; 6] = [
     "JAAS config",
 ];
 /// What a broker says when it gives up on its controllers.
-const IMPATIENCE: &str = "unable to register with the controller quorum";
+pub(crate) const IMPATIENCE: &str = "unable to register with the controller quorum";
 /// What Java says if the jars are not Kafka's.
 const NO_KAFKA: &str = "Could not find or load main class";
 

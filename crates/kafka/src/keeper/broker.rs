@@ -17,9 +17,10 @@ use uuid::Uuid;
 use super::manifest::Manifest;
 use super::scrubber::Scrubber;
 use super::testimony::Testimony;
-use super::{Damage, Duty, Post, Restart};
+use super::{Damage, Duty, Post, Restart, registration};
 use crate::admin::Quorum;
 use crate::election::{Evidence, Fitness, Replica, fitness};
+use crate::ending::LogMark;
 use crate::handover::Standoff;
 use crate::history::History;
 use crate::metadata::{Follower, Image, PartitionState};
@@ -31,7 +32,7 @@ const DEFERENCE: Duration = Duration::from_secs(10);
 const ABSENCE_LIMIT: Duration = Duration::from_secs(30);
 /// How long a broker with nothing to do lets the controllers wait for news, which costs them less than to be asked again.
 const NEWS_PATIENCE: Duration = Duration::from_millis(1500);
-/// Longer than Kafka tries to register. One that has given up may be unable to end while it is held at its gate.
+/// Longer than Kafka tries to register. One that has given up cannot end while it is held at its gate, and may not say so.
 const REGISTRATION_LIMIT: Duration = Duration::from_secs(60);
 const START_KEY: &str = "start";
 /// Kafka would believe these over the segments, which are all that is compared. The first says that the broker has what
@@ -67,9 +68,11 @@ pub(super) struct Broker {
     admitted: Option<i64>,
     /// From then on, Kafka's name for the disk.
     disk: Option<Uuid>,
+    /// Where this start's process begins to write in `kafka.log`.
+    mark: LogMark,
     /// When Kafka was first seen at its gate.
     loaded: Option<Instant>,
-    /// Whether Kafka has been seen to have registered while this was the latest start under its id.
+    /// Whether Kafka has been seen to have registered, and to know it, while this was the latest start under its id.
     has_registered: bool,
     /// By the key of the partition's outlines.
     vacancies: BTreeMap<String, Vacancy>,
@@ -140,7 +143,9 @@ impl Duty for Broker {
     }
 
     fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error> {
-        let is_quiet = self.vacancies.is_empty() && post.mandate.replaces.is_none();
+        // The controllers will have no news of Kafka's hearing their answer.
+        let is_about_to_hear = !self.has_registered && self.is_known();
+        let is_quiet = self.vacancies.is_empty() && post.mandate.replaces.is_none() && !is_about_to_hear;
         let quorum = self.catch_up(post, if is_quiet { NEWS_PATIENCE } else { Duration::ZERO });
         // The check that opens the gate must have begun after the logs were loaded.
         let is_at_gate = post.shared.process.lock().as_ref().is_some_and(Process::is_at_gate);
@@ -207,6 +212,7 @@ impl Broker {
             token,
             admitted: None,
             disk: None,
+            mark: LogMark::new(&node.folder),
             loaded: None,
             has_registered: false,
             vacancies,
@@ -244,9 +250,18 @@ impl Broker {
         self.vacancies.get(&outline_key(partition)).filter(|it| it.outline.epoch == partition.epoch)
     }
 
-    /// Whether Kafka may leave its gate. Once it has registered, no other process has its id without ending its claim.
+    /// Whether the controllers have registered this start's process.
+    fn is_known(&self) -> bool {
+        is_own(&self.metadata.image, self.id, &self.token, self.admitted, self.disk)
+    }
+
+    /// Whether Kafka may pass its gate. Once it knows that it has registered it never asks again, so no other process
+    /// has its id without ending its claim.
     fn may_pass(&mut self, is_at_gate: bool) -> bool {
-        self.has_registered |= is_own(&self.metadata.image, self.id, &self.token, self.admitted, self.disk);
+        if !self.has_registered && self.is_known() {
+            let epoch = self.metadata.image.broker_epoch(self.id);
+            self.has_registered = !registration::is_unanswered(&self.mark.since(), self.id, epoch);
+        }
         self.loaded = self.loaded.or(is_at_gate.then(Instant::now));
         is_at_gate && self.has_registered
     }
@@ -261,7 +276,9 @@ impl Broker {
         if !self.has_registered && image.note(self.id, START_KEY) != Some(&self.token) {
             return Some("another start under its id has been noted before it could register".into());
         }
-        if !self.has_registered && self.loaded.is_some_and(|since| since.elapsed() > REGISTRATION_LIMIT) {
+        let is_over =
+            |since: Instant| since.elapsed() > REGISTRATION_LIMIT || registration::has_given_up(&self.mark.since());
+        if !self.has_registered && self.loaded.is_some_and(is_over) {
             return Some("it has loaded its logs, but has not registered".into());
         }
         // That order names no epoch, so it may have been meant for an earlier process.

@@ -6,6 +6,7 @@
 mod broker;
 mod controller;
 mod manifest;
+mod registration;
 mod scrubber;
 mod testimony;
 

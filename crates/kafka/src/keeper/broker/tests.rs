@@ -158,6 +158,52 @@ fn a_process_serves_only_if_it_registers_before_another_start_under_its_id() {
     assert!(!late.may_pass(true) && late.is_in_the_way().is_some());
 }
 
+#[test]
+fn a_process_that_has_not_heard_of_its_registration_does_not_serve() {
+    let top = tempfile::tempdir().unwrap();
+    let mut broker = admitted(top.path());
+    say(
+        top.path(),
+        "Incarnation FDCLTXPCTkymTasBsV7ZUA of broker 1 in cluster L6ViEFzzNmvhDnEToDP4Fg is now STARTING.",
+    );
+    broker.metadata.image.enter(1, 10, true);
+    assert!(!broker.may_pass(true));
+
+    say(top.path(), "Successfully registered broker 1 with broker epoch 105");
+    assert!(!broker.may_pass(true), "it has asked again, and the keeper has yet to see what came between");
+    broker.metadata.image.enter(1, 105, true);
+    assert!(broker.may_pass(true));
+}
+
+#[test]
+fn a_process_that_gives_up_at_its_gate_is_started_again_at_once() {
+    const WORDS: &str = "Shutting down because we were unable to register with the controller quorum.";
+    let top = tempfile::tempdir().unwrap();
+    let mut broker = admitted(top.path());
+    say(top.path(), WORDS);
+    assert!(!broker.may_pass(false) && broker.is_in_the_way().is_none(), "it can end by itself");
+    assert!(!broker.may_pass(true) && broker.is_in_the_way().is_some());
+
+    let mut next = admitted(top.path());
+    next.loaded = Some(Instant::now() + Duration::from_secs(86_400));
+    assert_eq!(next.is_in_the_way(), None, "those were an earlier process's words");
+}
+
+/// It has just been allowed to start, under an id that has never been in use.
+fn admitted(folder: &Path) -> Broker {
+    let mut broker = Broker::new(&mut post(folder, Vec::new()));
+    broker.metadata.image.set_note(1, START_KEY, &broker.token);
+    broker.admitted = Some(10);
+    broker
+}
+
+/// Adds a line to Kafka's log.
+fn say(folder: &Path, words: &str) {
+    let path = folder.join("kafka.log");
+    let earlier = fs::read_to_string(&path).unwrap_or_default();
+    fs::write(&path, format!("{earlier}12:00 INFO [BrokerLifecycleManager id=1] {words}\n")).unwrap();
+}
+
 /// It is fit to lead the [`vacant`] partition, whose last leader has registered too.
 fn heir(post: &mut Post) -> Broker {
     let mut broker = Broker::new(post);
