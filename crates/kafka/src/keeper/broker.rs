@@ -139,7 +139,7 @@ impl Duty for Broker {
     }
 
     fn needs_gate(&self) -> bool {
-        !self.manifest.is_empty() || self.metadata.image.is_registered(self.id)
+        true
     }
 
     fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error> {
@@ -263,7 +263,8 @@ impl Broker {
             self.has_registered = !registration::is_unanswered(&self.mark.since(), self.id, epoch);
         }
         self.loaded = self.loaded.or(is_at_gate.then(Instant::now));
-        is_at_gate && self.has_registered
+        // With no log left to check, the gate can be open before Kafka comes to it.
+        self.has_registered && (is_at_gate || self.manifest.is_empty())
     }
 
     /// Says why, if only a new process can take its part.

@@ -159,6 +159,22 @@ fn a_process_serves_only_if_it_registers_before_another_start_under_its_id() {
 }
 
 #[test]
+fn the_first_start_of_an_id_is_held_until_it_has_registered_and_no_longer() {
+    let top = tempfile::tempdir().unwrap();
+    let mut broker = admitted(top.path());
+    assert!(broker.needs_gate() && !broker.may_pass(false));
+    broker.metadata.image.enter(1, 10, true);
+    assert!(broker.may_pass(false));
+
+    // One that has a log waits until that has been loaded, too.
+    let log = top.path().join("data/calls-0");
+    fs::create_dir_all(&log).unwrap();
+    segments::tests::write(&log, 0, &[1; 3]);
+    broker.manifest.add(top.path(), "calls-0");
+    assert!(!broker.may_pass(false) && broker.may_pass(true));
+}
+
+#[test]
 fn a_process_that_has_not_heard_of_its_registration_does_not_serve() {
     let top = tempfile::tempdir().unwrap();
     let mut broker = admitted(top.path());
