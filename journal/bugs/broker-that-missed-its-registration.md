@@ -19,6 +19,7 @@ A process that could log nothing, as on a full disk, is judged by the controller
 ## Test
 
 `a_process_that_has_not_heard_of_its_registration_does_not_serve` and `a_process_that_gives_up_at_its_gate_is_started_again_at_once`, which both fail with the fix undone.
+By hand, a held broker whose registration was refused, and which was set to give up after 5 s, was started again 56 s after it gave up. With the fix, one was started again after 2 s.
 
 ## Cost
 
