@@ -28,7 +28,6 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
 - [Supersteps went back when the control log had lost them and no witness was left](supersteps-that-nobody-remembers.md)
 - [Of two machines, one with a copy of the store is not left out](two-machines-differ-on-the-store.md)
-- [With two machines under one broker's id, the wrong one was elected and erased the log](two-machines-with-one-brokers-id.md)
 - [A first import that cannot be placed is acknowledged, and may not fit](unplaceable-import-does-not-fit.md)
 - [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
 - [A writer with a feed's token, or with none, could use up the feed's ids](writer-with-a-feeds-token-closes-its-ids.md)
@@ -51,6 +50,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The backup of an empty cluster replaced a good one](backup-replaces-a-better-one.md)
 - [With replicas, `bench` saw a writer that was not there, and 1.2M supersteps a second](bench-misreads-replicas.md)
 - [The simulator's bound on littered receipts had never been seen to fail](bound-on-receipts-never-failed.md)
+- [A broker that had not heard of its registration could pass its gate, and one that had given up was held there](broker-that-missed-its-registration.md)
 - [With tokens and a slow control log, a burst of writes waited for one renewal after another](burst-of-writes-queues-for-leases.md)
 - [A list of flags with a byte-order mark and no header lost its first number](byte-order-mark-loses-a-flag.md)
 - [`certificates` made three files that every account could read](certificates-are-readable-by-all.md)
@@ -219,6 +219,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Once `trim_after` was taken out of the settings, a trimmed log counted as whole](trimmed-log-counts-as-whole.md)
 - [A cluster of another name could join a log folder](two-clusters-on-one-log.md)
 - [Two importers at once missed an overlap between a large file and a small one](two-importers-miss-an-overlap.md)
+- [With two machines under one broker's id, the wrong one was elected and erased the log](two-machines-with-one-brokers-id.md)
 - [Two requests at once could retire the last two workers](two-retirements-at-once.md)
 - [Two versions of a file that were imported at the same moment counted twice](two-versions-of-a-file-count-twice.md)
 - [A feed passed over calls that compaction had removed, once the policy was set back](undone-compaction-hides-lost-calls.md)

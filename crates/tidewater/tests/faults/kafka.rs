@@ -1,6 +1,6 @@
 //! Kafka's nodes fail. Clients cannot tell which broker leads, so each has its turn.
 
-use tidewater_harness::Node;
+use tidewater_harness::{Node, wait_for};
 
 use crate::fixture::{Fixture, WINDOW};
 use crate::site::copy_folder;
@@ -46,7 +46,7 @@ fn brokers_and_a_controller_come_back_with_empty_or_old_disks() {
 
     let lost = fixture.node(&brokers[2]);
     lost.freeze();
-    std::fs::remove_dir_all(&lost.dir).unwrap();
+    wait_for("a disk to be wiped", || std::fs::remove_dir_all(&lost.dir).ok());
     fixture.crash(&["--workers=3"]);
     fixture.carry_on("a crash of everything that took a broker's disk");
     fixture.assert_promises_held();
