@@ -50,8 +50,9 @@ The older tests that spoil an edge's weight or an id in a real worker now change
 ## Cost
 
 These are from builds with the tests' profile, on a busy machine. In the simulator, CPU time rose by 5% for the calm scenario, 8% for hubs, 10% for programs that converge, and 2% for the ageing test.
-A whole run of `tidewater bench --workers 2 --subscribers 200000 --bulk --rate 5000 --duration 5` took 31 seconds of user time where it had taken 27.5, twice each, and placement made about a third fewer moves in that time. No release build was measured.
+A whole run of `tidewater bench --workers 2 --subscribers 200000 --bulk --rate 5000 --duration 5` took 31 seconds of user time where it had taken 27.5, twice each, and placement made about a third fewer moves in that time.
 Placement is paced by the time that its steps take, so it gets as far, but later: with `--settle 90` it settled in 11 seconds twice, where it had taken 9 and 10, at a cut of 7.5% and 7.8% against 8.1% and 7.4%. The workers then took 98 and 100 bytes an edge, where they had taken 95.
+[Release builds were compared later](../cost-of-checks.md#parity-and-the-index-of-imports), with other changes between them too. The workers' CPU for an update and their memory were each 3% higher at the median, and read p99 was 56 ms against 40, all with ranges that overlap.
 All these figures are from before the review's three additions.
 
 By the layout, a slot takes about a byte more for each kind of list that it has, one for its place, and a bit for each round of each program, both in values and in margins. A group takes nine bytes more, and a source eight.
