@@ -22,6 +22,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [One live call ends a replay of history](one-call-ends-a-replay.md)
 - [With workers on two machines, a clock that is behind can stop inserts](one-of-two-clocks-stops-inserts.md)
 - [One slow link between two workers is never noticed](one-slow-link-is-kept.md)
+- [A leader that was cut off and replaced made a sound feed stop, and ask for a new source](replaced-leader-stops-a-feed.md)
 - [Rows from the middle of an imported file count twice if another has them too](rows-from-the-middle-count-twice.md)
 - [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
 - [A bit that changed in a worker's graph or values was computed with, and several bits still can be](spoilt-memory-is-computed-with.md)
@@ -178,7 +179,6 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A field that a record had twice was read by guessing](repeated-field-is-guessed.md)
 - [A chunk's repeated row moved stream time](repeated-row-moves-stream-time.md)
 - [Rows that were never applied held results back, and steered a first import](repeats-count-as-an-import.md)
-- [A leader that was cut off and replaced made a sound feed stop, and ask for a new source](replaced-leader-stops-a-feed.md)
 - [When a broker's replacement was lost too, a sound replica could be dropped, and a takeover be reported falsely](replacement-is-lost-too.md)
 - [A replica shrank to fewer workers than could hold the graph](replica-shrinks-below-its-graph.md)
 - [A reservation gave out ids that had been closed](reserve-hands-out-closed-ids.md)

@@ -168,9 +168,8 @@ async fn a_batch_is_fetched_again_if_its_broker_does_not_name_its_topic() {
     assert_eq!(await_calls(&cluster, sent).await, sent);
 }
 
-/// The stale broker has one record of the three that the feed has read.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_leader_that_was_replaced_is_not_taken_for_a_partition_that_lost_its_end() {
+/// The stale view and the sound one. The first has one record of the three that a feed has read, and the second four.
+async fn replace_a_leader() -> ([View; 2], Cluster) {
     let [stale, sound] = [STALE, SOUND].map(|broker| View::new(&[broker], broker));
     sound.elect(CALLS, 0, SOUND);
     for (view, broker, count) in [(&stale, STALE, 1), (&sound, SOUND, 3)] {
@@ -184,6 +183,19 @@ async fn a_leader_that_was_replaced_is_not_taken_for_a_partition_that_lost_its_e
     first.crash();
 
     send(&sound.config(SOUND).create().unwrap(), 0, calls(3..4)).await;
+    ([stale, sound], cluster)
+}
+
+/// An expected failure, which passes while the bug is there. Once it fails, delete it and its line in the README.
+#[tokio::test(flavor = "multi_thread")]
+async fn open_bug_two_brokers_that_are_cut_off_together_stop_a_sound_feed() {
+    let ([stale, _sound], cluster) = replace_a_leader().await;
+    assert_stops(&mut stale.feed(STALE, &cluster, "--topic calls --group second"), "gone back");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_was_replaced_is_not_taken_for_a_partition_that_lost_its_end() {
+    let ([stale, sound], cluster) = replace_a_leader().await;
     stale.defer(SOUND, &sound);
     sound.defer(STALE, &stale);
     let mut second = stale.feed(STALE, &cluster, "--topic calls --group second");
