@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Host};
 use tidewater_model::format::Format;
 
-const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 14 };
-const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 14 };
+const REQUEST: Format = Format { name: "request", tag: *b"TWrq", version: 15 };
+const RESPONSE: Format = Format { name: "response", tag: *b"TWrs", version: 15 };
 
 /// A question for another node, and the type of its answer. [`requests!`] declares them.
 pub(crate) trait Request: Clone + Send + Sync {

@@ -98,6 +98,16 @@ pub enum FormatError {
 }
 
 impl Format {
+    /// The same format at another version.
+    pub const fn at_version(self, version: u8) -> Self {
+        Self { version, ..self }
+    }
+
+    /// Whether the envelope claims to be of this format and version. Only [`Format::open`] checks the claim.
+    pub fn labels(&self, bytes: &[u8]) -> bool {
+        bytes.starts_with(&self.tag) && bytes.get(self.tag.len()) == Some(&self.version)
+    }
+
     /// Wraps whatever `write` appends.
     pub fn seal(&self, capacity: usize, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
         let mut bytes = Vec::with_capacity(HEADER_BYTES + capacity + CHECKSUM_BYTES);
@@ -139,6 +149,27 @@ impl Format {
     /// The inverse of [`Format::encode`].
     pub fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, FormatError> {
         postcard::from_bytes(&self.open(bytes)?).map_err(|_| FormatError::Malformed(self.name))
+    }
+
+    /// Like [`Format::decode`], but also reads what an earlier release stored as `Old`, under `old_version`.
+    ///
+    /// ```
+    /// use tidewater_model::format::Format;
+    ///
+    /// // Version 1 had a single byte.
+    /// const COUNT: Format = Format { name: "count", tag: *b"TWcn", version: 2 };
+    /// for bytes in [COUNT.at_version(1).encode(&200_u8), COUNT.encode(&200_u64)] {
+    ///     assert_eq!(COUNT.decode_or_convert::<u8, u64>(1, &bytes), Ok(200));
+    /// }
+    /// assert!(COUNT.decode_or_convert::<u8, u64>(1, &COUNT.at_version(3).encode(&200_u64)).is_err());
+    /// ```
+    pub fn decode_or_convert<Old, New>(&self, old_version: u8, bytes: &[u8]) -> Result<New, FormatError>
+    where
+        Old: DeserializeOwned + Into<New>,
+        New: DeserializeOwned,
+    {
+        let old = self.at_version(old_version);
+        if old.labels(bytes) { old.decode::<Old>(bytes).map(Into::into) } else { self.decode(bytes) }
     }
 }
 

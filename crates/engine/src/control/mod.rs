@@ -22,6 +22,7 @@ mod skips;
 mod state;
 mod switches;
 mod time_note;
+mod version_14;
 mod waiting_writes;
 mod worker_status;
 

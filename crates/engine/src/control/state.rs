@@ -18,11 +18,11 @@ use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
 use super::{
     Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
-    SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatus, WorkerStatuses, compression,
+    SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatus, WorkerStatuses, compression, version_14,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Site};
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 14 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 15 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,7 +241,7 @@ impl ControlRecord {
 
     /// Reads a logged record.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        RECORD.decode(&compression::decompress(bytes)?)
+        RECORD.decode_or_convert::<version_14::ControlRecord, _>(version_14::VERSION, &compression::decompress(bytes)?)
     }
 }
 
