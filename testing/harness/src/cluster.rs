@@ -44,7 +44,11 @@ struct Report {
 impl Cluster {
     /// Runs `binary up` with these further options, and returns once the gateways listen.
     pub fn start(binary: impl AsRef<Path>, options: &[&str]) -> Self {
-        let folder = TempDir::with_prefix("tidewater-test-").expect("a temporary folder");
+        Self::start_in(TempDir::with_prefix("tidewater-test-").expect("a temporary folder"), binary, options)
+    }
+
+    /// Like [`Cluster::start`], in a folder that may hold an earlier cluster's data.
+    pub fn start_in(folder: TempDir, binary: impl AsRef<Path>, options: &[&str]) -> Self {
         let (binary, ports) = (binary.as_ref().to_owned(), Ports::reserve());
         let supervisor = up(&binary, folder.path(), &ports, options);
         let mut cluster = Self { supervisor, gateways: Vec::new(), binary, ports, folder };

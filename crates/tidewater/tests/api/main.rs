@@ -23,6 +23,7 @@ mod models;
 mod monitoring;
 mod pressure;
 mod reads;
+mod released;
 mod replicas;
 mod restore;
 mod security;
