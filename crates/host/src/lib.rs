@@ -10,6 +10,7 @@ mod memory;
 mod network;
 mod runtime;
 mod store;
+mod witness;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};
 pub use runtime::Runtime;
 pub use store::{Store, StoreError};
+pub use witness::{Anchor, LogName, MemoryWitnessDisk, PerLog, WitnessDisk, WitnessSummary, WitnessedRecord};
 
 /// One node's whole world.
 #[derive(Clone)]
@@ -34,4 +36,6 @@ pub struct Host {
     pub store: Arc<dyn Store>,
     /// This node's own disk. It may come back old, empty or damaged.
     pub cache: Arc<dyn Store>,
+    /// A coordinator's copy of the logs. Other nodes leave it empty.
+    pub witness: Arc<dyn WitnessDisk>,
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidewater_host::{Log, LogError};
 use tokio::runtime::Handle;
 
-pub use folder::FolderLog;
+pub use folder::{FolderLog, FolderWitnessDisk};
 pub use kafka::KafkaSpec;
 pub use store::{StoreSpec, open_cache, open_store};
 pub use tidewater_host::RECORD_BYTES_MAX;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_engine::{Control, Site, SiteError};
-use tidewater_host::{Address, Host, LogError};
+use tidewater_host::{Address, Host, LogError, MemoryWitnessDisk};
 use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;
@@ -32,6 +32,7 @@ pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
         updates: open_log(log, "updates", &io)?,
         control: open_log(log, "control", &io)?,
         cache: disk.map_or_else(|| Ok(store.clone()), |disk| open_cache(disk, &io))?,
+        witness: Arc::new(MemoryWitnessDisk::default()),
         store,
     })
 }

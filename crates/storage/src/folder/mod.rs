@@ -17,6 +17,7 @@ mod reader;
 mod segment;
 mod segments;
 mod watch;
+mod witness;
 mod writer;
 
 use std::path::Path;
@@ -32,6 +33,7 @@ use crate::{OpenError, check_size, in_time, on_thread, tail};
 use reader::FolderCursor;
 use segments::Segments;
 use watch::FolderWatch;
+pub use witness::FolderWitnessDisk;
 use writer::Writer;
 
 /// A seek scans at most this much, and a trim frees this much at a time.

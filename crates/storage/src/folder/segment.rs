@@ -29,7 +29,7 @@ const MAGIC: [u8; 8] = *b"TIDELOG\n";
 const SEALED_MAGIC: [u8; 8] = *b"TIDELOG!";
 const VERSION: u64 = 3;
 const HEADER_BYTES: usize = 56;
-/// One read always holds a whole record.
+/// One read holds any whole record of a log. A witness's batch may be longer, and takes a second read.
 const READ_BYTES_MAX: u64 = (FRAME_BYTES + RECORD_BYTES_MAX) as u64;
 /// In a search for a record, so many lengths in a row must fit before a checksum is worth computing.
 const FRAMES_FOLLOWED: u64 = 8;
@@ -236,7 +236,12 @@ impl Segment {
     /// The whole records that one read finds between `from` and `limit`, and the place after them. Only the first is
     /// mended, since a later one may just have been cut off by the end of the read.
     fn read(&self, from: Place, limit: u64) -> Result<(Vec<Entry>, Place), LogError> {
-        let buffer = self.read_at(from.offset, (limit - from.offset).min(READ_BYTES_MAX) as usize)?;
+        let read_up_to = |bytes: u64| self.read_at(from.offset, (limit - from.offset).min(bytes) as usize);
+        let mut buffer = read_up_to(READ_BYTES_MAX)?;
+        let first_bytes = buffer.first_chunk().map_or(0, |&it| FRAME_BYTES as u64 + u64::from(u32::from_le_bytes(it)));
+        if first_bytes > READ_BYTES_MAX {
+            buffer = read_up_to(first_bytes.min(self.length()?))?;
+        }
         let (mut rest, mut entries, mut end) = (Bytes::from(buffer), Vec::new(), from);
         let mend = |rest: &mut Bytes, position| {
             take_mended_record(rest, position).inspect(|_| self.warn_of_flipped_bit(&format!("record {position}")))

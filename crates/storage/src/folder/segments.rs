@@ -144,7 +144,7 @@ impl Segments {
     }
 
     /// In order.
-    fn numbers(&self) -> Result<Vec<u64>, LogError> {
+    pub fn numbers(&self) -> Result<Vec<u64>, LogError> {
         let list = || fs::read_dir(&self.folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
         let names = list().map_err(|error| unavailable(&self.folder, &error))?;
         let mut numbers: Vec<u64> =
@@ -153,7 +153,7 @@ impl Segments {
         Ok(numbers)
     }
 
-    fn segment(&self, number: u64) -> Result<Segment, LogError> {
+    pub fn segment(&self, number: u64) -> Result<Segment, LogError> {
         Segment::open(self.path(number), number)
     }
 

@@ -55,7 +55,11 @@ fn serve(segments: &Segments, requests: &mpsc::Receiver<Request>) {
 
 /// Commits to the newest segment, starting another if that is full or sealed.
 /// Returns the position before the first payload.
-fn commit(segments: &Segments, current: &mut Option<Segment>, payloads: &[Bytes]) -> Result<Position, LogError> {
+pub(super) fn commit(
+    segments: &Segments,
+    current: &mut Option<Segment>,
+    payloads: &[Bytes],
+) -> Result<Position, LogError> {
     loop {
         if current.as_ref().map(Segment::is_displaced).transpose()? == Some(true) {
             *current = None;

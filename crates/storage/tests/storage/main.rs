@@ -10,3 +10,4 @@ mod kafka_log;
 mod s3_faults;
 mod s3_store;
 mod servers;
+mod witness_disk;

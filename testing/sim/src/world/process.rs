@@ -57,6 +57,7 @@ impl Process {
             control: log(&control),
             store: store(Some(party), Arc::clone(&world.store)),
             cache: store(None, Arc::clone(disk)),
+            witness: Arc::new(tidewater_host::MemoryWitnessDisk::default()),
         }
     }
 

@@ -1,0 +1,256 @@
+//! A witness's disk in a folder. It is a folder log in which each record is one whole batch, so a batch takes one sync
+//! and a torn one is cut off like any other record.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_host::{LogError, LogName, PerLog, WitnessDisk, WitnessSummary, WitnessedRecord};
+use tidewater_model::Position;
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+
+use super::SEGMENT_BYTES;
+use super::segment::{Place, Segment, unavailable};
+use super::segments::Segments;
+use super::writer::commit;
+use crate::OpenError;
+
+const VERSION: u32 = 1;
+const RECORDS_FOLDER: &str = "records";
+/// A read ends at the first batch that brings it to this size.
+const READ_BYTES: usize = 8 << 20;
+
+/// A witness's disk in a folder, which only one process can have open.
+pub struct FolderWitnessDisk {
+    copy: Arc<Mutex<OpenCopy>>,
+    runtime: Handle,
+}
+
+/// What each batch begins with: the state of the disk once that batch is on it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Heading {
+    summary: WitnessSummary,
+    /// How often each log's copy has begun anew.
+    generations: PerLog<u64>,
+}
+
+impl Heading {
+    /// How far a log's copy has come. Unlike the position alone, it never falls from one batch to the next.
+    fn progress(&self, log: LogName) -> (u64, Position) {
+        (self.generations[log], self.summary.anchors[log].position)
+    }
+}
+
+type Records = PerLog<Vec<WitnessedRecord>>;
+
+struct OpenCopy {
+    dir: PathBuf,
+    segments: Segments,
+    segment_bytes: u64,
+    writing: Option<Segment>,
+    /// The last batch's. It is read again after a failed append, which may yet have reached the disk.
+    heading: Option<Heading>,
+    _lock: File,
+}
+
+impl FolderWitnessDisk {
+    /// Opens the disk in `dir`, which is made if need be. `None` while another process has it.
+    pub fn open(dir: &Path, runtime: &Handle) -> Result<Option<Self>, OpenError> {
+        Self::with_segment_bytes(dir, SEGMENT_BYTES, runtime)
+    }
+
+    /// [`FolderWitnessDisk::open`], choosing the size at which a segment is full.
+    pub fn with_segment_bytes(dir: &Path, segment_bytes: u64, runtime: &Handle) -> Result<Option<Self>, OpenError> {
+        let open = || -> io::Result<Option<OpenCopy>> {
+            fs::create_dir_all(dir)?;
+            let lock = File::options().append(true).create(true).open(dir.join("lock"))?;
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => return Ok(None),
+                outcome => outcome?,
+            }
+            let segments = Segments::open(&dir.join(RECORDS_FOLDER), segment_bytes)?;
+            Ok(Some(OpenCopy { dir: dir.into(), segments, segment_bytes, writing: None, heading: None, _lock: lock }))
+        };
+        let copy = open().map_err(|error| OpenError::new(format!("the folder {}", dir.display()), error))?;
+        Ok(copy.map(|copy| Self { copy: Arc::new(Mutex::new(copy)), runtime: runtime.clone() }))
+    }
+
+    async fn on_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, LogError> + Send + 'static,
+    ) -> Result<T, LogError> {
+        self.runtime.spawn_blocking(work).await.map_err(|error| LogError::Unavailable(error.to_string()))?
+    }
+
+    /// The thread keeps the turn, so calls take effect in order even if their futures are dropped.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut OpenCopy) -> Result<T, LogError> + Send + 'static,
+    ) -> Result<T, LogError> {
+        let mut copy = Arc::clone(&self.copy).lock_owned().await;
+        self.on_thread(move || work(&mut copy)).await
+    }
+}
+
+#[async_trait]
+impl WitnessDisk for FolderWitnessDisk {
+    async fn summary(&self) -> Result<WitnessSummary, LogError> {
+        self.in_turn(|copy| Ok(copy.heading()?.summary)).await
+    }
+
+    async fn append(&self, records: Records, note: Bytes) -> Result<(), LogError> {
+        self.in_turn(move |copy| copy.append(&records, note)).await
+    }
+
+    async fn read_after(&self, log: LogName, position: Position) -> Result<Vec<WitnessedRecord>, LogError> {
+        let (segments, heading) = self.in_turn(|copy| Ok((copy.segments.clone(), copy.heading()?))).await?;
+        if position >= heading.summary.anchors[log].position {
+            return Ok(Vec::new());
+        }
+        self.on_thread(move || read_after(&segments, log, heading.generations[log], position)).await
+    }
+
+    async fn trim_before(&self, positions: PerLog<Position>) -> Result<(), LogError> {
+        let (segments, last) = self.in_turn(|copy| Ok((copy.segments.clone(), copy.heading()?))).await?;
+        let is_unwanted = move |heading: &Heading| {
+            LogName::BOTH.into_iter().all(|log| heading.progress(log) < (last.generations[log], positions[log].max(1)))
+        };
+        self.on_thread(move || match segments_from_last(&segments, is_unwanted)?.first() {
+            Some(&kept) => segments.trim_before(segments.segment(kept)?.start().position + 1),
+            None => Ok(()),
+        })
+        .await
+    }
+
+    async fn reset(&self) -> Result<(), LogError> {
+        self.in_turn(|copy| copy.reset().map_err(|error| unavailable(&copy.dir, &error))).await
+    }
+}
+
+impl OpenCopy {
+    fn heading(&mut self) -> Result<Heading, LogError> {
+        if let Some(heading) = &self.heading {
+            return Ok(heading.clone());
+        }
+        let mut heading = Heading::default();
+        let end = self.segments.end()?;
+        if end > 0 {
+            for batch in Batches::of(self.segments.holding(end)?.0)? {
+                heading = decode(&batch?)?.0;
+            }
+        }
+        Ok(self.heading.insert(heading).clone())
+    }
+
+    fn append(&mut self, records: &Records, note: Bytes) -> Result<(), LogError> {
+        let mut heading = self.heading()?;
+        for log in LogName::BOTH {
+            let (Some(first), Some(last)) = (records[log].first(), records[log].last()) else { continue };
+            heading.generations[log] += u64::from(first.anchor.position <= heading.summary.anchors[log].position);
+            heading.summary.anchors[log] = last.anchor;
+        }
+        heading.summary.note = note;
+        let batch = postcard::to_stdvec(&(VERSION, &heading, records)).expect("these types always serialize");
+        self.heading = None;
+        commit(&self.segments, &mut self.writing, &[batch.into()])?;
+        self.heading = Some(heading);
+        Ok(())
+    }
+
+    fn reset(&mut self) -> io::Result<()> {
+        self.writing = None;
+        self.heading = None;
+        let records = self.dir.join(RECORDS_FOLDER);
+        if records.exists() {
+            let names = (1..=u32::MAX).map(|number| self.dir.join(format!("{RECORDS_FOLDER}.old-{number}")));
+            let aside = names.into_iter().find(|path| !path.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
+            fs::rename(&records, &aside)?;
+            tracing::warn!("this witness begins again; what it had is in {}, which may be deleted", aside.display());
+        }
+        self.segments = Segments::open(&records, self.segment_bytes)?;
+        Ok(())
+    }
+}
+
+/// The batches of one segment that were durable when it was opened, still encoded.
+struct Batches {
+    segment: Segment,
+    next: Place,
+    end: Place,
+    read: std::vec::IntoIter<tidewater_host::Entry>,
+}
+
+impl Batches {
+    fn of(segment: Segment) -> Result<Self, LogError> {
+        Ok(Self { next: segment.start(), end: segment.header()?.mark, read: Vec::new().into_iter(), segment })
+    }
+}
+
+impl Iterator for Batches {
+    type Item = Result<Bytes, LogError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.read.len() == 0 && self.next < self.end {
+            match self.segment.read_durable(self.next, self.end.offset) {
+                Ok((entries, next)) => (self.read, self.next) = (entries.into_iter(), next),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        self.read.next().map(|entry| Ok(entry.payload))
+    }
+}
+
+/// A batch's heading, and its records, still encoded.
+fn decode(batch: &[u8]) -> Result<(Heading, &[u8]), LogError> {
+    match postcard::take_from_bytes(batch).map_err(unreadable)? {
+        (VERSION, rest) => postcard::take_from_bytes(rest).map_err(unreadable),
+        (version, _) => Err(unreadable(format!("it has format version {version}, and this build reads {VERSION}"))),
+    }
+}
+
+fn unreadable(why: impl std::fmt::Display) -> LogError {
+    LogError::Untrustworthy(format!("a batch on the witness's disk cannot be read: {why}"))
+}
+
+/// The numbers of the segments, from the last one whose first batch `is_early`, or all of them if none has such a batch.
+fn segments_from_last(segments: &Segments, is_early: impl Fn(&Heading) -> bool) -> Result<Vec<u64>, LogError> {
+    let mut numbers = segments.numbers()?;
+    // A segment that cannot be read counts as late, so a read meets its damage and a trim keeps what lies before it.
+    let begins_early = |&number: &u64| {
+        let first = segments.segment(number).and_then(Batches::of).ok().and_then(|mut batches| batches.next()?.ok());
+        first.is_some_and(|batch| decode(&batch).is_ok_and(|(heading, _)| is_early(&heading)))
+    };
+    let early = numbers.partition_point(begins_early);
+    Ok(numbers.split_off(early.saturating_sub(1)))
+}
+
+fn read_after(
+    segments: &Segments,
+    log: LogName,
+    generation: u64,
+    position: Position,
+) -> Result<Vec<WitnessedRecord>, LogError> {
+    let is_early = |heading: &Heading| heading.progress(log) <= (generation, position);
+    let mut found = Vec::new();
+    let mut found_bytes = 0;
+    for number in segments_from_last(segments, is_early)? {
+        for batch in Batches::of(segments.segment(number)?)? {
+            let batch = batch?;
+            let (heading, records) = decode(&batch)?;
+            if found_bytes >= READ_BYTES || heading.generations[log] > generation {
+                return Ok(found);
+            }
+            if !is_early(&heading) {
+                let mut records: Records = postcard::from_bytes(records).map_err(unreadable)?;
+                found.extend(records[log].drain(..).filter(|record| record.anchor.position > position));
+                found_bytes += if found.is_empty() { 0 } else { batch.len() };
+            }
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,121 @@
+//! A witness's disk, in memory and in a folder.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use tidewater_host::{Anchor, LogError, LogName, MemoryWitnessDisk, PerLog, WitnessDisk, WitnessedRecord};
+use tidewater_model::Position;
+use tidewater_storage::{FolderWitnessDisk, RECORD_BYTES_MAX};
+use tokio::runtime::Handle;
+
+fn open(dir: &Path) -> FolderWitnessDisk {
+    FolderWitnessDisk::with_segment_bytes(dir, 300, &Handle::current()).unwrap().expect("nobody else has it")
+}
+
+fn records(positions: RangeInclusive<Position>, text: &str) -> Vec<WitnessedRecord> {
+    let record = |position| WitnessedRecord {
+        anchor: Anchor { position, checksum: position * 7 },
+        payload: format!("{text} {position}").into(),
+    };
+    positions.map(record).collect()
+}
+
+fn updates(updates: Vec<WitnessedRecord>) -> PerLog<Vec<WitnessedRecord>> {
+    PerLog { updates, control: Vec::new() }
+}
+
+async fn all_after(disk: &dyn WitnessDisk, log: LogName, position: Position) -> Vec<WitnessedRecord> {
+    let mut all: Vec<WitnessedRecord> = Vec::new();
+    loop {
+        let more = disk.read_after(log, all.last().map_or(position, |last| last.anchor.position)).await.unwrap();
+        if more.is_empty() {
+            return all;
+        }
+        all.extend(more);
+    }
+}
+
+fn newest_segment(dir: &Path) -> PathBuf {
+    fs::read_dir(dir.join("records")).unwrap().map(|entry| entry.unwrap().path()).max().unwrap()
+}
+
+#[tokio::test]
+async fn both_kinds_keep_records_at_their_own_positions_through_trims_gaps_and_new_beginnings() {
+    let dir = tempfile::tempdir().unwrap();
+    for disk in [&MemoryWitnessDisk::default() as &dyn WitnessDisk, &open(dir.path())] {
+        for step in 0..50 {
+            let batch = PerLog {
+                updates: records(1001 + 3 * step..=1003 + 3 * step, "call"),
+                control: records(7 + step..=7 + step, "epoch"),
+            };
+            disk.append(batch, format!("note {step}").into()).await.unwrap();
+        }
+        let summary = disk.summary().await.unwrap();
+        assert_eq!((summary.anchors.updates.position, summary.anchors.control.checksum), (1150, 56 * 7));
+        assert_eq!(summary.note, "note 49");
+        for after in 990..=1150 {
+            assert_eq!(all_after(disk, LogName::Updates, after).await, records(after.max(1000) + 1..=1150, "call"));
+        }
+
+        disk.trim_before(PerLog { updates: 1100, control: 30 }).await.unwrap();
+        assert_eq!(all_after(disk, LogName::Updates, 1099).await, records(1100..=1150, "call"));
+        assert_eq!(all_after(disk, LogName::Control, 29).await, records(30..=56, "epoch"));
+        assert!(all_after(disk, LogName::Updates, 0).await.len() < 100, "nothing was trimmed");
+
+        disk.append(updates(records(2000..=2001, "call")), Bytes::new()).await.unwrap();
+        let around_gap = [records(1150..=1150, "call"), records(2000..=2001, "call")].concat();
+        assert_eq!(all_after(disk, LogName::Updates, 1149).await, around_gap);
+
+        disk.append(updates(records(1120..=1121, "other")), Bytes::new()).await.unwrap();
+        assert_eq!(all_after(disk, LogName::Updates, 0).await, records(1120..=1121, "other"));
+        assert_eq!(all_after(disk, LogName::Control, 29).await, records(30..=56, "epoch"));
+
+        disk.reset().await.unwrap();
+        assert_eq!(disk.summary().await.unwrap(), Default::default());
+        assert_eq!(all_after(disk, LogName::Control, 0).await, []);
+    }
+    assert!(dir.path().join("records.old-1").exists());
+}
+
+#[tokio::test]
+async fn a_folder_has_one_user_and_keeps_its_summary_through_any_trim() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    let mut large = records(1..=3, "call");
+    large.iter_mut().for_each(|record| record.payload = vec![7; RECORD_BYTES_MAX].into());
+    disk.append(updates(large.clone()), "first".into()).await.unwrap();
+    disk.append(updates(records(4..=40, "call")), "second".into()).await.unwrap();
+    assert!(all_after(&disk, LogName::Updates, 0).await[..3] == large);
+    disk.trim_before(PerLog { updates: u64::MAX, control: u64::MAX }).await.unwrap();
+    let summary = disk.summary().await.unwrap();
+
+    assert!(FolderWitnessDisk::open(dir.path(), &Handle::current()).unwrap().is_none());
+    drop(disk);
+    assert_eq!(open(dir.path()).summary().await.unwrap(), summary);
+}
+
+#[tokio::test]
+async fn a_torn_batch_is_lost_whole_and_damage_to_a_synced_one_is_reported() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    disk.append(updates(records(1..=2, "call")), "first".into()).await.unwrap();
+    let segment = newest_segment(dir.path());
+    let before = fs::read(&segment).unwrap();
+    disk.append(updates(records(3..=4, "call")), "second".into()).await.unwrap();
+    drop(disk);
+    let after = fs::read(&segment).unwrap();
+
+    fs::write(&segment, [&before, &after[before.len()..after.len() - 1]].concat()).unwrap();
+    let disk = open(dir.path());
+    assert_eq!(disk.summary().await.unwrap().note, "first");
+    assert_eq!(all_after(&disk, LogName::Updates, 0).await, records(1..=2, "call"));
+    drop(disk);
+
+    fs::write(&segment, [&after[..after.len() - 4], b"????"].concat()).unwrap();
+    let disk = open(dir.path());
+    assert!(matches!(disk.summary().await, Err(LogError::Untrustworthy(_))));
+    disk.reset().await.unwrap();
+    assert_eq!(disk.summary().await.unwrap(), Default::default());
+}
