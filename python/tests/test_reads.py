@@ -47,6 +47,12 @@ def test_every_question_is_answered(client: Client) -> None:
     last = client.contacts(1, start=first.next)
     assert last and last.next is None and [contact.id for contact in first.contacts + last.contacts] == [2, 3, 4]
 
+    client.unflag(1, only_if="cleared")
+    client.clear(1, only_if="unmarked")
+    assert client.lookup([1]).subscribers[0].flagged
+    client.unflag(1, only_if="flagged")
+    assert not client.lookup([1]).subscribers[0].flagged
+    client.flag(1)
     client.unflag(1)
     assert client.rings().rings[0].label == 5
     client.clear(6, 8)

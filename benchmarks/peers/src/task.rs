@@ -75,7 +75,7 @@ impl Task {
         let changes = world.changes(Share::WHOLE).filter_map(|change| match change {
             Change::Insert(Edge { src, dst, .. }) => Some(((src, dst), 1)),
             Change::Expire { src, dst } => Some(((src, dst), -1)),
-            Change::Flag(_) | Change::Unflag(_) | Change::Clear(_) => None,
+            _ => None,
         });
         let changes: Vec<_> = changes.take(PHASES.iter().map(|(size, count)| size * count).sum()).collect();
 

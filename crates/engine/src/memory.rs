@@ -147,8 +147,8 @@ impl Demand {
                             demand.inserts += 1;
                             ends.add(edge);
                         }
-                        Change::Flag(_) | Change::Clear(_) => demand.marks += 1,
-                        Change::Unflag(_) => demand.unflags += 1,
+                        Change::Flag(_) | Change::Clear(_) | Change::MarkIf { mark: Some(_), .. } => demand.marks += 1,
+                        Change::Unflag(_) | Change::MarkIf { mark: None, .. } => demand.unflags += 1,
                         Change::Expire { .. } => demand.expiries += 1,
                     }
                 }

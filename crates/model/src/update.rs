@@ -37,6 +37,10 @@ pub enum Change {
     Unflag(VertexId),
     /// Marks a subscriber as known to be honest.
     Clear(VertexId),
+    /// Sets or removes a mark, but only if the subscriber has the expected one at this point of the log. An analyst's
+    /// decision then cannot undo a colleague's that the analyst has not seen.
+    #[allow(missing_docs)]
+    MarkIf { id: VertexId, expected: Option<Mark>, mark: Option<Mark> },
 }
 
 /// What an analyst has found a subscriber to be. Each mark replaces the other.
@@ -48,10 +52,31 @@ pub enum Mark {
     Cleared,
 }
 
+impl Mark {
+    /// Each state of a subscriber, as requests, commands and the audit log name it.
+    pub const STATES: [(&str, Option<Self>); 3] =
+        [("unmarked", None), ("flagged", Some(Self::Flagged)), ("cleared", Some(Self::Cleared))];
+
+    /// The name of one of the [states](Self::STATES).
+    pub fn state_name(state: Option<Self>) -> &'static str {
+        Self::STATES.iter().find(|(_, listed)| *listed == state).expect("every state is listed").0
+    }
+}
+
 impl Change {
+    /// The same flag, clear or unflag, for a subscriber that has the expected mark. Other changes stay as they are.
+    pub fn only_if(self, expected: Option<Mark>) -> Self {
+        match self {
+            Self::Flag(id) => Self::MarkIf { id, expected, mark: Some(Mark::Flagged) },
+            Self::Clear(id) => Self::MarkIf { id, expected, mark: Some(Mark::Cleared) },
+            Self::Unflag(id) => Self::MarkIf { id, expected, mark: None },
+            other => other,
+        }
+    }
+
     /// Whether it sets or removes a [`Mark`], and so touches no edge.
     pub fn is_mark(self) -> bool {
-        matches!(self, Self::Flag(_) | Self::Unflag(_) | Self::Clear(_))
+        matches!(self, Self::Flag(_) | Self::Unflag(_) | Self::Clear(_) | Self::MarkIf { .. })
     }
 
     /// The caller and the callee. A mark has one vertex for both.
@@ -60,7 +85,7 @@ impl Change {
         match self {
             Self::Insert(edge) => (edge.src, edge.dst),
             Self::Expire { src, dst } => (src, dst),
-            Self::Flag(id) | Self::Unflag(id) | Self::Clear(id) => (id, id),
+            Self::Flag(id) | Self::Unflag(id) | Self::Clear(id) | Self::MarkIf { id, .. } => (id, id),
         }
     }
 }

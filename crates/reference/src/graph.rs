@@ -141,6 +141,9 @@ impl Graph {
             Change::Flag(id) => _ = self.marks.insert(id, Mark::Flagged),
             Change::Clear(id) => _ = self.marks.insert(id, Mark::Cleared),
             Change::Unflag(id) => _ = self.marks.remove(&id),
+            Change::MarkIf { id, expected, .. } if self.marks.get(&id).copied() != expected => {}
+            Change::MarkIf { id, mark: Some(mark), .. } => _ = self.marks.insert(id, mark),
+            Change::MarkIf { id, mark: None, .. } => _ = self.marks.remove(&id),
         }
     }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use fastrand::Rng;
 use itertools::Itertools;
 use tidewater_engine::rehearsal::Act;
-use tidewater_model::{Change, Edge, Rank, VertexId};
+use tidewater_model::{Change, Edge, Mark, Rank, VertexId};
 use tidewater_programs::{HUB_DEGREE, TRIANGLE_DEGREE_MAX};
 
 /// The first number of those that call in crowds.
@@ -50,7 +50,8 @@ impl Step {
     pub(crate) fn ids(&mut self) -> Vec<&mut VertexId> {
         match self {
             Self::Change(Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst }) => vec![src, dst],
-            Self::Change(Change::Flag(id) | Change::Clear(id) | Change::Unflag(id)) | Self::Move { id, .. } => vec![id],
+            Self::Change(Change::Flag(id) | Change::Clear(id) | Change::Unflag(id) | Change::MarkIf { id, .. })
+            | Self::Move { id, .. } => vec![id],
             Self::Crowd { callee, .. } | Self::Disperse { callee, .. } => vec![callee],
             Self::FullRun | Self::EndOfSuperstep => Vec::new(),
         }
@@ -181,6 +182,9 @@ impl fmt::Display for Step {
             Self::Change(Change::Flag(id)) => write!(out, "{id} is flagged"),
             Self::Change(Change::Clear(id)) => write!(out, "{id} is cleared"),
             Self::Change(Change::Unflag(id)) => write!(out, "{id} loses its mark"),
+            Self::Change(Change::MarkIf { id, expected, mark }) => {
+                write!(out, "{id} becomes {} if it is {}", Mark::state_name(mark), Mark::state_name(expected))
+            }
             Self::Crowd { callee, size } => write!(out, "{size} numbers from {CROWD} up call {callee}"),
             Self::Disperse { callee, size } => {
                 write!(out, "the calls of {size} numbers from {CROWD} up to {callee} expire")

@@ -60,6 +60,7 @@ pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, durat
             Change::Flag(src) => writeln!(stream, "flag,{src},,,{time}"),
             Change::Clear(src) => writeln!(stream, "clear,{src},,,{time}"),
             Change::Unflag(src) => writeln!(stream, "unflag,{src},,,{time}"),
+            Change::MarkIf { .. } => unreachable!("no stream has conditional marks"),
         }?;
         if let (Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst }, false) = (change, is_retry) {
             members.note([src, dst], at_ms, matches!(change, Change::Expire { .. }));

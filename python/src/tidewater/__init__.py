@@ -32,7 +32,7 @@ from .answers import (
 )
 from .client import Client
 from .errors import LateWarning, OtherCluster, Refused, RepeatsWarning, TidewaterError, Unreachable
-from .updates import Clear, Expire, Flag, Insert, Unflag, Update
+from .updates import Clear, Expire, Flag, Insert, OnlyIf, Unflag, Update
 
 __all__ = [
     "Alert",
@@ -58,6 +58,7 @@ __all__ = [
     "LateWarning",
     "Member",
     "MemberReasons",
+    "OnlyIf",
     "OtherCluster",
     "Profile",
     "Program",

@@ -31,7 +31,7 @@ from .answers import (
     Written,
 )
 from .errors import LateWarning, RepeatsWarning, TidewaterError
-from .updates import Clear, Flag, Unflag, Update
+from .updates import Clear, Flag, MarkState, OnlyIf, Unflag, Update, _as_row
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -120,7 +120,7 @@ class Client:
 
         def batch(start: int, source: str, first_seq: int) -> bytes:
             fields = msgspec.to_builtins(listed[start : start + BATCH_UPDATES_MAX], enc_hook=operator.index)
-            rows = [{"source": source, "seq": seq, **row} for seq, row in enumerate(fields, first_seq)]
+            rows = [{"source": source, "seq": seq, **_as_row(row)} for seq, row in enumerate(fields, first_seq)]
             return msgspec.json.encode({"updates": rows})
 
         return self._write(batch, "application/json", len(listed), source, first_seq, reason)
@@ -138,17 +138,20 @@ class Client:
 
         return self._write(batch, "text/csv", checked.num_rows, source, first_seq)
 
-    def flag(self, *ids: int, reason: str | None = None) -> Written:
-        """Marks subscribers as known fraud."""
-        return self.write(map(Flag, ids), reason=reason)
+    def flag(self, *ids: int, reason: str | None = None, only_if: MarkState | None = None) -> Written:
+        """Marks subscribers as known fraud. With `only_if`, only those in that state when the mark is applied."""
+        return self._mark(map(Flag, ids), reason, only_if)
 
-    def clear(self, *ids: int, reason: str | None = None) -> Written:
+    def clear(self, *ids: int, reason: str | None = None, only_if: MarkState | None = None) -> Written:
         """Marks subscribers as known to be honest, in place of any flag."""
-        return self.write(map(Clear, ids), reason=reason)
+        return self._mark(map(Clear, ids), reason, only_if)
 
-    def unflag(self, *ids: int, reason: str | None = None) -> Written:
-        """Takes either mark away."""
-        return self.write(map(Unflag, ids), reason=reason)
+    def unflag(self, *ids: int, reason: str | None = None, only_if: MarkState | None = None) -> Written:
+        """Takes either mark away. With `only_if="cleared"`, for example, a flag stays."""
+        return self._mark(map(Unflag, ids), reason, only_if)
+
+    def _mark(self, marks: Iterable[Flag | Clear | Unflag], reason: str | None, only_if: MarkState | None) -> Written:
+        return self.write((mark if only_if is None else OnlyIf(only_if, mark) for mark in marks), reason=reason)
 
     def close_source(self, source: str, *, below: int) -> int:
         """Makes a source's ids below a number count as seen, for good, which frees its gaps. Returns the position."""

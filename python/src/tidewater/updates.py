@@ -1,6 +1,10 @@
 """Changes to the graph. The client gives each one its id as it sends it."""
 
+from typing import Any, Literal
+
 from msgspec import Struct
+
+MarkState = Literal["unmarked", "flagged", "cleared"]
 
 
 class Insert(Struct, frozen=True, omit_defaults=True, tag_field="op", tag="insert"):
@@ -37,4 +41,18 @@ class Unflag(Struct, frozen=True, tag_field="op", tag="unflag", rename={"id": "s
     id: int
 
 
-Update = Insert | Expire | Flag | Clear | Unflag
+class OnlyIf(Struct, frozen=True):
+    """A flag, clear or unflag that applies only if the subscriber is in this state at that point of the log."""
+
+    state: MarkState
+    mark: Flag | Clear | Unflag
+
+
+Update = Insert | Expire | Flag | Clear | Unflag | OnlyIf
+
+
+def _as_row(fields: dict[str, Any]) -> dict[str, Any]:
+    """An update's fields, as `msgspec.to_builtins` gives them, in the shape that the API takes."""
+    if "state" not in fields:
+        return fields
+    return {**fields["mark"], "op": f"{fields['mark']['op']}_if_{fields['state']}"}

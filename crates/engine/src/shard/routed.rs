@@ -5,7 +5,7 @@
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{EdgeExpiry, Place};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Change, Edge, Time, VertexId};
+use tidewater_model::{Change, Edge, Mark, Time, VertexId};
 
 use crate::peers::SendBuffers;
 
@@ -14,6 +14,8 @@ const EXPIRE: u8 = 1;
 const FLAG: u8 = 2;
 const UNFLAG: u8 = 3;
 const CLEAR: u8 = 4;
+/// Its `weight` holds the expected mark, and its `time` the new one.
+const MARK_IF: u8 = 5;
 
 /// An update, with the places of its ends as far as their homes have filled them in.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -38,6 +40,7 @@ impl RoutedUpdate {
             Change::Flag(_) => (FLAG, 0, 0),
             Change::Unflag(_) => (UNFLAG, 0, 0),
             Change::Clear(_) => (CLEAR, 0, 0),
+            Change::MarkIf { expected, mark, .. } => (MARK_IF, pack_mark(expected), pack_mark(mark)),
         };
         let (src, dst) = change.ends();
         Self { src, dst, weight, time, kind, caller: PackedPlace(0), callee: PackedPlace(0) }
@@ -52,6 +55,7 @@ impl RoutedUpdate {
             FLAG => Ok(Change::Flag(src)),
             UNFLAG => Ok(Change::Unflag(src)),
             CLEAR => Ok(Change::Clear(src)),
+            MARK_IF => Ok(Change::MarkIf { id: src, expected: unpack_mark(weight)?, mark: unpack_mark(time)? }),
             _ => Err(FormatError::Malformed("message")),
         }
     }
@@ -88,6 +92,23 @@ impl RoutedUpdate {
         if self.callee().owner() != self.caller().owner() {
             buffers.write_plain(self.callee().owner(), &self);
         }
+    }
+}
+
+fn pack_mark(mark: Option<Mark>) -> u32 {
+    match mark {
+        None => 0,
+        Some(Mark::Flagged) => 1,
+        Some(Mark::Cleared) => 2,
+    }
+}
+
+fn unpack_mark(packed: u32) -> Result<Option<Mark>, FormatError> {
+    match packed {
+        0 => Ok(None),
+        1 => Ok(Some(Mark::Flagged)),
+        2 => Ok(Some(Mark::Cleared)),
+        _ => Err(FormatError::Malformed("message")),
     }
 }
 

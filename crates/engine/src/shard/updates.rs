@@ -53,8 +53,11 @@ pub(super) fn place_callers(directory: &mut Directory, inbox: Inbox) -> Result<S
 #[inline]
 fn place(directory: &mut Directory, id: VertexId, change: Change, other_end: Option<Place>) -> Option<Place> {
     match change {
-        Change::Insert(_) | Change::Flag(_) | Change::Clear(_) => Some(directory.find_or_place(id, other_end)),
-        Change::Expire { .. } | Change::Unflag(_) => directory.find(id),
+        Change::Insert(_)
+        | Change::Flag(_)
+        | Change::Clear(_)
+        | Change::MarkIf { expected: None, mark: Some(_), .. } => Some(directory.find_or_place(id, other_end)),
+        Change::Expire { .. } | Change::Unflag(_) | Change::MarkIf { .. } => directory.find(id),
     }
 }
 
@@ -102,6 +105,7 @@ pub(super) fn apply_changes(
                 Change::Flag(_) => partition.set_mark(src, Some(Mark::Flagged)),
                 Change::Clear(_) => partition.set_mark(src, Some(Mark::Cleared)),
                 Change::Unflag(_) => partition.set_mark(src, None),
+                Change::MarkIf { expected, mark, .. } => partition.set_mark_if(src, expected, mark),
             }
         }
     }

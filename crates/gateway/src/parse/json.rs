@@ -32,9 +32,10 @@ struct Update<'a> {
     #[schema(value_type = u64)]
     seq: &'a RawValue,
     /// `insert` adds to the edge from `src` to `dst`, and `expire` removes it. `flag` marks `src` as known fraud, `clear` as
-    /// known to be honest, and `unflag` takes either mark away.
+    /// known to be honest, and `unflag` takes either mark away. With `_if_unmarked`, `_if_flagged` or `_if_cleared` at its
+    /// end, each of those three applies only if `src` is in that state at this point of the log.
     #[serde(borrow)]
-    #[schema(value_type = String, pattern = "^(insert|expire|flag|clear|unflag)$")]
+    #[schema(value_type = String, pattern = "^(insert|expire|(flag|clear|unflag)(_if_(unmarked|flagged|cleared))?)$")]
     op: Cow<'a, str>,
     /// The caller, or the subscriber to mark.
     #[schema(value_type = u64)]

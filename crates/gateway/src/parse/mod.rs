@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use axum::http::StatusCode;
 use tidewater_api::BINARY;
 use tidewater_engine::Present;
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Source, Time, Update};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mark, Source, Time, Update, VertexId};
 use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};
 
 pub use self::json::Updates;
@@ -80,7 +80,9 @@ pub enum Fault {
     Missing(&'static str),
     #[error("`{field}` is {found}, but must be a whole number from {} to {}", allowed.start(), allowed.end())]
     Number { field: &'static str, found: String, allowed: RangeInclusive<u64> },
-    #[error("`op` is {0}, but must be insert, expire, flag, clear or unflag")]
+    #[error(
+        "`op` is {0}, but must be insert, expire, flag, clear or unflag; the last three may end in _if_unmarked, _if_flagged or _if_cleared"
+    )]
     Op(String),
     #[error("`{0}` does not apply to this op, so leave it out")]
     Unwanted(&'static str),
@@ -133,11 +135,11 @@ impl Fields<'_> {
                 Ok(Change::Insert(Edge { src, dst, weight, time: time.map_or_else(|| clock.date(), Ok)? }))
             }
             b"expire" => absent("weight", self.weight).and(Ok(Change::Expire { src, dst: id("dst", self.dst)? })),
-            b"flag" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Flag(src))),
-            b"clear" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Clear(src))),
-            b"unflag" => absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(Change::Unflag(src))),
             b"" => Err(Fault::Missing("op")),
-            other => Err(Fault::Op(quoted(other))),
+            op => {
+                let mark = mark(op, src).ok_or_else(|| Fault::Op(quoted(op)))?;
+                absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(mark))
+            }
         }
     }
 
@@ -152,6 +154,20 @@ impl Fields<'_> {
             None => Err(Fault::Number { field: "time", found: quoted(self.time), allowed: TIMES }),
         }
     }
+}
+
+/// What an op such as `flag` or `unflag_if_cleared` does to a subscriber.
+fn mark(op: &[u8], id: VertexId) -> Option<Change> {
+    let plain = |op| match op {
+        "flag" => Some(Change::Flag(id)),
+        "clear" => Some(Change::Clear(id)),
+        "unflag" => Some(Change::Unflag(id)),
+        _ => None,
+    };
+    let op = str::from_utf8(op).ok()?;
+    let Some((op, state)) = op.split_once("_if_") else { return plain(op) };
+    let (_, expected) = Mark::STATES.into_iter().find(|(name, _)| *name == state)?;
+    Some(plain(op)?.only_if(expected))
 }
 
 fn number(field: &'static str, text: &[u8], allowed: RangeInclusive<u64>) -> Result<u64, Fault> {

@@ -38,6 +38,9 @@ impl Graph {
                 Change::Flag(id) => _ = marks.insert(id, Mark::Flagged),
                 Change::Clear(id) => _ = marks.insert(id, Mark::Cleared),
                 Change::Unflag(id) => _ = marks.remove(&id),
+                Change::MarkIf { id, expected, .. } if marks.get(&id).copied() != expected => {}
+                Change::MarkIf { id, mark: Some(mark), .. } => _ = marks.insert(id, mark),
+                Change::MarkIf { id, mark: None, .. } => _ = marks.remove(&id),
             }
         }
 

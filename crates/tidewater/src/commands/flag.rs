@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use tidewater_client::{Acknowledgement, MarkReason, ReservedIds, Wanted};
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, RESERVED_IDS_MAX, VertexId};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Mark, RESERVED_IDS_MAX, VertexId};
 
 use crate::connection::Connection;
 use crate::fields::Region;
@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Why, in one line. The audit log keeps it with each number
     #[arg(long, value_name = "TEXT", value_parser = MarkReason::checked)]
     reason: Option<String>,
+    /// Change only the numbers that are in this state when the change is applied, so that a colleague's newer mark stays
+    #[arg(long, value_name = "STATE", value_parser = Mark::STATES.map(|(name, _)| name))]
+    only_if: Option<String>,
     #[command(flatten)]
     region: Region,
     #[command(flatten)]
@@ -30,7 +33,7 @@ pub struct Arguments {
 }
 
 pub async fn run(
-    Arguments { numbers, file, reason, region, output, connection }: Arguments,
+    Arguments { numbers, file, reason, only_if, region, output, connection }: Arguments,
     change: fn(VertexId) -> Change,
 ) -> Result<()> {
     let mut ids = numbers.iter().map(|number| region.parse(number)).collect::<Result<Vec<_>>>()?;
@@ -42,6 +45,8 @@ pub async fn run(
     let client = connection.client()?;
     // Every run is a new decision, even about the same subscriber, so it needs ids that no other run has had.
     let ReservedIds { source, first_seq } = client.reserve(ids.len() as u32).await?;
+    let condition = Mark::STATES.into_iter().find(|(name, _)| only_if.as_deref() == Some(name));
+    let change = |id| condition.map_or(change(id), |(_, expected)| change(id).only_if(expected));
     let mut position = 0;
     for (ids, seq) in ids.chunks(BATCH_UPDATES_MAX).zip((first_seq..).step_by(BATCH_UPDATES_MAX)) {
         let batch = Batch::numbered(source.clone(), seq, ids.iter().copied().map(change));
@@ -52,5 +57,6 @@ pub async fn run(
         Ok(status) => format!("scores include it from superstep {}", status.superstep),
         Err(_) => "scores do not include it yet".into(),
     };
-    output.print(&Acknowledgement { position }, |_| format!("Saved at position {position}; {effect}."))
+    let scope = only_if.map(|state| format!(", for the numbers that were {state} at that point")).unwrap_or_default();
+    output.print(&Acknowledgement { position }, |_| format!("Saved at position {position}{scope}; {effect}."))
 }

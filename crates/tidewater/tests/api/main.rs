@@ -9,6 +9,7 @@ mod budgets;
 mod builds;
 mod clocks;
 mod commands;
+mod conditional_marks;
 mod every_route;
 mod feed_ids;
 mod feeds;

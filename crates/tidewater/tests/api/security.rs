@@ -209,6 +209,7 @@ async fn only_the_audit_log_names_a_subscriber() {
     for words in [["flag", &number], ["get", &number], ["clear", &number], ["unflag", &number]] {
         command(writer, &words).unwrap();
     }
+    command(writer, &["clear", &number, "--only-if", "flagged"]).unwrap();
     command(reader, &["export", "edges"]).unwrap();
     let stray = guarded.http().get(format!("{}/v1/{number}", cluster.gateways()[0])).bearer_auth(reader);
     Reply::to(stray).await.assert_refused(404, "no such path");
@@ -217,7 +218,8 @@ async fn only_the_audit_log_names_a_subscriber() {
     let is_later = |line: &Value| ["request", "refused", "applied"].iter().any(|action| line["action"] == *action);
     let lines = Vec::from_iter(guarded.audit_log().into_iter().filter(|line| !is_later(line)));
     let actions: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
-    assert_eq!(actions, [["Wil", "flag"], ["Wil", "clear"], ["Wil", "unflag"], ["Rae", "export"]]);
+    assert_eq!(actions, [["Wil", "flag"], ["Wil", "clear"], ["Wil", "unflag"], ["Wil", "clear"], ["Rae", "export"]]);
+    assert_eq!([&lines[1]["only_if"], &lines[3]["only_if"]], [&Value::Null, &"flagged".into()]);
     assert_eq!(lines[0]["subscriber"], SUBSCRIBER);
 
     let metrics = Reply::to(guarded.http().get(format!("{}/metrics", cluster.gateways()[0]))).await;

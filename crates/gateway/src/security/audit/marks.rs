@@ -5,7 +5,7 @@
 
 use tidewater_api::MarkReason;
 use tidewater_engine::SkippedMarks;
-use tidewater_model::{Batch, Change, Position, Source, VertexId};
+use tidewater_model::{Batch, Change, Mark, Position, Source, VertexId};
 
 use super::Action;
 use crate::refusal::Refusal;
@@ -62,8 +62,8 @@ impl SentMarks {
         let actions = self.marks.iter().map(|mark| {
             let line = MarkLine { reason: self.reason.as_deref(), ..self.line(mark) };
             match mark.change {
-                Change::Flag(_) => Action::Flag(line),
-                Change::Clear(_) => Action::Clear(line),
+                Change::Flag(_) | Change::MarkIf { mark: Some(Mark::Flagged), .. } => Action::Flag(line),
+                Change::Clear(_) | Change::MarkIf { mark: Some(Mark::Cleared), .. } => Action::Clear(line),
                 _ => Action::Unflag(line),
             }
         });
@@ -76,6 +76,10 @@ impl SentMarks {
             source: &mark.source,
             seq: mark.seq,
             request: &self.request,
+            only_if: match mark.change {
+                Change::MarkIf { expected, .. } => Some(Mark::state_name(expected)),
+                _ => None,
+            },
             reason: None,
         }
     }
@@ -100,6 +104,8 @@ pub struct MarkLine<'a> {
     source: &'a Source,
     seq: u64,
     request: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    only_if: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'a str>,
 }
