@@ -1,4 +1,4 @@
-# A StatefulSet only for its stable names, which workers must know in advance. Coordinators keep nothing on disk.
+# A StatefulSet, since workers must know the coordinators' names in advance, and each keeps a copy of the recent logs.
 apiVersion: v1
 kind: Service
 metadata: { name: coordinator }
@@ -8,13 +8,26 @@ spec:
   selector: { app: tidewater, role: coordinator }
   ports: [{ name: nodes, port: 7402 }]
 ---
+# Writes pause while two coordinators are away.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: coordinator }
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: tidewater, role: coordinator }
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: { name: coordinator }
 spec:
   serviceName: coordinator
-  replicas: 2
+  replicas: 3
   podManagementPolicy: Parallel
+  # Every write waits for a sync on two of these disks, so choose a class of SSDs.
+  volumeClaimTemplates:
+    - metadata: { name: disk }
+      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 50Gi } } }
   selector:
     matchLabels: { app: tidewater, role: coordinator }
   template:
@@ -39,6 +52,7 @@ spec:
           volumeMounts:
             - { name: settings, mountPath: /settings }
             - { name: secrets, mountPath: /secrets }
+            - { name: disk, mountPath: /var/lib/tidewater }
           envFrom:
             - secretRef: { name: tidewater-store }
           env:

@@ -21,7 +21,7 @@ pub const KAFKA_PATIENCE: Duration = Duration::from_secs(30);
 /// How often a node that waits says what for.
 pub const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
-/// A node's world, on the current tokio runtime. Only workers have a `disk` of their own.
+/// A node's world, on the current tokio runtime. Only workers have a `disk` for their cache.
 pub fn host(settings: &Settings, disk: Option<&Path>) -> Result<Host> {
     let io = Handle::current();
     let log = required(&settings.cluster.log, "cluster", "log")?;
@@ -129,7 +129,8 @@ pub fn name_in(logged: &str) -> &str {
     logged.split_once(' ').map_or(logged, |(name, _store)| name)
 }
 
-fn cluster_name(settings: &Settings) -> String {
+/// The name that the settings give, or the default.
+pub fn cluster_name(settings: &Settings) -> String {
     settings.cluster.name.as_ref().map_or("tidewater".into(), ToString::to_string)
 }
 

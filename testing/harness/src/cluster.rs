@@ -104,6 +104,11 @@ impl Cluster {
         self.nodes().into_iter().find(|node| node.name == name).unwrap_or_else(|| panic!("there is no {name}"))
     }
 
+    /// The latest process of each coordinator.
+    pub fn coordinators(&self) -> Vec<Node> {
+        self.nodes().into_iter().filter(|node| node.role == "coordinator").collect()
+    }
+
     /// Waits for the process that takes the place of `dead`.
     pub fn successor(&self, dead: &Node) -> Node {
         wait_for("a restart", || Some(self.node(&dead.name)).filter(|node| node.pid != dead.pid))

@@ -2,12 +2,18 @@
 
 use std::net::SocketAddr;
 use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use tidewater_engine::{
     Catalog, Control, Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN, REPLICAS_MAX,
 };
+use tidewater_host::{Address, Host};
+use tidewater_storage::FolderWitnessDisk;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep};
 
 use crate::fatal::fatal;
 use crate::monitoring::{self, gauge};
@@ -16,6 +22,9 @@ use crate::settings::{self, Settings};
 use crate::supervisor::stop_requested;
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A coordinator that was killed a moment ago may let go of its port before its folder.
+const DIR_PATIENCE: Duration = Duration::from_secs(3);
+const DIR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -45,6 +54,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     }
     let listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7402)));
     let (server, address) = node::listen(&settings, listen, own.advertise.as_deref())?;
+    let dir = own.dir.clone().unwrap_or_else(|| default_dir(&settings, &address));
     let config = CoordinatorConfig {
         address,
         machine: own.machine.clone().unwrap_or_else(node::host_name),
@@ -63,7 +73,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         outcome = node::await_log(&settings) => outcome?,
         () = &mut stop => return Ok(()),
     }
-    let host = node::host(&settings, None)?;
+    let host = Host { witness: Arc::new(open_disk(&dir).await?), ..node::host(&settings, None)? };
     let coordinator = Coordinator::new(host.clone(), config);
     let service = coordinator.service();
     let vitals = coordinator.vitals();
@@ -87,5 +97,30 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         never = server.serve(service) => match never {},
         Err(error) = coordinating => Err(error),
         () = stop => Ok(()),
+    }
+}
+
+/// No two coordinators of a cluster have one address, so none share this folder, and each finds its own after a restart.
+/// Under systemd the working directory is `/`, and `STATE_DIRECTORY` lists the folders that a service may write.
+fn default_dir(settings: &Settings, address: &Address) -> PathBuf {
+    let parent = std::env::var_os("STATE_DIRECTORY").and_then(|folders| std::env::split_paths(&folders).next());
+    let name = format!("tidewater-coordinator-{}-{address}", node::cluster_name(settings));
+    parent.unwrap_or_default().join(name.replace([':', '/'], "-"))
+}
+
+async fn open_disk(dir: &Path) -> Result<FolderWitnessDisk> {
+    let deadline = Instant::now() + DIR_PATIENCE;
+    loop {
+        let opened = FolderWitnessDisk::open(dir, &Handle::current());
+        if let Some(disk) = opened.context("a coordinator needs a folder that it can write; give --dir")? {
+            tracing::info!("keeping a copy of the recent logs in {}", std::path::absolute(dir)?.display());
+            return Ok(disk);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "another process uses {}; give each coordinator its own --dir",
+            dir.display()
+        );
+        sleep(DIR_POLL_INTERVAL).await;
     }
 }

@@ -209,6 +209,10 @@ pub struct Coordinator {
     /// Nodes with the same machine name have one vote between them on what the store holds [default: host name]
     #[arg(long, env = "TIDEWATER_MACHINE", value_name = "NAME")]
     pub machine: Option<String>,
+    /// This coordinator's own disk, for its copy of the recent logs. Keep it over restarts
+    /// [default: a folder named after its cluster and address, in $STATE_DIRECTORY or else the working directory]
+    #[arg(long, env = "TIDEWATER_COORDINATOR_DIR")]
+    pub dir: Option<PathBuf>,
     /// How many whole sets of workers the cluster has, from 1 to 10 [default: 1]
     #[arg(long, env = "TIDEWATER_REPLICAS", value_name = "N")]
     pub replicas: Option<u8>,

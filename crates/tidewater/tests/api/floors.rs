@@ -40,7 +40,7 @@ async fn without_the_control_log_every_read_needs_a_floor_and_0_will_do() {
     let cluster = start(&["--workers", "1"]).await;
     apply(&cluster, "a", &test_vector()).await;
     // Nobody else is to notice that the log has gone.
-    let others = ["worker-0", "coordinator-0", "coordinator-1"].map(|name| cluster.node(name));
+    let others = [vec![cluster.node("worker-0")], cluster.coordinators()].concat();
     others.iter().for_each(tidewater_harness::Node::freeze);
     let log = cluster.dir().join("data/log/control");
     std::fs::rename(&log, log.with_extension("away")).unwrap();

@@ -232,7 +232,7 @@ async fn marks_are_bounded_without_a_limit_too() {
 async fn shrink_to_one(cluster: &Cluster, workers: usize) {
     await_in_step(cluster, [true, true]).await;
     // With the coordinators held up, all the orders count as one.
-    let coordinators = ["coordinator-0", "coordinator-1"].map(|name| cluster.node(name));
+    let coordinators = cluster.coordinators();
     coordinators.iter().for_each(|node| node.freeze());
     for number in workers + 1..2 * workers {
         cluster.client().retire(&format!("worker-{number}"), true).await.unwrap();

@@ -52,7 +52,7 @@ async fn every_report_says_that_results_have_stopped_though_no_coordinator_does(
     await_metric(&cluster, r#"tidewater_state{state="running"}"#, |is| is == 1.0).await;
     let other = Client::new(&cluster.gateways()[1..]).unwrap();
 
-    let frozen = ["coordinator-0", "coordinator-1", "worker-1"].map(|name| cluster.node(name));
+    let frozen = [cluster.coordinators(), vec![cluster.node("worker-1")]].concat();
     frozen.iter().for_each(|node| node.freeze());
     await_metric(&cluster, r#"tidewater_state{state="degraded"}"#, |is| is == 1.0).await;
     other.write(&Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)])).await.unwrap();

@@ -80,7 +80,7 @@ async fn programs_that_are_changed_in_the_settings_take_over_once_with_no_other_
     status_once(&cluster, |status| status.replicas.len() == 2 && are_all_in_step(status)).await;
     let file = cluster.dir().join("tidewater.toml");
     fs::write(&file, fs::read_to_string(&file).unwrap().replace(r#"["fraud"]"#, r#"["cdlp"]"#)).unwrap();
-    ["coordinator-0", "coordinator-1"].iter().for_each(|name| cluster.node(name).kill());
+    cluster.coordinators().iter().for_each(|node| node.kill());
 
     let (mut seen, mut round) = (vec!["fraud".to_owned()], 0);
     let watching = async {

@@ -73,7 +73,7 @@ fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {
 #[test]
 fn stale_coordinators_leads_and_gateways_thaw() {
     let fixture = Fixture::start(&["--workers=3", "--spares=1", ALWAYS_CHECKPOINTING]);
-    // One of the two was in charge when it froze. It wakes beside the leader that it chose, epochs later.
+    // One of the three was in charge when it froze. It wakes beside the leader that it chose, epochs later.
     for coordinator in fixture.named("coordinator") {
         let stale = [fixture.node(&coordinator), fixture.node(&fixture.workers()[0])];
         stale.iter().for_each(Node::freeze);
@@ -109,7 +109,7 @@ fn stale_coordinators_leads_and_gateways_thaw() {
 #[test]
 fn scores_and_rings_are_served_without_any_one_worker_and_with_no_recovery() {
     let fixture = Fixture::start(&["--workers=3"]);
-    let coordinators = ["coordinator-0", "coordinator-1"].map(|name| fixture.node(name));
+    let coordinators = fixture.cluster.coordinators();
     for (rank, is_killed) in [(0, true), (1, true), (2, true), (0, false), (1, false)] {
         let lost = fixture.node(&fixture.await_workers(3)[rank]);
         fixture.carry_on("all workers are back");

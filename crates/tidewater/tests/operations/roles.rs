@@ -52,7 +52,7 @@ impl Site {
 
     pub fn command(&self, arguments: &[&str]) -> Command {
         let mut command = tidewater(arguments);
-        command.arg("--config").arg(self.file());
+        command.arg("--config").arg(self.file()).current_dir(&self.folder);
         command
     }
 
@@ -311,4 +311,25 @@ async fn a_halt_on_the_update_logs_missing_files_ends_when_they_are_put_back() {
 
     old.iter().for_each(|path| std::fs::rename(path.with_extension("away"), path).unwrap());
     extend_and_check(&site.client(), 1).await;
+}
+
+#[test]
+fn coordinators_that_start_in_one_folder_have_a_disk_each_and_never_share_one() {
+    let site = Site::new("");
+    let listen = |offset| format!("--listen=127.0.0.1:{}", site.ports.at(offset));
+    let dir = |offset| format!("tidewater-coordinator-kestrel-127.0.0.1-{}", site.ports.at(offset));
+    let _coordinators = [1, 2].map(|offset| {
+        let coordinator = site.start(&["coordinator", &listen(offset)]);
+        await_output(&coordinator, "listening on");
+        assert!(site.folder.path().join(dir(offset)).join("records").is_dir());
+        coordinator
+    });
+
+    let mut third = site.start(&["coordinator", &listen(3), "--dir", &dir(1)]);
+    assert!(!third.wait().success() && third.output().contains("its own --dir"), "{}", third.output());
+
+    let state = tempfile::tempdir().unwrap();
+    let under_systemd = Process::spawn(site.command(&["coordinator", &listen(3)]).env("STATE_DIRECTORY", state.path()));
+    await_output(&under_systemd, "listening on");
+    assert!(state.path().join(dir(3)).is_dir());
 }

@@ -19,7 +19,7 @@ async fn an_empty_cluster_answers_and_says_what_it_is() {
 
     let nodes = cluster.nodes();
     let count = |role| nodes.iter().filter(|node| node.role == role).count();
-    assert_eq!([count("worker"), count("coordinator"), count("gateway")], [4, 2, 2]);
+    assert_eq!([count("worker"), count("coordinator"), count("gateway")], [4, 3, 2]);
     assert!(nodes.iter().all(|node| node.dir.is_dir() && node.dir.starts_with(cluster.dir())));
 }
 

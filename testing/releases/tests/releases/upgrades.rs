@@ -29,8 +29,10 @@ async fn roll(cluster: &Cluster, release: &str) {
     assert!(comparison.same_graph && comparison.columns.iter().all(|column| column.different == 0), "{comparison:?}");
     run(cluster, &["shadow", "promote"]).unwrap();
     install_on_replica(cluster, 0, release).await;
+    for coordinator in cluster.coordinators() {
+        install(cluster, "coordinator", &[&coordinator.name], release);
+    }
     for number in 0..2 {
-        install(cluster, "coordinator", &[&format!("coordinator-{number}")], release);
         install(cluster, "gateway", &[&format!("gateway-{number}")], release);
         let gateway = Client::new(&cluster.gateways()[number..=number]).unwrap().with_patience(PATIENCE);
         gateway.status(Wanted::LATEST).await.unwrap();

@@ -2,9 +2,9 @@
 //!
 //! | | |
 //! |---|---|
-//! | `data/` | What cannot be replaced: the local log, the store, the gateways' audit logs, a backup's settings, and how the cluster is secured |
+//! | `data/` | What cannot be replaced: the local log, the store, the coordinators' disks, the gateways' audit logs, a backup's settings, and how the cluster is secured |
 //! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the record of who they are |
-//! | `nodes/NAME/` | One node's own disk |
+//! | `nodes/NAME/` | One worker's or gateway's own disk |
 //! | `logs/NAME.log` | What that node printed lately. What came before is in `NAME.log.1` |
 //! | `tidewater.toml` | The settings that the nodes run with, rewritten at each start |
 //! | `cluster.json` | The gateways and the processes: only a report |

@@ -202,6 +202,7 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
     cluster.name.get_or_insert(Written::of(name)?);
     cluster.store.get_or_insert(Written::of(folder.join("data/store").display())?);
     cluster.coordinators = Some(addresses.coordinators.iter().map(Written::of).collect::<Result<_>>()?);
+    coordinator.dir = None;
 
     // Workers that share a core wait their turn to send a heartbeat.
     let crowding =

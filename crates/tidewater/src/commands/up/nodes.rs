@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,14 +23,14 @@ const PORT_PATIENCE: Duration = Duration::from_secs(3);
 /// The addresses that must be known in advance. Workers listen wherever the system lets them.
 pub struct Addresses {
     pub gateways: [SocketAddr; 2],
-    pub coordinators: [SocketAddr; 2],
+    pub coordinators: [SocketAddr; 3],
 }
 
 impl Addresses {
-    /// The four ports from `port` up, if all are free.
+    /// The five ports from `port` up, if all are free.
     pub async fn from_port(port: u16) -> Result<Self> {
         let at = |offset| free_address(port + offset);
-        Ok(Self { gateways: [at(0).await?, at(1).await?], coordinators: [at(2).await?, at(3).await?] })
+        Ok(Self { gateways: [at(0).await?, at(1).await?], coordinators: [at(2).await?, at(3).await?, at(4).await?] })
     }
 }
 
@@ -66,9 +67,12 @@ impl<'a> Planner<'a> {
     }
 
     fn coordinator(&self, number: u32, address: SocketAddr) -> Node {
+        let name = format!("coordinator-{number}");
+        // A cold copy of `data` must take the witnesses along, or they would refuse its logs as having gone back.
+        let dir = self.folder.join("data").join(&name);
         // Workers only pose as machines here. They have this one's folders, and the same settings.
-        let flags = vec![format!("--listen={address}"), format!("--machine={EVERY_MACHINE}")];
-        self.node("coordinator", format!("coordinator-{number}"), flags)
+        let flags = [format!("--listen={address}"), format!("--machine={EVERY_MACHINE}")];
+        Node { dir: dir.clone(), ..self.node("coordinator", name, flags.into_iter().chain([dir_flag(&dir)]).collect()) }
     }
 
     fn gateway(&self, number: u32, address: SocketAddr) -> Node {
@@ -81,10 +85,13 @@ impl<'a> Planner<'a> {
     /// One without a replica is a spare.
     fn worker(&self, name: String, replica: Option<u8>) -> Node {
         // Each process stands for a machine of its own: it is what can fail alone here.
-        let dir = self.folder.join("nodes").join(&name);
-        let flags = [format!("--dir={}", dir.display()), format!("--name={name}"), format!("--machine={name}")];
+        let flags = [dir_flag(&self.dir(&name)), format!("--name={name}"), format!("--machine={name}")];
         let part = replica.map_or("--spare".into(), |replica| format!("--replica={replica}"));
         Node { replica, ..self.node("worker", name, flags.into_iter().chain([part]).collect()) }
+    }
+
+    fn dir(&self, name: &str) -> PathBuf {
+        self.folder.join("nodes").join(name)
     }
 
     fn node(&self, role: &'static str, name: String, flags: Vec<String>) -> Node {
@@ -98,9 +105,13 @@ impl<'a> Planner<'a> {
             }
             command
         };
-        let (dir, output) = (self.folder.join("nodes").join(&name), self.folder.join(format!("logs/{name}.log")));
+        let (dir, output) = (self.dir(&name), self.folder.join(format!("logs/{name}.log")));
         Node { name, role, replica: None, dir, output: Some(output), launch: Box::new(launch) }
     }
+}
+
+fn dir_flag(dir: &Path) -> String {
+    format!("--dir={}", dir.display())
 }
 
 fn variables_of_roles() -> Arc<[OsString]> {
