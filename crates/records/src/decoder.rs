@@ -3,7 +3,7 @@
 use tidewater_model::{Edge, Time};
 
 use crate::json::Object;
-use crate::mapping::Value;
+use crate::mapping::{Call, FIELDS, Value};
 use crate::{Error, Flaw, Mapping, csv};
 
 /// How a record is written.
@@ -29,7 +29,7 @@ pub struct Decoder {
     mapping: Mapping,
     encoding: Encoding,
     /// For CSV, the column of each field.
-    indexes: [Option<usize>; 4],
+    indexes: [Option<usize>; FIELDS],
 }
 
 impl Decoder {
@@ -41,7 +41,7 @@ impl Decoder {
     pub(crate) fn with_times(mapping: Mapping, encoding: Encoding, has_own_times: bool) -> Result<Self, Error> {
         let indexes = match &encoding {
             Encoding::Csv { columns, .. } => mapping.locate(columns, has_own_times)?,
-            Encoding::Json => [None; 4],
+            Encoding::Json => [None; FIELDS],
         };
         Ok(Self { mapping, encoding, indexes })
     }
@@ -54,8 +54,13 @@ impl Decoder {
     /// Reads one record. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
     #[inline]
     pub fn call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
+        self.read(record, own_time).map(|call| call.edge)
+    }
+
+    #[inline]
+    pub(crate) fn read(&self, record: &[u8], own_time: Option<Time>) -> Result<Call, Flaw> {
         let Encoding::Csv { columns, separator } = &self.encoding else { return self.json_call(record, own_time) };
-        let mut values = [Value::Missing; 4];
+        let mut values = [Value::Missing; FIELDS];
         let found = csv::split(without_line_end(record), *separator, |index, text| {
             for (value, wanted) in values.iter_mut().zip(self.indexes) {
                 if wanted == Some(index) {
@@ -69,9 +74,9 @@ impl Decoder {
         self.mapping.call(values, own_time)
     }
 
-    fn json_call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
+    fn json_call(&self, record: &[u8], own_time: Option<Time>) -> Result<Call, Flaw> {
         let object = Object::parse(record)?;
-        let mut texts = <[String; 4]>::default();
+        let mut texts = <[String; FIELDS]>::default();
         for (text, name) in texts.iter_mut().zip(self.mapping.names()) {
             if let Some(name) = name {
                 *text = object.text(name)?;

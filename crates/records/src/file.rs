@@ -9,6 +9,7 @@ use tidewater_model::Edge;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::lines::Lines;
+use crate::mapping::Call;
 use crate::parquet::ParquetRows;
 use crate::{Decoder, Encoding, Error, Flaw, Mapping, csv};
 
@@ -41,6 +42,17 @@ pub struct Row {
     pub is_unfinished: bool,
     /// A hash of the row as it is written, which is the same under every mapping.
     pub fingerprint: u64,
+    /// Its own id, if the mapping names a field for that and the row is good. Plain digits below 2^127 are that number,
+    /// and any other text is a hash with the top bit set.
+    pub id: Option<u128>,
+}
+
+impl Row {
+    #[inline]
+    pub(crate) fn new(place: Place, call: Result<Call, Flaw>, is_unfinished: bool, fingerprint: u64) -> Self {
+        let id = call.as_ref().ok().and_then(|call| call.id);
+        Self { place, call: call.map(|call| call.edge), is_unfinished, fingerprint, id }
+    }
 }
 
 /// The rows of one file, in order.
@@ -84,9 +96,9 @@ impl CallFile {
         if !std::mem::take(is_pending) && !lines.advance()? {
             return Ok(None);
         }
-        let call = decoder.call(lines.text(), None);
+        let call = decoder.read(lines.text(), None);
         let is_unfinished = !(lines.is_finished() || (decoder.notices_truncation() && call.is_ok()));
-        Ok(Some(Row { place: lines.place(), call, is_unfinished, fingerprint: xxh3_64(lines.text()) }))
+        Ok(Some(Row::new(lines.place(), call, is_unfinished, xxh3_64(lines.text()))))
     }
 
     /// The last row that was returned, as it is written. Of Parquet, only the columns that are read.

@@ -4,7 +4,6 @@
 use std::fmt;
 
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
-use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
 use crate::Flaw;
@@ -22,11 +21,12 @@ impl<'a> Object<'a> {
     pub(crate) fn text(&self, name: &str) -> Result<String, Flaw> {
         let nested = if name.contains('.') { self.nested(name, name)? } else { None };
         let found = only(self.member(name, name)?.into_iter().chain(nested), name)?;
-        Ok(match found.map(|value| serde_json::from_str(value.get())).transpose().map_err(unreadable)? {
-            None | Some(Json::Null) => String::new(),
-            Some(Json::String(text)) => text,
-            Some(other) => other.to_string(),
-        })
+        match found.map(RawValue::get) {
+            None | Some("null") => Ok(String::new()),
+            Some(text) if text.starts_with('"') => serde_json::from_str(text).map_err(unreadable),
+            // A number keeps its digits, which a float would round.
+            Some(other) => Ok(other.into()),
+        }
     }
 
     fn nested(&self, path: &str, field: &str) -> Result<Option<&'a RawValue>, Flaw> {

@@ -1,10 +1,14 @@
 //! Which fields make a call, and the rules for their values. Each format only finds the [`Value`]s.
 
 use tidewater_model::{Edge, Time, VertexId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
 use crate::time::seconds;
 use crate::{Error, Flaw, Numbering, TimeFormat};
+
+/// How many fields a mapping can name.
+pub(crate) const FIELDS: usize = 5;
 
 /// Which fields of a record make a call, and how they are written. In JSON, a dot leads into a nested object.
 #[derive(Clone, Debug)]
@@ -17,6 +21,8 @@ pub struct Mapping {
     pub weight: Weight,
     /// When. By default `time`, unless a record lacks that and came with a time of its own.
     pub time: Option<String>,
+    /// The record's own id, if it has one: any text.
+    pub id: Option<String>,
     /// How subscribers are written.
     pub numbering: Numbering,
     /// How times are written.
@@ -33,6 +39,13 @@ pub enum Weight {
     Field(String),
     /// 1, whatever it says.
     Ignored,
+}
+
+/// What a good record says.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Call {
+    pub edge: Edge,
+    pub id: Option<u128>,
 }
 
 /// One field of one record.
@@ -65,6 +78,7 @@ impl Default for Mapping {
             dst: "dst".into(),
             weight: Weight::Usual,
             time: None,
+            id: None,
             numbering: Numbering::default(),
             time_format: TimeFormat::default(),
         }
@@ -72,21 +86,21 @@ impl Default for Mapping {
 }
 
 impl Mapping {
-    /// The fields for the caller, the callee, the weight and the time. Other arrays of four are in this order too.
-    pub(crate) fn names(&self) -> [Option<&str>; 4] {
+    /// The fields for the caller, the callee, the weight, the time and the id. Other arrays are in this order too.
+    pub(crate) fn names(&self) -> [Option<&str>; FIELDS] {
         let weight = match &self.weight {
             Weight::Usual => Some("weight"),
             Weight::Field(name) => Some(name.as_str()),
             Weight::Ignored => None,
         };
-        [Some(&self.src), Some(&self.dst), weight, Some(self.time.as_deref().unwrap_or("time"))]
+        [Some(&self.src), Some(&self.dst), weight, Some(self.time.as_deref().unwrap_or("time")), self.id.as_deref()]
     }
 
     /// Where each field is among these columns. Upper and lower case are the same.
-    pub(crate) fn locate(&self, columns: &[String], has_own_times: bool) -> Result<[Option<usize>; 4], Error> {
-        let is_needed = [true, true, self.weight != Weight::Usual, self.time.is_some() || !has_own_times];
-        let mut indexes = [None; 4];
-        for (field, option) in ["src", "dst", "weight", "time"].into_iter().enumerate() {
+    pub(crate) fn locate(&self, columns: &[String], has_own_times: bool) -> Result<[Option<usize>; FIELDS], Error> {
+        let is_needed = [true, true, self.weight != Weight::Usual, self.time.is_some() || !has_own_times, true];
+        let mut indexes = [None; FIELDS];
+        for (field, option) in ["src", "dst", "weight", "time", "id"].into_iter().enumerate() {
             let Some(name) = self.names()[field] else { continue };
             let matches = |column: &String| column.eq_ignore_ascii_case(name);
             indexes[field] = columns.iter().position(matches);
@@ -101,7 +115,7 @@ impl Mapping {
     }
 
     #[inline]
-    pub(crate) fn call(&self, values: [Value<'_>; 4], own_time: Option<Time>) -> Result<Edge, Flaw> {
+    pub(crate) fn call(&self, values: [Value<'_>; FIELDS], own_time: Option<Time>) -> Result<Call, Flaw> {
         let flaw = |field: usize| {
             move |expected| {
                 let name = self.names()[field].unwrap_or_default().into();
@@ -111,12 +125,14 @@ impl Mapping {
                 }
             }
         };
-        Ok(Edge {
+        let edge = Edge {
             src: self.subscriber(values[0]).map_err(flaw(0))?,
             dst: self.subscriber(values[1]).map_err(flaw(1))?,
             weight: self.weight(values[2]).map_err(flaw(2))?,
             time: self.time(values[3], own_time).map_err(flaw(3))?,
-        })
+        };
+        let id = self.id.as_ref().map(|_| record_id(values[4])).transpose().map_err(flaw(4))?;
+        Ok(Call { edge, id })
     }
 
     #[inline]
@@ -156,5 +172,19 @@ impl Mapping {
             (Value::Missing, Some(time)) if self.time.is_none() => Ok(time),
             (Value::Missing, _) => Err("a time"),
         }
+    }
+}
+
+/// A record has one id in every format. A counter keeps its value, and so its order; other text is hashed.
+fn record_id(value: Value<'_>) -> Result<u128, &'static str> {
+    match value {
+        Value::Text(text) => {
+            let is_plain = matches!(text, b"0" | [b'1'..=b'9', ..]);
+            let counter = str::from_utf8(text).ok().filter(|_| is_plain).and_then(|text| text.parse::<i128>().ok());
+            Ok(counter.map_or_else(|| xxh3_128(text) | 1 << 127, i128::cast_unsigned))
+        }
+        Value::Integer(counter @ 0..) => Ok(counter.cast_unsigned()),
+        Value::Integer(negative) => record_id(Value::Text(negative.to_string().as_bytes())),
+        Value::Missing | Value::Timestamp { .. } => Err("text or a whole number"),
     }
 }

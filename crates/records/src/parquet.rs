@@ -11,7 +11,7 @@ use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
-use crate::mapping::Value;
+use crate::mapping::{FIELDS, Value};
 use crate::{Error, Mapping, Place, Row};
 
 const PAGE_ROWS: usize = 1 << 14;
@@ -19,11 +19,11 @@ const PAGE_ROWS: usize = 1 << 14;
 pub(crate) struct ParquetRows {
     reader: SerializedFileReader<File>,
     mapping: Mapping,
-    indexes: [Option<usize>; 4],
+    indexes: [Option<usize>; FIELDS],
     /// Of the whole file. A row's other columns are not decoded, so this and its number stand for how it is written.
     file_hash: u64,
     next_group: usize,
-    columns: [Option<Column>; 4],
+    columns: [Option<Column>; FIELDS],
     /// How many rows of the present group have not been decoded.
     undecoded: usize,
     page_rows: usize,
@@ -81,12 +81,8 @@ impl ParquetRows {
         }
         self.returned_of_page += 1;
         self.returned += 1;
-        Ok(Some(Row {
-            place: Place::Row(self.returned),
-            call: self.mapping.call(self.values(), None),
-            is_unfinished: false,
-            fingerprint: xxh3_64_with_seed(&self.returned.to_le_bytes(), self.file_hash),
-        }))
+        let fingerprint = xxh3_64_with_seed(&self.returned.to_le_bytes(), self.file_hash);
+        Ok(Some(Row::new(Place::Row(self.returned), self.mapping.call(self.values(), None), false, fingerprint)))
     }
 
     pub(crate) fn text(&self) -> String {
@@ -96,10 +92,10 @@ impl ParquetRows {
             Value::Integer(number) => number.to_string(),
             Value::Timestamp { seconds, .. } => seconds.to_string(),
         };
-        self.values().map(text).join(",")
+        self.values().map(text)[..FIELDS - usize::from(self.mapping.id.is_none())].join(",")
     }
 
-    fn values(&self) -> [Value<'_>; 4] {
+    fn values(&self) -> [Value<'_>; FIELDS] {
         self.columns.each_ref().map(|column| match column.as_ref().map(|it| &it.page[self.returned_of_page - 1]) {
             Some(Cell::Number(value)) => *value,
             Some(Cell::Text(text)) => Value::text(text.data()),

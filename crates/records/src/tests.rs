@@ -270,3 +270,21 @@ fn times_are_read_as_switches_and_databases_write_them_and_never_guessed() {
     }
     assert!("%H:%M %Z".parse::<TimePattern>().is_err());
 }
+
+#[test]
+fn a_records_own_id_is_the_same_in_every_format_and_must_be_there() {
+    let mapping = Mapping { id: Some("weight".into()), weight: Weight::Ignored, ..Mapping::default() };
+    let last_row = |bytes: &[u8]| {
+        let mut file = CallFile::open(file_of(bytes).path(), &mapping, None).unwrap();
+        std::iter::from_fn(|| file.next_row().unwrap()).last().unwrap()
+    };
+    let json = br#"{"src": 3, "dst": 4, "time": 8, "weight": 6}"#;
+    for bytes in [CSV.as_bytes(), json, &parquet(true)] {
+        assert_eq!(last_row(bytes).id, Some(6));
+    }
+    assert_eq!(
+        last_row(b"src,dst,time,weight\n1,2,3, a-7 \n").id,
+        Some(xxhash_rust::xxh3::xxh3_128(b"a-7") | 1 << 127)
+    );
+    assert_eq!(last_row(b"src,dst,time,weight\n1,2,3,\n").call, Err(Flaw::Missing("weight".into())));
+}

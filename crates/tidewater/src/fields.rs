@@ -44,6 +44,9 @@ pub struct Fields {
     csv: Option<Vec<String>>,
     #[command(flatten)]
     pub region: Region,
+    /// The field with each record's own id. Only `import` has an option for it.
+    #[arg(skip)]
+    pub id: Option<String>,
 }
 
 /// How subscribers' numbers are written.
@@ -95,6 +98,7 @@ impl Fields {
             dst: self.dst.clone(),
             weight,
             time: self.time.clone(),
+            id: self.id.clone(),
             numbering: self.region.numbering(),
             time_format: TimeFormat { unit, offset: self.utc_offset, pattern: self.time_format.clone() },
         }

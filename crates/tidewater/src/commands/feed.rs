@@ -17,9 +17,9 @@ use crate::supervisor::stop_requested;
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
     /// Apply the call records in a topic, each exactly once
-    Calls(Calls),
+    Calls(Box<Calls>),
     /// Send a record to a topic whenever a score crosses a threshold
-    Alerts(Alerts),
+    Alerts(Box<Alerts>),
 }
 
 #[derive(Debug, clap::Args)]
@@ -114,8 +114,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     });
     let feed = async {
         match arguments {
-            Arguments::Calls(calls) => follow_calls(calls, &figures).await,
-            Arguments::Alerts(alerts) => send_alerts(alerts, &figures).await,
+            Arguments::Calls(calls) => follow_calls(*calls, &figures).await,
+            Arguments::Alerts(alerts) => send_alerts(*alerts, &figures).await,
         }
     };
     tokio::select! {

@@ -94,7 +94,7 @@ impl CheckedFile {
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
         let mut unfinished = None;
-        while let Some(Row { place, call, is_unfinished, fingerprint }) = reading.next_row()? {
+        while let Some(Row { place, call, is_unfinished, fingerprint, .. }) = reading.next_row()? {
             match call {
                 _ if is_unfinished => unfinished = Some(place),
                 Err(flaw) if rules.keeps_rejects => rejects.add(path, place, &flaw, &reading.file.text())?,
