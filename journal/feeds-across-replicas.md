@@ -1,5 +1,7 @@
 # A feed of alerts across replicas
 
+The design in force is under [Shared cutoffs](#shared-cutoffs). What comes before that is the one that it replaced.
+
 ## The problem
 
 Replicas end their supersteps at different cutoffs. A feed that has told of cutoff 30 from one replica, and goes on with another's superstep from 27 to 34, tells again
@@ -50,3 +52,24 @@ would cover only the loss of one machine, at twice the memory.
 - Histories were bounded only by bytes, which under a heavy load can be less than the time between meetings. With replicas they now grow up to eightfold to reach back over three meetings.
 - Only the first home lists the cutoffs, and the last one before a run was taken for the cutoff at which the run starts. That is false if another home has meanwhile started its history anew, at a
   superstep that the first has yet to complete. A storm found the feed passing over a whole full run with no gap, minutes after `told` was written. Such a run now claims no cutoffs.
+
+## Shared cutoffs
+
+All of the above left [a crossing that only one replica had shown](bugs/brief-crossing-is-not-told.md) untold, with no gap, if that replica was lost or had just recovered. The survivor has the same
+supersteps whether or not such a crossing happened, so no work in the feed could mend that. The replicas had to stop choosing their own cutoffs.
+
+The control log now has one list of cutoffs. A leader that has reached the newest proposes the next, and the first proposal to follow a cutoff wins. Every superstep of every replica ends at a listed cutoff.
+One that passes over a listed cutoff is a *leap*, and its homes give no run of crossings that spans it. A feed needs nothing but its place: the trail, the interleaving, the pin and the changes of labels are gone.
+
+| Option | Why it lost, or what it costs |
+|---|---|
+| Keep own cutoffs, and tell a gap whenever another replica cannot be read | Sound, but a gap at nearly every failure under load, which replicas are there to hide. |
+| Let the first *declaration* fix the cutoff | A declaration is logged after the updates are applied. Two idle leaders take different records at the same moment, so the later one has already leapt. Leaps would be the rule in a thin stream. |
+| Hide a superstep that another replica has passed over | Homes answer from their newest table, so reads would wait for the next superstep. |
+| Agree before applying | Chosen. The quickest replica waits for one more append to the control log in each superstep, and never for another replica. A follower is spared that append and the cadence, which helps it catch up. |
+
+- **A replica that is behind leaps over the oldest cutoffs, not to the newest.** The last ones are just those that a feed has not yet read if the quickest is lost. It keeps as many as it can take in half a second, by the
+  median of its last five supersteps. Time since a cutoff was listed would not do: a paused leader reads them all at once.
+- **A full run** cannot know its cutoff beforehand. It goes on to the next listed one, or proposes its own.
+- **A shadow, or a disputed replica, only follows** while a serving one is in step. With cheaper programs it would otherwise set a pace at which the serving replica leaps, and feeds would have gaps.
+- **The feed stays with its replica** until that lags, fails or leaps. Only a replica that is behind leaps, so a feed drifts to the quickest by itself.

@@ -5,7 +5,6 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Open, wholly or in part
 
-- [With two replicas, a crossing that a read showed is neither told nor in a gap](brief-crossing-is-not-told.md)
 - [In the local log, one flipped bit stopped the cluster until an operator mended it, and heavier damage still can](damage-that-the-local-log-cannot-pass.md)
 - [A token that reserves ids takes one more source in each epoch](each-epoch-adds-a-source.md)
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
@@ -35,6 +34,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Mended or refuted
 
+- [With two replicas, a crossing that a read showed is neither told nor in a gap](brief-crossing-is-not-told.md)
 - [A feed seemed to exit with status 1 after a restore (refuted)](a-feed-in-a-test-died-of-a-hangup.md)
 - [A store that changed in the middle of a search could confirm an object that the cluster's store lacks](a-search-mixes-two-stores.md)
 - [The ageing test compared a call on one worker with a call across two](ageing-compared-two-placements.md)

@@ -1,6 +1,7 @@
 # With two replicas, a crossing that a read showed is neither told nor in a gap
 
-Mended while the replicas keep up and answer. It stays open for a replica that fails, lags or has just recovered.
+Mended: [replicas now share their cutoffs](../feeds-across-replicas.md#shared-cutoffs). The first fix, which is described here and has been removed, held only while the replicas kept up and answered.
+The two cases that it left are the scenarios `lost-crossing` and `recovered-crossing`.
 
 ## How it showed
 
@@ -11,7 +12,7 @@ A feed of alerts on the paused replica went past that read's superstep with no a
 
 Each replica ends its supersteps at cutoffs of its own. Reads come from whichever is ahead, but a feed read the crossings of only one.
 
-## Fix
+## The first fix
 
 Before a feed tells a run of its own replica's, it reads the others' crossings up to the same cutoff, and waits up to a second for them to get there (`reader/feed/other_replicas.rs`).
 From a cutoff that both had, the crossings say who is on different sides at every later superstep of either (`reader/interleaving.rs`). If nobody crossed and came back unseen, the run is told as before.
@@ -38,7 +39,7 @@ and the quickest would have to wait for the slowest, or else a pause would again
 ## Test
 
 `a_feed_tells_the_brief_crossings_that_only_another_replica_has_shown` runs the scenario `brief-crossing`, which counts the crossings from each replica's superstep to the next by the reference. With the reading of other replicas
-switched off, 29 seeds of 30 failed, and with it none. The audit's script told 10 crossings of 10, three times. The rest is shown by brief_crossing_is_lost_with_its_replica.py and brief_crossing_is_lost_after_a_recovery.py, among the open bugs.
+switched off, 29 seeds of 30 failed, and with it none. The audit's script told 10 crossings of 10, three times. The rest is shown by brief_crossing_is_lost_with_its_replica.py and brief_crossing_is_lost_after_a_recovery.py, which those scenarios have replaced.
 
 Since events of two replicas now alternate without any move, the fault test of replicas also looks in the gateways' logs for a feed that has changed replica with no gap.
 

@@ -196,9 +196,6 @@ requests! {
         Vouch { greeting: Option<Landmark> } -> Option<Testimony>;
         /// Has that run of a worker keep a milestone on its disk, and says whether it does.
         Keep { incarnation: u64, milestone: Milestone } -> bool;
-        /// The rows that a home's vertices had in recent supersteps, unless it has forgotten them. `None` if it has
-        /// nothing from that epoch which is recent enough.
-        PastRows { proof: Proof, program: usize, wanted: Vec<(Superstep, VertexId)> } -> Option<Option<Vec<Row>>>;
     }
 }
 

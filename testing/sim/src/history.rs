@@ -55,7 +55,7 @@ impl Followed {
     /// The client reads the results of this superstep, and gives up what lies before.
     pub(crate) fn skip_to(&mut self, superstep: Superstep) {
         if superstep > self.told() {
-            self.runs.push(Crossings { after: superstep, through: superstep, ends: Vec::new(), crossings: Vec::new() });
+            self.runs.push(Crossings { after: superstep, through: superstep, crossings: Vec::new() });
         }
     }
 }

@@ -83,7 +83,7 @@ fn reads_go_on_with_a_fault_in_each_replica() {
 
 #[test]
 fn a_feed_goes_on_with_no_gap_from_one_replica_to_another() {
-    let reached = ["feeds that changed replica with no gap", "feeds resumed", "switches by a pin"];
+    let reached = ["feeds that changed replica with no gap", "feeds resumed", "leaps"];
     passes(Scenario::SwitchingFeed, 100, &reached);
 }
 
@@ -100,6 +100,16 @@ fn a_feed_is_resumed_with_no_gap_though_its_replica_was_lost_meanwhile() {
 #[test]
 fn a_feed_tells_the_brief_crossings_that_only_another_replica_has_shown() {
     passes(Scenario::BriefCrossing, 30, &["brief crossings told"]);
+}
+
+#[test]
+fn a_crossing_that_only_a_lost_replica_has_shown_is_an_alert_or_a_gap() {
+    passes(Scenario::LostCrossing, 20, &["brief crossings told", "brief crossings in gaps"]);
+}
+
+#[test]
+fn a_crossing_that_a_replica_has_shown_just_after_its_recovery_is_an_alert_or_a_gap() {
+    passes(Scenario::RecoveredCrossing, 20, &["brief crossings told"]);
 }
 
 #[test]
@@ -366,7 +376,7 @@ fn a_read_with_no_floor_never_goes_back_and_outlasts_the_leader() {
 
 #[test]
 fn a_feed_whose_replica_is_being_dropped_tells_nothing_twice() {
-    passes(Scenario::OrphanedFeed, 20, &["gaps in feeds"]);
+    passes(Scenario::OrphanedFeed, 20, &["feeds that changed replica with no gap"]);
 }
 
 #[test]

@@ -30,6 +30,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("lagging-replica", 100),
     ("switching-feed", 100),
     ("resumed-feed", 30),
+    ("lost-crossing", 20),
     ("promotion", 100),
     ("taking-turns", 100),
     ("differing-replica", 100),

@@ -62,21 +62,13 @@ impl Numbering {
         superstep.checked_sub(1).and_then(|last| self.next(last, cutoff, replica)) == Some(superstep)
     }
 
-    /// The cutoff that a number has, or 0 if the number does not say.
-    pub(crate) fn cutoff_of(self, superstep: Superstep) -> Position {
-        match self {
-            Self::Counted => 0,
-            Self::ByCutoff { origin } => superstep.saturating_sub(origin) / PER_CUTOFF,
-        }
-    }
-
-    /// Whether [`cutoff_of`](Self::cutoff_of) knows this number's cutoff. It does not if an earlier rule gave the number.
-    pub(crate) fn tells_cutoff_of(self, superstep: Superstep) -> bool {
-        matches!(self, Self::ByCutoff { origin } if superstep > origin)
+    /// Among several replicas, the highest number that can have the same cutoff as this one.
+    pub(crate) fn last_of_same_cutoff(superstep: Superstep) -> Superstep {
+        (superstep - superstep % PER_CUTOFF).saturating_add(PER_CUTOFF - 1)
     }
 
     /// The least number that this cutoff can have, or 0 if numbers do not follow from cutoffs.
-    pub(crate) fn first_of(self, cutoff: Position) -> Superstep {
+    fn first_of(self, cutoff: Position) -> Superstep {
         match self {
             Self::Counted => 0,
             Self::ByCutoff { origin } => origin + cutoff * PER_CUTOFF,

@@ -189,6 +189,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Failed { epoch: scene.epoch(0), failure: failure("new") },
         ControlRecord::Switch { revision: 9, program: "new".into(), is_on: true },
         ControlRecord::Marker,
+        ControlRecord::Cutoff { epoch: scene.epoch(1), after: 0, cutoff: 5 },
         ControlRecord::Greeting(12),
         ControlRecord::Lease(16),
         ControlRecord::Acknowledged(crate::Landmark::new(13, b"waiting")),
@@ -244,6 +245,16 @@ fn two_that_differ_recompute_and_are_served_again_only_once_they_agree() {
     assert_eq!(scene.summary(), "dd");
     scene.meet("aa");
     assert_eq!((scene.summary(), scene.state.refused_epochs.len()), ("ii".into(), 2));
+}
+
+#[test]
+fn a_digest_from_before_cutoffs_were_shared_is_not_compared_with_one_from_after() {
+    let mut scene = Scene::new(2);
+    scene.meet("a?");
+    scene.claim(1, false);
+    scene.log(ControlRecord::Cutoff { epoch: scene.epoch(1), after: 0, cutoff: scene.meeting });
+    scene.arrive(1, 'b');
+    assert!(scene.state.refused_epochs.is_empty());
 }
 
 #[test]

@@ -17,8 +17,8 @@ use tidewater_model::{ClusterId, Omission, Position, Superstep};
 use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
 use super::{
-    Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Restoration, Served,
-    SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatus, WorkerStatuses, compression, version_14,
+    Arrival, Chunks, Completion, Configuration, Cutoffs, FinishedBackup, Hold, Meetings, Numbering, Restoration,
+    Served, SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatus, WorkerStatuses, compression, version_14,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Site};
 
@@ -32,6 +32,8 @@ pub enum ControlRecord {
     Claim(Arc<Epoch>),
     /// Fixes a superstep's cutoff. Nothing of that superstep may be shown until this has been accepted.
     Declare { epoch: u64, declaration: Declaration },
+    /// Proposes the next cutoff for all replicas. The first proposal to follow a cutoff wins.
+    Cutoff { epoch: u64, after: Position, cutoff: Position },
     /// Says that every part of a checkpoint is in the store.
     Checkpoint { epoch: u64, base: u64, head: u64, cutoff: Position },
     /// Stops a replica until something has changed, or an operator has skipped what could not be read.
@@ -197,6 +199,8 @@ pub struct ControlState {
     pub(crate) waiting_writes: WaitingWrites,
     pub(crate) lost_writes: LostWrites,
     pub(crate) numbering: Numbering,
+    /// Where several replicas may end their supersteps.
+    pub(crate) cutoffs: Cutoffs,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
     pub(crate) epochs_claimed: u64,
     /// The latest claims, oldest first.
@@ -325,6 +329,7 @@ impl ControlState {
         match record {
             ControlRecord::Claim(epoch) if self.may_claim(&epoch) => self.begin(epoch),
             ControlRecord::Declare { epoch, declaration } => self.declare(epoch, declaration),
+            ControlRecord::Cutoff { epoch, after, cutoff } => self.propose_cutoff(epoch, after, cutoff),
             ControlRecord::Complete { epoch, superstep } => self.complete(epoch, superstep),
             ControlRecord::Checkpoint { epoch, base, head, cutoff } => {
                 // A late record of an epoch that has ended could bring back what has been skipped since.

@@ -14,8 +14,8 @@ use tidewater_model::{ClusterId, Omission, Position, Superstep};
 use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
 use super::{
-    Arrival, Chunks, Completion, Configuration, FinishedBackup, Hold, Meetings, Numbering, Orders, Restoration, Served,
-    SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatuses,
+    Arrival, Chunks, Completion, Configuration, Cutoffs, FinishedBackup, Hold, Meetings, Numbering, Orders,
+    Restoration, Served, SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatuses,
 };
 use crate::{Declaration, Epoch, Halt, Landmark, ReplicaState, Retention, Site};
 
@@ -156,6 +156,7 @@ impl From<ControlState> for super::ControlState {
             waiting_writes: old.waiting_writes,
             lost_writes: old.lost_writes,
             numbering: old.numbering,
+            cutoffs: Cutoffs::default(),
             epochs_claimed: old.epochs_claimed,
             claims: old.claims,
             revision: old.revision,

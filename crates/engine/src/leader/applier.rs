@@ -11,6 +11,7 @@ use super::doubt::Doubt;
 use super::full_run::{FullRun, is_large_backlog};
 use super::preview::first_imported;
 use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
+use super::shared_cutoffs::SharedCutoffs;
 use super::taken_records::TakenRecords;
 use super::{Preview, Purpose, Sequencer, Wave};
 use crate::epoch::Homes;
@@ -50,6 +51,8 @@ pub(super) struct LogApplier {
     full_run: Option<FullRun>,
     /// The last record of the import that has been previewed. The superstep that begins it must reach as far.
     previewed: Position,
+    /// Where the present superstep must end, once the replicas have agreed on that.
+    cutoff: Option<Position>,
     /// The last meeting that the present superstep has taken.
     meeting: Option<Position>,
     /// The last chunk whose rows were read here, to learn how far they move stream time.
@@ -84,6 +87,8 @@ pub(super) struct Applied {
     pub is_large: bool,
     /// Whether its last record is a meeting.
     pub is_meeting: bool,
+    /// Whether it passes over a cutoff that another replica may show.
+    pub is_leap: bool,
     /// Whether its number has to allow for a [`Doubt`].
     pub is_in_doubt: bool,
 }
@@ -118,6 +123,7 @@ impl LogApplier {
             backlog: VecDeque::new(),
             full_run: None,
             previewed: 0,
+            cutoff: None,
             meeting: None,
             examined: 0,
         }
@@ -229,6 +235,15 @@ impl LogApplier {
         }
     }
 
+    /// Has the superstep that has just begun end at a cutoff that all replicas share. A full run gets one at its end.
+    pub(super) async fn share_cutoff(&mut self, cutoffs: &mut SharedCutoffs) -> Result<(), EpochError> {
+        if let (None, Some(last)) = (&self.full_run, self.backlog.back()) {
+            self.cutoff = Some(cutoffs.next(self.sequencer.position(), last.position, self.host.runtime.now()).await?);
+            self.trim_backlog();
+        }
+        Ok(())
+    }
+
     /// Begins a full run at the last superstep's cutoff.
     pub(super) fn begin_in_place(&mut self, edges: u64) {
         assert!(self.backlog.is_empty(), "the last superstep has sent all that it took");
@@ -304,32 +319,51 @@ impl LogApplier {
     }
 
     /// Ends the superstep, unless another wave must follow the one that was just taken.
-    pub(super) async fn finish(&mut self) -> Result<Option<Applied>, EpochError> {
+    pub(super) async fn finish(&mut self, cutoffs: Option<&mut SharedCutoffs>) -> Result<Option<Applied>, EpochError> {
         if !self.backlog.is_empty() {
             return self.examine_next_chunk().await.map(|()| None);
         }
+        let position = self.sequencer.position();
+        let cutoff = match (self.cutoff, &cutoffs) {
+            (Some(cutoff), _) => cutoff,
+            _ if self.take_more().await? => return Ok(None),
+            (None, Some(cutoffs)) => cutoffs.at_or_after(position).await?,
+            (None, None) => position,
+        };
+        if position < cutoff {
+            self.cutoff = Some(cutoff);
+            self.await_record().await?;
+            self.fill_backlog();
+            return Ok(None);
+        }
+        (self.phase, self.cutoff) = (Phase::Idle, None);
+        Ok(Some(Applied { is_leap: cutoffs.is_some_and(|cutoffs| cutoffs.note_cutoff(cutoff)), ..self.applied() }))
+    }
+
+    /// Prepares another wave, if a superstep without an agreed cutoff needs one. Returns whether it does.
+    async fn take_more(&mut self) -> Result<bool, EpochError> {
         if self.sequencer.position() < self.awaited.until {
             self.await_declared_records().await?;
             self.fill_backlog();
-            return Ok(None);
+            return Ok(true);
         }
         if self.sequencer.position() < self.previewed {
             self.await_record().await?;
             self.fill_backlog();
-            return Ok(None);
+            return Ok(true);
         }
         if let Some(doubt) = &mut self.doubt
             && doubt.await_record(&self.read_ahead, self.sequencer.position()).await
         {
             self.fill_backlog();
-            return Ok(None);
+            return Ok(true);
         }
         let (now, full_run) =
             (self.host.runtime.now(), self.full_run.as_mut().filter(|_| self.phase != Phase::InPlace));
         let until =
             full_run.and_then(|full_run| full_run.ask_for_more(self.sequencer.sources().imports(), &self.epoch, now));
         self.phase = until.map_or(Phase::Idle, Phase::Gathering);
-        Ok(self.is_idle().then(|| self.applied()))
+        Ok(until.is_some())
     }
 
     /// A chunk's record gives the time of its latest row, which says nothing if that row may be a repeat.
@@ -355,13 +389,23 @@ impl LogApplier {
             has_import: full_run.is_some_and(FullRun::has_import),
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),
             is_meeting: self.meeting == Some(sequencer.position()),
+            is_leap: false,
             is_in_doubt: self.doubt.take().is_some(),
         }
     }
 
     fn fill_backlog(&mut self) {
         self.read_ahead.take(&mut self.backlog);
+        self.trim_backlog();
         self.phase = Phase::Applying;
+    }
+
+    /// Leaves the records beyond an agreed cutoff for the next superstep.
+    fn trim_backlog(&mut self) {
+        if let Some(cutoff) = self.cutoff {
+            let kept = self.backlog.partition_point(|logged| logged.position <= cutoff);
+            self.read_ahead.put_back(self.backlog.split_off(kept));
+        }
     }
 }
 
@@ -397,7 +441,7 @@ mod tests {
             applier.begin(false, 0);
             loop {
                 waves.push(applier.wave(&mut SendBuffers::default())?.chunks.len());
-                if let Some(applied) = applier.finish().await? {
+                if let Some(applied) = applier.finish(None).await? {
                     return Ok((waves, applied));
                 }
                 applier.gather().await;
@@ -486,7 +530,7 @@ mod tests {
                 while !applier.is_idle() {
                     applier.gather().await;
                     applier.wave(&mut SendBuffers::default()).unwrap();
-                    taken.extend(applier.finish().await.unwrap().map(|it| (it.cutoff, it.is_full_run)));
+                    taken.extend(applier.finish(None).await.unwrap().map(|it| (it.cutoff, it.is_full_run)));
                 }
             }
             taken

@@ -17,6 +17,7 @@ mod read_ahead;
 mod requests;
 mod scheduler;
 mod sequencer;
+mod shared_cutoffs;
 mod taken_records;
 
 use std::sync::Arc;
@@ -40,6 +41,7 @@ pub(crate) use self::requests::PinMoment;
 use self::scheduler::Scheduler;
 pub(crate) use self::sequencer::AdmittedChunk;
 pub use self::sequencer::Sequencer;
+use self::shared_cutoffs::SharedCutoffs;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::receipt::Receipt;
@@ -89,6 +91,8 @@ pub struct Leader {
     preview: Option<Preview>,
     scheduler: Scheduler,
     cadence: Cadence,
+    /// Set if there are other replicas.
+    cutoffs: Option<SharedCutoffs>,
     /// The tasks that are logging the last declaration, checkpoint and meeting.
     declaring: Option<Task>,
     committing: Option<Task>,
@@ -107,6 +111,7 @@ impl Leader {
     ) -> Self {
         let (host, epoch) = (peers.host(), peers.epoch());
         requests.open_for(Some(epoch.number));
+        let control = Control::resume(host, state.clone());
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
@@ -115,7 +120,8 @@ impl Leader {
             preview: None,
             scheduler: Scheduler::new(epoch, &state, edges, host.runtime.now()),
             cadence: Cadence::new(peers.size()),
-            control: Control::resume(host, state),
+            cutoffs: SharedCutoffs::new(epoch, &control),
+            control,
             declaring: None,
             committing: None,
             meeting: None,
@@ -202,10 +208,12 @@ impl Leader {
     async fn make_wave(&mut self) -> Result<Outbox, EpochError> {
         let began = self.now();
         if self.applier.is_idle() {
+            self.cutoffs.iter_mut().for_each(|cutoffs| cutoffs.note_idle(began));
             self.await_work().await?;
             let needs_new_cutoff = self.control.read(|state| self.scheduler.needs_new_cutoff(state));
             if needs_new_cutoff {
                 self.applier.move_cutoff().await?;
+                self.applier.await_declared_records().await?;
             }
             let needs_full_run = self.scheduler.begin(self.requests.take(needs_new_cutoff));
             if needs_full_run && !self.scheduler.is_first() {
@@ -214,6 +222,9 @@ impl Leader {
                 self.applier.begin(needs_full_run, self.scheduler.edges());
             }
             self.preview = self.control.read(|state| self.applier.preview(state, self.scheduler.edges()));
+            if let (Some(cutoffs), None) = (&mut self.cutoffs, &self.preview) {
+                self.applier.share_cutoff(cutoffs).await?;
+            }
         } else {
             self.applier.gather().await;
         }
@@ -249,7 +260,7 @@ impl Leader {
         let mut wave = self.applier.wave(updates)?;
         self.control.read(|state| self.applier.compare_with_notes(state))?;
         self.requests.show_sources(self.position(), self.applier.sequencer().sources());
-        wave.plan = self.applier.finish().await?.map(|applied| self.declare(applied));
+        wave.plan = self.applier.finish(self.cutoffs.as_mut()).await?.map(|applied| self.declare(applied));
         Ok(wave)
     }
 
@@ -284,12 +295,15 @@ impl Leader {
         Ok(())
     }
 
-    /// Under a thin stream, lets more updates gather. A reader who asks for a pin does not wait for that.
+    /// Under a thin stream, lets more updates gather. A pin does not wait for that, nor does a listed cutoff.
     async fn await_batch(&mut self) {
         let delay = self.cadence.delay(self.now());
         if !delay.is_zero() {
             let reason = race(self.applier.await_updates(self.cadence.full_batch()), self.requests.wait());
-            self.host.runtime.within(delay, reason).await;
+            match &self.cutoffs {
+                Some(cutoffs) => self.host.runtime.within(delay, race(reason, cutoffs.await_listed())).await,
+                None => self.host.runtime.within(delay, reason).await,
+            };
         }
         self.cadence.note_superstep(self.now());
     }

@@ -51,6 +51,8 @@ pub(crate) struct SuperstepPlan {
     pub has_import: bool,
     /// Whether it ends at a meeting.
     pub is_meeting: bool,
+    /// Whether it passes over a cutoff that another replica may show.
+    pub is_leap: bool,
     pub pins: Vec<PinId>,
     pub barrier: Option<Barrier>,
     /// The base of this epoch's newest committed checkpoint, or 0.

@@ -123,6 +123,7 @@ impl Scheduler {
             has_import,
             is_large,
             is_meeting,
+            is_leap,
             is_in_doubt,
         } = applied;
         let has_news = is_full_run || cutoff > self.declared.cutoff;
@@ -162,6 +163,7 @@ impl Scheduler {
             has_news,
             has_import,
             is_meeting,
+            is_leap,
             pins: self.next_pins().take(self.pin_requests.len()).collect(),
             barrier: if may_checkpoint { self.checkpoints.barrier(cutoff, now) } else { None },
             committed_base: committed.map_or(0, |newest| newest.base),

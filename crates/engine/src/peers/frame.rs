@@ -11,7 +11,7 @@ use super::aggregate::Aggregates;
 use super::messages::{Channel, Message};
 use crate::protocol::Hop;
 
-const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 10 };
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 11 };
 
 #[derive(Debug, Default)]
 pub(super) struct Frame {

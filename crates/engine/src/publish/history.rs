@@ -2,13 +2,13 @@
 //!
 //! A superstep only appends them to a buffer, while it has them in hand anyway. Looking for crossings of a threshold is
 //! left to whoever asks. A row in which only ids changed cannot cross one, and most rows are such,
-//! so they are left out, or with several replicas left to `relabellings.rs`.
+//! so they are left out.
 //!
 //! The history is published with its table, so it holds completed supersteps and nothing else.
 //! It starts anew with each table, and forgets its oldest supersteps when it is full; an answer says what it covers.
+//! No answer spans a superstep that leapt, since another replica may have shown crossings within it.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
@@ -17,19 +17,18 @@ use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Row, Schema};
 
-use super::relabellings::Relabellings;
 use super::seal::ensure_whole;
-use super::{Layout, Stamp};
+use super::{Layout, Stamp, Summary};
 use crate::Limits;
 
 /// What it takes to keep a superstep, besides its changes.
-pub(super) const ENTRY_BYTES: usize = 200;
-/// With several replicas a history reaches back over this many meetings, so that a feed can change replica.
-pub(crate) const HISTORY_MEETINGS: usize = 3;
+const ENTRY_BYTES: usize = 200;
+/// With several replicas a history reaches back over this many meetings, so that it outlasts a feed's wait for a lost one.
+const HISTORY_MEETINGS: usize = 3;
 /// For that it may grow to this many times its usual size.
 const GROWTH_MAX: usize = 8;
-/// About a minute of the shortest supersteps.
-const ENDS_MAX: usize = 8192;
+/// Over a minute of the shortest supersteps, if every one of them leaps.
+const LEAPS_MAX: usize = 8192;
 
 /// A level in one column of a program's results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,8 +64,6 @@ pub struct Crossings {
     pub after: Superstep,
     /// It ends with this one.
     pub through: Superstep,
-    /// With several replicas, the first superstep of each cutoff that the run passes through, as far back as is known.
-    pub ends: Vec<Stamp>,
     /// By superstep.
     pub crossings: Vec<Crossing>,
 }
@@ -80,13 +77,14 @@ pub(crate) struct History {
     /// Each with its [seal](seal_of).
     past: RedBlackTreeMapSync<Superstep, (Stamp, Changes, u64)>,
     past_bytes: usize,
-    /// The first superstep of each recent cutoff. Every home has the same, so only the first keeps them.
-    ends: RedBlackTreeMapSync<Superstep, Stamp>,
+    /// For each recent superstep that leapt, the superstep before it.
+    leaps: RedBlackTreeMapSync<Superstep, Superstep>,
+    /// The last superstep that was closed.
+    last: Superstep,
     /// The supersteps of the last meetings, oldest first.
     meetings: [Superstep; HISTORY_MEETINGS],
     present: Changes,
     present_bytes: usize,
-    relabellings: Relabellings,
 }
 
 /// For each program, a run of: an id, the packed row before, and the packed row after.
@@ -100,11 +98,11 @@ impl History {
             complete_after: None,
             past: RedBlackTreeMapSync::new_sync(),
             past_bytes: 0,
-            ends: RedBlackTreeMapSync::new_sync(),
+            leaps: RedBlackTreeMapSync::new_sync(),
+            last: 0,
             meetings: [0; HISTORY_MEETINGS],
             present: vec![Vec::new(); layout.schemas.len()],
             present_bytes: 0,
-            relabellings: Relabellings::new(layout.schemas.len(), layout.epoch.settings.limits.history_bytes_max),
         }
     }
 
@@ -121,20 +119,21 @@ impl History {
                 self.present[program].extend_from_slice(part);
                 self.present_bytes += part.len();
             }
-        } else if self.layout.epoch.replicas > 1 && before != after {
-            self.relabellings.note(id, program, before);
         }
     }
 
     /// Ends a superstep. One that ran out of room is over the limit by itself, and so is forgotten at once.
-    pub(crate) fn close(&mut self, stamp: Stamp, is_meeting: bool) {
-        if is_meeting {
+    pub(crate) fn close(&mut self, summary: &Summary) {
+        let stamp = summary.stamp;
+        if summary.is_meeting {
             self.meetings.rotate_left(1);
             self.meetings[HISTORY_MEETINGS - 1] = stamp.superstep;
         }
         self.complete_after.get_or_insert(stamp.superstep);
-        self.note_end(stamp);
-        self.relabellings.close(stamp.superstep);
+        let previous = std::mem::replace(&mut self.last, stamp.superstep);
+        if summary.is_leap {
+            self.note_leap(stamp.superstep, previous);
+        }
         if self.present_bytes > 0 {
             let runs = self.present.iter_mut().map(|run| Box::<[u8]>::from(std::mem::take(run)).into());
             let changes: Changes = runs.collect();
@@ -148,20 +147,29 @@ impl History {
         {
             self.past_bytes -= ENTRY_BYTES + changes.iter().map(Vec::len).sum::<usize>();
             self.past.remove_mut(&oldest);
-            self.complete_after = Some(oldest);
+            self.complete_after = self.complete_after.max(Some(oldest));
         }
     }
 
-    fn note_end(&mut self, stamp: Stamp) {
-        let is_new = self.ends.last().is_none_or(|(_, last)| last.cutoff < stamp.cutoff);
-        if is_new && self.rank == 0 && self.layout.epoch.replicas > 1 {
-            self.ends.insert_mut(stamp.superstep, stamp);
-        }
-        if self.ends.size() > ENDS_MAX
-            && let Some((&oldest, _)) = self.ends.first()
+    fn note_leap(&mut self, superstep: Superstep, previous: Superstep) {
+        self.leaps.insert_mut(superstep, previous);
+        if self.leaps.size() > LEAPS_MAX
+            && let Some((&oldest, _)) = self.leaps.first()
         {
-            self.ends.remove_mut(&oldest);
+            self.leaps.remove_mut(&oldest);
+            self.complete_after = self.complete_after.max(Some(oldest));
         }
+    }
+
+    /// The first part of a run that has no leap in it, as its `after` and its `through`.
+    fn without_leaps(&self, mut after: Superstep, through: Superstep) -> (Superstep, Superstep) {
+        for (&leap, &previous) in self.leaps.range((Excluded(after), Included(through.max(after)))) {
+            if previous > after {
+                return (after, previous);
+            }
+            after = leap;
+        }
+        (after, through.max(after))
     }
 
     /// As much of the wanted run as is known, and as fits in about a page. `None` if there is no such column.
@@ -169,8 +177,9 @@ impl History {
         let Threshold { program, column, value } = threshold;
         let schema = self.layout.schemas.get(program)?;
         schema.columns.get(column).filter(|column| column.meaning != Meaning::Id)?;
-        let (row_bytes, after) = (schema.row_bytes(), after.max(self.complete_after?));
-        let mut found = Crossings { after, through: through.max(after), ..Crossings::gap(after) };
+        let row_bytes = schema.row_bytes();
+        let (after, through) = self.without_leaps(after.max(self.complete_after?), through);
+        let mut found = Crossings { after, through, crossings: Vec::new() };
         for (&superstep, (stamp, changes, seal)) in self.past.range((Excluded(after), Included(found.through))) {
             ensure_whole(seal_of(superstep, stamp, changes) == *seal);
             let items = changes[program].chunks(size_of::<VertexId>() + 2 * row_bytes);
@@ -186,42 +195,7 @@ impl History {
                 break;
             }
         }
-        let first = self.ends.range(..=after).next_back().map_or(after, |(&superstep, _)| superstep);
-        found.ends = self.ends.range(first..=found.through).map(|(_, &end)| end).collect();
         Some(found)
-    }
-
-    /// Each row as its superstep had it: as the next change found it, or else as it is at `present`. `None` unless every
-    /// change since then is known, which takes several replicas.
-    pub(super) fn past_rows(
-        &self,
-        program: usize,
-        wanted: &[(Superstep, VertexId)],
-        present: impl Fn(VertexId) -> Row,
-    ) -> Option<Vec<Row>> {
-        let (schema, after) = (self.layout.schemas.get(program)?, wanted.iter().map(|it| it.0).min()?);
-        if self.layout.epoch.replicas == 1 || after < self.complete_after? {
-            return None;
-        }
-        let changes = self.past.range((Excluded(after), Unbounded)).map(|(&superstep, (stamp, changes, seal))| {
-            ensure_whole(seal_of(superstep, stamp, changes) == *seal);
-            (superstep, &changes[program][..], 2)
-        });
-        let relabellings = self.relabellings.after(after, program)?.map(|(superstep, run)| (superstep, run, 1));
-        let (ids, mut rows_before) = (BTreeSet::from_iter(wanted.iter().map(|it| it.1)), BTreeMap::new());
-        for (superstep, run, rows_each) in changes.chain(relabellings) {
-            let items = run.chunks(size_of::<VertexId>() + rows_each * schema.row_bytes());
-            for (id, rows) in items.filter_map(<[u8]>::split_first_chunk) {
-                if let Some(&id) = ids.get(&VertexId::from_le_bytes(*id)) {
-                    rows_before.entry((id, superstep)).or_insert_with(|| schema.unpack(rows));
-                }
-            }
-        }
-        let row = |&(superstep, id): &(Superstep, VertexId)| {
-            let mut later = rows_before.range((Excluded((id, superstep)), Included((id, Superstep::MAX))));
-            later.next().map_or_else(|| present(id), |(_, &row)| row)
-        };
-        Some(wanted.iter().map(row).collect())
     }
 
     fn limits(&self) -> &Limits {
@@ -255,42 +229,16 @@ impl Crossings {
     pub(crate) fn merge(homes: Vec<Self>) -> Option<Self> {
         let after = homes.iter().map(|home| home.after).max()?;
         let through = homes.iter().map(|home| home.through).min()?;
-        if through < after {
-            // The first home's last cutoff may be an earlier one than that of `after`, and must not pass for it.
-            return Some(Self::gap(after));
-        }
-        let mut run = Self { through, ..Self::gap(after) };
-        run.crossings.reserve_exact(homes.iter().map(|home| home.crossings.len()).sum());
-        for home in homes {
-            run.ends.extend(home.ends);
-            run.crossings.extend(home.crossings.into_iter().filter(|it| it.stamp.superstep > after));
-        }
-        run.ends.drain(..run.ends.partition_point(|end| end.superstep <= after).saturating_sub(1));
-        run.crossings.sort_unstable_by_key(|crossing| (crossing.stamp.superstep, crossing.id));
-        Some(run.until(through))
+        let mut crossings = Vec::with_capacity(homes.iter().map(|home| home.crossings.len()).sum());
+        let is_covered = |crossing: &Crossing| after < crossing.stamp.superstep && crossing.stamp.superstep <= through;
+        crossings.extend(homes.into_iter().flat_map(|home| home.crossings).filter(is_covered));
+        crossings.sort_unstable_by_key(|crossing| (crossing.stamp.superstep, crossing.id));
+        Some(Self { after, through: through.max(after), crossings })
     }
 
     /// An empty run, before which nothing is known.
     pub(crate) fn gap(through: Superstep) -> Self {
-        Self { after: through, through, ends: Vec::new(), crossings: Vec::new() }
-    }
-
-    /// The part up to this superstep.
-    pub(crate) fn until(mut self, through: Superstep) -> Self {
-        self.ends.retain(|end| end.superstep <= through);
-        self.crossings.retain(|crossing| crossing.stamp.superstep <= through);
-        Self { through, ..self }
-    }
-
-    /// Adds the next page. If something between them has been forgotten meanwhile, only that page is left.
-    pub(crate) fn append(&mut self, page: Self) {
-        if page.after > self.through {
-            *self = page;
-        } else {
-            self.ends.extend(page.ends.into_iter().filter(|end| end.superstep > self.through));
-            self.crossings.extend(page.crossings);
-            self.through = page.through;
-        }
+        Self { after: through, through, crossings: Vec::new() }
     }
 }
 
@@ -304,11 +252,11 @@ mod tests {
     /// In superstep 1 the table is made.
     /// In each later one, so many vertices rise, and many more change only their label.
     fn history(risers: &[u64], limits: Limits) -> History {
-        history_among(1, risers, limits)
+        history_among(1, risers, &[], limits)
     }
 
     /// With several replicas, every superstep is a meeting.
-    fn history_among(replicas: usize, risers: &[u64], limits: Limits) -> History {
+    fn history_among(replicas: usize, risers: &[u64], leaps: &[Superstep], limits: Limits) -> History {
         let settings = Settings { limits, ..Settings::default() };
         let epoch = Arc::new(Epoch { settings, replicas, ..Epoch::on_machines(["m"]) });
         let columns = vec![Column::new("level", Meaning::Number, 1), Column::new("label", Meaning::Id, 1)];
@@ -318,7 +266,9 @@ mod tests {
             (0..count).for_each(|id| history.note(id, 0, &[4, 0], &[5, 0]));
             (0..1000).for_each(|id| history.note(id, 0, &[5, 0], &[5, 1]));
             history.note(u64::MAX, 0, &[5, 0], &[6, 0]);
-            history.close(Stamp { superstep, cutoff: superstep, ..Stamp::default() }, replicas > 1);
+            let stamp = Stamp { superstep, cutoff: superstep, ..Stamp::default() };
+            let is_leap = leaps.contains(&superstep);
+            history.close(&Summary { stamp, is_meeting: replicas > 1, is_leap, ..Summary::default() });
         }
         history
     }
@@ -352,29 +302,24 @@ mod tests {
     #[test]
     fn among_replicas_it_grows_to_reach_back_over_the_last_meetings_but_only_so_far() {
         let limits = Limits { history_bytes_max: 1000, ..Limits::default() };
-        let found = ask(&history_among(2, &[100, 100, 100, 100], limits), 1);
+        let found = ask(&history_among(2, &[100, 100, 100, 100], &[], limits), 1);
         assert_eq!(outline(&found), (3, 5, 200));
-        assert_eq!(Vec::from_iter(found.ends.iter().map(|end| end.cutoff)), [3, 4, 5]);
-        assert_eq!(outline(&ask(&history_among(2, &[400, 400, 400, 400], limits), 1)), (4, 5, 400));
+        assert_eq!(outline(&ask(&history_among(2, &[400, 400, 400, 400], &[], limits), 1)), (4, 5, 400));
     }
 
     #[test]
-    fn a_past_row_has_the_ids_that_it_had_then_or_is_not_given() {
-        let past = |bytes_max, wanted: &[_]| {
-            let history = history_among(2, &[0, 1], Limits { history_bytes_max: bytes_max, ..Limits::default() });
-            let rows = history.past_rows(0, wanted, |_| tidewater_programs::row([7, 7]))?;
-            Some(Vec::from_iter(rows.iter().map(|row| (row[0], row[1]))))
-        };
-        assert_eq!(past(1 << 20, &[(1, 0), (2, 0), (2, 9), (3, 9)]), Some(vec![(5, 0), (4, 0), (5, 0), (7, 7)]));
-        assert_eq!(past(1 << 20, &[(0, 9)]), None);
-        assert_eq!([1, 2].map(|superstep| past(15_000, &[(superstep, 9)])), [None, Some(vec![(5, 0)])]);
+    fn a_run_ends_before_a_leap_or_begins_after_it() {
+        let history = history_among(2, &[1, 2, 3, 4], &[3, 4], Limits::default());
+        assert_eq!(
+            [1, 2, 3, 4].map(|after| outline(&ask(&history, after))),
+            [(1, 2, 1), (4, 5, 4), (4, 5, 4), (4, 5, 4)]
+        );
     }
 
     #[test]
-    fn a_run_that_starts_beyond_the_first_homes_page_claims_none_of_its_cutoffs() {
-        let first = ask(&history_among(2, &[1, 2, 3, 4], Limits { page_items_max: 1, ..Limits::default() }), 1);
-        assert_eq!((first.through, first.ends.len()), (2, 2));
-        // Another home has started its history anew, so crossings since those cutoffs are not known.
+    fn a_run_that_starts_beyond_another_homes_page_is_a_gap() {
+        let first = ask(&history(&[1, 2, 3, 4], Limits { page_items_max: 1, ..Limits::default() }), 1);
+        assert_eq!(outline(&first), (1, 2, 1));
         assert_eq!(Crossings::merge(vec![first, Crossings::gap(4)]), Some(Crossings::gap(4)));
     }
 

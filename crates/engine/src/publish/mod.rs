@@ -4,7 +4,6 @@ mod digest;
 mod history;
 mod pins;
 mod publisher;
-mod relabellings;
 mod seal;
 mod table;
 mod versions;
@@ -18,7 +17,6 @@ use tidewater_placement::LoadReport;
 use tidewater_programs::{Row, Schema};
 
 pub use self::digest::Digests;
-pub(crate) use self::history::HISTORY_MEETINGS;
 pub use self::history::{Crossing, Crossings, Threshold};
 pub use self::pins::{Contact, Contacts, Selection};
 pub(crate) use self::pins::{Cursor, PIN_LEASE, PINS_MAX, Page, PinId, PinnedQuery, Pins, pinned_query};
@@ -128,6 +126,8 @@ pub struct Summary {
     pub stamp: Stamp,
     /// Whether it ends at a meeting, as a superstep of every replica in step does.
     pub is_meeting: bool,
+    /// Whether it passes over a cutoff that another replica may show, as a replica does that has fallen behind.
+    pub is_leap: bool,
     /// The sources of its updates.
     pub sources: SourceFigures,
     /// As of its cutoff.

@@ -10,7 +10,7 @@ use rpds::RedBlackTreeMapSync;
 use tidewater_graph::{CheckedIndex, IdIndex, PREFETCH_BATCH, Pages, Slot, prefetch_all};
 use tidewater_model::format::FormatError;
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Rank, Superstep, VertexId};
+use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Row, Schema};
 
 use super::digest::RunningDigest;
@@ -94,12 +94,6 @@ impl Table {
         self.index.find(id).map(|slot| self.result(slot))
     }
 
-    /// The rows that vertices of this home had in recent supersteps. `None` if those are no longer known.
-    pub(crate) fn past_rows(&self, program: usize, wanted: &[(Superstep, VertexId)]) -> Option<Vec<Row>> {
-        let vacant = self.layout.schemas.get(program)?.vacant_row();
-        self.history.past_rows(program, wanted, |id| self.get(id).map_or(vacant, |result| result.rows[program]))
-    }
-
     /// The slots in use, from `first` upwards. Those that are passed over are checked too, and so is each id, since a
     /// scan may leave a slot out for that alone.
     pub(crate) fn slots_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
@@ -141,7 +135,7 @@ impl Table {
     pub(crate) fn absorb(&mut self, inbox: &Inbox, summary: &Summary) -> Result<(), EpochError> {
         self.absorb_some(inbox)?;
         self.shrink();
-        self.history.close(summary.stamp, summary.is_meeting);
+        self.history.close(summary);
         Ok(())
     }
 

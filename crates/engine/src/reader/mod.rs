@@ -12,13 +12,11 @@ mod cluster_clock;
 mod common_floor;
 mod comparison;
 mod feed;
-mod interleaving;
 mod pin;
 mod replica;
 mod selector;
 mod serving;
 mod store_witness;
-mod trail;
 mod view;
 mod vouched_log;
 mod write_notes;
@@ -40,7 +38,6 @@ use self::common_floor::{CommonFloor, keep_up_with_completions};
 pub use self::feed::Feed;
 pub use self::pin::{Pages, Pin};
 use self::selector::ReplicaSelector;
-use self::trail::LeftTrails;
 use self::view::ReplicaView;
 pub use self::vouched_log::Unvouched;
 use self::vouched_log::VouchedLog;
@@ -156,7 +153,6 @@ struct ReaderState {
     selector: Arc<ReplicaSelector>,
     clock: Arc<ClusterClock>,
     pin_requests: [Semaphore; REPLICAS_MAX],
-    left_trails: LeftTrails,
     updates: Arc<VouchedLog>,
     _vouching: Task,
     common_floor: Arc<CommonFloor>,
@@ -183,7 +179,6 @@ impl Reader {
         ];
         let store = SharedStore::following(&host, &control);
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
-        let left_trails = LeftTrails::default();
         let updates = Arc::new(VouchedLog::new(&control));
         let asking = Arc::clone(&updates);
         // The control log remembers a failure, and the gateway ends on it.
@@ -195,7 +190,6 @@ impl Reader {
             selector,
             clock,
             pin_requests,
-            left_trails,
             common_floor,
             updates,
             _vouching,

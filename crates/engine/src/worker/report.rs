@@ -80,6 +80,7 @@ pub(super) fn summarise(
     Ok(Summary {
         stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices, unconverged },
         is_meeting: plan.is_meeting,
+        is_leap: plan.is_leap,
         sources: plan.sources.clone(),
         stream_time: plan.stream_time,
         edge_checksum: inbox.sum::<Checksums>().edges(),

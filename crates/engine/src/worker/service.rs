@@ -95,12 +95,6 @@ impl WorkerService {
                 let search = move || reply.with(history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
                 self.in_background(permit, search).await
             }
-            ToWorker::PastRows { proof, program, wanted, reply } => {
-                let permit = self.alert_searches.acquire().await;
-                let published = versions.at_least(proof).filter(|_| wanted.iter().all(|it| it.0 <= proof.superstep));
-                let search = move || reply.with(published.map(|it| it.table.past_rows(program, &wanted)));
-                self.in_background(permit, search).await
-            }
             ToWorker::Judge { position, intent, budgets, reply } => {
                 let verdict = leader_requests.consult(position, |sources| sources.judge(&intent, budgets));
                 reply.with(host.runtime.within(WATCH_HOLD, verdict).await)

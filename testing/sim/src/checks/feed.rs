@@ -1,16 +1,16 @@
-//! The feed of alerts, judged against the reference at each of its own cutoffs.
+//! The feed of alerts, judged against the reference at every cutoff that any replica has declared.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_engine::{ControlRecord, Crossing};
 use tidewater_model::{Position, Superstep, VertexId};
 
-use super::{Oracle, Verdict, require};
+use super::{Oracle, Verdict, Violation, require};
 use crate::cluster::Cluster;
 use crate::history::Followed;
 
 /// A client that knows who is above the threshold after each gap, and applies every crossing, has the reference's set
-/// at the end of every superstep that it is told of. So no crossing is lost or told twice.
+/// at every cutoff outside a gap, whichever replica had it. So no crossing that a read could show is lost or told twice.
 pub(super) fn told(cluster: &Cluster) -> Verdict {
     let Some(followed) = cluster.history.feed.lock().clone() else { return Ok(()) };
     let cutoffs = declared_cutoffs(cluster);
@@ -23,27 +23,28 @@ pub(super) fn told(cluster: &Cluster) -> Verdict {
         if run.after > told {
             client.across = client.truly_across(cutoffs[&run.after])?;
         }
-        let ends = run.ends.iter().map(|end| end.superstep).filter(|&end| end > run.after).chain([run.through]);
-        let supersteps = BTreeSet::from_iter(ends.chain(run.crossings.iter().map(|it| it.stamp.superstep)));
-        for superstep in supersteps {
-            require!("told", (run.after..=run.through).contains(&superstep), "{superstep} is outside its run");
-            let cutoff = cutoffs[&superstep];
+        let is_outside = |it: &&Crossing| it.stamp.superstep <= run.after || it.stamp.superstep > run.through;
+        let stray = run.crossings.iter().find(is_outside);
+        require!("told", stray.is_none(), "{stray:?} is outside its run");
+        let mut crossings = run.crossings.iter().peekable();
+        for cutoff in BTreeSet::from_iter(cutoffs.range(run.after..=run.through).map(|(_, &cutoff)| cutoff)) {
             let due = client.truly_across(cutoff)?;
-            for crossing in run.crossings.iter().filter(|it| it.stamp.superstep == superstep) {
+            while let Some(crossing) = crossings.next_if(|it| cutoffs[&it.stamp.superstep] == cutoff) {
                 client.apply(crossing)?;
             }
             let wrong = Vec::from_iter(client.across.symmetric_difference(&due));
-            require!("told", wrong.is_empty(), "from {told} to {superstep}, {wrong:?} were left on the wrong side");
+            require!("told", wrong.is_empty(), "from {told} to cutoff {cutoff}, {wrong:?} were left on the wrong side");
         }
+        require!("told", crossings.peek().is_none(), "{:?} is out of order", crossings.peek());
         told = run.through;
     }
     Ok(())
 }
 
 /// Every crossing from one superstep to the next, whichever replicas they are of, has been told since this one. That
-/// holds while every replica keeps up and answers.
-pub(crate) fn told_of_every_replica(cluster: &Cluster, since: Superstep) -> Verdict {
-    let Some(followed) = cluster.history.feed.lock().clone() else { return Ok(()) };
+/// holds while every replica keeps up and answers. Returns how many there were.
+pub(crate) fn told_of_every_replica(cluster: &Cluster, since: Superstep) -> Result<usize, Violation> {
+    let Some(followed) = cluster.history.feed.lock().clone() else { return Ok(0) };
     let mut client = Client { followed: &followed, oracle: Oracle::new(cluster), across: BTreeSet::new(), cutoff: 0 };
     let mut due = 0;
     for (&superstep, &cutoff) in declared_cutoffs(cluster).range(since..=followed.told()) {
@@ -54,7 +55,7 @@ pub(crate) fn told_of_every_replica(cluster: &Cluster, since: Superstep) -> Verd
     let crossings = followed.runs.iter().flat_map(|run| &run.crossings);
     let told = crossings.filter(|crossing| crossing.stamp.superstep > since).count();
     require!("told", told == due, "the replicas showed {due} crossings after {since}, and {told} were told");
-    Ok(())
+    Ok(told)
 }
 
 fn declared_cutoffs(cluster: &Cluster) -> BTreeMap<Superstep, Position> {
@@ -77,7 +78,7 @@ struct Client<'a> {
 }
 
 impl Client<'_> {
-    fn truly_across(&mut self, cutoff: Position) -> Result<BTreeSet<VertexId>, super::Violation> {
+    fn truly_across(&mut self, cutoff: Position) -> Result<BTreeSet<VertexId>, Violation> {
         require!("told", cutoff >= self.cutoff, "a feed went back from cutoff {} to {cutoff}", self.cutoff);
         self.cutoff = cutoff;
         let Followed { program, column, .. } = self.followed;

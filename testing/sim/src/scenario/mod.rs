@@ -267,6 +267,10 @@ pub enum Scenario {
     SkipWithoutAReplica,
     /// A feed tells what crosses and comes back between two supersteps of its replica, if another has shown it
     BriefCrossing,
+    /// A crossing that only a lost replica has shown is told, or is in a gap
+    LostCrossing,
+    /// So is one that a replica has shown in its first superstep
+    RecoveredCrossing,
     /// A feed that has passed on a wrong replica's crossings has a gap once that is found out
     FalseCrossing,
 }
@@ -299,6 +303,8 @@ impl Scenario {
             Self::CutOffFeed => feeds::cut_off_feed(load).await,
             Self::TrailingFeed => feeds::trailing_feed(load).await,
             Self::BriefCrossing => feeds::brief_crossing(load).await,
+            Self::LostCrossing => feeds::lost_crossing(load).await,
+            Self::RecoveredCrossing => feeds::recovered_crossing(load).await,
             Self::FalseCrossing => feeds::false_crossing(load).await,
             Self::ResumedFeed => feeds::resumed_feed(load).await,
             Self::FaultInEach => replicas::fault_in_each(load).await,
@@ -413,6 +419,7 @@ impl Scenario {
             Self::Storm => pick(rng, [1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => rng.usize(1..=3),
             Self::SwitchingFeed | Self::TrailingFeed | Self::ResumedFeed | Self::FaultInEach => rng.usize(2..=3),
+            Self::LostCrossing | Self::RecoveredCrossing => rng.usize(1..=3),
             Self::BriefCrossing | Self::FalseCrossing => rng.usize(1..=3),
             Self::TakingTurns | Self::Promotion | Self::DifferingReplica | Self::AbandonedReplica => rng.usize(1..=3),
             Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed | Self::CutOffFeed => rng.usize(1..=3),
@@ -444,6 +451,9 @@ impl Scenario {
         if matches!(self, Self::TrailingFeed | Self::ResumedFeed | Self::OrphanedFeed | Self::CutOffFeed) {
             // Some programs have no column that a feed could watch.
             settings.programs = vec!["pagerank:rounds=2".into()];
+        }
+        if matches!(self, Self::LostCrossing | Self::RecoveredCrossing) {
+            settings.programs = vec!["fraud".into()];
         }
         if self == Self::BriefCrossing {
             // The rows of the second have ids, which must be those of their own superstep.
@@ -488,6 +498,7 @@ impl Scenario {
             }
             Self::CopyOutOfReach => (setup.workers, settings.trim_after) = (setup.workers.max(3), None),
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
+            Self::LostCrossing | Self::RecoveredCrossing => (settings.limits, setup.replicas) = (Limits::default(), 2),
             Self::TrailingFeed | Self::PassedNumber | Self::OrphanedFeed | Self::CutOffFeed => setup.replicas = 2,
             Self::ExposedPlacement => {
                 (settings.limits, setup.replicas, setup.is_shuffled) = (Limits::default(), 2, true)

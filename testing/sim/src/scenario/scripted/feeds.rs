@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::select;
 use tidewater_engine::{ControlState, Crossings, Feed, Layout, Threshold, Wanted};
 use tidewater_model::hash::mix_all;
-use tidewater_model::{Change, Superstep};
+use tidewater_model::{Change, Position, Superstep, VertexId};
 
 use super::replicas::{FEED_LATENESS_MAX, keep_writing};
 use super::turns::{are_all_in_step, until};
@@ -19,6 +19,7 @@ use crate::cluster::{Cluster, GATEWAYS};
 use crate::echo::Flaw;
 use crate::faults::{Disk, Fault};
 use crate::follower::{self, GAPS};
+use crate::history::Followed;
 use crate::load::Load;
 use crate::operator::change_replicas;
 use crate::stream::Write;
@@ -26,6 +27,8 @@ use crate::world::{Effect, Parties};
 
 const GATEWAY: usize = GATEWAYS[0];
 const PAUSE: Duration = Duration::from_millis(50);
+/// A number that no stream has.
+const BRIEF: VertexId = 1 << 40;
 
 /// A feed's replica gets no updates, but goes on completing supersteps for pins. A full run has started the other's
 /// history anew, so the feed can leave only with a gap. It does leave.
@@ -88,8 +91,8 @@ pub(crate) async fn resumed_feed(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// Amid many writes, each replica in turn gets no updates for too short a time to be left, and then takes them all in one
-/// superstep. The feed tells what the others have shown meanwhile.
+/// Amid many writes, each replica in turn gets no updates for too short a time to be left, and then
+/// catches up. The feed tells what the others have shown meanwhile.
 pub(crate) async fn brief_crossing(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     let (mut feed, _) = open_at_the_present(load).await?;
@@ -110,12 +113,107 @@ pub(crate) async fn brief_crossing(load: &Load) -> Verdict {
     let busy =
         async { select(pin!(following), pin!(keep_writing(load, Duration::from_millis(10)))).await.factor_first().0 };
     select(pin!(pausing), pin!(busy)).await;
-    told_of_every_replica(cluster, since)?;
+    world.observer.count("brief crossings told", told_of_every_replica(cluster, since)? > 0);
     recovery(load).await
 }
 
-/// One replica of three has a value cross and come back that never did, while the others get no updates, and a feed on
-/// a sound one passes that on. Once the replica is found out the feed has a gap, and so has one that is resumed from there.
+/// A number is flagged and unflagged while a feed's replica is paused, and a read shows the flag from the other replica.
+/// That one is frozen before the feed asks. In some runs the pause has so many other writes that its replica leaps.
+pub(crate) async fn lost_crossing(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let own = watch_flags(load).await?;
+    let others = if world.rng().bool() { 0 } else { 200 };
+    let pause = Fault::between(Parties::nodes(cluster.workers_of(own)), Parties::UPDATES, Effect::Hold);
+    let last = pause.during(cluster, flag_briefly(cluster, others)).await?;
+    let caught_up = cluster
+        .reader(GATEWAY)
+        .await
+        .pin_of(own, Wanted { min_cutoff: last, wait: A_WHILE, ..Wanted::default() })
+        .await;
+    require!("progress", caught_up.is_ok(), "replica {own} did not catch up");
+    drop(caught_up);
+    Fault::Freeze(cluster.workers_of(1 - own)).during(cluster, expect_word_of_flag(cluster, last)).await?;
+    recovery(load).await
+}
+
+/// The same, but the replica that shows the flag has just recovered, so that its history begins with the flag.
+pub(crate) async fn recovered_crossing(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    let own = watch_flags(load).await?;
+    let recovering = async {
+        let flagging = client::write(cluster, &GATEWAYS, &Write::of("early", Change::Flag(BRIEF))).await;
+        Fault::Crash(cluster.workers_of(1 - own), Disk::Lost).during(cluster, async {}).await;
+        let epoch = cluster.control().epoch_number();
+        let is_back = |it: &ControlState| {
+            it.replica(1 - own).epoch_number() > epoch && it.replica(1 - own).declared.cutoff >= flagging
+        };
+        until(cluster, "progress", "the other replica was back", is_back).await?;
+        flag_briefly(cluster, 0).await
+    };
+    let pause = Fault::between(Parties::nodes(cluster.workers_of(own)), Parties::UPDATES, Effect::Hold);
+    let last = pause.during(cluster, recovering).await?;
+    expect_word_of_flag(cluster, last).await?;
+    recovery(load).await
+}
+
+/// Puts a feed of flagged numbers' scores on record, at the present. Returns the replica of its place.
+async fn watch_flags(load: &Load) -> Result<usize, Violation> {
+    let cluster = &load.cluster;
+    load.stream.lock().has_imports = false;
+    recovery(load).await?;
+    until(cluster, "progress", "all were in step", are_all_in_step).await?;
+    let present = progress(load, GATEWAY).await?;
+    let schema = &present.layout.schemas[0];
+    *cluster.history.feed.lock() = Some(Followed {
+        program: "fraud".into(),
+        column: schema.columns.iter().position(|column| column.name == "score").expect("`fraud` has a score"),
+        value: 1000,
+        vacant: schema.vacant_row(),
+        start: present.stamp.superstep,
+        runs: Vec::new(),
+    });
+    Ok(present.layout.epoch.replica)
+}
+
+/// Flags [`BRIEF`], reads that, unflags it, and flags so many `others` one at a time. Returns the last position.
+async fn flag_briefly(cluster: &Cluster, others: u64) -> Result<Position, Violation> {
+    let mut last = 0;
+    for (change, number) in [Change::Flag(BRIEF), Change::Unflag(BRIEF)]
+        .into_iter()
+        .chain((0..=others).map(|it| Change::Flag(BRIEF + 1 + it)))
+        .zip(0..)
+    {
+        last = client::write(cluster, &GATEWAYS, &Write::of(&format!("analyst-{number}"), change)).await;
+        let wanted = Wanted { min_cutoff: last, wait: A_WHILE, ..Wanted::default() };
+        let read = client::read(cluster, GATEWAY, Question::Vertex(BRIEF), wanted).await;
+        require!("masked", read.is_ok(), "the replica that was not paused did not show {change:?}");
+    }
+    Ok(last)
+}
+
+/// Follows the feed up to a cutoff. It must have a gap by then, or tell of both of [`BRIEF`]'s crossings.
+async fn expect_word_of_flag(cluster: &Cluster, cutoff: Position) -> Verdict {
+    let world = &cluster.world;
+    let deadline = world.now() + A_WHILE;
+    let mut feed = follower::open(cluster, GATEWAY).await.expect("it is on record");
+    let gaps = world.observer.times(GAPS);
+    // In a cluster that began with several replicas, a superstep's thousands are its cutoff.
+    while feed.told() / 1000 < cutoff {
+        require!("progress", world.now() < deadline, "a feed stays at {}, short of cutoff {cutoff}", feed.told());
+        _ = follower::advance(cluster, &mut feed).await;
+        world.sleep(PAUSE).await;
+    }
+    let runs = cluster.history.feed.lock().as_ref().map(|followed| followed.runs.clone()).unwrap_or_default();
+    let told = runs.iter().flat_map(|run| &run.crossings).filter(|crossing| crossing.id == BRIEF).count();
+    let has_gap = world.observer.times(GAPS) > gaps;
+    world.observer.count("brief crossings told", told == 2);
+    world.observer.count("brief crossings in gaps", has_gap && told < 2);
+    require!("told", told == 2 || has_gap, "a read showed a flag, and the feed had {told} crossings of it and no gap");
+    Ok(())
+}
+
+/// One replica of three has a value cross and come back that never did, while the others get no updates, and a feed
+/// passes that on. Once the replica is found out the feed has a gap, and so has one that is resumed from there.
 pub(crate) async fn false_crossing(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     load.stream.lock().has_imports = false;
@@ -130,7 +228,7 @@ pub(crate) async fn false_crossing(load: &Load) -> Verdict {
     world.sleep(A_WHILE / 4).await;
 
     // Nobody reads until the next meeting, since nothing is promised of this replica's answers before it.
-    let faulty = (feed.replica().expect("there are three replicas") + 1) % 3;
+    let faulty = feed.replica().expect("there are three replicas");
     let epoch = cluster.control().replica(faulty).epoch_number();
     cluster.workers_of(faulty).into_iter().for_each(|it| *cluster.node(it).flaw.lock() = Some(Flaw::UntilFullRun));
     let sound = (0..3).filter(|&it| it != faulty).flat_map(|it| cluster.workers_of(it));
@@ -170,7 +268,7 @@ pub(crate) async fn false_crossing(load: &Load) -> Verdict {
 }
 
 /// A client comes back with a place in a replica that has been dropped. The one that is left still answers from its old
-/// epoch, whose history goes back to the empty graph, but numbers no longer tell cutoffs. So the feed has a gap.
+/// epoch, whose history goes back to the empty graph, though numbers no longer tell cutoffs. The feed goes on there.
 pub(crate) async fn orphaned_feed(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     load.stream.lock().has_imports = false;
