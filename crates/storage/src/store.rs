@@ -73,12 +73,40 @@ impl FromStr for StoreSpec {
 }
 
 impl StoreSpec {
-    /// Whether this is Amazon's own S3, which is known to keep at least three copies.
-    pub fn is_amazon(&self) -> bool {
-        let Self::S3 { endpoints, .. } = self else { return false };
-        let is_amazons = |url: &String| url.split('/').nth(2).is_some_and(|host| host.ends_with(".amazonaws.com"));
-        urls(&AmazonS3Builder::from_env(), endpoints).iter().all(is_amazons)
+    /// Whether this is a bucket of Amazon's own S3, of the kind that keeps its copies in three zones.
+    pub fn spans_zones(&self) -> bool {
+        let Self::S3 { bucket, endpoints, .. } = self else { return false };
+        let from_env = AmazonS3Builder::from_env();
+        // Directory buckets are in one zone, and those on Outposts in one rack. An alias may stand for either.
+        let is_in_one_zone = ["--x-s3", "--xa-s3", "--op-s3"].iter().any(|suffix| bucket.ends_with(suffix))
+            || from_env.get_config_value(&AmazonS3ConfigKey::S3Express).is_some_and(|word| is_yes(&word));
+        !is_in_one_zone && urls(&from_env, endpoints).iter().all(|url| is_of_s3_itself(url))
     }
+}
+
+/// Load balancers and EC2 machines have names under `amazonaws.com` too, and any server may be behind those.
+fn is_of_s3_itself(url: &str) -> bool {
+    let is_region = |label: &str| {
+        let words = Vec::from_iter(label.split('-'));
+        words.len() >= 3 && words[0].len() == 2 && words[words.len() - 1].parse::<u8>().is_ok()
+    };
+    let host = url.split('/').nth(2).unwrap_or_default().to_ascii_lowercase();
+    let host = host.strip_suffix(":443").unwrap_or(&host);
+    let Some(name) = host.strip_suffix(".amazonaws.com").or(host.strip_suffix(".amazonaws.com.cn")) else {
+        return false;
+    };
+    // What comes before the service's own label is a bucket or a private endpoint.
+    let labels = Vec::from_iter(name.split('.').rev().filter(|label| !["dualstack", "vpce"].contains(label)));
+    match labels[..] {
+        [region, "s3" | "s3-fips", ..] if is_region(region) => true,
+        ["s3" | "s3-accelerate" | "s3-external-1", ..] => true,
+        [service, ..] => service.strip_prefix("s3-").is_some_and(is_region),
+        [] => false,
+    }
+}
+
+fn is_yes(word: &str) -> bool {
+    ["1", "true", "on", "yes", "y"].contains(&&*word.to_ascii_lowercase())
 }
 
 /// Opens the store that a cluster shares.
@@ -123,6 +151,8 @@ fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>,
     let what = format!("the bucket {bucket}");
     let base = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
+        // Objects are deleted one at a time, and not every server takes the request that deletes many.
+        .with_disable_bulk_delete(true)
         .with_retry(RetryConfig { max_retries: 2, retry_timeout: SILENCE_LIMIT, ..RetryConfig::default() })
         // The library's one limit cannot suit both small and large objects, so ours take its place.
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h");
@@ -131,7 +161,6 @@ fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>,
         return Err(OpenError::new(what, format!("the endpoint {url} must start with http:// or https://")));
     }
     // An endpoint that is written with http:// is leave enough, unless the environment says otherwise.
-    let is_yes = |word: &str| ["1", "true", "on", "yes", "y"].contains(&&*word.to_ascii_lowercase());
     let is_plain_forbidden = std::env::var("AWS_ALLOW_HTTP").is_ok_and(|word| !is_yes(&word));
     if let Some(url) = urls.iter().find(|url| is_plain_forbidden && url.starts_with("http://")) {
         return Err(OpenError::new(what, format!("AWS_ALLOW_HTTP forbids the endpoint {url}; give one with https://")));

@@ -2,6 +2,7 @@
 //!
 //! What is public here is what any other client of Kafka needs too, such as a feed.
 
+mod description;
 mod durability;
 mod failover;
 mod markers;
@@ -11,8 +12,8 @@ mod rights;
 mod spec;
 mod topics;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -28,10 +29,10 @@ use tidewater_model::Position;
 use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail, within};
-use durability::DurabilityWatch;
+use durability::Durability;
 use failover::SILENCE_LIMIT;
 pub use failover::contact_all_brokers;
-use producer::{Producer, UNANSWERED};
+use producer::{Failure, Producer, UNANSWERED};
 use reader::KafkaCursor;
 use rights::{WriteRight, may_write};
 pub use spec::{KafkaSpec, explain};
@@ -49,8 +50,7 @@ pub(crate) struct KafkaLog {
     runtime: Handle,
     /// Made on first use, and again after it has failed.
     producer: Mutex<Option<Arc<Producer>>>,
-    /// Started by the first append.
-    durability: OnceLock<Result<Arc<DurabilityWatch>, LogError>>,
+    durability: Arc<Durability>,
     /// A leader that has been deposed without knowing it reports an old end.
     end_seen: AtomicU64,
     write_right: Arc<WriteRight>,
@@ -61,11 +61,11 @@ impl KafkaLog {
         spec.producer_config().create_native_config().map_err(|error| OpenError::new(spec, explain(error)))?;
         let (spec, topic, runtime) = (spec.clone(), spec.topic(name), runtime.clone());
         Ok(Self {
+            durability: Durability::new(&spec, &topic, &runtime),
             spec,
             topic,
             runtime,
             producer: Mutex::new(None),
-            durability: OnceLock::new(),
             end_seen: AtomicU64::new(0),
             write_right: Arc::default(),
         })
@@ -77,7 +77,8 @@ impl KafkaLog {
             return Ok(producer.clone());
         }
         let config = self.spec.with_refresh(self.spec.producer_config(), RARE_REFRESH);
-        let producer = Producer::new(&config, &self.topic, &self.runtime).map_err(misconfigured)?;
+        let producer =
+            Producer::new(&config, &self.topic, self.durability.clone(), &self.runtime).map_err(misconfigured)?;
         Ok(slot.insert(Arc::new(producer)).clone())
     }
 
@@ -96,16 +97,18 @@ impl KafkaLog {
 impl Log for KafkaLog {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         check_size(&payload)?;
-        let durability = self.durability.get_or_init(|| DurabilityWatch::start(&self.spec, &self.topic)).clone()?;
-        durability.ensure_sound()?;
+        self.durability.ensure_sound().await?;
         let producer = self.connect()?;
         let delivery =
             producer.send(payload).ok_or_else(|| LogError::Unavailable("too much is waiting to be appended".into()))?;
-        let outcome = in_time(&self.runtime, delivery.map(Ok)).await.unwrap_or(Err(UNANSWERED));
-        let position = outcome.map_err(|error| self.discard(&producer, error))?;
-        self.note_end(position);
-        durability.confirm(&self.runtime).await?;
-        Ok(position)
+        match in_time(&self.runtime, delivery.map(Ok)).await.unwrap_or(Err(UNANSWERED.into())) {
+            Ok(position) => {
+                self.note_end(position);
+                Ok(position)
+            }
+            Err(Failure::Producer(error)) => Err(self.discard(&producer, error)),
+            Err(Failure::Unconfirmed(error)) => Err(error),
+        }
     }
 
     async fn end(&self) -> Result<Position, LogError> {

@@ -2,7 +2,10 @@
 //!
 //! A broker works on one request of a connection at a time. Left to itself, the library seals the next request while
 //! the last is still out, so a record waits for both of those before its own. It also spins while five records are out.
+//!
+//! A batch's writers hear of it once its [copies are confirmed](super::durability). The next batch does not wait for that.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -13,14 +16,16 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rdkafka::client::Client;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::producer::{FutureProducer, FutureRecord, Producer as _};
-use rdkafka::{ClientConfig, ClientContext};
+use rdkafka::producer::{BaseRecord, DeliveryResult, Producer as _, ProducerContext, ThreadedProducer};
+use rdkafka::{ClientConfig, ClientContext, Message};
+use tidewater_host::LogError;
 use tidewater_model::Position;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
+use super::durability::Durability;
 use super::failover::{SILENCE_LIMIT, Suspicion, contact_all_brokers};
 use super::{Context, QUESTION_LIMIT};
 use crate::QUEUED_BYTES_MAX;
@@ -43,17 +48,54 @@ pub(super) struct Producer {
 
 struct QueuedRecord {
     payload: Bytes,
-    reply: oneshot::Sender<Result<Position, KafkaError>>,
+    reply: Reply,
     _room: OwnedSemaphorePermit,
 }
 
+type Reply = oneshot::Sender<Result<Position, Failure>>;
+
+/// Why a record was not acknowledged. It may be in the log all the same.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Producer(#[from] KafkaError),
+    #[error(transparent)]
+    Unconfirmed(LogError),
+}
+
+/// Where a record is, and which broker has said so.
+pub(super) struct Delivery {
+    position: Position,
+    broker: i32,
+}
+
+impl ProducerContext for Context {
+    type DeliveryOpaque = Box<oneshot::Sender<Result<Delivery, KafkaError>>>;
+
+    #[allow(unsafe_code)]
+    fn delivery(&self, outcome: &DeliveryResult<'_>, reply: Self::DeliveryOpaque) {
+        drop(reply.send(outcome.as_ref().map_err(|(error, _)| error.clone()).and_then(|message| {
+            // SAFETY: the message is borrowed for the length of the call. The Rust binding does not give its broker.
+            let broker = unsafe { rdkafka::bindings::rd_kafka_message_broker_id(message.ptr()) };
+            let offset = u64::try_from(message.offset()).ok().filter(|_| broker >= 0).ok_or(UNANSWERED)?;
+            Ok(Delivery { position: offset + 1, broker })
+        })));
+    }
+}
+
 impl Producer {
-    pub fn new(config: &ClientConfig, topic: &str, runtime: &Handle) -> Result<Self, KafkaError> {
+    pub fn new(
+        config: &ClientConfig,
+        topic: &str,
+        durability: Arc<Durability>,
+        runtime: &Handle,
+    ) -> Result<Self, KafkaError> {
         let library = config.create_with_context(Context::default())?;
         let linger_ms = config.get("linger.ms").and_then(|text| text.parse().ok()).unwrap_or(0.0);
         let dispatcher = Arc::new(Dispatcher {
             library,
             topic: topic.into(),
+            durability,
             linger: Duration::from_secs_f64(linger_ms / 1e3),
             suspicion: Mutex::new(Suspicion::new(Instant::now())),
         });
@@ -76,17 +118,18 @@ impl Producer {
     }
 
     /// Queues a record, unless too much is waiting already. The answer may never come.
-    pub fn send(&self, payload: Bytes) -> Option<impl Future<Output = Result<Position, KafkaError>> + use<>> {
+    pub fn send(&self, payload: Bytes) -> Option<impl Future<Output = Result<Position, Failure>> + use<>> {
         let (room, (reply, answer)) =
             (self.room.clone().try_acquire_many_owned(payload.len() as u32), oneshot::channel());
         self.waiting.send(QueuedRecord { payload, reply, _room: room.ok()? }).ok()?;
-        Some(answer.map(|answer| answer.unwrap_or(Err(UNANSWERED))))
+        Some(answer.map(|answer| answer.unwrap_or(Err(UNANSWERED.into()))))
     }
 }
 
 struct Dispatcher {
-    library: FutureProducer<Context>,
+    library: ThreadedProducer<Context>,
     topic: String,
+    durability: Arc<Durability>,
     /// How long the library holds a batch's first record, which is what keeps the others in the same request.
     linger: Duration,
     suspicion: Mutex<Suspicion>,
@@ -99,13 +142,20 @@ impl Dispatcher {
             let batch_closes = Instant::now() + self.linger;
             let waiting = std::iter::from_fn(|| arrivals.try_recv().ok());
             let mut batch: FuturesUnordered<_> = [first].into_iter().chain(waiting).map(|it| self.submit(it)).collect();
+            let mut by_broker: BTreeMap<i32, Vec<(Position, Reply)>> = BTreeMap::new();
             while !batch.is_empty() {
                 tokio::select! {
-                    _ = batch.next() => {}
+                    Some((outcome, reply)) = batch.next() => match outcome {
+                        Ok(Delivery { position, broker }) => by_broker.entry(broker).or_default().push((position, reply)),
+                        Err(error) => drop(reply.send(Err(error.into()))),
+                    },
                     Some(late) = arrivals.recv(), if next.is_none() => {
                         if Instant::now() < batch_closes { batch.push(self.submit(late)) } else { next = Some(late) }
                     }
                 }
+            }
+            for (broker, delivered) in by_broker {
+                tokio::spawn(acknowledge(self.durability.clone(), broker, delivered));
             }
             if next.is_none() {
                 next = arrivals.recv().await;
@@ -113,17 +163,21 @@ impl Dispatcher {
         }
     }
 
-    /// Hands a record to the library at once, and tells its writer the outcome when there is one.
-    fn submit(&self, queued: QueuedRecord) -> impl Future<Output = ()> {
-        let record = FutureRecord::<(), [u8]>::to(&self.topic).partition(0).payload(&queued.payload);
+    /// Hands a record to the library at once, and waits for Kafka's answer.
+    fn submit(&self, queued: QueuedRecord) -> impl Future<Output = (Result<Delivery, KafkaError>, Reply)> {
+        let (report, delivery) = oneshot::channel();
+        let record = BaseRecord::<(), [u8], _>::with_opaque_to(&self.topic, Box::new(report));
         self.suspicion.lock().note_sent(Instant::now());
-        let delivery = self.library.send_result(record).map_err(|(error, _)| error);
+        let sent = self.library.send(record.partition(0).payload(&queued.payload)).map_err(|(error, _)| error);
         async move {
-            let outcome = async { delivery?.await.map_err(|_| UNANSWERED)?.map_err(|(error, _)| error) }.await;
-            let offset = outcome.and_then(|delivered| u64::try_from(delivered.offset).map_err(|_| UNANSWERED));
-            self.suspicion.lock().note_answered(offset.is_ok(), Instant::now());
+            let outcome = async {
+                sent?;
+                delivery.await.map_err(|_| UNANSWERED)?
+            }
+            .await;
+            self.suspicion.lock().note_answered(outcome.is_ok(), Instant::now());
             let QueuedRecord { reply, _room, .. } = queued;
-            drop(reply.send(offset.map(|offset| offset + 1)));
+            (outcome, reply)
         }
     }
 
@@ -141,5 +195,12 @@ impl Dispatcher {
                 drop(self.library.client().fetch_metadata(Some(&self.topic), SILENCE_LIMIT));
             }
         }
+    }
+}
+
+async fn acknowledge(durability: Arc<Durability>, broker: i32, delivered: Vec<(Position, Reply)>) {
+    let confirmed = durability.confirm(Some(broker)).await;
+    for (position, reply) in delivered {
+        drop(reply.send(confirmed.clone().map(|()| position).map_err(Failure::Unconfirmed)));
     }
 }

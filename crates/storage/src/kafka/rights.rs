@@ -1,16 +1,14 @@
 //! Whether a login may write to a topic. One that may only read gets an answer to every other question.
 
-use std::ffi::CString;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rdkafka::ClientContext;
-use rdkafka::bindings::{self as native, rd_kafka_AclOperation_t as Operation};
 use rdkafka::client::Client;
 
-use super::QUESTION_LIMIT;
+use super::description::{Question, describe};
 
 /// Rights seldom change, and an append that is refused shows at once.
 const PAUSE: Duration = Duration::from_secs(30);
@@ -43,59 +41,9 @@ impl WriteRight {
     }
 }
 
-/// Asks Kafka, and blocks. `None` if it does not say. The Rust binding lacks this question, so it goes to the C library.
-#[allow(unsafe_code)]
+/// Asks Kafka, and blocks. `None` if it does not say.
 pub(super) fn may_write(client: &Client<impl ClientContext>, topic: &str) -> Option<bool> {
-    let (client, name) = (client.native_ptr(), CString::new(topic).ok()?);
-    // SAFETY: the client outlives the call, and the library copies the name, the collection and the options. Each object
-    // is destroyed once, and the event only after what it owns has been read. The library lets a queue be destroyed while
-    // a request that would answer to it is still out.
-    unsafe {
-        let options =
-            native::rd_kafka_AdminOptions_new(client, native::rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_DESCRIBETOPICS);
-        native::rd_kafka_error_destroy(native::rd_kafka_AdminOptions_set_include_authorized_operations(options, 1));
-        let queue = native::rd_kafka_queue_new(client);
-        let topics = native::rd_kafka_TopicCollection_of_topic_names(&mut name.as_ptr(), 1);
-        native::rd_kafka_DescribeTopics(client, topics, options, queue);
-        native::rd_kafka_TopicCollection_destroy(topics);
-        native::rd_kafka_AdminOptions_destroy(options);
-        let event = native::rd_kafka_queue_poll(queue, QUESTION_LIMIT.as_millis() as i32);
-        native::rd_kafka_queue_destroy(queue);
-        if event.is_null() {
-            return None;
-        }
-        let answer = lists_writing(event);
-        native::rd_kafka_event_destroy(event);
-        answer
-    }
-}
-
-/// # Safety
-///
-/// `event` must be the live answer to a request to describe topics.
-#[allow(unsafe_code)]
-unsafe fn lists_writing(event: *mut native::rd_kafka_event_t) -> Option<bool> {
-    // SAFETY: every pointer is owned by the event, and each is checked before it is followed.
-    unsafe {
-        let (result, mut count) = (native::rd_kafka_event_DescribeTopics_result(event), 0);
-        if result.is_null()
-            || native::rd_kafka_event_error(event) != native::rd_kafka_resp_err_t::RD_KAFKA_RESP_ERR_NO_ERROR
-        {
-            return None;
-        }
-        let descriptions = native::rd_kafka_DescribeTopics_result_topics(result, &raw mut count);
-        if count == 0 || !native::rd_kafka_TopicDescription_error(*descriptions).is_null() {
-            return None;
-        }
-        let operations = native::rd_kafka_TopicDescription_authorized_operations(*descriptions, &raw mut count);
-        // This login has just been let describe the topic, so an empty list is from a server that keeps none.
-        if operations.is_null() || count == 0 {
-            return None;
-        }
-        let writing =
-            [Operation::RD_KAFKA_ACL_OPERATION_WRITE, Operation::RD_KAFKA_ACL_OPERATION_ALL].map(|it| it as u32);
-        Some(std::slice::from_raw_parts(operations.cast::<u32>(), count).iter().any(|it| writing.contains(it)))
-    }
+    describe(client, topic, Question { broker: None, with_rights: true })?.may_write
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
-use rdkafka::admin::{AdminClient, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::admin::{AdminClient, ConfigResource, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::metadata::MetadataPartition;
@@ -128,17 +128,26 @@ impl Topics {
         if replicas < REPLICAS {
             return refuse(format!("replication.factor={replicas}, and needs {REPLICAS} to go on when a broker fails"));
         }
-        check_settings(&self.admin, name)
+        check_settings(name, block_on(ask_for_settings(&self.admin, name, None))?.as_ref())
     }
 }
 
+/// Asks this broker, or else any.
+pub(super) async fn ask_for_settings(
+    admin: &AdminClient<Context>,
+    name: &str,
+    broker: Option<i32>,
+) -> Result<Option<ConfigResource>, LogError> {
+    let options = admin_options().broker_id(broker);
+    let answer = admin.describe_configs([&ResourceSpecifier::Topic(name)], &options).await;
+    Ok(answer.map_err(unavailable)?.into_iter().flatten().next())
+}
+
 /// Fails as untrustworthy if the topic has a setting with which it could lose records.
-pub(super) fn check_settings(admin: &AdminClient<Context>, name: &str) -> Result<(), LogError> {
-    let described = block_on(admin.describe_configs([&ResourceSpecifier::Topic(name)], &admin_options()));
-    let config = described.map_err(unavailable)?.into_iter().flatten().next();
+pub(super) fn check_settings(name: &str, config: Option<&ConfigResource>) -> Result<(), LogError> {
     for (key, need, harm) in SETTINGS {
         // A broker that has not yet heard of the topic, or may not tell us, lists nothing.
-        let found = config.as_ref().and_then(|config| config.get(key)?.value.as_deref());
+        let found = config.and_then(|config| config.get(key)?.value.as_deref());
         let found = found.ok_or_else(|| LogError::Unavailable(format!("cannot read {key} of {name}")))?;
         if !need.is_met_by(found) {
             let problem = format!("{key}={found}, so {harm}; set it to {}", need.value());

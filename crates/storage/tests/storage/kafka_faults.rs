@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rdkafka::admin::{AdminOptions, ResourceSpecifier};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rustix::process::Signal;
 use tidewater_host::{Entry, LogReader};
@@ -16,6 +17,7 @@ use tidewater_storage::KafkaSpec;
 use tokio::task::JoinSet;
 
 use crate::any_log::{assert_holds, insist};
+use crate::kafka_log::{admin, require_copies};
 use crate::servers::{Site, signal, until, until_whole, updates};
 
 /// Writers that never stop, and a reader that was there from the start.
@@ -234,6 +236,39 @@ async fn a_record_is_not_sent_anew_when_its_neighbour_fails() {
     println!("the writer was told {told:?}");
     assert!(found.len() <= 1, "{found:?}");
     assert!(told.ok().is_none_or(|position| found[0].position == position), "{found:?}");
+}
+
+/// No look before an append can vouch for it, however recent.
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_acknowledged_from_the_moment_that_the_leader_would_make_too_few_copies() {
+    let site = Site::new().await;
+    let (kafka, spec) = site.kafka().await;
+    let (log, (members, _)) = (updates(&spec), replicas(&kafka, &spec).await);
+    let (asker, at_leader) = (admin(&spec), AdminOptions::new().broker_id(members[0].id));
+    let is_lowered = async || {
+        let answer = asker.describe_configs([&ResourceSpecifier::Topic("tidewater-updates")], &at_leader).await;
+        answer.unwrap().remove(0).unwrap().get("min.insync.replicas").unwrap().value.as_deref() == Some("1")
+    };
+    for _ in 0..3 {
+        insist(&*log, "sound".into()).await;
+        require_copies(&spec, "1").await;
+        until("the leader has the setting", is_lowered).await;
+        log.append("weak".into()).await.unwrap_err();
+        require_copies(&spec, "3").await;
+    }
+
+    insist(&*log, "sound".into()).await;
+    members[1..3].iter().for_each(|member| signal(member.pid, Signal::STOP));
+    until("two replicas are in sync", async || replicas(&kafka, &spec).await.1 == 2).await;
+    require_copies(&spec, "1").await;
+    let is_refused = async || {
+        let refusal = log.append("with two copies".into()).await.unwrap_err();
+        refusal.to_string().contains("min.insync.replicas=1")
+    };
+    until("the reason is given", is_refused).await;
+    members[1..3].iter().for_each(|member| signal(member.pid, Signal::CONT));
+    require_copies(&spec, "3").await;
+    insist(&*log, "sound again".into()).await;
 }
 
 /// Kafka's own tool would refuse to name a broker that is frozen.

@@ -48,24 +48,28 @@ fn no_property_undoes_a_fixed_setting_by_any_of_its_names() {
     }
 }
 
+/// Sets `min.insync.replicas` of the update log.
+pub async fn require_copies(spec: &KafkaSpec, count: &str) {
+    let topic = format!("{}-updates", spec.prefix);
+    let settings = [("flush.messages", "1"), ("retention.ms", "-1"), ("max.message.bytes", "9000000")];
+    let change = AlterConfig::new(ResourceSpecifier::Topic(&topic)).set("min.insync.replicas", count);
+    let change = settings.into_iter().fold(change, |change, (key, value)| change.set(key, value));
+    let options = AdminOptions::new().request_timeout(Some(Duration::from_secs(5)));
+    let is_changed = async || {
+        let outcomes = admin(spec).alter_configs([&change], &options).await;
+        outcomes.is_ok_and(|outcomes| outcomes[0].is_ok())
+    };
+    until("the topic is changed", is_changed).await;
+}
+
 async fn stops_while_its_topic_is_weakened(spec: KafkaSpec) {
     spec.prepare(PATIENCE).unwrap();
     let log = updates(&spec);
-    let require_copies = async |count: &str| {
-        let settings = [("flush.messages", "1"), ("retention.ms", "-1"), ("max.message.bytes", "9000000")];
-        let change = AlterConfig::new(ResourceSpecifier::Topic("weakened-updates")).set("min.insync.replicas", count);
-        let change = settings.into_iter().fold(change, |change, (key, value)| change.set(key, value));
-        let is_changed = async || {
-            let outcomes = admin(&spec).alter_configs([&change], &AdminOptions::new()).await;
-            outcomes.is_ok_and(|outcomes| outcomes[0].is_ok())
-        };
-        until("the topic is changed", is_changed).await;
-    };
     insist(&*log, "sound".into()).await;
-    require_copies("1").await;
+    require_copies(&spec, "1").await;
     let is_refused = |error: LogError| error.to_string().contains("min.insync.replicas=1");
     until("appends are refused", async || log.append("weak".into()).await.is_err_and(is_refused)).await;
-    require_copies("3").await;
+    require_copies(&spec, "3").await;
     insist(&*log, "sound again".into()).await;
 }
 
@@ -76,7 +80,7 @@ async fn takes_records_from_a_fast_clock(spec: &KafkaSpec) {
     producer.send(record, PATIENCE).await.unwrap();
 }
 
-fn admin(spec: &KafkaSpec) -> AdminClient<rdkafka::client::DefaultClientContext> {
+pub fn admin(spec: &KafkaSpec) -> AdminClient<rdkafka::client::DefaultClientContext> {
     spec.client_config().set("socket.timeout.ms", "60000").create().unwrap()
 }
 

@@ -24,6 +24,8 @@ enum Endpoint {
     Slow,
     /// It falls silent in the middle of every download that starts from the beginning.
     Stalling,
+    /// It does not know the request that deletes many objects, which is a POST.
+    WithoutBulkDelete,
 }
 
 impl Endpoint {
@@ -48,10 +50,14 @@ impl Endpoint {
         let (size, from) = (OBJECT.len(), number("range: bytes="));
         for _ in 0..number("content-length: ").unwrap_or(0) {
             connection.read_u8().await?;
-            sleep(BYTE_TIME).await;
+            if !matches!(self, Self::WithoutBulkDelete) {
+                sleep(BYTE_TIME).await;
+            }
         }
         let (status, extra, body) = match (self, from) {
             (Self::Failing(status, code), _) => (status, String::new(), format!("<Code>{code}</Code>").into_bytes()),
+            (Self::WithoutBulkDelete, _) if request.starts_with("POST") => (400, String::new(), Vec::new()),
+            _ if request.starts_with("DELETE") => (204, String::new(), Vec::new()),
             _ if request.starts_with("PUT") => (200, String::new(), Vec::new()),
             (_, Some(from)) => {
                 (206, format!("Content-Range: bytes {from}-{}/{size}\r\n", size - 1), OBJECT[from..].into())
@@ -137,6 +143,14 @@ async fn a_slow_upload_is_not_given_up() {
 async fn a_stalled_download_goes_on_from_where_it_was() {
     on("a_stalled_download", &[Endpoint::Stalling], async |store| {
         assert_eq!(in_some_attempt(async || store.get("a").await).await, OBJECT);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn one_object_is_deleted_by_a_plain_request() {
+    on("one_object_is_deleted", &[Endpoint::WithoutBulkDelete], async |store| {
+        in_some_attempt(async || store.delete("a").await).await;
     })
     .await;
 }

@@ -61,7 +61,7 @@ pub struct Engine {
     #[arg(long, env = "TIDEWATER_CHECKPOINT_INTERVAL", value_name = "DURATION")]
     pub checkpoint_interval: Option<Written<Period>>,
     /// Delete updates once a checkpoint this old holds them, or never. The store then has the only copy
-    /// [default: 1h with the local log or with Amazon S3, and otherwise never]
+    /// [default: 1h with the local log or with Amazon S3 across zones, and otherwise never]
     #[arg(long, env = "TIDEWATER_TRIM_AFTER", value_name = "DURATION")]
     pub trim_after: Option<Written<TrimAfter>>,
     /// The gaps in its ids from which a source may open no more. Under 20000 counts as that [default: 100000]

@@ -59,9 +59,9 @@ impl Settings {
             // That log is one copy, and no store has fewer.
             (LogSpec::Folder(_), _) => None,
             (LogSpec::Kafka(_), StoreSpec::Folder(_)) => Some("Kafka keeps three copies, and a folder may be only one"),
-            (LogSpec::Kafka(_), store) if store.is_amazon() => None,
+            (LogSpec::Kafka(_), store) if store.spans_zones() => None,
             (LogSpec::Kafka(_), _) => {
-                Some("Kafka keeps three copies, and it is not known how many this S3 server keeps")
+                Some("Kafka keeps three copies, and it is not known how many this bucket keeps, or where")
             }
         }
     }
@@ -83,5 +83,35 @@ mod tests {
         assert!(!trims("kafka://k:9092", "/store", "") && !trims("kafka://k:9092", own_server, ""));
         assert!(trims("kafka://k:9092", "/store", "trim_after = '2d'"));
         assert!(!trims("/log", "/store", "trim_after = 'never'"));
+    }
+
+    #[test]
+    fn only_s3s_own_hosts_count_and_only_with_a_bucket_that_spans_zones() {
+        let trims = |bucket: &str, host: &str| {
+            let text = format!("[cluster]\nlog = 'kafka://k:9092'\nstore = 's3://{bucket}?endpoints=https://{host}'");
+            Settings::parse(&text).unwrap().trim_after().is_some()
+        };
+        for host in [
+            "s3.amazonaws.com",
+            "S3.eu-west-2.amazonaws.com:443/",
+            "s3-us-gov-west-1.amazonaws.com",
+            "s3-fips.dualstack.us-east-1.amazonaws.com",
+            "tide.s3.cn-north-1.amazonaws.com.cn",
+            "bucket.vpce-1a2b3c4d-5e6f.s3.us-east-1.vpce.amazonaws.com",
+        ] {
+            assert!(trims("tide", host) && !trims("tide--use1-az4--x-s3", host), "{host}");
+        }
+        for host in [
+            "minio-1234.eu-west-2.elb.amazonaws.com",
+            "s3.eu-west-2.elb.amazonaws.com",
+            "s3-1234.elb.eu-west-2.amazonaws.com",
+            "ec2-192-0-2-1.compute-1.amazonaws.com",
+            "s3express-use1-az4.us-east-1.amazonaws.com",
+            "s3-outposts.us-east-1.amazonaws.com",
+            "s3.amazonaws.com.example.net",
+            "s3.amazonaws.com,https://minio.example.net",
+        ] {
+            assert!(!trims("tide", host), "{host}");
+        }
     }
 }
