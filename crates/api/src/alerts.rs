@@ -93,6 +93,10 @@ pub enum AlertEvent<A = Alert> {
         cutoff: u64,
         /// By number.
         alerts: Vec<A>,
+        /// Those who had reached the threshold, and have now become hubs under a model that does not score hubs. They
+        /// have not fallen below it: nothing is known of their scores.
+        #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
+        unscored: Vec<A>,
     },
     /// There is nothing more to tell up to here. The feed opens with this, and repeats it while it is quiet and
     /// results are up to date.

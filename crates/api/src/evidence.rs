@@ -32,6 +32,10 @@ pub struct Evidence<M = Member, R = RingParts> {
     pub truncated: bool,
     /// Every edge between two of the listed members, in order.
     pub edges: Vec<Edge>,
+    /// How exact the times are. The latest call was at the time that is given, or less than so many seconds later.
+    pub time_resolution_s: u32,
+    /// The same in words, and which calls are counted.
+    pub time_note: String,
 }
 
 /// A member of a ring, and why it has its score.

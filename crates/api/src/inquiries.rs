@@ -41,15 +41,24 @@ pub struct Profile {
     pub score: u64,
     /// Whether it is marked as known fraud.
     pub flagged: bool,
+    /// Whether it is marked as known to be honest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cleared: bool,
+    /// False for a hub under a model that does not score hubs. Its `score` is then 0, and says nothing.
+    #[serde(default = "crate::yes", skip_serializing_if = "Clone::clone")]
+    pub scored: bool,
 }
 
-/// The answer to a lookup. Both lists keep the order of the ids.
+/// The answer to a lookup. The lists keep the order of the ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Found<P = Profile> {
     /// Those that are in the graph.
     pub subscribers: Vec<P>,
     /// Those with no calls in the graph, and no flag.
     pub missing: Vec<u64>,
+    /// Those of the missing that are cleared.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cleared: Vec<u64>,
 }
 
 /// The unflagged subscribers with the highest scores.
@@ -69,7 +78,7 @@ pub struct Contact<P = Profile> {
     pub calls_made: u32,
     /// The weight of the edge from this contact.
     pub calls_received: u32,
-    /// The later time of the two edges, rounded down to the minute, or by up to a seventh of the window.
+    /// The later time of the two edges, rounded down by less than `time_resolution_s`.
     pub last_call: u32,
 }
 
@@ -82,6 +91,8 @@ pub struct Contacts<P = Profile> {
     pub contacts: Vec<Contact<P>>,
     /// Pass this as `from` for the next page. It is null on the last.
     pub next: Option<u64>,
+    /// How exact the times are. The latest call was at the time that is given, or less than so many seconds later.
+    pub time_resolution_s: u32,
 }
 
 /// The contacts of many subscribers, without their results.
@@ -142,6 +153,8 @@ pub struct Community<P = Profile, R = RingParts> {
     pub truncated: bool,
     /// Every edge between two of the listed members, in order.
     pub edges: Vec<Edge>,
+    /// How exact the times are. The latest call was at the time that is given, or less than so many seconds later.
+    pub time_resolution_s: u32,
 }
 
 /// The calls from one subscriber to another.
@@ -153,7 +166,7 @@ pub struct Edge {
     pub dst: u64,
     /// How many calls.
     pub weight: u32,
-    /// The latest one's time, rounded down to the minute, or by up to a seventh of the window.
+    /// The latest one's time, rounded down by less than `time_resolution_s`.
     pub time: u32,
 }
 
@@ -162,7 +175,10 @@ pub struct Edge {
 pub struct Reasons {
     /// The subscriber's score.
     pub score: u64,
-    /// What counted most, for or against, comes first.
+    /// False for a hub under a model that does not score hubs. Its `score` is then 0, and says nothing.
+    #[serde(default = "crate::yes", skip_serializing_if = "Clone::clone")]
+    pub scored: bool,
+    /// What counted most, for or against, comes first. The points add up to the score.
     pub reasons: Vec<Reason>,
 }
 
@@ -199,8 +215,10 @@ pub struct Explanation {
     pub live_ties: u64,
     /// The live contacts that contribute most: by `points`, and then by number.
     pub contributors: Vec<Contributor>,
-    /// The same in sentences.
+    /// The same in sentences, whose points add up to the score.
     pub reasons: Vec<Reason>,
+    /// How exact the times are. The latest call was at the time that is given, or less than so many seconds later.
+    pub time_resolution_s: u32,
 }
 
 /// What one contact adds to a score.

@@ -44,6 +44,9 @@ pub const SUPERSTEP_HEADER: &str = "tidewater-superstep";
 /// The header that names the cutoff of an answer.
 pub const CUTOFF_HEADER: &str = "tidewater-cutoff";
 
+/// The header of an export of edges that says how exact its times are: each is less than so many seconds early.
+pub const TIME_RESOLUTION_HEADER: &str = "tidewater-time-resolution";
+
 /// The header in which every answer names its cluster. A request that names another in it is refused with 409.
 pub const CLUSTER_HEADER: &str = "tidewater-cluster";
 
@@ -55,3 +58,8 @@ pub const BINARY: &str = "application/vnd.tidewater";
 
 /// The most inserts that one chunk of a bulk import may hold.
 pub const CHUNK_ROWS_MAX: usize = 1 << 20;
+
+/// The default of a field that is left out unless it is false.
+fn yes() -> bool {
+    true
+}

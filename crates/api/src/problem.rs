@@ -21,4 +21,7 @@ pub struct Problem {
     /// That superstep's cutoff.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cutoff: Option<u64>,
+    /// For an inquiry into a number without calls, whether it is cleared.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cleared: bool,
 }

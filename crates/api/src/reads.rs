@@ -92,6 +92,9 @@ pub struct Subscriber {
     pub risk: u64,
     /// Its risk plus its share of its ring's score, from 0 to 1000.
     pub score: u64,
+    /// False for a hub under a model that does not score hubs. Its `score` is then 0, and says nothing.
+    #[serde(default = "crate::yes", skip_serializing_if = "Clone::clone")]
+    pub scored: bool,
 }
 
 /// The head of the ring list.
@@ -130,7 +133,7 @@ pub struct Pinned {
 pub enum Export {
     /// `id`, a program's results, and the `worker` that holds the vertex.
     Subscribers,
-    /// `src,dst,weight,time`.
+    /// `src,dst,weight,time`. The header `Tidewater-Time-Resolution` says by how many seconds a time may be early.
     Edges,
     /// `id,worker`, straight from each worker's partition.
     Owners,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::Response;
-use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp};
+use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp, TIME_RESOLUTION_HEADER};
 
 use crate::Error;
 
@@ -23,10 +23,18 @@ impl Download {
 
     /// The superstep that a table comes from.
     pub fn stamp(&self) -> Result<Stamp, Error> {
-        let number = |name| self.response.headers().get(name)?.to_str().ok()?.parse().ok();
-        let stamp = number(SUPERSTEP_HEADER).zip(number(CUTOFF_HEADER));
+        let stamp = self.number(SUPERSTEP_HEADER).zip(self.number(CUTOFF_HEADER));
         let (superstep, cutoff) = stamp.ok_or_else(|| Error::Unexpected("it names no superstep".into()))?;
         Ok(Stamp { superstep, cutoff })
+    }
+
+    /// For a table with times, the seconds by which they may be early.
+    pub fn time_resolution_s(&self) -> Option<u64> {
+        self.number(TIME_RESOLUTION_HEADER)
+    }
+
+    fn number(&self, header: &str) -> Option<u64> {
+        self.response.headers().get(header)?.to_str().ok()?.parse().ok()
     }
 
     /// The next bytes, or `None` at the end.

@@ -49,8 +49,9 @@ pub struct AlertFeed {
 
 /// One crossing, as a record of its own.
 #[derive(Serialize)]
-#[serde(tag = "type", rename = "alert")]
 struct Crossing<'a> {
+    /// `alert`, or `unscored`, which no reader must take for a fall.
+    r#type: &'static str,
     superstep: Superstep,
     cutoff: Position,
     #[serde(flatten)]
@@ -151,12 +152,13 @@ impl AlertFeed {
                 tracing::warn!("alerts are delayed; {health}");
                 Vec::new()
             }
-            AlertEvent::Alerts { superstep, cutoff, ref alerts } => {
-                let record = |alert: &Alert| {
-                    let crossing = OfCluster { record: Crossing { superstep, cutoff, alert }, cluster };
+            AlertEvent::Alerts { superstep, cutoff, ref alerts, ref unscored } => {
+                let record = |r#type, alert: &Alert| {
+                    let crossing = OfCluster { record: Crossing { r#type, superstep, cutoff, alert }, cluster };
                     (None, json(&alert.get("id")), json(&crossing))
                 };
-                alerts.iter().map(record).collect()
+                let unscored = unscored.iter().map(|alert| record("unscored", alert));
+                alerts.iter().map(|alert| record("alert", alert)).chain(unscored).collect()
             }
             AlertEvent::Gap { .. } => {
                 let metadata = insist(|| producer.client().fetch_metadata(Some(&self.topic), QUESTION_LIMIT)).await?;

@@ -7,16 +7,14 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tidewater_api::{Contributor, Explanation, Profile, Reason, RingParts};
+use tidewater_api::{Contributor, Explanation, Profile};
 use tidewater_engine::{Contact, VertexResult};
-use tidewater_inquiry::{Inquiry, InquiryError};
+use tidewater_inquiry::{EXPLAINED_CONTACTS_MAX, Inquiry, InquiryError, time_resolution};
 use tidewater_model::VertexId;
 
+use crate::reasons::reasons;
 use crate::rows::{RingRow, SubscriberRow};
 use crate::scoring::{self, FLAGGED_RISK, HUB_DEGREE, RISK_ROUNDS, RISK_SCALE, SCORE_MAX, TOTAL_FLOOR};
-
-/// The contacts that are read to explain one score.
-const CONTACTS_MAX: usize = 250_000;
 
 /// The part of the graph that bears on one score.
 #[derive(Default)]
@@ -62,39 +60,32 @@ pub async fn explain(inquiry: &Inquiry, id: VertexId, limit: usize) -> Result<Ex
     let (degree, live_ties) = (degree as u64, contributors.len() as u64);
     // The sort is stable, and contacts come in the order of their numbers.
     contributors.sort_by(|first, second| second.points.total_cmp(&first.points));
-    let reasons = reasons(profile, ring.map(|ring| (ring, ring_share)), &contributors, limit);
-    contributors.truncate(limit);
-    Ok(Explanation { profile, exposure, ring_share, ring, inside, total, degree, live_ties, contributors, reasons })
+    let mut explanation = Explanation {
+        profile,
+        exposure,
+        ring_share,
+        ring,
+        inside,
+        total,
+        degree,
+        live_ties,
+        contributors,
+        reasons: Vec::new(),
+        time_resolution_s: time_resolution(inquiry.pin()),
+    };
+    explanation.reasons = reasons(&explanation, limit);
+    explanation.contributors.truncate(limit);
+    add_clearances(inquiry, &mut explanation).await?;
+    Ok(explanation)
 }
 
-/// The two parts of a score in sentences. `ring` comes with the subscriber's share of its score.
-fn reasons(
-    profile: Profile,
-    ring: Option<(RingParts, u64)>,
-    contributors: &[Contributor],
-    limit: usize,
-) -> Vec<Reason> {
-    let reason = |text: String, points: u64, is_named: &dyn Fn(&Contributor) -> bool| {
-        let named = contributors.iter().filter(|it| is_named(it)).map(|it| it.contact.profile.id);
-        Reason { text, points: points as i64, contacts: named.take(limit).collect() }
-    };
-    let mut reasons = Vec::new();
-    if profile.flagged {
-        reasons.push(reason("An analyst has flagged it.".into(), profile.risk, &|_| false));
-    } else if profile.risk > 0 {
-        let near = contributors.iter().filter(|it| it.exposure > 0).count();
-        let text = format!("Of its {} live contacts, {near} are flagged or near a flag.", contributors.len());
-        reasons.push(reason(text, profile.risk, &|it| it.exposure > 0));
-    }
-    if let Some((RingParts { size, flagged, .. }, share)) = ring {
-        let text = format!("It is in a ring of {size} numbers, with {flagged} flagged.");
-        reasons.push(reason(text, share, &|it| it.contact.profile.community == profile.community));
-    }
-    if reasons.is_empty() {
-        reasons.push(reason("It is in no ring, and too far from any flag to be at risk.".into(), 0, &|_| false));
-    }
-    reasons.sort_by_key(|reason| -reason.points);
-    reasons
+/// The program takes no notice of clearances, so its rows do not have them.
+async fn add_clearances(inquiry: &Inquiry, explanation: &mut Explanation) -> Result<(), InquiryError> {
+    let contacts = explanation.contributors.iter_mut().map(|it| &mut it.contact.profile);
+    let profiles = Vec::from_iter(contacts.chain([&mut explanation.profile]));
+    let cleared = inquiry.pin().cleared_among(&Vec::from_iter(profiles.iter().map(|profile| profile.id))).await?;
+    profiles.into_iter().for_each(|profile| profile.cleared = cleared.contains(&profile.id));
+    Ok(())
 }
 
 /// Fetches the contacts of `origin`, and of everyone near enough to have passed it risk that they had not started with.
@@ -106,8 +97,9 @@ async fn walk(inquiry: &Inquiry, origin: VertexId) -> Result<Subgraph, InquiryEr
     let mut contacts_read = 0;
     for _ in 0..rounds {
         contacts_read += frontier.iter().map(|id| subgraph.0[id].degree).sum::<usize>();
-        if contacts_read > CONTACTS_MAX {
-            let why = format!("this score rests on over {CONTACTS_MAX} contacts; ask for its ring or contacts");
+        if contacts_read > EXPLAINED_CONTACTS_MAX {
+            let why =
+                format!("this score rests on over {EXPLAINED_CONTACTS_MAX} contacts; ask for its ring or contacts");
             return Err(InquiryError::TooLarge(why));
         }
         let results = Vec::from_iter(frontier.iter().map(|id| &subgraph.0[id].result));

@@ -15,6 +15,7 @@
 mod explanation;
 #[warn(clippy::disallowed_methods, clippy::disallowed_types)]
 mod program;
+mod reasons;
 mod rows;
 mod scorer;
 mod scoring;

@@ -35,7 +35,8 @@ impl SubscriberRow {
     }
 
     pub fn profile(self, id: VertexId) -> Profile {
-        Profile { id, community: self.community, risk: self.risk, score: self.score, flagged: self.flagged }
+        let Self { community, risk, score, flagged } = self;
+        Profile { id, community, risk, score, flagged, cleared: false, scored: true }
     }
 }
 

@@ -19,11 +19,12 @@ pub struct Refusal {
     pub detail: String,
     pub row: Option<usize>,
     pub stamp: Option<(Superstep, Position)>,
+    pub is_cleared: bool,
 }
 
 impl Refusal {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Self { status, detail: detail.to_string(), row: None, stamp: None }
+        Self { status, detail: detail.to_string(), row: None, stamp: None, is_cleared: false }
     }
 
     /// The request cannot be understood.
@@ -81,6 +82,10 @@ impl From<InquiryError> for Refusal {
             InquiryError::UnknownSubscriber(stamp) | InquiryError::UnknownCommunity(stamp) => {
                 Self { stamp: Some((stamp.superstep, stamp.cutoff)), ..Self::new(StatusCode::NOT_FOUND, error) }
             }
+            InquiryError::ClearedWithoutCalls(stamp) => {
+                let stamp = Some((stamp.superstep, stamp.cutoff));
+                Self { stamp, is_cleared: true, ..Self::new(StatusCode::NOT_FOUND, error) }
+            }
             InquiryError::TooLarge(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
             InquiryError::Scorer(_) => Self::new(StatusCode::INTERNAL_SERVER_ERROR, error),
             InquiryError::Inconsistent(_) => {
@@ -107,6 +112,7 @@ impl IntoResponse for Refusal {
             row: self.row,
             superstep: self.stamp.map(|(superstep, _)| superstep),
             cutoff: self.stamp.map(|(_, cutoff)| cutoff),
+            cleared: self.is_cleared,
         };
         let stamp = self.stamp.map(|(superstep, cutoff)| stamp_headers(superstep, cutoff));
         let mut response = (self.status, stamp, Json(problem)).into_response();

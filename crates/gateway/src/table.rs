@@ -25,6 +25,8 @@ pub struct Column {
 #[derive(Clone, Copy, Debug)]
 pub enum Form {
     Integer,
+    /// As true or false in JSON, and as 1 or 0 in a table.
+    Boolean,
     /// As integers, but [`ABSENT`] as nothing.
     Optional,
     /// As fractions of this.
@@ -96,7 +98,7 @@ fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[u64]) {
     for (column, &cell) in columns.iter().zip(row) {
         match column.form {
             Form::Optional if cell == ABSENT => {}
-            Form::Integer | Form::Optional => text.extend(itoa::Buffer::new().format(cell).as_bytes()),
+            Form::Integer | Form::Boolean | Form::Optional => text.extend(itoa::Buffer::new().format(cell).as_bytes()),
             Form::Over(divisor) => text.extend(format!("{:e}", cell as f64 / divisor).as_bytes()),
         }
         text.push(b',');
@@ -107,7 +109,7 @@ fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[u64]) {
 
 fn parquet_writer(columns: &[Column]) -> Result<SerializedFileWriter<Vec<u8>>, ParquetError> {
     let field = |Column { name, form }: &Column| match form {
-        Form::Integer => format!("required int64 {name} (integer(64, false));"),
+        Form::Integer | Form::Boolean => format!("required int64 {name} (integer(64, false));"),
         Form::Optional => format!("optional int64 {name} (integer(64, false));"),
         Form::Over(_) => format!("required double {name};"),
     };
@@ -132,7 +134,7 @@ fn write_row_group(
                 let values: Vec<_> = values.filter(|&&cell| cell != ABSENT).map(|cell| cell.cast_signed()).collect();
                 sink.typed::<Int64Type>().write_batch(&values, Some(&levels), None)?
             }
-            Form::Integer => {
+            Form::Integer | Form::Boolean => {
                 let values: Vec<_> = values.map(|cell| cell.cast_signed()).collect();
                 sink.typed::<Int64Type>().write_batch(&values, None, None)?
             }

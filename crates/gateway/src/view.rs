@@ -29,7 +29,10 @@ impl View {
         control.ensure_on(layout, program)?;
         let schema = &layout.schemas[program];
         let shown = scorers.schema(&schema.name).filter(|_| !raw).map_or(usize::MAX, |score| score.plain_columns);
-        Ok(Self { program, columns: schema.columns.iter().take(shown).map(|it| show(it, stamp, raw)).collect() })
+        Ok(Self {
+            program,
+            columns: schema.shown_columns().iter().take(shown).map(|it| show(it, stamp, raw)).collect(),
+        })
     }
 
     /// Of the rows of its ranking. Without a name it is the first that has one.
@@ -73,6 +76,7 @@ fn show(column: &programs::Column, stamp: Stamp, raw: bool) -> Column {
         Meaning::Share { one } if !raw => Form::Over(one as f64 * stamp.vertices as f64),
         Meaning::Fraction { one } if !raw => Form::Over(one as f64),
         Meaning::Optional if !raw => Form::Optional,
+        Meaning::Boolean if !raw => Form::Boolean,
         _ => Form::Integer,
     };
     Column { name: column.name.clone(), form }
@@ -89,6 +93,7 @@ impl Serialize for Object<'_> {
         for (column, &value) in self.columns.iter().zip(self.row) {
             match column.form {
                 Form::Integer => object.serialize_entry(&column.name, &value)?,
+                Form::Boolean => object.serialize_entry(&column.name, &(value != 0))?,
                 Form::Optional => object.serialize_entry(&column.name, &(value != ABSENT).then_some(value))?,
                 Form::Over(divisor) => object.serialize_entry(&column.name, &(value as f64 / divisor))?,
             }

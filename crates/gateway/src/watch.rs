@@ -36,6 +36,7 @@ impl Watch {
         let column = match subscription.column.as_deref().or(score.map(|score| score.score)) {
             Some(name) => schema
                 .column(name)
+                .filter(|&column| column < schema.shown_columns().len())
                 .ok_or_else(|| InquiryError::NoColumn { program: schema.name.clone(), column: name.into() })?,
             None => schema.columns.iter().position(|column| column.meaning != Meaning::Id).unwrap_or(0),
         };
@@ -71,6 +72,12 @@ impl Watch {
             return Err(ReadError::UnknownProgram(name.clone()));
         }
         Ok(Threshold { program, column: self.column, value: self.value })
+    }
+
+    /// Whether the value has dropped to 0 only because the program no longer scores the subscriber. Marks are
+    /// published all the same.
+    pub fn is_unscored(&self, crossing: &Crossing) -> bool {
+        self.schema.columns[self.column].meaning != Meaning::Boolean && !self.schema.is_scored(&crossing.after)
     }
 
     pub fn alert(&self, crossing: &Crossing) -> Alert {

@@ -18,6 +18,9 @@ pub enum InquiryError {
     /// This superstep does not have the subscriber.
     #[error("this subscriber has no calls in the graph, and no flag")]
     UnknownSubscriber(Stamp),
+    /// The same, but the number is remembered as cleared.
+    #[error("this number has no calls in the graph, and an analyst has cleared it")]
+    ClearedWithoutCalls(Stamp),
     /// This superstep does not have the community.
     #[error("no community has this label now. Labels change, so ask for a member's: /v1/subscribers/{{id}}/ring")]
     UnknownCommunity(Stamp),

@@ -2,13 +2,13 @@
 //!
 //! The workers answer from the pin on their blocking threads, so supersteps go on meanwhile.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{Community, Contact, Contacts, Edge, Found, Member, Neighbourhood, Neighbourhoods, Suspects};
 use tidewater_engine::{self as engine, Pin, ReadError, Selection, Stamp, VertexResult, containment};
-use tidewater_model::VertexId;
+use tidewater_model::{VertexId, Window};
 use tidewater_programs::{ProgramSpec, Row, Schema};
 
 use crate::{InquiryError, Json, Profile, ScoreSchema, Scorer, Scorers};
@@ -68,8 +68,8 @@ impl Inquiry {
     /// The unmarked subscribers with the highest scores.
     pub async fn suspects(&self, limit: usize) -> Result<Suspects<Profile>, InquiryError> {
         let unmarked = self.highest_scores((self.mark_column, 0), limit).await?;
-        let scoring = unmarked.iter().filter(|result| self.row(result)[self.score_column] > 0);
-        Ok(Suspects { suspects: scoring.map(|result| self.profile(result)).collect() })
+        let scoring = Vec::from_iter(unmarked.into_iter().filter(|result| self.row(result)[self.score_column] > 0));
+        Ok(Suspects { suspects: scoring.iter().map(self.profiler(&scoring).await?).collect() })
     }
 
     /// A page of a subscriber's contacts.
@@ -85,8 +85,8 @@ impl Inquiry {
         page.contacts.truncate(limit);
         let results = self.results_of(page.contacts.iter().map(|contact| contact.id).collect()).await?;
         let contacts = Vec::from_iter(page.contacts.iter().zip(&results));
-        let contacts = self.describe_contacts(id, &contacts, |result| self.profile(result)).await?;
-        Ok(Contacts { degree: page.degree as u64, contacts, next })
+        let contacts = self.describe_contacts(id, &contacts, self.profiler(&results).await?).await?;
+        Ok(Contacts { degree: page.degree as u64, contacts, next, time_resolution_s: time_resolution(&self.pin) })
     }
 
     /// Why a subscriber's score is what it is, in the scorer's own terms.
@@ -139,8 +139,8 @@ impl Inquiry {
         edges.sort_unstable();
         let describe = || summary.map(|summary| tried(self.scorer.describe_ring(&summary)));
         let ring = containment::call(self.names.program, describe)?;
-        let members = members.iter().map(|member| self.profile(member)).collect();
-        Ok(Community { label, ring, members, truncated, edges })
+        let members = members.iter().map(self.profiler(&members).await?).collect();
+        Ok(Community { label, ring, members, truncated, edges, time_resolution_s: time_resolution(&self.pin) })
     }
 
     /// The summary of a community, if it is on the ring list.
@@ -150,7 +150,13 @@ impl Inquiry {
 
     /// The results of a subscriber that the graph may not have.
     pub async fn find(&self, id: VertexId) -> Result<VertexResult, InquiryError> {
-        self.pin.lookup(&[id]).await?.pop().flatten().ok_or_else(|| InquiryError::UnknownSubscriber(self.stamp()))
+        match self.pin.lookup(&[id]).await?.pop().flatten() {
+            Some(result) => Ok(result),
+            None if self.pin.cleared_among(&[id]).await?.is_empty() => {
+                Err(InquiryError::UnknownSubscriber(self.stamp()))
+            }
+            None => Err(InquiryError::ClearedWithoutCalls(self.stamp())),
+        }
     }
 
     /// The results of subscribers that the graph is known to have.
@@ -187,9 +193,26 @@ impl Inquiry {
         self.pin.select(Selection { program, matching: Some(matching), order_by, limit }).await
     }
 
-    fn profile(&self, result: &VertexResult) -> Profile {
-        Profile::new(&self.schema, result.id, self.row(result), self.stamp().has_converged(self.program))
+    /// What makes the profiles of these subscribers. Each says if it is cleared, even if the program does not.
+    async fn profiler(
+        &self,
+        results: &[VertexResult],
+    ) -> Result<impl Fn(&VertexResult) -> Profile + use<'_>, ReadError> {
+        let cleared = match self.schema.column("cleared") {
+            Some(_) => BTreeSet::new(),
+            None => self.pin.cleared_among(&Vec::from_iter(results.iter().map(|result| result.id))).await?,
+        };
+        let has_converged = self.stamp().has_converged(self.program);
+        Ok(move |result: &VertexResult| {
+            let profile = Profile::new(&self.schema, result.id, self.row(result), has_converged);
+            profile.with_clearance(cleared.contains(&result.id))
+        })
     }
+}
+
+/// The seconds by which the time of an edge is rounded down: to the minute, or with a window to a step of that.
+pub fn time_resolution(pin: &Pin) -> u32 {
+    pin.layout().epoch.settings.window.map_or(60, |length| Window::new(length).step())
 }
 
 /// Serialising is the scorer's code too, so it is tried while a panic can still be contained.
@@ -205,9 +228,12 @@ pub async fn lookup(pin: &Pin, program: usize, ids: &[VertexId]) -> Result<Found
     let has_converged = pin.stamp().has_converged(program);
     let profile = |result: &VertexResult| Profile::new(&schema, result.id, result.rows[program], has_converged);
     let results = pin.lookup(ids).await?;
+    let missing = Vec::from_iter(ids.iter().zip(&results).filter(|(_, result)| result.is_none()).map(|(&id, _)| id));
+    let cleared = pin.cleared_among(&missing).await?;
     Ok(Found {
         subscribers: results.iter().flatten().map(profile).collect(),
-        missing: ids.iter().zip(&results).filter(|(_, result)| result.is_none()).map(|(&id, _)| id).collect(),
+        cleared: missing.iter().copied().filter(|id| cleared.contains(id)).collect(),
+        missing,
     })
 }
 

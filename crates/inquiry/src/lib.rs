@@ -7,9 +7,11 @@
 mod error;
 mod inquiry;
 mod profile;
+mod reasons;
 mod scorer;
 
 pub use error::InquiryError;
-pub use inquiry::{Inquiry, lookup, neighbourhoods};
+pub use inquiry::{Inquiry, lookup, neighbourhoods, time_resolution};
 pub use profile::{Alert, Profile};
+pub use reasons::{EXPLAINED_CONTACTS_MAX, balance, counted};
 pub use scorer::{Json, ScoreSchema, Scorer, Scorers};

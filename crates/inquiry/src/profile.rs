@@ -8,6 +8,7 @@ use tidewater_model::VertexId;
 use tidewater_programs::{ABSENT, Meaning, Row, Schema};
 
 /// A subscriber's `id`, and every column of one program. If that reached its limit on rounds, `converged` is false.
+/// If it gives this subscriber no score, `scored` is false.
 ///
 /// ```
 /// use tidewater_inquiry::Profile;
@@ -25,12 +26,18 @@ pub struct Profile {
     id: VertexId,
     row: Row,
     has_converged: bool,
+    is_cleared: bool,
 }
 
 impl Profile {
     /// A subscriber with a row of this schema.
     pub fn new(schema: &Arc<Schema>, id: VertexId, row: Row, has_converged: bool) -> Self {
-        Self { schema: Arc::clone(schema), id, row, has_converged }
+        Self { schema: Arc::clone(schema), id, row, has_converged, is_cleared: false }
+    }
+
+    /// Adds `"cleared": true`, for a program that has no such column.
+    pub(crate) fn with_clearance(self, is_cleared: bool) -> Self {
+        Self { is_cleared, ..self }
     }
 
     /// Whose it is.
@@ -43,7 +50,13 @@ impl Profile {
         if !self.has_converged {
             object.serialize_entry("converged", &false)?;
         }
-        let mut cells = self.schema.columns.iter().zip(self.row);
+        if !self.schema.is_scored(&self.row) {
+            object.serialize_entry("scored", &false)?;
+        }
+        if self.is_cleared {
+            object.serialize_entry("cleared", &true)?;
+        }
+        let mut cells = self.schema.shown_columns().iter().zip(self.row);
         cells.try_for_each(|(column, value)| object.serialize_entry(&column.name, &Cell(column.meaning, value)))
     }
 }

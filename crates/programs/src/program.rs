@@ -27,8 +27,8 @@ pub type Totals = [u64; 2];
 pub enum Hubs {
     /// Their values, like any other vertex. Always right, but the hub is scanned whenever one of them changes.
     Scanned,
-    /// Only [`VertexContext::winner`] and [`VertexContext::vote_total`], which the engine keeps up to date for a hub
-    /// from changes that each worker has combined.
+    /// Only [`VertexContext::votes`], their [winner](VertexContext::winner) and their [total](VertexContext::vote_total),
+    /// which the engine keeps up to date for a hub from changes that each worker has combined.
     Tallied,
     /// Nothing: a vertex with more neighbours than this never looks at them.
     IgnoredAbove(usize),
@@ -79,7 +79,10 @@ pub trait VertexContext<Value>: Vertex {
     /// The same, each with the number of neighbours that it has in common with this vertex, in either direction, or 255
     /// if there are more. See [`TRIANGLE_DEGREE_MAX`]. The program must declare [`Program::READS_COMMON_NEIGHBOURS`].
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, Value, u8)>;
-    /// The key for which the neighbours cast most [votes](Program::vote), the smallest on a draw.
+    /// The neighbours' [votes](Program::vote). Those for one key may come one by one or added up, in any order, and
+    /// neither must matter.
+    fn votes(&self) -> impl Iterator<Item = Vote>;
+    /// The key for which the neighbours cast most votes, the smallest on a draw.
     fn winner(&self) -> Option<Winner>;
     /// The sum of all their votes.
     fn vote_total(&self) -> u64;
@@ -176,6 +179,11 @@ pub trait Program: Send + Sync + 'static {
     /// The vote that a vertex gets from a neighbour with this value, given its weights to and from that neighbour.
     fn vote(&self, _weights: Weights, _neighbour: Self::Value) -> Vote {
         Vote::default()
+    }
+
+    /// Whether a [tallied](Hubs::Tallied) hub reads its votes in this round. Saying no saves sending them.
+    fn reads_votes(&self, _round: usize) -> bool {
+        true
     }
 
     /// What a vertex with this value adds to the totals that everyone sees in the next round.

@@ -66,6 +66,9 @@ pub enum Meaning {
     /// A whole number, or [`ABSENT`], which is shown as empty and compares as the highest of all.
     /// A vertex that is not in the graph counts as absent here, and as 0 in every other column.
     Optional,
+    /// 1 if the program gives this vertex no score, so that the 0 in its columns of numbers says nothing. Answers then
+    /// have `"scored": false`, and no alert tells of a fall. It must be the last column, and tables leave it out.
+    Unscored,
 }
 
 /// A value that is too large for its column. The value is not named, since it may be a subscriber's number.
@@ -101,6 +104,16 @@ impl Schema {
     /// The position of a vertex column.
     pub fn column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// The vertex columns that readers are shown as such.
+    pub fn shown_columns(&self) -> &[Column] {
+        self.columns.split(|column| column.meaning == Meaning::Unscored).next().unwrap_or_default()
+    }
+
+    /// False if a row says that it is [unscored](Meaning::Unscored).
+    pub fn is_scored(&self, row: &[u64]) -> bool {
+        !self.columns.iter().zip(row).any(|(column, &value)| column.meaning == Meaning::Unscored && value != 0)
     }
 
     /// The size of a packed row.

@@ -7,7 +7,9 @@ use proptest::test_runner::TestCaseResult;
 use tidewater_fraud::Fraud;
 use tidewater_model::hash::unmix;
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{Cdlp, Margin, NeighbourChange, Program, Totals, Vertex, VertexContext, Winner, plurality};
+use tidewater_programs::{
+    Cdlp, Margin, NeighbourChange, Program, Totals, Vertex, VertexContext, Vote, Winner, plurality,
+};
 
 const NEIGHBOURS: usize = 9;
 
@@ -60,12 +62,16 @@ impl<P: Program> VertexContext<P::Value> for Star<'_, P> {
         self.neighbours().map(|(weights, value)| (weights, value, 0))
     }
 
+    fn votes(&self) -> impl Iterator<Item = Vote> {
+        self.neighbours().map(|(weights, value)| self.program.vote(weights, value))
+    }
+
     fn winner(&self) -> Option<Winner> {
-        plurality(self.neighbours().map(|(weights, value)| self.program.vote(weights, value)))
+        plurality(self.votes())
     }
 
     fn vote_total(&self) -> u64 {
-        self.neighbours().map(|(weights, value)| self.program.vote(weights, value).amount).sum()
+        self.votes().map(|vote| vote.amount).sum()
     }
 
     fn totals(&self) -> Totals {

@@ -66,7 +66,8 @@ impl Program {
     pub fn columns(&self) -> &'static [&'static str] {
         match self {
             Self::Fraud => &["community", "risk", "score", "flagged"],
-            Self::Suspicion(_) => &["community", "score", "flagged", "cleared", "level"],
+            Self::Suspicion(trees) if trees.scores_hubs() => &["community", "score", "flagged", "cleared", "level"],
+            Self::Suspicion(_) => &["community", "score", "flagged", "cleared", "level", "unscored"],
             Self::Cdlp { .. } => &["label"],
             Self::PageRank { .. } => &["rank"],
             Self::Wcc => &["component"],
@@ -90,7 +91,11 @@ impl Program {
             Self::Suspicion(trees) => {
                 let found = suspicion(graph, trees);
                 let rows = found.iter().enumerate().flat_map(|(v, it)| {
-                    [it.community, it.score, graph.flagged()[v].into(), graph.cleared()[v].into(), it.earlier_level]
+                    let (flagged, cleared) = (graph.flagged()[v], graph.cleared()[v]);
+                    let unscored = graph.contacts(v).len() > 1024 && !cleared;
+                    let row =
+                        [it.community, it.score, flagged.into(), cleared.into(), it.earlier_level, unscored.into()];
+                    row.into_iter().take(self.columns().len())
                 });
                 let padded = |[label, score, size, flagged]: [u64; 4]| [label, score, size, flagged, 0, 0];
                 (rows.collect(), suspicion::rings(graph, &found).into_iter().map(padded).collect())

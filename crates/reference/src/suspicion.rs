@@ -12,6 +12,7 @@ use crate::{Snapshot, common_neighbours};
 /// The trees of each round, as a model's file has them. Nothing here checks that the file is within bounds.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Trees {
+    version: u32,
     rounds: Vec<Vec<Tree>>,
 }
 
@@ -35,6 +36,11 @@ impl Trees {
     /// How many rounds there are.
     pub fn rounds(&self) -> usize {
         self.rounds.len()
+    }
+
+    /// Whether subscribers with over 1,024 contacts have a score.
+    pub fn scores_hubs(&self) -> bool {
+        self.version >= 4
     }
 
     pub(crate) fn each_round(&self) -> impl Iterator<Item = Round<'_>> {
@@ -63,6 +69,7 @@ impl Suspect {
 }
 
 /// What a subscriber sees of one contact.
+#[derive(Clone, Copy)]
 pub(crate) struct Seen {
     made: bool,
     received: bool,
@@ -133,7 +140,7 @@ impl<'a> Round<'a> {
         Self { is_first, trees, names, places }
     }
 
-    /// The result of a subscriber that is not cleared, given its own result in the round before and all its contacts.
+    /// The result of a subscriber that is neither cleared nor a hub, given its own result in the round before and all its contacts.
     pub(crate) fn step(&self, id: VertexId, flagged: bool, last: Suspect, mut seen: Vec<Seen>) -> Suspect {
         if seen.iter().filter(|it| it.degree > 64).count() > 128 {
             for contact in seen.iter_mut().filter(|it| it.degree > 64) {
@@ -142,7 +149,7 @@ impl<'a> Round<'a> {
         }
         let mut next = Suspect::unscored(id, last.level());
         let is_due = self.is_first || last.level() > 0 || seen.iter().any(|it| it.level >= 5 && it.calls >= 2);
-        if is_due && seen.len() <= 1024 {
+        if is_due {
             let values: Vec<_> =
                 self.names.iter().map(|name| byte(feature(name, flagged, last.level(), &seen))).collect();
             let points = self.trees.iter().zip(&self.places).map(|(tree, places)| {
@@ -161,21 +168,52 @@ impl<'a> Round<'a> {
     }
 }
 
+/// The result of a hub that is not cleared, given what it sees of all its contacts before the last round.
+pub(crate) fn hub(rounds: &[Round], id: VertexId, flagged: bool, seen: &[Seen]) -> Suspect {
+    let mut classes = BTreeMap::<_, (Seen, u64)>::new();
+    for it in seen {
+        let ties = (it.made, it.received, it.is("warm"), it.digits());
+        let standing = (it.degree > 64, it.degree > 1024, it.flagged, it.level);
+        classes.entry((ties, standing)).or_insert((*it, 0)).1 += 1;
+    }
+    let (all, close) = (seen.len() as u64, seen.iter().filter(|it| it.calls >= 4).count() as u64);
+    let mut stand_in = Vec::new();
+    for (contact, count) in classes.into_values() {
+        let share = |part: u64, whole: u64| (2 * count * part + whole) / (2 * whole);
+        let least = if contact.calls >= 4 { share(close.min(64), close) } else { 0 };
+        stand_in.extend(vec![contact; share(1024, all).max(least) as usize]);
+    }
+    let mut last = Suspect::unscored(id, 0);
+    for round in rounds {
+        let level = |it: &Seen| if it.degree > 1024 && it.calls >= 4 { last.level() } else { it.level };
+        let see = |it: &Seen| Seen { level: if round.is_first { 0 } else { level(it) }, ..*it };
+        last = round.step(id, flagged, last, stand_in.iter().map(see).collect());
+    }
+    Suspect { score: last.score, ..Suspect::unscored(id, 0) }
+}
+
 /// Each vertex's community and score.
 pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
     let common = common_neighbours(graph);
+    let rounds = Vec::from_iter(trees.each_round());
     let mut last = graph.for_each_vertex(|v| Suspect::unscored(graph.vertices()[v], 0));
-    for round in trees.each_round() {
+    for (round, number) in rounds.iter().zip(1..) {
         last = graph.for_each_vertex(|v| {
-            if graph.cleared()[v] {
-                return Suspect::unscored(graph.vertices()[v], 0);
+            let id = graph.vertices()[v];
+            let is_hub = graph.contacts(v).len() > 1024;
+            if graph.cleared()[v] || is_hub && (number < rounds.len() || !trees.scores_hubs()) {
+                return Suspect::unscored(id, 0);
             }
             let see = |(contact, &common): (&crate::snapshot::Contact, &u8)| {
                 let (calls, other) = ([contact.weight_out, contact.weight_in].map(u64::from), contact.other());
                 Seen::new(calls, common.into(), graph.contacts(other).len(), graph.flagged()[other], last[other])
             };
-            let seen = graph.contacts(v).iter().zip(common.of(v)).map(see).collect();
-            round.step(graph.vertices()[v], graph.flagged()[v], last[v], seen)
+            let seen = Vec::from_iter(graph.contacts(v).iter().zip(common.of(v)).map(see));
+            if is_hub {
+                hub(&rounds, id, graph.flagged()[v], &seen)
+            } else {
+                round.step(id, graph.flagged()[v], last[v], seen)
+            }
         });
     }
     last
@@ -184,8 +222,8 @@ pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
 /// The ring list, as label, score, size and flagged members, given what [`suspicion`] found.
 pub(crate) fn rings(graph: &Snapshot, found: &[Suspect]) -> Vec<[u64; 4]> {
     let mut by_label = BTreeMap::<VertexId, Vec<(u64, bool)>>::new();
-    for (suspect, &flagged) in found.iter().zip(graph.flagged()).filter(|(it, _)| it.level() >= 6) {
-        by_label.entry(suspect.community).or_default().push((suspect.score, flagged));
+    for (v, suspect) in found.iter().enumerate().filter(|&(v, it)| it.level() >= 6 && graph.contacts(v).len() <= 1024) {
+        by_label.entry(suspect.community).or_default().push((suspect.score, graph.flagged()[v]));
     }
     let mut rings = Vec::new();
     for (label, members) in by_label.into_iter().filter(|(_, members)| members.len() >= 3) {

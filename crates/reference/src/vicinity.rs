@@ -3,11 +3,11 @@
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
 
-use crate::suspicion::{Round, Seen};
+use crate::suspicion::{Round, Seen, hub};
 use crate::{Suspect, Trees};
 
 const SMALL_CONTACTS_MAX: usize = 64;
-const SCORED_CONTACTS_MAX: usize = 1024;
+const HUB_CONTACTS: usize = 1024;
 
 /// The calls between a subscriber and one contact.
 #[derive(Clone, Copy, Debug)]
@@ -23,7 +23,7 @@ pub struct Calls {
 pub struct Unknowns {
     /// Subscribers whose number of contacts is needed.
     pub degrees: Vec<VertexId>,
-    /// Subscribers whose contacts are needed. None is a hub.
+    /// Subscribers whose contacts are needed. The only hubs among them are those whose own scores were asked for.
     pub contacts: Vec<VertexId>,
 }
 
@@ -47,6 +47,7 @@ pub struct Unknowns {
 /// ```
 pub struct Vicinity<'a, Flags> {
     rounds: Vec<Round<'a>>,
+    scores_hubs: bool,
     is_flagged: Flags,
     degrees: Map<VertexId, usize>,
     /// Each list is in order of id.
@@ -62,6 +63,7 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
     pub fn new(trees: &'a Trees, is_flagged: Flags) -> Self {
         Self {
             rounds: trees.each_round().collect(),
+            scores_hubs: trees.scores_hubs(),
             is_flagged,
             degrees: Map::default(),
             contacts: Map::default(),
@@ -128,8 +130,13 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
 
     fn work_out(&mut self, id: VertexId, round: usize) -> Option<Suspect> {
         let degree = self.degree(id)?;
-        if degree > SCORED_CONTACTS_MAX {
-            return Some(Suspect::unscored(id, 0));
+        if degree > HUB_CONTACTS {
+            if round < self.rounds.len() || !self.scores_hubs {
+                return Some(Suspect::unscored(id, 0));
+            }
+            let contacts = self.contacts_of(id)?.to_vec();
+            let seen = all(contacts.iter().map(|contact| self.see(contact, &contacts, round - 1)))?;
+            return Some(hub(&self.rounds, id, (self.is_flagged)(id), &seen));
         }
         let (contacts, own) = (self.contacts_of(id)?.to_vec(), self.result(id, round - 1));
         let repeated = contacts.iter().filter(|it| it.made + it.received >= 2);

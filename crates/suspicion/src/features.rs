@@ -222,7 +222,7 @@ impl Levels {
     }
 }
 
-/// The features of a subscriber that is no hub.
+/// The features of a subscriber that is no hub, or of a hub's stand-in.
 #[inline]
 pub(crate) fn count(own: Standing, contacts: impl Iterator<Item = Contact>) -> Features {
     let (table, mut sums, mut company) = (&TIES[..=CALLS_MAX as usize], Ties::default(), Company::default());

@@ -21,6 +21,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod facts;
 mod features;
 mod forest;
 mod model;
@@ -29,7 +30,9 @@ mod program;
 mod reasons;
 mod rows;
 mod scorer;
+mod stand_in;
 mod standing;
+mod subject;
 mod training;
 
 pub use model::{MODEL_BYTES_MAX, Model, ModelError};

@@ -12,10 +12,17 @@ use crate::forest::{DEPTH, LEAVES, Split, Tree};
 
 /// The size of the largest file that can be a model.
 pub const MODEL_BYTES_MAX: usize = 1 << 20;
-/// It covers the meaning of the features and the rule for who is scored, as well as the form of the file.
-const VERSION: u32 = 3;
 const ROUNDS_MAX: usize = 8;
 const TREES_MAX: usize = 256;
+
+/// It covers the meaning of the features and the rule for who is scored, as well as the form of the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Version {
+    /// Hubs are not scored.
+    Three = 3,
+    /// Hubs are scored by their [stand-ins](crate::stand_in).
+    Four = 4,
+}
 
 /// The trees of every round. Its size is bounded, and so therefore is the work of scoring a subscriber.
 ///
@@ -25,12 +32,13 @@ const TREES_MAX: usize = 256;
 /// let model = Model::built_in();
 /// assert_eq!(Model::decode(model.encode().as_bytes())?.digest(), model.digest());
 ///
-/// let refusal = Model::decode(br#"{"version": 3, "rounds": []}"#).unwrap_err();
+/// let refusal = Model::decode(br#"{"version": 4, "rounds": []}"#).unwrap_err();
 /// assert_eq!(refusal.to_string(), "it has 0 rounds, and a model has from 1 to 8");
 /// # Ok::<(), tidewater_suspicion::ModelError>(())
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Model {
+    version: Version,
     rounds: Vec<Vec<Tree>>,
 }
 
@@ -42,7 +50,7 @@ pub enum ModelError {
     Bytes,
     #[error("it is not a model: {0}")]
     Malformed(serde_json::Error),
-    #[error("it is a model of version {0}, and this binary reads version {VERSION}")]
+    #[error("it is a model of version {0}, and this binary reads versions 3 and 4")]
     Version(u32),
     #[error("it has {0} rounds, and a model has from 1 to {ROUNDS_MAX}")]
     Rounds(usize),
@@ -78,13 +86,13 @@ impl Model {
         MODEL.clone()
     }
 
-    pub(crate) fn new(rounds: Vec<Vec<Tree>>) -> Result<Self, ModelError> {
+    pub(crate) fn new(version: Version, rounds: Vec<Vec<Tree>>) -> Result<Self, ModelError> {
         if !(1..=ROUNDS_MAX).contains(&rounds.len()) {
             return Err(ModelError::Rounds(rounds.len()));
         }
         match rounds.iter().map(Vec::len).find(|&trees| trees > TREES_MAX) {
             Some(trees) => Err(ModelError::Trees(trees)),
-            None => Ok(Self { rounds }),
+            None => Ok(Self { version, rounds }),
         }
     }
 
@@ -94,9 +102,11 @@ impl Model {
             return Err(ModelError::Bytes);
         }
         let Header { version } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;
-        if version != VERSION {
-            return Err(ModelError::Version(version));
-        }
+        let version = match version {
+            3 => Version::Three,
+            4 => Version::Four,
+            other => return Err(ModelError::Version(other)),
+        };
         let Body { rounds } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;
         let names = features::names();
         let tree = |written: WrittenTree| {
@@ -107,7 +117,8 @@ impl Model {
             }
             Ok(Tree { splits, leaves: written.leaves })
         };
-        Self::new(rounds.into_iter().map(|trees| trees.into_iter().map(tree).collect()).collect::<Result<_, _>>()?)
+        let rounds = rounds.into_iter().map(|trees| trees.into_iter().map(tree).collect());
+        Self::new(version, rounds.collect::<Result<_, _>>()?)
     }
 
     /// The file: JSON, with a line for each tree.
@@ -119,12 +130,27 @@ impl Model {
         };
         let round = |trees: &Vec<Tree>| format!("[\n{}\n]", trees.iter().map(line).collect::<Vec<_>>().join(",\n"));
         let rounds: Vec<_> = self.rounds.iter().map(round).collect();
-        format!("{{\"version\":{VERSION},\"rounds\":[{}]}}\n", rounds.join(","))
+        format!("{{\"version\":{},\"rounds\":[{}]}}\n", self.version as u32, rounds.join(","))
     }
 
     /// The SHA-256 of [`Model::encode`], in hexadecimal. It does not depend on how a file was laid out.
     pub fn digest(&self) -> String {
         hex::encode(Sha256::digest(self.encode()))
+    }
+
+    /// Whether it scores subscribers with over 1,024 contacts. Models of version 3 do not.
+    #[inline]
+    pub fn scores_hubs(&self) -> bool {
+        self.version != Version::Three
+    }
+
+    pub(crate) fn version(&self) -> Version {
+        self.version
+    }
+
+    /// The same trees under another version.
+    pub(crate) fn issued_as(self, version: Version) -> Self {
+        Self { version, ..self }
     }
 
     /// How many rounds it has.
@@ -166,7 +192,8 @@ mod tests {
     fn a_file_that_is_no_model_is_refused_with_the_reason() {
         let refusal = |text: String| Model::decode(text.as_bytes()).unwrap_err();
         let tree = Tree { splits: Default::default(), leaves: [7; LEAVES] };
-        let file = |rounds, trees| Model { rounds: vec![vec![tree.clone(); trees]; rounds] }.encode();
+        let file =
+            |rounds, trees| Model { version: Version::Four, rounds: vec![vec![tree.clone(); trees]; rounds] }.encode();
         assert!(Model::decode(file(ROUNDS_MAX, TREES_MAX).as_bytes()).is_ok());
 
         assert!(matches!(refusal(file(ROUNDS_MAX + 1, 1)), ModelError::Rounds(9)));

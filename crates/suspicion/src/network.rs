@@ -3,12 +3,13 @@
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
 use tidewater_model::{Edge, VertexId, Weights};
-use tidewater_programs::TRIANGLE_DEGREE_MAX;
+use tidewater_programs::{TRIANGLE_DEGREE_MAX, Vote};
 
-use crate::Model;
 use crate::features::{self, CALLS_MAX, Contact, Features};
 use crate::forest::{self, Tree};
 use crate::standing::{NOTABLE_LEVEL, Standing};
+use crate::subject::Subject;
+use crate::{Model, stand_in};
 
 /// Handing fewer subscribers than this to a thread costs more than it saves.
 pub(crate) const TASK_MIN: usize = 4_096;
@@ -21,6 +22,15 @@ pub struct Network {
     /// Those of subscriber `s` are at `starts[s]..starts[s + 1]`.
     links: Vec<Link>,
     starts: Vec<usize>,
+}
+
+/// Whom a round scores.
+#[derive(Clone, Copy)]
+pub(crate) struct Rule {
+    /// A repeated contact at this level has a subscriber at level 0 scored again.
+    pub notable: u8,
+    /// Whether hubs take the round with everyone else.
+    pub scores_hubs: bool,
 }
 
 /// One end of a contact. The definition cannot tell apart any calls that a byte cannot.
@@ -115,9 +125,15 @@ impl Network {
 
     /// The same, had the marks been those of `standings`.
     pub(crate) fn scores_from(&self, model: &Model, mut standings: Vec<Standing>) -> Vec<u16> {
-        let mut scores = Vec::new();
-        for round in 1..=model.rounds() {
-            scores = self.advance(round, NOTABLE_LEVEL, model.trees(round), &mut standings);
+        let rule = Rule { notable: NOTABLE_LEVEL, scores_hubs: false };
+        for round in 1..model.rounds() {
+            self.advance(round, rule, model.trees(round), &mut standings);
+        }
+        let mut scores = self.scores_in(model.rounds(), rule, model.trees(model.rounds()), &standings);
+        if model.scores_hubs() {
+            for (hub, &own) in standings.iter().enumerate().filter(|(_, own)| own.is_hub()) {
+                scores[hub] = Subject::of_hub(model, own, self.votes(hub, &standings)).score(model);
+            }
         }
         scores
     }
@@ -137,33 +153,43 @@ impl Network {
         standings.map(|(s, own)| if own.is_flagged() && hides_flag(s) { own.unflagged() } else { own }).collect()
     }
 
-    /// A subscriber's features, if the round scores it when contacts are `notable` from that level on.
+    /// A subscriber's features, if the round scores it. A hub's are those of its stand-in, with this round's levels.
     pub(crate) fn features(
         &self,
         round: usize,
-        notable: u8,
+        rule: Rule,
         subscriber: usize,
         standings: &[Standing],
     ) -> Option<Features> {
         let (own, links) = (standings[subscriber], self.links(subscriber));
+        if own.is_hub() && rule.scores_hubs {
+            let subject = Subject::stand_in(own, self.votes(subscriber, standings));
+            return subject.is_scored_near(rule.notable, round).then(|| subject.features(round));
+        }
         let is_crowded = own.is_crowded(links.iter().map(|link| standings[link.other()]));
         let contacts = links.iter().map(|link| Contact {
             weights: link.weights(),
             common: link.common.into(),
-            standing: standings[link.other()].seen(is_crowded),
+            standing: standings[link.other()].shown().seen(is_crowded),
         });
         let is_scored =
-            own.is_scored_near(notable, round, contacts.clone().map(|it| (it.standing, it.weights.total())));
+            own.is_scored_near(rule.notable, round, contacts.clone().map(|it| (it.standing, it.weights.total())));
         is_scored.then(|| features::count(own, contacts))
     }
 
-    /// Runs one round, and gives its scores.
-    pub(crate) fn advance(&self, round: usize, notable: u8, trees: &[Tree], standings: &mut [Standing]) -> Vec<u16> {
-        let score =
-            |s| self.features(round, notable, s, standings).map_or(0, |features| forest::score(trees, &features));
-        let scores: Vec<_> = (0..self.ids.len()).into_par_iter().with_min_len(TASK_MIN).map(score).collect();
-        standings.iter_mut().zip(&scores).for_each(|(standing, &score)| *standing = standing.after(score));
-        scores
+    /// Runs one round.
+    pub(crate) fn advance(&self, round: usize, rule: Rule, trees: &[Tree], standings: &mut [Standing]) {
+        let scores = self.scores_in(round, rule, trees, standings);
+        standings.iter_mut().zip(scores).for_each(|(standing, score)| *standing = standing.after(score));
+    }
+
+    fn scores_in(&self, round: usize, rule: Rule, trees: &[Tree], standings: &[Standing]) -> Vec<u16> {
+        let score = |s| self.features(round, rule, s, standings).map_or(0, |features| forest::score(trees, &features));
+        (0..self.ids.len()).into_par_iter().with_min_len(TASK_MIN).map(score).collect()
+    }
+
+    fn votes(&self, hub: usize, standings: &[Standing]) -> impl Iterator<Item = Vote> {
+        self.links(hub).iter().map(|link| stand_in::vote(link.weights(), standings[link.other()].shown()))
     }
 }
 

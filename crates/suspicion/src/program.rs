@@ -3,12 +3,16 @@
 use bytemuck::{Pod, Zeroable};
 use tidewater_model::hash::{mix, unmix};
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{Hubs, Margin, NeighbourChange, Program, Row, Schema, Vertex, VertexContext};
+use tidewater_programs::{Hubs, Margin, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote};
 
 use crate::features::{self, Contact};
 use crate::rows::{RingRow, SubscriberRow};
-use crate::standing::{HUB_DEGREE, Standing};
-use crate::{Model, forest};
+use crate::standing::Standing;
+use crate::subject::Subject;
+use crate::{Model, forest, stand_in};
+
+// The engine tallies no vertex that the score does not take for a hub.
+const _: () = assert!(crate::standing::HUB_DEGREE <= tidewater_programs::HUB_DEGREE);
 
 /// The margin of a subscriber that a round did not score. It lasts until a contact becomes notable.
 const UNSCORED: Margin = 1;
@@ -66,7 +70,7 @@ pub struct Outcome {
 impl Outcome {
     #[inline]
     fn standing(self) -> Standing {
-        self.before.after(self.score)
+        self.before.after(self.score).shown()
     }
 }
 
@@ -77,6 +81,12 @@ impl Suspicion {
     /// Every worker of a cluster must have the same model.
     pub fn new(model: Model) -> Self {
         Self { model }
+    }
+
+    /// A hub takes all its rounds at once, since it shows its contacts nothing of them. It has no margin.
+    #[cold]
+    fn score_of_hub(&self, vertex: &impl VertexContext<Value>) -> u16 {
+        Subject::of_hub(&self.model, vertex.value().standing(), vertex.votes()).score(&self.model)
     }
 
     /// The score, and a suspect's label: the one with the smallest hash among it and the suspects that it is close to.
@@ -127,12 +137,12 @@ impl Program for Suspicion {
     type Value = Value;
     type Outcome = Outcome;
 
-    const HUBS: Hubs = Hubs::IgnoredAbove(HUB_DEGREE);
+    const HUBS: Hubs = Hubs::Tallied;
     const READS_COMMON_NEIGHBOURS: bool = true;
     const COMMON_MAX: u8 = features::COMMON_MAX as u8;
 
     fn schema(&self) -> Schema {
-        let (columns, group_columns) = (SubscriberRow::columns(), RingRow::columns());
+        let (columns, group_columns) = (SubscriberRow::columns(&self.model), RingRow::columns());
         Schema { name: Self::NAME.into(), rounds: self.model.rounds(), columns, group_columns }
     }
 
@@ -147,15 +157,31 @@ impl Program for Suspicion {
     }
 
     fn finish(&self, vertex: &impl VertexContext<Value>) -> Outcome {
-        let (score, label) = self.round(self.model.rounds(), vertex);
-        Outcome { label: label.unwrap_or_else(|| vertex.id()), before: vertex.value().standing(), score }
+        let before = vertex.value().standing();
+        let (score, label) = if before.is_hub() && self.model.scores_hubs() {
+            (self.score_of_hub(vertex), None)
+        } else {
+            self.round(self.model.rounds(), vertex)
+        };
+        Outcome { label: label.unwrap_or_else(|| vertex.id()), before, score }
     }
 
     #[inline]
     fn row(&self, Outcome { label, before, score }: Outcome, _summary: &Row) -> Row {
         let (flagged, cleared) = (before.is_flagged(), before.is_cleared());
         let level = before.level().into();
-        SubscriberRow { community: label, score: score.into(), flagged, cleared, level }.to_row()
+        let scored = !before.is_hub() || cleared || self.model.scores_hubs();
+        SubscriberRow { community: label, score: score.into(), flagged, cleared, level, scored }.to_row()
+    }
+
+    #[inline]
+    fn vote(&self, weights: Weights, neighbour: Value) -> Vote {
+        stand_in::vote(weights, neighbour.standing())
+    }
+
+    #[inline]
+    fn reads_votes(&self, round: usize) -> bool {
+        round == self.model.rounds() && self.model.scores_hubs()
     }
 
     /// Only suspects are gathered, so the honest cost nothing here.

@@ -3,12 +3,12 @@
 use async_trait::async_trait;
 use serde::Serialize;
 use tidewater_api::Reason;
-use tidewater_inquiry::{Inquiry, InquiryError, Json, ScoreSchema, Scorer};
+use tidewater_inquiry::{EXPLAINED_CONTACTS_MAX, Inquiry, InquiryError, Json, ScoreSchema, Scorer};
 use tidewater_model::VertexId;
 use tidewater_programs::Row;
 
 use crate::features::Contact;
-use crate::reasons::Subject;
+use crate::reasons::Case;
 use crate::rows::{RingRow, SubscriberRow};
 use crate::standing::{HUB_DEGREE, SCORE_MAX, Standing};
 use crate::{Model, Suspicion};
@@ -50,22 +50,36 @@ impl Scorer for SuspicionScorer {
         let result = inquiry.find(id).await?;
         let row = SubscriberRow::from_row(inquiry.row(&result));
         let degree = inquiry.pin().contacts(&[&result], 0, 0).await?[0].degree;
-        let own = standing(row, degree);
-        let wanted = if own.is_exempt() { 0 } else { degree };
-        let neighbours = inquiry.pin().contacts(&[&result], 0, wanted).await?.remove(0).contacts;
-        let results = inquiry.results_of(neighbours.iter().map(|neighbour| neighbour.id).collect()).await?;
-        let pages = inquiry.pin().contacts(&Vec::from_iter(&results), 0, 0).await?;
-        let contacts = neighbours.iter().zip(results.iter().zip(pages)).map(|(neighbour, (result, page))| {
-            let standing = standing(SubscriberRow::from_row(inquiry.row(result)), page.degree);
-            (neighbour.id, Contact { weights: neighbour.calls, common: neighbour.common.into(), standing })
-        });
-
-        let (subject, model) = (Subject::new(own, contacts.collect()), model_of(inquiry)?);
-        if u64::from(subject.score(&model)) != row.score {
-            return Err(InquiryError::Inconsistent("the last round does not give the score again"));
-        }
+        let plainly = |text: String| vec![Reason { text, points: row.score as i64, contacts: Vec::new() }];
+        let reasons = if row.cleared {
+            plainly("An analyst has cleared it, so it scores 0.".into())
+        } else if !row.scored {
+            plainly(format!(
+                "It is not scored: it has {degree} contacts, and this model, of version 3, scores nobody with over \
+                 {HUB_DEGREE}. That says nothing in its favour. A model of version 4 scores it."
+            ))
+        } else if degree > EXPLAINED_CONTACTS_MAX {
+            plainly(format!(
+                "It has {degree} contacts. They all count towards its score, but over {EXPLAINED_CONTACTS_MAX} are too \
+                 many to go through for its reasons."
+            ))
+        } else {
+            let neighbours = inquiry.pin().contacts(&[&result], 0, degree).await?.remove(0).contacts;
+            let results = inquiry.results_of(neighbours.iter().map(|neighbour| neighbour.id).collect()).await?;
+            let pages = inquiry.pin().contacts(&Vec::from_iter(&results), 0, 0).await?;
+            let contacts = neighbours.iter().zip(results.iter().zip(pages)).map(|(neighbour, (result, page))| {
+                let standing = standing(SubscriberRow::from_row(inquiry.row(result)), page.degree);
+                (neighbour.id, Contact { weights: neighbour.calls, common: neighbour.common.into(), standing })
+            });
+            let model = model_of(inquiry)?;
+            let case = Case::new(&model, standing(row, degree), contacts.collect());
+            if u64::from(case.score()) != row.score {
+                return Err(InquiryError::Inconsistent("the last round does not give the score again"));
+            }
+            case.reasons(limit)
+        };
         let ring = inquiry.ring(row.community).await?.map(RingRow::from_row);
-        Ok(Box::new(Explanation { id, row, degree, ring, reasons: subject.reasons(&model, limit) }))
+        Ok(Box::new(Explanation { id, row, degree, ring, reasons }))
     }
 }
 

@@ -18,7 +18,7 @@ pub(crate) const NOTABLE_LEVEL_IN_TRAINING: u8 = 4;
 /// A subscriber at this level is a *suspect*.
 pub(crate) const SUSPECT_LEVEL: u8 = 6;
 pub(crate) const LEVELS: usize = LEVEL as usize + 1;
-const BUSY_DEGREE: usize = 64;
+pub(crate) const BUSY_DEGREE: usize = 64;
 pub(crate) const HUB_DEGREE: usize = 1_024;
 /// A subscriber with more contacts than this that are busy or hubs is *crowded*.
 const CROWD_MAX: usize = 128;
@@ -117,7 +117,19 @@ impl Standing {
         self.level() >= SUSPECT_LEVEL
     }
 
-    /// Whether the subscriber scores 0 whatever its contacts are.
+    /// What a subscriber's contacts are shown. A hub's level stays its own, or one call could have millions of
+    /// subscribers scored again.
+    #[inline]
+    pub fn shown(self) -> Self {
+        if self.is_hub() { self.at_level(0) } else { self }
+    }
+
+    /// That of the busy subscriber who stands in for a hub.
+    pub fn of_stand_in(self) -> Self {
+        Self(self.0 & !HUB | BUSY)
+    }
+
+    /// Whether the subscriber shows level 0 whatever its contacts are.
     #[inline]
     pub fn is_exempt(self) -> bool {
         self.0 & (HUB | CLEARED) != 0

@@ -1,9 +1,12 @@
 //! What training computes is what the definition says, and the built-in model finds fraud that it never saw.
 
-use tidewater_model::hash::mix;
+use std::collections::BTreeSet;
+
+use tidewater_model::hash::{mix, mix_all};
 use tidewater_model::{Change, Edge};
-use tidewater_reference::{Graph, Trees, suspicion};
-use tidewater_suspicion::{Labelled, Model, Network};
+use tidewater_programs::plain;
+use tidewater_reference::{self as reference, Graph, Trees, suspicion};
+use tidewater_suspicion::{ALERT_SCORE, Labelled, Model, Network, Suspicion};
 use tidewater_workload::{self as workload, Share, Society, World};
 
 #[test]
@@ -26,6 +29,79 @@ fn scores_equal_the_reference() {
         assert!(scores.iter().any(|&score| score > 0));
         assert!(scores.into_iter().map(u64::from).eq(expected.iter().map(|it| it.score)), "seed {seed}");
     }
+}
+
+fn version_3() -> String {
+    Model::built_in().encode().replacen("\"version\":4", "\"version\":3", 1)
+}
+
+#[test]
+fn the_trees_of_release_0_1_0_keep_their_digest() {
+    assert_eq!(
+        version_3().parse::<Model>().unwrap().digest(),
+        "bebfba96210daf5dad0ff69a7639a2eb62dd06f690095da4e74b449a3bf72856"
+    );
+}
+
+/// A society with hubs of every kind: ring members and strangers, who call and are called, and who know each other.
+fn society_with_hubs(seed: u64) -> Vec<Change> {
+    let Society { mut edges, flags, rings, .. } = Society::new(3_000, seed, None).expect("the size is allowed");
+    let people = Vec::from_iter(BTreeSet::from_iter(edges.iter().map(|edge| edge.src)));
+    let hubs = Vec::from_iter(rings.iter().flatten().take(4).copied().chain(0..5));
+    for (number, &hub) in (0..).zip(&hubs) {
+        let draw = |what: u64, nth: u64| mix_all([seed, hub, what, nth]);
+        let others = (0..1_000 + 400 * number).map(|nth| (nth, people[draw(0, nth) as usize % people.len()]));
+        for (nth, other) in others.chain((0..).zip(hubs.iter().copied().step_by(2))) {
+            let (src, dst) = if draw(1, nth) % 16 < number.pow(2) / 4 { (other, hub) } else { (hub, other) };
+            let weight = if hubs.contains(&other) || draw(2, nth) % 40 < number { 1 + draw(3, nth) % 20 } else { 1 };
+            edges.push(Edge { src, dst, weight: weight as u32, time: 0 });
+        }
+    }
+    let marks = flags.into_iter().chain([0]).map(Change::Flag).chain([Change::Clear(1)]);
+    edges.into_iter().map(Change::Insert).chain(marks).collect()
+}
+
+#[test]
+fn the_program_training_and_the_reference_agree_on_hubs_and_only_hubs_differ_between_versions() {
+    for seed in 0..3 {
+        let changes = society_with_hubs(seed);
+        let mut graph = Graph::new(None);
+        changes.iter().for_each(|&change| graph.change(change));
+        let (graph, plain_graph) = (graph.snapshot(), plain::Graph::of(changes));
+        let flagged = graph.vertices().iter().zip(graph.flagged()).filter(|(_, is)| **is).map(|(&id, _)| id);
+        let network = Network::new(graph.edges().to_vec(), &Vec::from_iter(flagged), &[1]);
+
+        let [old, new] = [version_3(), Model::built_in().encode()].map(|file| {
+            let expected = reference::Program::Suspicion(Trees::parse(&file).unwrap()).run(&graph);
+            let model: Model = file.parse().unwrap();
+            assert!(network.scores(&model).into_iter().map(u64::from).eq(expected.rows().map(|(_, row)| row[1])));
+            let found = plain::run(&Suspicion::new(model), &plain_graph).unwrap();
+            assert!(found.rows.values().zip(expected.rows()).all(|(found, (_, row))| found.starts_with(row)));
+            assert!(found.ranking.iter().copied().eq(expected.ranking()));
+            found
+        });
+        let changed = old.rows.values().zip(new.rows.values()).filter(|(old, new)| old[..5] != new[..5]);
+        let changed = Vec::from_iter(changed.map(|(&[.., unscored], _)| unscored));
+        assert!(changed.len() >= 2 && changed.iter().all(|&unscored| unscored == 1), "seed {seed}: {changed:?}");
+        assert_eq!(old.ranking, new.ranking);
+    }
+}
+
+#[test]
+fn no_alert_ends_because_a_number_becomes_a_hub() {
+    let call = |src, dst, weight| Edge { src, dst, weight, time: 0 };
+    // Number 0 is one of a ring, of whose members the first so many have this many contacts.
+    let score = |size: u64, callers: u64, contacts: u64, flagged: &[u64]| {
+        let inside = (0..size).flat_map(|src| (0..src).map(move |dst| call(src, dst, 9)));
+        let victims = |src| 0..if src < callers { contacts + 1 - size } else { 200 };
+        let outside = (0..size).flat_map(|src| victims(src).map(move |nth| call(src, (src + 1) << 32 | nth, 1)));
+        Network::new(inside.chain(outside).collect(), flagged, &[]).scores(&Model::built_in())[0]
+    };
+    for (size, callers, flagged) in [(1, 1, &[0][..]), (12, 1, &[]), (12, 1, &[3, 4]), (12, 12, &[]), (4, 4, &[])] {
+        let scores = [1_024, 1_025, 5_000].map(|contacts| score(size, callers, contacts, flagged));
+        assert!(scores.iter().all(|&it| it >= ALERT_SCORE), "{callers} of {size}, with flags {flagged:?}: {scores:?}");
+    }
+    assert_eq!([1_024, 1_025, 5_000].map(|contacts| score(1, 1, contacts, &[])), [411; 3]);
 }
 
 #[test]

@@ -92,6 +92,28 @@ fn cleared_numbers_teach_and_earn_the_model_no_credit() {
     assert!(alerts(&next, &labelled.tune(&Model::built_in(), &|| {}).unwrap(), &agents) < agents.len() / 10);
 }
 
+#[test]
+fn hubs_are_learned_from() {
+    // Fraud rings each stranger twice and lawful mass callers once, which no subscriber below a hub's size does.
+    let week = |seed| {
+        let mut scene = Scene::new(seed);
+        let [fraud, lawful] = [2, 1].map(|calls| {
+            let hubs = scene.group(12, 0, 0, 0);
+            for &hub in &hubs {
+                let first = scene.below(PEOPLE - 1_100);
+                (first..first + 1_100).for_each(|stranger| scene.call(hub, stranger, calls));
+            }
+            hubs
+        });
+        (Network::new(scene.edges, &[], &[]), fraud, lawful)
+    };
+    let (network, fraud, _) = week(1);
+    let model = Labelled::new(network, |id| fraud.contains(&id)).tune(&Model::built_in(), &|| {}).unwrap();
+    let (next, fraud, lawful) = week(2);
+    assert_eq!(alerts(&next, &Model::built_in(), &fraud), 0);
+    assert_eq!([&fraud, &lawful].map(|hubs| alerts(&next, &model, hubs)), [12, 0]);
+}
+
 /// Rings of one style, of which two in three have four flags, and clubs of another. Returns the members of the rings
 /// without a flag, the flags, and the clubs.
 fn rings_and_clubs(scene: &mut Scene) -> (Vec<VertexId>, Vec<VertexId>, Vec<Vec<VertexId>>) {

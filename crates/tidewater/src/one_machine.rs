@@ -24,8 +24,8 @@ enum Way {
 
 /// What it comes to.
 pub enum Computed {
-    Reference(reference::Results),
-    /// With the number of columns.
+    /// Each with the number of columns that readers are shown.
+    Reference(reference::Results, usize),
     Plain(plain::Results, usize),
 }
 
@@ -46,42 +46,53 @@ impl OneMachine {
     }
 
     pub fn columns(&self) -> Vec<&str> {
-        self.schema.columns.iter().map(|column| column.name.as_str()).collect()
+        self.schema.shown_columns().iter().map(|column| column.name.as_str()).collect()
     }
 
     pub fn run(&self, graph: &Snapshot) -> Result<Computed> {
+        let width = self.schema.shown_columns().len();
         let (catalog, spec) = match &self.way {
-            Way::Reference(program) => return Ok(Computed::Reference(program.run(graph))),
+            Way::Reference(program) => return Ok(Computed::Reference(program.run(graph), width)),
             Way::Plain(catalog, spec) => (catalog, spec),
         };
         let marks = graph.vertices().iter().enumerate().filter_map(|(index, &id)| {
             graph.flagged()[index].then_some(Change::Flag(id)).or(graph.cleared()[index].then_some(Change::Clear(id)))
         });
         let graph = plain::Graph::of(graph.edges().iter().copied().map(Change::Insert).chain(marks));
-        Ok(Computed::Plain(catalog.run_plainly(spec, &graph, usize::MAX)?, self.schema.columns.len()))
+        Ok(Computed::Plain(catalog.run_plainly(spec, &graph, usize::MAX)?, width))
     }
 }
 
 impl Computed {
     /// By ascending id.
-    pub fn rows(&self) -> Box<dyn ExactSizeIterator<Item = (VertexId, &[u64])> + '_> {
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = (VertexId, &[u64])> {
+        let (&Self::Reference(_, width) | &Self::Plain(_, width)) = self;
+        self.whole_rows().map(move |(id, row)| (id, &row[..width]))
+    }
+
+    /// How many subscribers a program with this schema has left without a score.
+    pub fn unscored(&self, schema: &Schema) -> usize {
+        self.whole_rows().filter(|(_, row)| !schema.is_scored(row)).count()
+    }
+
+    fn whole_rows(&self) -> Box<dyn ExactSizeIterator<Item = (VertexId, &[u64])> + '_> {
         match self {
-            Self::Reference(results) => Box::new(results.rows()),
-            Self::Plain(results, columns) => Box::new(results.rows.iter().map(|(&id, row)| (id, &row[..*columns]))),
+            Self::Reference(results, _) => Box::new(results.rows()),
+            Self::Plain(results, _) => Box::new(results.rows.iter().map(|(&id, row)| (id, &row[..]))),
         }
     }
 
     /// The summaries of the ranked groups, highest first.
     pub fn ranking(&self) -> Vec<Row> {
         match self {
-            Self::Reference(results) => results.ranking().collect(),
+            Self::Reference(results, _) => results.ranking().collect(),
             Self::Plain(results, _) => results.ranking.clone(),
         }
     }
 
     pub fn has_converged(&self) -> bool {
         match self {
-            Self::Reference(results) => results.has_converged(),
+            Self::Reference(results, _) => results.has_converged(),
             Self::Plain(results, _) => results.has_converged,
         }
     }
@@ -123,7 +134,7 @@ mod tests {
         for (catalog, label) in [(shipped.clone(), 7), (shipped.with_converging("wcc", |_| Ok(OwnWcc)), 42)] {
             let computed = OneMachine::new(&catalog, "wcc".into()).unwrap().run(&graph.snapshot()).unwrap();
             assert_eq!(Vec::from_iter(computed.rows()), [(7, &[label][..])]);
-            assert_eq!(matches!(computed, Computed::Reference(_)), label == 7);
+            assert_eq!(matches!(computed, Computed::Reference(..)), label == 7);
         }
     }
 }

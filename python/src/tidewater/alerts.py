@@ -35,6 +35,8 @@ class Alerts(_Event, Generic[_A], frozen=True, tag="alerts"):
     superstep: int
     cutoff: int
     alerts: list[_A]
+    unscored: list[_A] = []
+    """Those who had reached the threshold, and are now hubs that the model does not score. They have not fallen."""
 
 
 class Progress(_Event, frozen=True, tag="progress"):

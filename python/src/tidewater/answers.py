@@ -116,13 +116,17 @@ class Source(Struct, frozen=True):
 
 
 class Subscriber(Stamp, frozen=True, kw_only=True):
-    """One subscriber's community, and its score from 0 to 1000. Only `fraud` gives a risk."""
+    """One subscriber's community, and its score from 0 to 1000. Only `fraud` gives a risk.
+
+    `scored` is False for a hub under a model that does not score hubs. Its score is then 0, and says nothing.
+    """
 
     id: int
     community: int
     risk: int | None = None
     score: int
     converged: bool = True
+    scored: bool = True
 
 
 class Ring(Struct, frozen=True):
@@ -148,14 +152,17 @@ class Profile(Struct, frozen=True, kw_only=True):
     risk: int | None = None
     score: int
     flagged: bool
+    cleared: bool = False
     converged: bool = True
+    scored: bool = True
 
 
 class Found(Stamp, frozen=True):
-    """Many subscribers, and the ids of those with no calls and no flag."""
+    """Many subscribers, and the ids of those with no calls and no flag, of which some may be `cleared`."""
 
     subscribers: list[Profile]
     missing: list[int]
+    cleared: list[int] = []
 
 
 class Suspects(Stamp, frozen=True):
@@ -178,6 +185,8 @@ class Contacts(Stamp, frozen=True):
     degree: int
     contacts: list[Contact]
     next: int | None
+    time_resolution_s: int
+    """The latest call was at `last_call`, or less than so many seconds later."""
 
 
 class RingParts(Struct, frozen=True, kw_only=True):
@@ -193,7 +202,7 @@ class RingParts(Struct, frozen=True, kw_only=True):
 
 
 class Edge(Struct, frozen=True):
-    """The calls from one subscriber to another."""
+    """The calls from one subscriber to another. The latest was less than `time_resolution_s` after `time`."""
 
     src: int
     dst: int
@@ -209,6 +218,7 @@ class Community(Stamp, frozen=True):
     members: list[Profile]
     truncated: bool
     edges: list[Edge]
+    time_resolution_s: int
 
 
 class Contributor(Contact, frozen=True):
@@ -232,6 +242,7 @@ class Reasons(Stamp, frozen=True):
 
     score: int
     reasons: list[Reason]
+    scored: bool = True
 
 
 class Explanation(Subscriber, frozen=True):
@@ -247,6 +258,7 @@ class Explanation(Subscriber, frozen=True):
     degree: int
     live_ties: int
     contributors: list[Contributor]
+    time_resolution_s: int
 
 
 class MemberReasons(Struct, frozen=True):
@@ -276,3 +288,5 @@ class Evidence(Stamp, frozen=True):
     members: list[Member]
     truncated: bool
     edges: list[Edge]
+    time_resolution_s: int
+    time_note: str

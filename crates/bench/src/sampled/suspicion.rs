@@ -16,6 +16,10 @@ pub(super) const NAME: &str = "suspicion";
 const CONTACTS_MAX: usize = 24_000_000;
 /// For each subscriber that is worked out in full, this many have their last round checked.
 const LAST_ROUNDS_EACH: u32 = 16;
+/// A hub's score depends on all its contacts, so only hubs with at most so many are checked,
+const HUB_CONTACTS_MAX: u64 = 16_384;
+/// and at most so many of those.
+const HUBS_MAX: usize = 64;
 
 pub(super) async fn check(
     sampler: &Sampler,
@@ -39,7 +43,7 @@ async fn check_all_rounds(
 ) -> Result<(), Error> {
     let chosen = cluster.neighbourhoods(&sampler.choose(count), 0).await?;
     let (mut scores, mut levels, mut contacts) = (Vec::new(), Vec::new(), 0);
-    for &Neighbourhood { id, .. } in &chosen {
+    for &Neighbourhood { id, .. } in chosen.iter().filter(|it| it.degree <= HUB_CONTACTS_MAX) {
         let mut vicinity = Vicinity::new(trees, |id| sampler.is_flagged(id));
         if let Some(results) = work_out(&mut vicinity, cluster, &[id], trees.rounds(), contacts_max).await? {
             let (row, expected) = (cluster.rows(NAME, &[id]).await?[0], results[0]);
@@ -65,7 +69,8 @@ async fn check_all_rounds(
     }
     if scores.len() < chosen.len() || chosen.is_empty() {
         checked.unverified.push(format!(
-            "The earlier rounds of `suspicion` for {} of {} subscribers, who depend on over {contacts_max} contacts each.",
+            "The earlier rounds of `suspicion` for {} of {} subscribers, who depend on over {contacts_max} contacts each, \
+             or have over {HUB_CONTACTS_MAX} of their own.",
             chosen.len() - scores.len(),
             chosen.len()
         ));
@@ -81,9 +86,14 @@ async fn check_last_round(
     checked: &mut Checked,
 ) -> Result<(), Error> {
     // A fraudster's contacts include the rest of the ring, which gives many more scores above 0.
-    let ids = with_contacts(cluster, &sampler.choose(count)).await?;
+    let mut met =
+        cluster.neighbourhoods(&with_contacts(cluster, &sampler.choose(count), HUB_CONTACTS).await?, 0).await?;
+    met.sort_unstable_by_key(|it| it.id);
+    let hubs = Vec::from_iter(met.extract_if(.., |it| it.degree > HUB_CONTACTS));
+    let checked_hubs = Vec::from_iter(hubs.iter().filter(|it| it.degree <= HUB_CONTACTS_MAX).take(HUBS_MAX));
+    let ids = Vec::from_iter(met.iter().chain(checked_hubs.iter().copied()).map(|it| it.id));
     let mut vicinity = Vicinity::new(trees, |id| sampler.is_flagged(id));
-    for row in cluster.rows(NAME, &with_contacts(cluster, &ids).await?).await? {
+    for row in cluster.rows(NAME, &with_contacts(cluster, &ids, HUB_CONTACTS_MAX).await?).await? {
         vicinity.assume_level(row.id, trees.rounds() - 1, row.level);
     }
     let results = work_out(&mut vicinity, cluster, &ids, trees.rounds(), usize::MAX).await?.unwrap_or_default();
@@ -92,16 +102,23 @@ async fn check_last_round(
         ensure(row.score == score && row.flagged == sampler.is_flagged(row.id), row, &format_args!("score {score}"))?;
     }
     checked.verified.push(format!(
-        "The scores of {} are what the reference's last round makes of their contacts' published levels.",
-        tell(&scores)
+        "The scores of {}, {} of them hubs, are what the reference makes of their contacts' published levels.",
+        tell(&scores),
+        checked_hubs.len()
     ));
+    if checked_hubs.len() < hubs.len() {
+        checked.unverified.push(format!(
+            "The scores of {} more hubs, since a sample takes {HUBS_MAX} with up to {HUB_CONTACTS_MAX} contacts.",
+            hubs.len() - checked_hubs.len()
+        ));
+    }
     Ok(())
 }
 
-/// Those of some subscribers that are in the graph, and the contacts of those that are no hubs.
-async fn with_contacts(cluster: &impl Answers, ids: &[VertexId]) -> Result<Vec<VertexId>, Error> {
+/// Those of some subscribers that are in the graph, and the contacts of those that have at most so many.
+async fn with_contacts(cluster: &impl Answers, ids: &[VertexId], degree_max: u64) -> Result<Vec<VertexId>, Error> {
     let degrees = cluster.neighbourhoods(ids, 0).await?;
-    let scored = Vec::from_iter(degrees.iter().filter(|it| it.degree <= HUB_CONTACTS).map(|it| it.id));
+    let scored = Vec::from_iter(degrees.iter().filter(|it| it.degree <= degree_max).map(|it| it.id));
     let contacts = whole_lists(cluster, &scored).await?.into_iter().flat_map(|list| list.contacts);
     let mut ids = Vec::from_iter(degrees.iter().map(|it| it.id).chain(contacts));
     ids.sort_unstable();
@@ -141,11 +158,14 @@ async fn work_out(
     }
 }
 
-/// All the contacts of some subscribers that are no hubs. A request for short lists can name ten times as many.
+/// All the contacts of some subscribers with at most [`HUB_CONTACTS_MAX`]. A request for short lists can name ten times as many.
 async fn whole_lists(cluster: &impl Answers, ids: &[VertexId]) -> Result<Vec<Neighbourhood>, Error> {
     let mut lists = cluster.neighbourhoods(ids, BUSY_CONTACTS).await?;
-    let busy = Vec::from_iter(lists.extract_if(.., |list| list.degree > BUSY_CONTACTS).map(|list| list.id));
-    lists.extend(cluster.neighbourhoods(&busy, HUB_CONTACTS).await?);
+    for limit in [HUB_CONTACTS, HUB_CONTACTS_MAX] {
+        let cut_short = lists.extract_if(.., |list| list.degree > list.contacts.len() as u64);
+        let ids = Vec::from_iter(cut_short.map(|list| list.id));
+        lists.extend(cluster.neighbourhoods(&ids, limit).await?);
+    }
     Ok(lists)
 }
 
@@ -172,16 +192,38 @@ mod tests {
     use super::super::tests::Held;
     use super::*;
 
-    #[tokio::test]
-    async fn the_whole_graphs_results_pass_and_a_wrong_column_does_not() {
-        let (mut held, sampler) = Held::after_a_stream(Model { varied: true, ..Model::new(10_000, 5) });
-        let (trees, mut checked) = (Trees::built_in(), Checked::default());
-        let results = held.graph.vertices().iter().zip(suspicion(&held.graph, &trees)).map(|(&id, it)| {
+    /// A graph whose results are right.
+    fn scored(model: Model, trees: &Trees) -> (Held, Sampler) {
+        let (mut held, sampler) = Held::after_a_stream(model);
+        let results = held.graph.vertices().iter().zip(suspicion(&held.graph, trees)).map(|(&id, it)| {
             let Suspect { community, score, earlier_level: level } = it;
             Row { id, community, score, flagged: sampler.is_flagged(id), level, risk: 0 }
         });
-        let right = Vec::from_iter(results);
-        held.rows = right.clone();
+        held.rows = results.collect();
+        (held, sampler)
+    }
+
+    #[tokio::test]
+    async fn a_hubs_right_score_passes_and_a_wrong_one_does_not() {
+        let (trees, mut checked) = (Trees::built_in(), Checked::default());
+        let (mut held, sampler) = scored(Model::new(40_000, 5), &trees);
+        check_last_round(&sampler, &held, &trees, 16, &mut checked).await.unwrap();
+        assert!(!checked.verified[0].contains(", 0 of them hubs"), "{checked:?}");
+
+        let degrees = held.neighbourhoods(held.graph.vertices(), 0).await.unwrap();
+        held.rows
+            .iter_mut()
+            .zip(degrees)
+            .filter(|(_, it)| it.degree > HUB_CONTACTS)
+            .for_each(|(row, _)| row.score += 1);
+        assert!(matches!(check_last_round(&sampler, &held, &trees, 16, &mut checked).await, Err(Error::Wrong(_))));
+    }
+
+    #[tokio::test]
+    async fn the_whole_graphs_results_pass_and_a_wrong_column_does_not() {
+        let (trees, mut checked) = (Trees::built_in(), Checked::default());
+        let (mut held, sampler) = scored(Model { varied: true, ..Model::new(10_000, 5) }, &trees);
+        let right = held.rows.clone();
         check(&sampler, &held, &trees, 4, &mut checked).await.unwrap();
         assert!(checked.verified[0].contains("communities of 4 subscribers"), "{checked:?}");
         assert_eq!((checked.verified.len(), checked.unverified.len()), (2, 1));

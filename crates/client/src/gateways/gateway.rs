@@ -99,6 +99,7 @@ impl Gateway {
             row: None,
             superstep: None,
             cutoff: None,
+            cleared: false,
         });
         Err(Failure { error: Error::Refused(Box::new(problem)), retry_after: retry_after.map(Duration::from_secs) })
     }

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use itertools::Either;
 use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot};
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{
@@ -127,11 +128,14 @@ impl<P: Program> Context<'_, P> {
     }
 
     fn tally(&self) -> Option<&Tally> {
+        if !self.inputs.program.reads_votes(self.inputs.round + 1) {
+            broken_rule("a program that reads a hub's votes in a round must say so in `reads_votes`");
+        }
         self.inputs.tallies.get(self.slot, self.inputs.round)
     }
 
     #[inline]
-    fn votes(&self) -> impl Iterator<Item = Vote> {
+    fn scanned_votes(&self) -> impl Iterator<Item = Vote> {
         self.neighbours().map(|(weights, value)| self.inputs.program.vote(weights, value))
     }
 }
@@ -193,12 +197,20 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
         neighbours.map(move |(position, (weights, value))| (weights, value, counts.get(position).copied().unwrap_or(0)))
     }
 
+    fn votes(&self) -> impl Iterator<Item = Vote> {
+        if self.is_tallied() {
+            Either::Left(self.tally().into_iter().flat_map(Tally::amounts).map(|(key, amount)| Vote { key, amount }))
+        } else {
+            Either::Right(self.scanned_votes())
+        }
+    }
+
     #[inline]
     fn winner(&self) -> Option<Winner> {
         if self.is_tallied() {
             self.tally().and_then(Tally::winner).map(|key| Winner { key, margin: 0 })
         } else {
-            plurality(self.votes())
+            plurality(self.scanned_votes())
         }
     }
 
@@ -207,7 +219,7 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
         if self.is_tallied() {
             self.tally().map_or(0, Tally::total)
         } else {
-            self.votes().map(|vote| vote.amount).sum()
+            self.scanned_votes().map(|vote| vote.amount).sum()
         }
     }
 

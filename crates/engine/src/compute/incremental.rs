@@ -16,7 +16,7 @@ use super::neighbour_changes::NeighbourChanges;
 use super::outcomes::Outcomes;
 use super::publication::{Publication, PublicationWriter};
 use super::routing::{Router, RoutingTable, needed_after_moving};
-use super::scatter::{Scatter, TotalsChange, assumes_repeats};
+use super::scatter::{Scatter, TotalsChange, assumes_repeats, is_tallied};
 use super::tally::{PackedTallies, Tallies};
 use super::values::RoundValues;
 use super::visible::VisibleChanges;
@@ -322,7 +322,8 @@ impl<P: Program> Computation for Incremental<P> {
             let (program, values) = (&self.program, &self.values);
             self.tallies.count(vertex, |round| {
                 let values = values.round(round);
-                partition.neighbours(vertex).map(move |(other, weights)| program.vote(weights, values.get(other)))
+                let voters = is_tallied(program, round).then(|| partition.neighbours(vertex)).into_iter().flatten();
+                voters.map(move |(other, weights)| program.vote(weights, values.get(other)))
             });
         }
     }

@@ -22,7 +22,7 @@
 //!
 //! - Every owned vertex has the right values and outcome.
 //! - So has every mirror that an owned vertex reads. Only a hub that is not scanned reads none.
-//! - A tallied hub's tallies are the sums of its neighbours' votes.
+//! - A tallied hub's tallies are the sums of its neighbours' votes, for the rounds that read them.
 
 mod active;
 mod blamed;

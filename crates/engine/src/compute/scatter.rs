@@ -29,6 +29,12 @@ pub(super) fn assumes_repeats(round: usize, partition: &Partition) -> bool {
     round > 1 && partition.changes().is_everything()
 }
 
+/// Whether hubs keep tallies of a round's values, which the next round reads.
+#[inline]
+pub(super) fn is_tallied<P: Program>(program: &P, round: usize) -> bool {
+    P::HUBS == Hubs::Tallied && program.reads_votes(round + 1)
+}
+
 /// What a vertex's mirrors have to be told.
 #[derive(Clone, Copy)]
 enum News {
@@ -65,7 +71,7 @@ impl<'a, P: Program> Scatter<'a, P> {
         for &slot in vanished {
             totals = replace(totals, program.totals(old.get(slot)), [0; 2]);
         }
-        if P::HUBS == Hubs::Tallied {
+        if is_tallied(program, round) {
             for change in &changes.weights {
                 if partition.place(change.other).is_hub() && !changes.created.contains(change.slot) {
                     let value = old.get(change.slot);
@@ -142,6 +148,7 @@ impl<'a, P: Program> Scatter<'a, P> {
                     News::Value => self.to_mirrors.write_plain(rank.into(), &Keyed { id: id(), data: change.new }),
                 }
             }
+            Recipient::Hub(..) if !is_tallied(self.program, self.round) => {}
             Recipient::Hub(hub, weights) => {
                 let vote = |value| self.program.vote(weights, value);
                 self.votes.replace(hub, change.old.map(vote), Some(vote(change.new)));

@@ -116,7 +116,7 @@ impl Tally {
     }
 
     /// Each key with its amount.
-    fn amounts(&self) -> impl Iterator<Item = (u64, u64)> {
+    pub(super) fn amounts(&self) -> impl Iterator<Item = (u64, u64)> {
         self.amounts.iter().map(|(key, amount)| (key.get(), amount.get()))
     }
 

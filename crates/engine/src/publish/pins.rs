@@ -68,6 +68,8 @@ requests! {
         Digest -> Option<Digests>;
         /// Those of the results that it replaced, if it was a full run at their cutoff.
         ReplacedDigest -> Option<Option<Digests>>;
+        /// Those of the numbers that it holds as cleared, be they vertices or not.
+        Cleared { ids: Vec<VertexId> } -> Option<Vec<VertexId>>;
     }
 }
 
@@ -261,6 +263,10 @@ impl Pinned {
                 let times = callers.iter().map(|&caller| self.last_call(caller, callee)).collect();
                 self.check(&callers);
                 reply.with(Some(times))
+            }
+            PinnedQuery::Cleared { mut ids, reply } => {
+                ids.retain(|&id| graph.index().slot(id).is_some_and(|slot| graph.owns(slot) && graph.is_cleared(slot)));
+                reply.with(Some(ids))
             }
             PinnedQuery::Digest { reply } => reply.with(Some(Digests::of(table, graph.rank()))),
             PinnedQuery::ReplacedDigest { reply } => reply.with(Some(self.replaced)),

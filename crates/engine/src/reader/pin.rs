@@ -187,6 +187,14 @@ impl Pin {
         }
     }
 
+    /// Those of some numbers that are cleared. Every worker is asked, since no result names the owner of one that has
+    /// no calls.
+    pub async fn cleared_among(&self, ids: &[VertexId]) -> Result<BTreeSet<VertexId>, ReadError> {
+        let ranks = self.handle.ranks().filter(|_| !ids.is_empty());
+        let asking = ranks.map(|rank| self.handle.ask(rank, pinned_query::Cleared { ids: ids.to_vec() }));
+        Ok(try_join_all(asking).await?.into_iter().flatten().collect())
+    }
+
     /// The summaries of all of a program's ranked groups, highest first.
     pub async fn ranking(&self, program: usize) -> Result<Vec<Row>, ReadError> {
         self.handle.ask(self.layout().epoch.ranking_home(), pinned_query::Ranking { program }).await

@@ -219,7 +219,9 @@ impl Feed {
         let gap = (run.after > told).then_some(Event::Gap { after: told, superstep: run.after });
         let supersteps = run.crossings.chunk_by(|first, second| first.stamp == second.stamp).map(|crossings| {
             let engine::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
-            Event::Alerts { superstep, cutoff, alerts: crossings.iter().map(|it| Told(&self.watch, it)).collect() }
+            let told = crossings.iter().map(|it| Told(&self.watch, it));
+            let (unscored, alerts) = told.partition(|Told(watch, crossing)| watch.is_unscored(crossing));
+            Event::Alerts { superstep, cutoff, alerts, unscored }
         });
         gap.into_iter().chain(supersteps).collect()
     }

@@ -61,7 +61,8 @@ pub async fn of_ring(
 
 async fn gather(inquiry: &Inquiry, label: VertexId, security: &Security, caller: &Caller) -> Result<Response, Refusal> {
     let _turn = caller.account.queue_for(Resource::Evidence).await;
-    let Community { label, ring, members, truncated, edges } = inquiry.community(label, INQUIRY_ITEMS_MAX).await?;
+    let Community { label, ring, members, truncated, edges, time_resolution_s } =
+        inquiry.community(label, INQUIRY_ITEMS_MAX).await?;
     let members = inquiry.explain_all(members).await?;
     let superstep = inquiry.stamp().superstep;
     security.audit().record(caller, vec![Action::Evidence { label, members: members.len(), superstep }]).await?;
@@ -78,6 +79,23 @@ async fn gather(inquiry: &Inquiry, label: VertexId, security: &Security, caller:
         members,
         truncated,
         edges,
+        time_resolution_s,
+        time_note: time_note(time_resolution_s, layout.epoch.settings.window),
     };
     Ok(stamped(inquiry.stamp(), evidence))
+}
+
+/// A case file is read by people who have not seen the manual.
+fn time_note(resolution_s: u32, window_s: Option<u32>) -> String {
+    let counted = match window_s {
+        Some(window_s) => format!(
+            "Every call of the last {window_s} s before the cluster's stream time is counted, and so may be calls that \
+             are less than {resolution_s} s older."
+        ),
+        None => "Calls are counted however old they are.".into(),
+    };
+    format!(
+        "Exact times are not kept. Each time of a call is in Unix seconds and rounded down: the latest call was then, \
+         or less than {resolution_s} s later. {counted}"
+    )
 }

@@ -10,9 +10,9 @@ use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, Wanted};
+use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, TIME_RESOLUTION_HEADER, Wanted};
 use tidewater_engine::{Pages, Pin, ReadError};
-use tidewater_inquiry::Scorers;
+use tidewater_inquiry::{Scorers, time_resolution};
 use utoipa::IntoParams;
 
 use crate::budget::Account;
@@ -90,7 +90,9 @@ pub async fn export(
         ExportFormat::Csv => "text/csv",
         ExportFormat::Parquet => "application/vnd.apache.parquet",
     };
-    Ok((stamp_headers(pin.stamp().superstep, pin.stamp().cutoff), [(CONTENT_TYPE, media_type)], body).into_response())
+    let stamp = stamp_headers(pin.stamp().superstep, pin.stamp().cutoff);
+    let resolution = (table == Export::Edges).then(|| [(TIME_RESOLUTION_HEADER, time_resolution(&pin).to_string())]);
+    Ok((stamp, resolution, [(CONTENT_TYPE, media_type)], body).into_response())
 }
 
 fn held_pin(pins: &Pins, name: &str, wanted: Wanted) -> Result<Pin, Refusal> {

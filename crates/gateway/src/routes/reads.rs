@@ -42,12 +42,15 @@ struct Identified<T> {
     /// Left out unless it is false.
     #[serde(skip_serializing_if = "Clone::clone")]
     converged: bool,
+    /// The same.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    scored: bool,
 }
 
 /// One subscriber's results
 ///
 /// The fields after `id` are the program's columns, and `"converged": false` if it has reached its limit on rounds.
-/// A 404 also names its superstep.
+/// A hub has `"scored": false` under a model that does not score hubs. A 404 also names its superstep.
 #[utoipa::path(get, path = "/v1/subscribers/{id}", tag = "Reads", params(("id" = u64, Path), Choice, Wanted),
     responses((status = OK, description = "The results", body = Stamped<Subscriber>)),
 )]
@@ -62,8 +65,9 @@ pub async fn subscriber(
     let control = cluster.reader(wanted.wait()).await?.control();
     let view = View::of_vertices(control, &layout, stamp, &scorers, program.as_deref(), raw)?;
     let found = value.ok_or(InquiryError::UnknownSubscriber(stamp))?;
-    let results = view.object(&found.rows[view.program]);
-    Ok(stamped(stamp, Identified { id, results, converged: stamp.has_converged(view.program) }))
+    let row = &found.rows[view.program];
+    let (results, scored) = (view.object(row), layout.schemas[view.program].is_scored(row));
+    Ok(stamped(stamp, Identified { id, results, converged: stamp.has_converged(view.program), scored }))
 }
 
 /// How much of the list.

@@ -109,7 +109,7 @@ fn describe(
         model: spec.model.as_ref().map(|model| model.digest().to_string()),
         rounds: schema.rounds,
         converged: summary.stamp.has_converged(number),
-        columns: schema.columns.iter().map(|column| column.name.clone()).collect(),
+        columns: schema.shown_columns().iter().map(|column| column.name.clone()).collect(),
         switched_off: control
             .why_off(spec)
             .map(|off| api::SwitchedOff { cause: off.cause.name().into(), reason: off.reason() }),

@@ -25,7 +25,7 @@ pub use self::graph::Graph;
 use self::graph::Node;
 use crate::{
     ConvergingContext, ConvergingProgram, Margin, Misfit, Program, Row, Schema, Totals, TriangleProgram, Vertex,
-    VertexContext, Winner, plurality,
+    VertexContext, Vote, Winner, plurality,
 };
 
 /// All that a program publishes.
@@ -194,12 +194,16 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P::Value, Fixed<'_, P>>
         self.around().map(|(weights, value, other)| (weights, value, self.graph.common_neighbours(self.node(), other)))
     }
 
+    fn votes(&self) -> impl Iterator<Item = Vote> {
+        self.around().map(|(weights, value, _)| self.given.program.vote(weights, value))
+    }
+
     fn winner(&self) -> Option<Winner> {
-        plurality(self.around().map(|(weights, value, _)| self.given.program.vote(weights, value)))
+        plurality(self.votes())
     }
 
     fn vote_total(&self) -> u64 {
-        self.around().map(|(weights, value, _)| self.given.program.vote(weights, value).amount).sum()
+        self.votes().map(|vote| vote.amount).sum()
     }
 
     fn totals(&self) -> Totals {

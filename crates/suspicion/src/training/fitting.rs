@@ -5,7 +5,7 @@ use tidewater_model::hash::mix_all;
 
 use super::boosting::{self, Example, Label, Pace, chance};
 use crate::forest::{self, Tree};
-use crate::network::TASK_MIN;
+use crate::network::{Rule, TASK_MIN};
 use crate::standing::{NOTABLE_LEVEL_IN_TRAINING, Standing};
 use crate::{Model, ModelError, Network};
 
@@ -40,33 +40,32 @@ pub(super) fn fit(
     recipe: Recipe,
     progress: &dyn Fn(),
 ) -> Result<Model, ModelError> {
+    let rule = Rule { notable: NOTABLE_LEVEL_IN_TRAINING, scores_hubs: base.scores_hubs() };
     let mut rounds = Vec::new();
     for round in 1..=base.rounds() {
         let mut trees = base.trees(round).to_vec();
         let (had, added) = (trees.len(), recipe.trees[round.min(recipe.trees.len()) - 1]);
         for count in recipe.redraws.iter().copied().filter(|&count| count < added).chain([added]) {
-            let examples = examples(&views, round, &trees, recipe.easy_examples);
+            let examples = examples(&views, round, rule, &trees, recipe.easy_examples);
             if examples.iter().filter(|it| it.label.suggests_fraud()).count() >= FRAUD_MIN {
                 boosting::boost(examples, &mut trees, had + count, recipe.pace);
             }
         }
         if round < base.rounds() {
-            views.par_iter_mut().for_each(|view| {
-                drop(view.network.advance(round, NOTABLE_LEVEL_IN_TRAINING, &trees, &mut view.standings))
-            });
+            views.par_iter_mut().for_each(|view| view.network.advance(round, rule, &trees, &mut view.standings));
         }
         rounds.push(trees);
         progress();
     }
-    Model::new(rounds)
+    Model::new(base.version(), rounds)
 }
 
 /// A sample of those whom a round scores. The more that the trees so far get one wrong, the likelier it is to be drawn.
-fn examples(views: &[View], round: usize, trees: &[Tree], easy_examples: usize) -> Vec<Example> {
+fn examples(views: &[View], round: usize, rule: Rule, trees: &[Tree], easy_examples: usize) -> Vec<Example> {
     let easy_share = easy_examples as f32 / views.iter().map(|view| view.standings.len()).sum::<usize>() as f32;
     let example = |number: usize, view: &View, subscriber: usize| {
         let label = (view.label)(subscriber)?;
-        let features = view.network.features(round, NOTABLE_LEVEL_IN_TRAINING, subscriber, &view.standings)?;
+        let features = view.network.features(round, rule, subscriber, &view.standings)?;
         let points = forest::points(trees, &features);
         let error = if label.suggests_fraud() { 1.0 } else { chance(points) };
         let share = (error / ERROR_ALWAYS_DRAWN).max(easy_share).min(1.0);

@@ -8,6 +8,7 @@ use super::fitting::{Recipe, View, fit};
 use super::quality::{Quality, Tally};
 use super::{Evidence, FOLDS};
 use crate::forest::{DEPTH, LEAVES, Split, Tree};
+use crate::model::Version;
 use crate::{Model, ModelError};
 
 /// What one network's outcomes add to a model.
@@ -111,11 +112,14 @@ impl Labelled {
 
 /// Makes a model from nothing, with so many trees in each round, and calls `progress` after each round. It needs
 /// hundreds of different networks. The same arguments give the same model on any machine.
+///
+/// The model scores hubs but does not learn from them, since the few in synthetic networks are all honest.
 pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: &dyn Fn()) -> Result<Model, ModelError> {
     let prior = |round: usize| Tree { splits: [Split::default(); DEPTH], leaves: [PRIOR_POINTS[round.min(1)]; LEAVES] };
-    let base = Model::new((0..trees.len()).map(|round| vec![prior(round)]).collect())?;
+    let base = Model::new(Version::Three, (0..trees.len()).map(|round| vec![prior(round)]).collect())?;
     let trees = Vec::from_iter(trees.iter().map(|count| count.saturating_sub(1)));
     let pace = Pace { rate: 0.3, depth: DEPTH };
     let views = networks.iter().flat_map(|labelled| labelled.views(0.25, &|_| true)).collect();
-    fit(views, &base, Recipe { trees: &trees, pace, easy_examples: 300_000, redraws: &[4, 24] }, progress)
+    let recipe = Recipe { trees: &trees, pace, easy_examples: 300_000, redraws: &[4, 24] };
+    Ok(fit(views, &base, recipe, progress)?.issued_as(Version::Four))
 }

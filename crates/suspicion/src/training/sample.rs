@@ -3,7 +3,8 @@
 //! Calls that are drawn at random would lose the triangles, and a region would cut its rings. So the sample is of
 //! *subjects*, each with all its calls and all its contacts' calls, which makes its first round exact and its later
 //! ones nearly so. The subjects are some marked numbers, their contacts, and people at random. Each has a weight, so
-//! that together they stand for the whole network. Everyone else in the sample is only someone's contact.
+//! that together they stand for the whole network. Everyone else in the sample is only someone's contact. A hub is a
+//! subject with all its own calls, but not with its contacts'.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +16,8 @@ use crate::standing::HUB_DEGREE;
 
 /// One marked number is drawn for so many people at random. With its contacts, it makes about a dozen subjects.
 const PEOPLE_PER_MARK: usize = 25;
+/// A hub with more contacts is no subject. Some of its calls would not do, since a file's order may favour one kind.
+const SUBJECT_DEGREE_MAX: usize = 8 * HUB_DEGREE;
 
 impl Evidence {
     /// A sample with about `people` subjects at random, and half as many again around marks. `read` shows every call
@@ -43,7 +46,9 @@ impl Evidence {
 
         let mut around_subjects = Contacts::of(weights.keys().copied());
         read(&mut |edge| around_subjects.add(edge))?;
-        let mut calls = Calls::of(around_subjects.with_contacts());
+        weights.retain(|id, _| around_subjects.0[id].len() <= SUBJECT_DEGREE_MAX);
+        let mut calls = Calls::of(around_subjects.with_contacts(), weights.keys().copied());
+        drop(around_subjects);
         read(&mut |edge| calls.add(edge))?;
 
         let edges = calls.weights.into_iter().map(|((src, dst), weight)| Edge { src, dst, weight, time: 0 });
@@ -53,7 +58,7 @@ impl Evidence {
     }
 }
 
-/// The contacts of some numbers, until one turns out to be a hub, whose contacts say nothing.
+/// The contacts of some numbers, until one turns out to have too many to be a subject.
 struct Contacts(Map<VertexId, BTreeSet<VertexId>>);
 
 impl Contacts {
@@ -63,39 +68,43 @@ impl Contacts {
 
     fn add(&mut self, Edge { src, dst, .. }: Edge) {
         for (own, other) in [(src, dst), (dst, src)] {
-            if let Some(contacts) = self.0.get_mut(&own).filter(|contacts| contacts.len() <= HUB_DEGREE) {
+            if let Some(contacts) = self.0.get_mut(&own).filter(|contacts| contacts.len() <= SUBJECT_DEGREE_MAX) {
                 contacts.insert(other);
             }
         }
     }
 
-    /// Some come more than once.
+    /// Without the contacts of hubs. Some come more than once.
     fn with_contacts(&self) -> Vec<VertexId> {
         self.0.values().filter(|it| it.len() <= HUB_DEGREE).flatten().chain(self.0.keys()).copied().collect()
     }
 }
 
-/// The calls of some numbers. Of a hub's, only enough are kept to show that it is one.
+/// The calls of some numbers. Of a hub that is no subject, only enough are kept to show that it is one.
 struct Calls {
-    degrees: Map<VertexId, usize>,
+    /// How many more contacts each number takes.
+    room: Map<VertexId, usize>,
     weights: Map<(VertexId, VertexId), u32>,
 }
 
 impl Calls {
-    fn of(ids: Vec<VertexId>) -> Self {
-        Self { degrees: ids.into_iter().map(|id| (id, 0)).collect(), weights: Map::default() }
+    fn of(ids: Vec<VertexId>, subjects: impl Iterator<Item = VertexId>) -> Self {
+        let room = ids.into_iter().map(|id| (id, HUB_DEGREE + 1)).chain(subjects.map(|id| (id, usize::MAX)));
+        Self { room: room.collect(), weights: Map::default() }
     }
 
     fn add(&mut self, Edge { src, dst, weight, .. }: Edge) {
-        let degrees = [src, dst].map(|id| self.degrees.get(&id).copied());
-        if src == dst || degrees == [None, None] {
+        let room = [src, dst].map(|id| self.room.get(&id).copied());
+        if src == dst || room == [None, None] {
             return;
         }
         if !self.weights.contains_key(&(src, dst)) && !self.weights.contains_key(&(dst, src)) {
-            if degrees.into_iter().flatten().all(|degree| degree > HUB_DEGREE) {
+            if room.into_iter().flatten().all(|room| room == 0) {
                 return;
             }
-            [src, dst].into_iter().for_each(|id| _ = self.degrees.entry(id).and_modify(|degree| *degree += 1));
+            for id in [src, dst] {
+                self.room.entry(id).and_modify(|room| *room = room.saturating_sub(1));
+            }
         }
         let calls = self.weights.entry((src, dst)).or_default();
         *calls = calls.saturating_add(weight);
@@ -133,6 +142,24 @@ mod tests {
 
     use super::*;
     use crate::Network;
+    use crate::network::Rule;
+
+    #[test]
+    fn a_hub_is_a_subject_with_all_its_calls_or_not_at_all() {
+        // As in a sorted file, the calls that a hub made come before those that it received.
+        let call = |src, dst| Edge { src, dst, weight: 1, time: 0 };
+        let of_hub = |hub: u64, each_way: u64| {
+            let others = move |way: u64| (0..each_way).map(move |other| hub << 32 | way << 31 | other);
+            others(0).map(move |dst| call(hub, dst)).chain(others(1).map(move |src| call(src, hub)))
+        };
+        let read = |visit: &mut dyn FnMut(Edge)| {
+            of_hub(1, 2_000).chain(of_hub(2, 5_000)).for_each(visit);
+            Ok::<_, ()>(())
+        };
+        let sample = Evidence::sample(2 * PEOPLE_PER_MARK, [&[1, 2], &[]], read).unwrap();
+        assert_eq!(sample.network.ids()[..2], [1, 2]);
+        assert_eq!((sample.weight(0), sample.network.links(0).len(), sample.weight(1)), (Some(1.0), 4_000, None));
+    }
 
     #[test]
     fn subjects_have_the_features_that_they_have_in_the_whole_network_and_stand_for_it() {
@@ -147,9 +174,13 @@ mod tests {
         let standings = [part, &whole].map(|network| network.standings(|_| false));
 
         let subjects = Vec::from_iter((0..part.ids().len()).filter(|&it| sample.weight(it).is_some()));
+        let rule = Rule { notable: 0, scores_hubs: false };
         for &subject in &subjects {
             let in_whole = whole.ids().binary_search(&part.ids()[subject]).unwrap();
-            assert_eq!(part.features(1, 0, subject, &standings[0]), whole.features(1, 0, in_whole, &standings[1]));
+            assert_eq!(
+                part.features(1, rule, subject, &standings[0]),
+                whole.features(1, rule, in_whole, &standings[1])
+            );
         }
         assert!(subjects.len() < 4_000 && sample.counts()[1] == flags.len().div_ceil(2));
         let weight: f32 = subjects.iter().filter_map(|&it| sample.weight(it)).sum();

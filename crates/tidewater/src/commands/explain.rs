@@ -1,8 +1,9 @@
 //! `tidewater explain`: why a subscriber has its score.
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use itertools::Itertools;
-use tidewater_client::{Reason, Wanted};
+use tidewater_client::{Client, Reason, Wanted};
+use tidewater_model::VertexId;
 
 use crate::connection::Connection;
 use crate::fields::Region;
@@ -28,14 +29,23 @@ pub struct Arguments {
 
 pub async fn run(Arguments { number, region, program, limit, output, connection }: Arguments) -> Result<()> {
     let id = region.parse(&number)?;
-    let answer = connection.client()?.reasons(id, program.as_deref(), limit, Wanted::LATEST).await?;
+    let client = connection.client()?;
+    let answer = client.reasons(id, program.as_deref(), limit, Wanted::LATEST).await?;
     let superstep = answer.superstep;
-    let found =
-        answer.value.as_ref().with_context(|| format!("the graph has no subscriber {id} in superstep {superstep}"))?;
+    let Some(found) = &answer.value else { return Err(missing(&client, id, superstep).await) };
     let line = |Reason { text, points, contacts }: &Reason| match contacts.as_slice() {
         [] => format!("{points:+6}  {text}"),
         contacts => format!("{points:+6}  {text}\n        Above all: {}", contacts.iter().join(", ")),
     };
     let reasons = found.reasons.iter().map(line).join("\n");
-    output.print(&answer, |_| format!("Subscriber {id} scores {} in superstep {superstep}.\n{reasons}", found.score))
+    let verdict = if found.scored { format!("scores {}", found.score) } else { "is not scored".into() };
+    output.print(&answer, |_| format!("Subscriber {id} {verdict} in superstep {superstep}.\n{reasons}"))
+}
+
+/// Says that the graph lacks a number, and whether an analyst has cleared it all the same.
+pub async fn missing(client: &Client, id: VertexId, superstep: u64) -> anyhow::Error {
+    let found = client.lookup(&[id], Wanted::LATEST).await;
+    let is_cleared = found.is_ok_and(|found| !found.value.cleared.is_empty());
+    let mark = if is_cleared { ": it has no calls, and an analyst has cleared it" } else { "" };
+    anyhow!("the graph has no subscriber {id} in superstep {superstep}{mark}")
 }

@@ -41,6 +41,9 @@ pub async fn run(Arguments { table, out, program, raw, output, connection }: Arg
     let options = ExportOptions { program, format, raw, pin: None };
     let download = connection.client()?.export(table, &options, Wanted::LATEST).await?;
     let stamp = download.stamp()?;
+    if let Some(seconds) = download.time_resolution_s() {
+        eprintln!("Exact times are not kept: an edge's latest call was at its time, or less than {seconds} s later.");
+    }
     let Some(out) = out else { return copy(download, &mut stdout()).await };
 
     // The file gets its name only once it is whole.

@@ -1,6 +1,6 @@
 //! `tidewater get`: one subscriber's results.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde_json::{Map, Value};
 use tidewater_client::Wanted;
 
@@ -25,8 +25,11 @@ pub struct Arguments {
 
 pub async fn run(Arguments { number, region, program, output, connection }: Arguments) -> Result<()> {
     let id = region.parse(&number)?;
-    let answer = connection.client()?.results::<Map<String, Value>>(id, program.as_deref(), Wanted::LATEST).await?;
-    ensure!(answer.value.is_some(), "the graph has no subscriber {id} in superstep {}", answer.superstep);
+    let client = connection.client()?;
+    let answer = client.results::<Map<String, Value>>(id, program.as_deref(), Wanted::LATEST).await?;
+    if answer.value.is_none() {
+        return Err(super::explain::missing(&client, id, answer.superstep).await);
+    }
     output.print(&answer, |answer| {
         let results = answer.value.iter().flatten().filter(|(name, _)| *name != "id");
         let results = results.map(|(name, value)| (name.as_str(), value.to_string()));

@@ -43,11 +43,14 @@ pub fn run(Arguments { graph, programs, model, out }: Arguments, catalog: &Catal
     edges.into_iter().map(Change::Insert).chain(marks).for_each(|change| graph.change(change));
     let results = program.run(&graph.snapshot())?;
 
-    let mut columns = program.schema.columns;
+    let mut columns = program.schema.shown_columns().to_vec();
     columns.truncate(scorers.schema(&program.schema.name).map_or(usize::MAX, |score| score.plain_columns));
     let written = File::create(&out).and_then(|file| write(&columns, &results, BufWriter::new(file)));
     written.with_context(|| format!("cannot write {}", out.display()))?;
     eprintln!("Wrote {} subscribers to {}.", HumanCount(results.rows().len() as u64), out.display());
+    if let unscored @ 1.. = results.unscored(&program.schema) {
+        eprintln!("Warning: this model does not score hubs, so the 0 of {unscored} of them says nothing.");
+    }
     Ok(())
 }
 
@@ -63,7 +66,9 @@ fn write(columns: &[Column], results: &Computed, mut file: impl Write) -> std::i
                 Meaning::Share { one } => write!(file, ",{}", value as f64 / (one as f64 * vertices)),
                 Meaning::Fraction { one } => write!(file, ",{}", value as f64 / one as f64),
                 Meaning::Optional if value == ABSENT => write!(file, ","),
-                Meaning::Optional | Meaning::Id | Meaning::Number | Meaning::Boolean => write!(file, ",{value}"),
+                Meaning::Optional | Meaning::Id | Meaning::Number | Meaning::Boolean | Meaning::Unscored => {
+                    write!(file, ",{value}")
+                }
             }?;
         }
         writeln!(file, "{warning}")?;

@@ -17,7 +17,15 @@ fn crossings(before: &[Change], after: &[Change]) -> Vec<Alert> {
     let by_id = |changes| BTreeMap::from_iter(expected(changes).1.into_iter().map(|profile| (profile.id, profile)));
     let (before, mut after) = (by_id(before), by_id(after));
     for &id in before.keys() {
-        after.entry(id).or_insert(Profile { id, community: 0, risk: 0, score: 0, flagged: false });
+        after.entry(id).or_insert(Profile {
+            id,
+            community: 0,
+            risk: 0,
+            score: 0,
+            flagged: false,
+            cleared: false,
+            scored: true,
+        });
     }
     let previous_score = |id| before.get(&id).map_or(0, |profile| profile.score);
     let changes = after.into_values().map(|profile| Alert { profile, previous_score: previous_score(profile.id) });

@@ -46,6 +46,8 @@ pub fn expected(changes: &[Change]) -> (Fraud, Vec<Profile>) {
         risk: found.risk,
         score: found.score,
         flagged: found.flagged,
+        cleared: false,
+        scored: true,
     });
     let mut profiles = Vec::from_iter(profiles);
     profiles.sort_by_key(|profile| (Reverse(profile.score), profile.id));

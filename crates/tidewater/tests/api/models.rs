@@ -53,7 +53,7 @@ async fn a_ring_without_a_flag_is_listed_and_every_score_has_its_reasons() {
     for id in (0..12).chain(100..130) {
         assert!(!reasons(id).await.is_empty());
     }
-    assert!(reasons(3).await[0].text.contains("cleared") && reasons(50).await[0].text.contains("not scored"));
+    assert!(reasons(3).await[0].text.contains("cleared") && reasons(50).await[0].text.contains("1100 contacts"));
     assert!(reasons(0).await.iter().any(|reason| reason.points > 0 && reason.contacts.len() == 3));
     assert!(run(&cluster, &["explain", "0"]).unwrap().contains("Above all: "));
     run(&cluster, &["verify"]).unwrap();
