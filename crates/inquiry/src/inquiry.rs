@@ -97,12 +97,12 @@ impl Inquiry {
 
     /// The community that a subscriber is in.
     pub async fn community_of(&self, id: VertexId, limit: usize) -> Result<Community<Profile, Json>, InquiryError> {
-        self.community(self.label_of(id).await?, limit).await
-    }
-
-    /// The label of that community.
-    pub async fn label_of(&self, id: VertexId) -> Result<VertexId, InquiryError> {
-        Ok(self.row(&self.find(id).await?)[self.community_column])
+        let subscriber = self.find(id).await?;
+        let label = self.row(&subscriber)[self.community_column];
+        if self.is_member(&subscriber)? {
+            return self.community(label, limit).await;
+        }
+        self.describe_community(label, None, vec![subscriber], limit).await
     }
 
     /// Members with the reasons for their scores. One that is too costly to explain does not spoil the rest.
@@ -120,10 +120,30 @@ impl Inquiry {
     /// A community's members, and the calls among them.
     pub async fn community(&self, label: VertexId, limit: usize) -> Result<Community<Profile, Json>, InquiryError> {
         let scanning = self.highest_scores((self.community_column, label), limit + 1);
-        let (mut members, summary) = futures::try_join!(scanning, self.ring(label))?;
-        if members.is_empty() {
+        let (labelled, summary) = futures::try_join!(scanning, self.ring(label))?;
+        if labelled.is_empty() {
             return Err(InquiryError::UnknownCommunity(self.stamp()));
         }
+        let mut members = Vec::new();
+        for result in &labelled {
+            if self.is_member(result)? {
+                members.push(result.clone());
+            }
+        }
+        self.describe_community(label, summary, if members.is_empty() { labelled } else { members }, limit).await
+    }
+
+    fn is_member(&self, result: &VertexResult) -> Result<bool, InquiryError> {
+        Ok(containment::call(self.names.program, || self.scorer.is_member(&self.row(result)))?)
+    }
+
+    async fn describe_community(
+        &self,
+        label: VertexId,
+        summary: Option<Row>,
+        mut members: Vec<VertexResult>,
+        limit: usize,
+    ) -> Result<Community<Profile, Json>, InquiryError> {
         let truncated = members.len() > limit;
         members.truncate(limit);
 

@@ -84,6 +84,12 @@ pub trait Scorer: Send + Sync + 'static {
     /// A ring's score and what it is made of, given the summary of its group.
     fn describe_ring(&self, summary: &Row) -> Json;
 
+    /// Whether a subscriber with this row belongs to the group whose key it has. One that does not stands alone, even
+    /// if others have taken its number for their label.
+    fn is_member(&self, _row: &Row) -> bool {
+        true
+    }
+
     /// Why a subscriber's score is what it is, naming at most `limit` contacts.
     async fn explain(&self, inquiry: &Inquiry, id: VertexId, limit: usize) -> Result<Json, InquiryError>;
 }

@@ -70,7 +70,7 @@ impl Facts<'_> {
                 let made = self.count(|it| it.weights.received == 0);
                 let received = self.count(|it| it.weights.made == 0);
                 let text = format!(
-                    "It rang {made} of its {all} without being rung back, and never rang {received} who rang it."
+                    "It rang {made} of its {all} without being rung back, and was rung by {received} that it never rang."
                 );
                 (text, self.those(|it| !is_mutual(it), |it| (it.weights.made, it.weights.received)))
             }
@@ -140,7 +140,7 @@ impl Facts<'_> {
 }
 
 /// What makes a contact warm, in words.
-const REGULAR: &str = "Calls go both ways, or number 3 or more, with";
+const REGULAR: &str = "It is in regular touch (calls both ways, or at least 3) with";
 
 fn is_mutual(contact: &Contact) -> bool {
     contact.weights.made > 0 && contact.weights.received > 0

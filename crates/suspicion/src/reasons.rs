@@ -63,7 +63,9 @@ impl<'a> Case<'a> {
     /// reason has whatever is needed for the points to add up to the score.
     pub fn reasons(&self, limit: usize) -> Vec<Reason> {
         let mut themes = Vec::from_iter(self.points_by_theme());
-        themes.retain(|(_, points)| points.abs() >= POINTS_MIN);
+        themes.retain(|&(theme, points)| {
+            points.abs() >= POINTS_MIN && (theme == Theme::OwnFlag || !self.contacts.is_empty())
+        });
         themes.sort_by_key(|(_, points)| Reverse(points.abs()));
         let facts = Facts { contacts: &self.contacts, is_crowded: self.subject.is_crowded() };
         let reason = |&(theme, points): &(Theme, i32)| {
@@ -77,7 +79,9 @@ impl<'a> Case<'a> {
             Reason { text, points: points.into(), contacts }
         };
         let reasons = Vec::from_iter(themes.iter().take(REASONS_MAX).map(reason));
-        let rest = if !self.subject.is_scored(self.model.rounds()) {
+        let rest = if self.contacts.is_empty() {
+            "It has no calls in the graph, so there is little to score.".into()
+        } else if !self.subject.is_scored(self.model.rounds()) {
             format!(
                 "It scores 0, since the earlier rounds left it at level 0, and it has had no repeated calls with \
                  anyone at level {NOTABLE_LEVEL} or more{}.",
@@ -110,8 +114,6 @@ impl<'a> Case<'a> {
     fn theme_of(&self, feature: &str) -> Theme {
         let matching = THEMES.iter().find(|(_, words)| words.iter().any(|word| feature.contains(word)));
         match matching.expect("the last theme takes every name").0 {
-            // All that sets a number without calls apart is that it has none.
-            theme if self.contacts.is_empty() && theme != Theme::OwnFlag => Theme::Reach,
             // Nobody counts the contacts that a large subscriber shares, so such features only reflect its size.
             Theme::ClosedGroup if self.own.is_large() => Theme::Reach,
             theme => theme,

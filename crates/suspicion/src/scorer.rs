@@ -46,6 +46,11 @@ impl Scorer for SuspicionScorer {
         Box::new(RingRow::from_row(*summary))
     }
 
+    /// Anyone who is no suspect has its own number for a label, which suspects may have taken from it in an earlier round.
+    fn is_member(&self, row: &Row) -> bool {
+        Standing::new(0, false, false).after(SubscriberRow::from_row(*row).score as u16).is_suspect()
+    }
+
     async fn explain(&self, inquiry: &Inquiry, id: VertexId, limit: usize) -> Result<Json, InquiryError> {
         let result = inquiry.find(id).await?;
         let row = SubscriberRow::from_row(inquiry.row(&result));
@@ -78,7 +83,8 @@ impl Scorer for SuspicionScorer {
             }
             case.reasons(limit)
         };
-        let ring = inquiry.ring(row.community).await?.map(RingRow::from_row);
+        let is_member = self.is_member(&inquiry.row(&result));
+        let ring = inquiry.ring(row.community).await?.filter(|_| is_member).map(RingRow::from_row);
         Ok(Box::new(Explanation { id, row, degree, ring, reasons }))
     }
 }

@@ -6,8 +6,7 @@ use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use tidewater_api::{Community, Evidence, Stamped, Wanted};
-use tidewater_inquiry::{Inquiry, Scorers};
-use tidewater_model::VertexId;
+use tidewater_inquiry::{Inquiry, InquiryError, Json, Profile, Scorers};
 
 use super::inquiries::Score;
 use crate::floors::Floored;
@@ -36,7 +35,7 @@ pub async fn of_subscriber(
 ) -> Result<Response, Refusal> {
     let answer = async |shared: Arc<SharedPin>| {
         let inquiry = score.open(&scorers, &shared)?;
-        gather(&inquiry, inquiry.label_of(id).await?, &security, &caller).await
+        gather(&inquiry, inquiry.community_of(id, INQUIRY_ITEMS_MAX), &security, &caller).await
     };
     pins.inquire(&caller.account, wanted, answer).await
 }
@@ -54,15 +53,21 @@ pub async fn of_ring(
     Query(score): Query<Score>,
     Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
-    let answer =
-        async |shared: Arc<SharedPin>| gather(&score.open(&scorers, &shared)?, label, &security, &caller).await;
+    let answer = async |shared: Arc<SharedPin>| {
+        let inquiry = score.open(&scorers, &shared)?;
+        gather(&inquiry, inquiry.community(label, INQUIRY_ITEMS_MAX), &security, &caller).await
+    };
     pins.inquire(&caller.account, wanted, answer).await
 }
 
-async fn gather(inquiry: &Inquiry, label: VertexId, security: &Security, caller: &Caller) -> Result<Response, Refusal> {
+async fn gather(
+    inquiry: &Inquiry,
+    community: impl Future<Output = Result<Community<Profile, Json>, InquiryError>>,
+    security: &Security,
+    caller: &Caller,
+) -> Result<Response, Refusal> {
     let _turn = caller.account.queue_for(Resource::Evidence).await;
-    let Community { label, ring, members, truncated, edges, time_resolution_s } =
-        inquiry.community(label, INQUIRY_ITEMS_MAX).await?;
+    let Community { label, ring, members, truncated, edges, time_resolution_s } = community.await?;
     let members = inquiry.explain_all(members).await?;
     let superstep = inquiry.stamp().superstep;
     security.audit().record(caller, vec![Action::Evidence { label, members: members.len(), superstep }]).await?;

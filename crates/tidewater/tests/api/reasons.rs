@@ -131,7 +131,7 @@ fn sentences(data: &Data, id: u64) -> Vec<Due> {
     let mut suspicion =
         |wording: &str, is_true, figures: &[u64], about| add("suspicion", wording, is_true, figures, about);
 
-    let regular = "Calls go both ways, or number 3 or more, with # of those.";
+    let regular = "It is in regular touch (calls both ways, or at least 3) with # of those.";
     let levels = "(a level above 0), and strong ones about # (level 6 or more).";
     for (which, degree_max) in [("# contact(s)", u64::MAX), ("# contact(s) with at most 64 of their own", 64)] {
         let among = |test: Test| those(&|it| it.degree <= degree_max && test(it));
@@ -163,7 +163,7 @@ fn sentences(data: &Data, id: u64) -> Vec<Due> {
         suspicion(&format!("It shares {start} {end}"), is_true && all <= 64, figures, those(&|it| it.shared >= 2));
     }
     suspicion(
-        "It rang # of its # contact(s) without being rung back, and never rang # who rang it.",
+        "It rang # of its # contact(s) without being rung back, and was rung by # that it never rang.",
         true,
         &[count(&|it| it.made > 0 && it.received == 0), all, count(&|it| it.made == 0 && it.received > 0)],
         those(&|it| !it.is_mutual()),
@@ -183,6 +183,7 @@ fn sentences(data: &Data, id: u64) -> Vec<Due> {
     suspicion(&format!("It has # contact(s). {regular}"), true, &figures, those(&Contact::is_regular));
     suspicion("An analyst has flagged it.", data.flagged.contains(&id), &[], Vec::new());
     suspicion("An analyst has cleared it, so it scores 0.", data.cleared.contains(&id), &[], Vec::new());
+    suspicion("It has no calls in the graph, so there is little to score.", all == 0, &[], Vec::new());
     let dropped = "It scores 0, since the earlier rounds left it at level 0, and it has had no repeated calls with anyone \
                    at level 5 or more";
     let is_alone = data.levels[&id] == 0 && count(&|it| it.level >= 5 && it.calls() >= 2) == 0;
@@ -298,6 +299,36 @@ async fn every_kind_of_reason_states_what_can_be_counted_and_the_points_add_up()
     }
     let unused = Vec::from_iter(patterns.iter().filter(|(_, (_, uses))| *uses == 0).map(|(kind, _)| kind));
     assert!(unused.is_empty(), "these never came up: {unused:#?}");
+}
+
+#[tokio::test]
+async fn a_ring_has_the_members_that_it_counts_and_not_a_bystander_whose_number_is_its_label() {
+    // A suspect of an early round can pass its number on as a label, and then turn out to be no suspect.
+    let with_bystander = |seed| {
+        let (changes, _) = scene(seed);
+        let mut graph = reference::Graph::new(None);
+        changes.iter().for_each(|&change| graph.change(change));
+        let results = reference::Program::Suspicion(Trees::built_in()).run(&graph.snapshot());
+        let ring = results.ranking().find(|&[label, ..]| results.get(label).unwrap()[1] < 384)?;
+        Some((changes, ring))
+    };
+    let (changes, [label, _, size, ..]) = (0..40).find_map(with_bystander).unwrap();
+    let cluster = start(&["--workers", "2", "--programs", "suspicion"]).await;
+    apply(&cluster, "scene", &changes).await;
+
+    let members = async |path: String| {
+        let answer = get(&cluster, &path).await.json();
+        let ids = answer["members"].as_array().unwrap().iter().map(|it| it["id"].as_u64().unwrap());
+        (Vec::from_iter(ids), answer["ring"]["size"].as_u64())
+    };
+    for path in [format!("/v1/rings/{label}?limit=1024"), format!("/v1/rings/{label}/evidence")] {
+        let (ids, stated) = members(path).await;
+        assert_eq!((ids.len() as u64, stated, ids.contains(&label)), (size, Some(size), false));
+    }
+    for part in ["ring", "evidence"] {
+        assert_eq!(members(format!("/v1/subscribers/{label}/{part}")).await, (vec![label], None));
+    }
+    assert_eq!(get(&cluster, &format!("/v1/subscribers/{label}/explanation")).await.json()["ring"], Value::Null);
 }
 
 #[tokio::test]
