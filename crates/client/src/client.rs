@@ -17,9 +17,7 @@ use tidewater_api::{
     Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery,
     SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
-use tidewater_model::{
-    Batch, BulkChunk, ClusterId, Import, IndexSegment, Position, Record, Source, Superstep, VertexId,
-};
+use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
 
 use crate::gateways::Gateways;
 use crate::session::{ANSWER_LIMIT, Session, answer_limit};
@@ -157,12 +155,12 @@ impl Client {
         Ok(answer.position)
     }
 
-    /// Stores a segment of the index of a file that has been [noted](Self::note_files).
-    pub async fn store_index(&self, source: &Source, segment: &IndexSegment) -> Result<(), Error> {
-        self.session.post(&format!("/v1/imports/indexes?source={source}"), BINARY, segment.encode(), CHUNK_LIMIT).await
+    /// Stores a [node](tidewater_model::IndexNode) of a file's index, which must be done before it is [noted](Self::note_files).
+    pub async fn store_index(&self, source: &Source, node: Bytes) -> Result<(), Error> {
+        self.session.post(&format!("/v1/imports/indexes?source={source}"), BINARY, node, CHUNK_LIMIT).await
     }
 
-    /// Downloads a segment, by its [name](IndexSegment::name). It is not checked.
+    /// Downloads an object of an index, by its [name](tidewater_model::NodeRef::name). It is not checked.
     pub async fn index_segment(&self, name: &str) -> Result<Bytes, Error> {
         let fetching = self.session.persist(CHUNK_LIMIT, |at| async move {
             at.fetch_bytes(at.request(Method::GET, "/v1/imports/indexes").query(&[("name", name)])).await
@@ -170,7 +168,7 @@ impl Client {
         fetching.await
     }
 
-    /// The names of all segments in the store.
+    /// The names of all such objects in the store.
     pub async fn index_names(&self) -> Result<Vec<String>, Error> {
         self.session
             .persist(CHUNK_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/admin/indexes")).await })

@@ -16,6 +16,7 @@ mod greeting;
 mod health;
 mod http;
 mod identity;
+mod indexes;
 mod limits;
 mod metrics;
 mod parameters;

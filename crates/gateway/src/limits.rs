@@ -6,7 +6,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use tidewater_api::CHUNK_ROWS_MAX;
-use tidewater_model::IndexSegment;
+use tidewater_model::IndexNode;
 
 /// Something that requests hold, of which a gateway has only so much.
 #[derive(Clone, Copy, Debug)]
@@ -173,8 +173,8 @@ pub const BATCH_BODY: BodyLimits =
 /// Chunks of bulk imports. An insert takes at most 30 bytes.
 pub const CHUNK_BODY: BodyLimits =
     BodyLimits { bytes_max: 32 * CHUNK_ROWS_MAX, resource: Resource::ChunkBytes, arrival: Duration::from_secs(60) };
-/// Segments of files' indexes.
-pub const INDEX_BODY: BodyLimits = BodyLimits { bytes_max: IndexSegment::BYTES_MAX, ..CHUNK_BODY };
+/// Nodes of files' indexes.
+pub const INDEX_BODY: BodyLimits = BodyLimits { bytes_max: IndexNode::BYTES_MAX, ..CHUNK_BODY };
 /// The ids of a lookup, or the runs of a closing.
 pub const LOOKUP_BODY: BodyLimits =
     BodyLimits { bytes_max: 512 << 10, resource: Resource::QuestionBytes, arrival: Duration::from_secs(10) };

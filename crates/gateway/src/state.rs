@@ -87,6 +87,7 @@ impl GatewayState {
         tokio::select! {
             failure = self.0.timeline.follow(&reader) => failure,
             never = self.0.security.audit().keep_writing_outcomes(&reader) => match never {},
+            never = crate::indexes::keep_collecting(&self.0.cluster) => match never {},
             never = self.clean_up(&reader) => match never {},
         }
     }

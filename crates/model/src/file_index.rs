@@ -1,9 +1,7 @@
-//! What the store keeps of an imported file: a hash of every row, and its samples. The leader could not hold those.
+//! What a file's record says of its index, and the indexes that release 0.1.0 stored.
 //!
-//! A file's record is logged first, and its index is stored after that. So the store never has a segment that no record
-//! names, and each segment names the version that it was made from, which shows if it is not the one that is wanted.
+//! Those have only 31 bits of each row. That shows which rows such a file lacks, but not for certain which it has.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Format, FormatError};
@@ -29,18 +27,18 @@ impl FileIndex {
         self.earliest <= other.latest && other.earliest <= self.latest
     }
 
-    /// A file with one time throughout lists who called whom, which another day's may do alike. Its rows are not kept.
+    /// Whether release 0.1.0 kept the file's rows, which it did not if they all had one time.
     pub fn has_rows(self) -> bool {
         self.earliest != self.latest
     }
 
-    /// Where a cluster keeps all its segments.
+    /// Where a cluster keeps all its indexes.
     pub fn folder(cluster: ClusterId) -> String {
         format!("indexes/{cluster}")
     }
 }
 
-/// One object of a file's index.
+/// One object of an index of release 0.1.0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexSegment {
     /// The whole file. Its segments are replaced when it grows.
@@ -56,15 +54,13 @@ pub struct IndexSegment {
 impl IndexSegment {
     /// How many rows each segment has, but for the last.
     pub const ROWS: usize = 250_000;
-    /// The most that one takes.
-    pub const BYTES_MAX: usize = 1 << 20;
 
     /// How many segments a file has.
     pub fn count(file: &KnownFile) -> u64 {
         let count = |(index, version): (FileIndex, &FileVersion)| {
             if index.has_rows() { version.rows.div_ceil(Self::ROWS as u64) } else { 1 }
         };
-        file.index.zip(file.versions.last()).map_or(0, count)
+        file.index.zip(file.versions.last()).filter(|_| file.claim.is_none()).map_or(0, count)
     }
 
     /// Whether it is a whole segment of the file as that now is.
@@ -79,7 +75,6 @@ impl IndexSegment {
             && self.number < Self::count(file)
             && self.rows.len() as u64 == rows()
             && self.samples.is_some() == (self.number == 0)
-            && self.samples.iter().all(FileSamples::is_bounded)
     }
 
     /// What a segment is called in its [folder](FileIndex::folder). A source's own name need not be fit for a key.
@@ -94,11 +89,6 @@ impl IndexSegment {
                 && file.bytes().all(|it| it.is_ascii_hexdigit())
                 && number.parse::<u64>().is_ok_and(|it| it.to_string() == number)
         })
-    }
-
-    /// The object.
-    pub fn encode(&self) -> Bytes {
-        SEGMENT.encode(self)
     }
 
     /// Checks an object, and reads it.
@@ -116,7 +106,7 @@ mod tests {
 
     fn file() -> KnownFile {
         let index = Some(FileIndex { earliest: 8, latest: 9, line: 10 });
-        KnownFile { name: "n".into(), versions: vec![VERSION], samples: None, index }
+        KnownFile { name: "n".into(), versions: vec![VERSION], samples: None, index, claim: None }
     }
 
     fn last() -> IndexSegment {
@@ -144,7 +134,7 @@ mod tests {
         let name = IndexSegment::name(&source, 1);
         assert_eq!(name, "ba7816bf8f01cfea414140de5dae2223-1");
         assert!(IndexSegment::is_name(&name) && !IndexSegment::is_name(&format!("{name}/..")));
-        assert_eq!(*SEGMENT.open(&last().encode()).unwrap(), [0x91, 0xA1, 0x0F, 6, 7, 1, 0, 1, 1, 2, 3, 4]);
+        assert_eq!(*SEGMENT.open(&SEGMENT.encode(&last())).unwrap(), [0x91, 0xA1, 0x0F, 6, 7, 1, 0, 1, 1, 2, 3, 4]);
         let record = Record::Source(SourceChange::Files { based_on: 4, files: vec![(source, file())] });
         assert!(crate::record::RECORD.open(&record.encode()).unwrap().ends_with(&[6, 7, 3, 8, 9, 10, 0]));
         assert_eq!(Record::decode(&record.encode()), Ok(record));

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileIndex, Source, Time};
+use crate::{FileIndex, IndexRun, Source, Time};
 
 /// The declaration of an import, which is known from then on by the position of this record.
 ///
@@ -25,17 +25,66 @@ impl Import {
     pub const SOURCES_MAX: usize = 10_000;
 }
 
-/// What is remembered of a file. Its rows are the ids of one source, counted from 0.
+/// What is remembered of a file. Its rows are consecutive ids of one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KnownFile {
     /// What it was called when it was last imported. This is only for messages.
     pub name: String,
     /// Its first version and its latest few, shortest first. Each begins with the one before.
     pub versions: Vec<FileVersion>,
-    /// Samples of its latest version. Only the [`SAMPLED_MAX`](Self::SAMPLED_MAX) latest files keep theirs.
+    /// The samples that release 0.1.0 took of it. Only the [`SAMPLED_MAX`](Self::SAMPLED_MAX) latest files keep theirs.
     pub samples: Option<FileSamples>,
-    /// Of its latest version, unless that was imported by a release that kept no indexes.
+    /// Of its latest version. Without this, the file has no index, and only its versions and samples are known.
     pub index: Option<FileIndex>,
+    /// The rows that may be sent. A file of release 0.1.0 has none, and all of its rows may.
+    pub claim: Option<RowClaim>,
+}
+
+/// The first so many rows of a file, which have been compared with other files and indexed, and may now be sent.
+///
+/// An importer sends no row before the log has a claim to it, so another that has read the log cannot miss that row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowClaim {
+    /// How many.
+    pub rows: u64,
+    /// The `seq` of a row that is not yet applied is its number plus this.
+    pub seq_offset: u64,
+    /// Whether the rows have ids of their own.
+    pub has_ids: bool,
+    /// Whether the index also has rows that were left out, as one does that was lost and made again.
+    pub has_surplus: bool,
+    /// Their index. The last run may have further rows, which count for nothing.
+    pub runs: Vec<IndexRun>,
+    /// A sample of the file's lines. One that is not among the [latest](KnownFile::SAMPLED_MAX) keeps only a few.
+    pub lines: Vec<SampledLine>,
+}
+
+/// A row as it is written, and what was read from it. A copy that is read with other options differs only in the latter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SampledLine {
+    /// The hash of its text.
+    pub text: u64,
+    /// A hash of its call.
+    pub call: u32,
+    /// A hash of its id, if it has one.
+    pub id: Option<u32>,
+}
+
+impl RowClaim {
+    /// The most runs that a file may have.
+    pub const RUNS_MAX: usize = 4096;
+    /// How many lines are sampled,
+    pub const LINES_MAX: usize = 66;
+    /// and how many of them are kept for good.
+    pub const LINES_KEPT: usize = 8;
+
+    /// Gives up the rows that are not applied, since their ids have been closed from `lowest_open` to just `below`.
+    /// Whichever of them are still on their way have no effect, and they can be claimed again under the ids that follow.
+    pub fn revoke(&mut self, lowest_open: u64, below: u64) {
+        self.rows = self.rows.min(lowest_open.saturating_sub(self.seq_offset));
+        self.seq_offset = below.saturating_sub(self.rows);
+        self.runs.truncate(self.rows.div_ceil(IndexRun::ROWS) as usize);
+    }
 }
 
 /// The first so many rows of a file.
@@ -47,34 +96,31 @@ pub struct FileVersion {
     pub hash: [u64; 2],
 }
 
-/// A file's rows, sampled in two ways.
+/// A file's rows, as release 0.1.0 sampled them in two ways.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileSamples {
     /// By caller, callee and time, which stay the same in another format or with other weights.
     pub calls: RowSample,
     /// By the rows as they are written, which stay the same under another mapping.
     pub lines: RowSample,
-    /// The hashes of short runs of consecutive calls, evenly spread. Only the
-    /// [`WITH_RUNS_MAX`](KnownFile::WITH_RUNS_MAX) latest files keep theirs.
+    /// The hashes of short runs of consecutive calls. They are part of the layout, and nothing reads them.
     #[serde(default)]
     pub runs: Vec<u64>,
 }
 
 impl FileSamples {
-    /// The most runs that are kept of one file.
-    pub const RUNS_MAX: usize = 1024;
+    const RUNS_MAX: usize = 1024;
 
-    pub(crate) fn is_bounded(&self) -> bool {
+    fn is_bounded(&self) -> bool {
         self.calls.is_bounded() && self.lines.is_bounded() && self.runs.len() <= Self::RUNS_MAX
     }
 }
 
-/// Logs and checkpoints that were written before files had runs or an index stay readable, since a file without those is
-/// still laid out with an `Option` of the other two samples.
+/// What release 0.1.0 logged and saved stays readable, since each addition to a file has a variant of its own.
 mod layout {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{FileIndex, FileSamples, FileVersion, KnownFile, RowSample};
+    use super::{FileIndex, FileSamples, FileVersion, KnownFile, RowClaim, RowSample};
 
     #[derive(Serialize, Deserialize)]
     #[serde(remote = "KnownFile")]
@@ -83,6 +129,7 @@ mod layout {
         versions: Vec<FileVersion>,
         samples: Option<FileSamples>,
         index: Option<FileIndex>,
+        claim: Option<RowClaim>,
     }
 
     #[derive(Serialize, Deserialize)]
@@ -91,6 +138,7 @@ mod layout {
         Rows(RowSample, RowSample),
         RowsAndRuns(FileSamples),
         Indexed(FileIndex, Option<FileSamples>),
+        Claimed(RowClaim, Option<FileIndex>, Option<FileSamples>),
     }
 
     impl Serialize for KnownFile {
@@ -98,11 +146,12 @@ mod layout {
             if to.is_human_readable() {
                 return Readable::serialize(self, to);
             }
-            let stored = match (self.index, self.samples.clone()) {
-                (Some(index), samples) => Stored::Indexed(index, samples),
-                (None, None) => Stored::Forgotten,
-                (None, Some(FileSamples { calls, lines, runs })) if runs.is_empty() => Stored::Rows(calls, lines),
-                (None, Some(samples)) => Stored::RowsAndRuns(samples),
+            let stored = match (self.claim.clone(), self.index, self.samples.clone()) {
+                (Some(claim), index, samples) => Stored::Claimed(claim, index, samples),
+                (None, Some(index), samples) => Stored::Indexed(index, samples),
+                (None, None, None) => Stored::Forgotten,
+                (None, None, Some(FileSamples { calls, lines, runs })) if runs.is_empty() => Stored::Rows(calls, lines),
+                (None, None, Some(samples)) => Stored::RowsAndRuns(samples),
             };
             (&self.name, &self.versions, stored).serialize(to)
         }
@@ -114,13 +163,14 @@ mod layout {
                 return Readable::deserialize(from);
             }
             let (name, versions, stored) = Deserialize::deserialize(from)?;
-            let (index, samples) = match stored {
-                Stored::Forgotten => (None, None),
-                Stored::Rows(calls, lines) => (None, Some(FileSamples { calls, lines, runs: Vec::new() })),
-                Stored::RowsAndRuns(samples) => (None, Some(samples)),
-                Stored::Indexed(index, samples) => (Some(index), samples),
+            let (claim, index, samples) = match stored {
+                Stored::Forgotten => (None, None, None),
+                Stored::Rows(calls, lines) => (None, None, Some(FileSamples { calls, lines, runs: Vec::new() })),
+                Stored::RowsAndRuns(samples) => (None, None, Some(samples)),
+                Stored::Indexed(index, samples) => (None, Some(index), samples),
+                Stored::Claimed(claim, index, samples) => (Some(claim), index, samples),
             };
-            Ok(Self { name, versions, samples, index })
+            Ok(Self { name, versions, samples, index, claim })
         }
     }
 }
@@ -137,10 +187,8 @@ pub struct RowSample {
 }
 
 impl RowSample {
-    /// How many of the smallest hashes are kept.
-    pub const SMALLEST: usize = 64;
-    /// How many are kept from each end.
-    pub const AT_EACH_END: usize = 4;
+    const SMALLEST: usize = 64;
+    const AT_EACH_END: usize = 4;
 
     fn is_bounded(&self) -> bool {
         self.smallest.len() <= Self::SMALLEST && self.first.len().max(self.last.len()) <= Self::AT_EACH_END
@@ -148,31 +196,55 @@ impl RowSample {
 }
 
 impl KnownFile {
+    /// What the names of the sources that stand for files begin with.
+    pub const SOURCE_PREFIX: &str = "import:";
     /// The longest name.
     pub const NAME_BYTES_MAX: usize = 100;
     /// The most versions that are kept of one file.
     pub const VERSIONS_MAX: usize = 8;
-    /// How many files keep their samples, which take about 1.3 KB each in every checkpoint.
+    /// How many files keep their whole samples, which take about 1.3 KB each in every checkpoint.
     pub const SAMPLED_MAX: usize = 1_000;
-    /// How many of those keep their runs too, which take up to 10 KB each. One record may have no more with runs.
-    pub const WITH_RUNS_MAX: usize = 100;
     /// The most files that one record may describe.
     pub const PER_RECORD_MAX: usize = 400;
 
-    /// Whether it has a version, and nothing in it is larger than it may be.
+    /// Whether it has a version, its claim has the runs that it should, and nothing in it is larger than it may be.
     pub fn is_well_formed(&self) -> bool {
+        let is_sound = |claim: &RowClaim| {
+            claim.rows <= self.rows()
+                && claim.lines.len() <= RowClaim::LINES_MAX
+                && claim.runs.len() <= RowClaim::RUNS_MAX
+                && claim.runs.len() as u64 == self.index.map_or(0, |_| claim.rows.div_ceil(IndexRun::ROWS))
+        };
         self.name.len() <= Self::NAME_BYTES_MAX
             && (1..=Self::VERSIONS_MAX).contains(&self.versions.len())
             && self.samples.iter().all(FileSamples::is_bounded)
+            && self.claim.iter().all(is_sound)
     }
 
-    /// The [runs](FileSamples::runs) that are kept of it.
-    pub fn runs(&self) -> &[u64] {
-        self.samples.as_ref().map_or(&[], |samples| &samples.runs)
+    /// How many rows its latest version has.
+    pub fn rows(&self) -> u64 {
+        self.versions.last().map_or(0, |version| version.rows)
     }
 
-    /// Keeps only its other samples.
-    pub fn forget_runs(&mut self) {
-        self.samples.iter_mut().for_each(|samples| samples.runs = Vec::new());
+    /// The runs of its index.
+    pub fn runs(&self) -> &[IndexRun] {
+        self.claim.as_ref().map_or(&[], |claim| &claim.runs)
+    }
+
+    /// Leaves it to be known by its versions and samples.
+    pub fn forget_index(&mut self) {
+        self.index = None;
+        if let Some(claim) = &mut self.claim {
+            claim.has_surplus |= claim.runs.drain(..).any(|run| run.has_left_out);
+        }
+    }
+
+    /// Keeps only what is kept for good.
+    pub fn forget_samples(&mut self) {
+        self.samples = None;
+        if let Some(claim) = &mut self.claim {
+            claim.lines.truncate(RowClaim::LINES_KEPT);
+            claim.lines.shrink_to_fit();
+        }
     }
 }

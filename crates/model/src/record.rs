@@ -341,6 +341,7 @@ mod tests {
             versions: vec![crate::FileVersion { rows: 5, hash: [6, 7] }],
             samples: Some(crate::FileSamples { calls: sample(10), lines: sample(20), runs: Vec::new() }),
             index: None,
+            claim: None,
         };
         let mut with_runs = file.clone();
         with_runs.samples.as_mut().unwrap().runs = vec![30];

@@ -35,6 +35,11 @@ impl Window {
         self.step
     }
 
+    /// The latest time whose calls have all ended by this stream time, whoever made them.
+    pub fn latest_expired(self, stream_time: Time) -> Option<Time> {
+        stream_time.checked_sub(self.length)?.checked_sub(self.step)
+    }
+
     /// The second of each step at which a caller has its tick.
     #[inline]
     pub fn phase(self, caller: VertexId) -> Time {

@@ -82,20 +82,24 @@ impl Imports {
         }
         self.files_changed_at = position;
         let files = BTreeMap::from_iter(files);
-        let count = files.len();
         self.sampled.retain(|source| !files.contains_key(source));
-        for (source, file) in files {
+        for (source, mut file) in files {
+            file.samples.iter_mut().for_each(|samples| samples.runs = Vec::new());
             self.sampled.push_back(source.clone());
             self.files.insert(source, Arc::new(file));
         }
         for source in self.sampled.drain(..self.sampled.len().saturating_sub(KnownFile::SAMPLED_MAX)) {
-            self.files.entry(source).and_modify(|file| Arc::make_mut(file).samples = None);
+            self.files.entry(source).and_modify(|file| Arc::make_mut(file).forget_samples());
         }
-        // Each file of this record has pushed at most one other out of the latest.
-        for source in self.sampled.iter().rev().skip(KnownFile::WITH_RUNS_MAX).take(count) {
-            if let Some(file) = self.files.get_mut(source).filter(|file| !file.runs().is_empty()) {
-                Arc::make_mut(file).forget_runs();
-            }
+    }
+
+    /// Takes note that a source's ids are about to be closed below `below`. Its file's rows must not pass for applied.
+    pub(super) fn note_closing(&mut self, position: Position, source: &Source, lowest_open: Option<u64>, below: u64) {
+        if let Some(lowest_open) = lowest_open.filter(|&lowest_open| lowest_open < below)
+            && let Some(claim) = self.files.get_mut(source).and_then(|file| Arc::make_mut(file).claim.as_mut())
+        {
+            claim.revoke(lowest_open, below);
+            self.files_changed_at = position;
         }
     }
 
@@ -106,7 +110,7 @@ impl Imports {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_model::FileSamples;
+    use tidewater_model::{FileSamples, RowClaim};
 
     use super::*;
 
@@ -115,8 +119,9 @@ mod tests {
     }
 
     fn file(number: u64) -> Vec<(Source, KnownFile)> {
-        let samples = Some(FileSamples { runs: vec![number], ..FileSamples::default() });
-        vec![(source(number), KnownFile { name: "calls".into(), versions: vec![], samples, index: None })]
+        let samples = Some(FileSamples::default());
+        let claim = Some(RowClaim { rows: 100, ..RowClaim::default() });
+        vec![(source(number), KnownFile { name: "calls".into(), versions: vec![], samples, index: None, claim })]
     }
 
     #[test]
@@ -159,7 +164,22 @@ mod tests {
         let is_sampled = |number| imports.file(&source(number)).unwrap().samples.is_some();
         assert_eq!((0..1_500).filter(|&number| is_sampled(number)).count(), KnownFile::SAMPLED_MAX);
         assert_eq!([0, 1, 1_499].map(is_sampled), [true, false, true]);
-        let with_runs = (0..1_500).filter(|&number| !imports.file(&source(number)).unwrap().runs().is_empty());
-        assert!(with_runs.eq([0].into_iter().chain(1_501 - KnownFile::WITH_RUNS_MAX as u64..1_500)));
+    }
+
+    #[test]
+    fn closing_a_files_ids_revokes_its_claim_to_the_rows_that_are_not_applied() {
+        let mut imports = Imports::default();
+        let claim = |imports: &Imports| {
+            imports.file(&source(1)).unwrap().claim.as_ref().map(|claim| (claim.rows, claim.seq_offset)).unwrap()
+        };
+        imports.note_files(5, 4, file(1));
+        imports.note_closing(6, &source(1), Some(30), 1_000);
+        assert_eq!(claim(&imports), (30, 970));
+        // An importer that has not seen the closing cannot claim more, and the closing may come twice.
+        imports.note_files(7, 5, file(1));
+        imports.note_closing(8, &source(1), Some(1_000), 1_000);
+        assert_eq!(claim(&imports), (30, 970));
+        imports.note_files(9, 6, file(2));
+        assert!(imports.file(&source(2)).is_some());
     }
 }

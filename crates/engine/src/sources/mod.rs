@@ -185,6 +185,8 @@ impl Sources {
     pub(crate) fn apply(&mut self, position: Position, change: SourceChange) {
         match change {
             SourceChange::Close { source, below } => {
+                let lowest_open = self.entries.get(&source).and_then(|entry| entry.seen.lowest_open());
+                self.imports.note_closing(position, &source, lowest_open, below);
                 self.edit(&source, |entry| below.checked_sub(1).map(|last| entry.seen.insert(0..=last)));
                 self.feeds.note_closing(&source);
             }

@@ -5,16 +5,21 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{Acknowledgement, ImportBeginning, ImportEnd, ImportedFiles};
 use tidewater_engine::Intent;
 use tidewater_model::{Import, KnownFile, SourceChange};
 
 use super::sources::change_source;
+use crate::cluster::Cluster;
 use crate::http::Upload;
-use crate::limits::BATCH_BODY;
+use crate::indexes::{FILES_PER_PAGE, Indexes, known_files};
+use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::Writes;
+
+const CHECKS_AT_ONCE: usize = 8;
 
 /// Begin an import
 ///
@@ -58,24 +63,30 @@ pub async fn end(
 /// Say which files some sources stand for
 ///
 /// For `tidewater import`, which compares its files with those in `/v1/sources`. The record has no effect if any file
-/// there has changed since `based_on`, so read the list again to find out.
+/// there has changed since `based_on`, so read the list again to find out. A file whose index is not in the store gets 409.
 #[utoipa::path(post, path = "/v1/imports/files", tag = "Writes", request_body = ImportedFiles,
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn files(
+    State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let ImportedFiles { based_on, files } = body.receive(BATCH_BODY).await?.json(&headers)?;
-    if !(1..=KnownFile::PER_RECORD_MAX).contains(&files.len())
-        || !files.values().all(KnownFile::is_well_formed)
-        || files.values().filter(|file| !file.runs().is_empty()).count() > KnownFile::WITH_RUNS_MAX
-    {
+    let ImportedFiles { based_on, mut files } = body.receive(BATCH_BODY).await?.json(&headers)?;
+    files.values_mut().filter(|file| file.index.is_none()).for_each(KnownFile::forget_index);
+    if !(1..=KnownFile::PER_RECORD_MAX).contains(&files.len()) || !files.values().all(KnownFile::is_well_formed) {
         let detail = format!("give from 1 to {} `files`, as `tidewater import` does", KnownFile::PER_RECORD_MAX);
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
+    caller.account.scans.admit(SOURCE_PAGE_COST).await;
+    let known = known_files(&cluster).await?;
+    caller.account.scans.admit(SOURCE_PAGE_COST * (known.len() / FILES_PER_PAGE) as u32).await;
+    let indexes = Indexes::of(&cluster).await?;
+    let checks =
+        files.iter().map(|(source, file)| indexes.ensure_stored(source, file, known.get(source).map(Arc::as_ref)));
+    stream::iter(Vec::from_iter(checks)).buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
     let intent = Intent::without_ids(caller.name.as_deref(), files.keys().cloned());
     change_source(&writes, &caller, intent, SourceChange::Files { based_on, files: files.into_iter().collect() }).await
 }

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use serde_json::json;
 use tidewater_client::REASON_BYTES_MAX;
 use tidewater_gateway::Role;
-use tidewater_model::{BulkChunk, FileIndex, FileSamples, FileVersion, IndexSegment, KnownFile, Record};
+use tidewater_model::{
+    BulkChunk, FileIndex, FileVersion, IndexEntry, IndexNode, KnownFile, NodeRef, Record, RowClaim, SampledLine,
+};
 
 use super::admission::{ROLES, Site};
 use super::*;
@@ -60,6 +62,11 @@ fn chunk(role: &str, rows: u64) -> (BulkChunk, Bytes) {
     BulkChunk::pack(Source::new(format!("{role}.bulk")).unwrap(), 0, &Vec::from_iter(calls))
 }
 
+fn leaf() -> (NodeRef, Bytes) {
+    let entries = vec![IndexEntry { key: u128::MAX, row: 0 }; IndexNode::ENTRIES_MAX];
+    IndexNode::Leaf { latest: u32::MAX, entries }.encode()
+}
+
 /// `None` for a route that nobody has thought about.
 fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
     let own = source(role, 0);
@@ -97,24 +104,23 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         "POST /v1/imports/end" => vec![json(json!({ "import": MAX }))],
         "POST /v1/imports/files" => {
             let index = Some(FileIndex { earliest: 0, latest: u32::MAX, line: MAX });
+            let line = SampledLine { text: MAX, call: u32::MAX, id: Some(u32::MAX) };
             let file = KnownFile {
                 name: long[..KnownFile::NAME_BYTES_MAX].into(),
                 versions: vec![version; 8],
                 samples: None,
                 index,
+                claim: Some(RowClaim { lines: vec![line; RowClaim::LINES_MAX], ..RowClaim::default() }),
             };
             let files = BTreeMap::from_iter(names(KnownFile::PER_RECORD_MAX).into_iter().map(|name| (name, &file)));
             vec![json(json!({ "based_on": MAX, "files": files }))]
         }
         "POST /v1/imports/indexes" => {
-            let rows = vec![[u8::MAX; 4]; IndexSegment::ROWS];
-            let segment = IndexSegment { version, number: 0, samples: Some(FileSamples::default()), rows }.encode();
-            [&*own, "star"]
-                .map(|it| Case { query: format!("source={it}"), ..body(BINARY_TYPE, segment.clone()) })
-                .into()
+            let node = leaf().1;
+            [&*own, "star"].map(|it| Case { query: format!("source={it}"), ..body(BINARY_TYPE, node.clone()) }).into()
         }
         "GET /v1/imports/indexes" => {
-            [IndexSegment::name(&Source::new(&*own).unwrap(), 0), long].map(|it| query(format!("name={it}"))).into()
+            [leaf().0.name(&Source::new(&*own).unwrap()), long].map(|it| query(format!("name={it}"))).into()
         }
         "POST /v1/sources/close" => {
             let runs = Vec::from_iter((0..BATCH_UPDATES_MAX as u64).map(|number| [MAX - 2 * number; 2]));

@@ -30,6 +30,30 @@ pub fn import(cluster: &Cluster, arguments: &[&str]) -> (i32, String) {
     (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 
+/// The URL of a relay to the first gateway. It shows what it is sent to `before`, a piece at a time, and passes that on.
+pub fn relay(cluster: &Cluster, before: impl Fn(&[u8]) + Send + Sync + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let address = cluster.gateways()[0].trim_start_matches("http://").to_owned();
+    let before = Arc::new(before);
+    std::thread::spawn(move || {
+        for mut importer in listener.incoming().map(Result::unwrap) {
+            let mut gateway = TcpStream::connect(&address).unwrap();
+            let (mut answers, mut back) = (gateway.try_clone().unwrap(), importer.try_clone().unwrap());
+            std::thread::spawn(move || (std::io::copy(&mut answers, &mut back), back.shutdown(Shutdown::Both)));
+            let before = Arc::clone(&before);
+            std::thread::spawn(move || {
+                let mut buffer = [0; 1024];
+                while let Ok(length @ 1..) = importer.read(&mut buffer) {
+                    before(&buffer[..length]);
+                    gateway.write_all(&buffer[..length]).ok();
+                }
+            });
+        }
+    });
+    url
+}
+
 /// Kills the importer once it has sent about so many bytes, unless it has finished by then.
 fn import_until(cluster: &Cluster, arguments: &[&str], bytes: i64) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -297,7 +321,7 @@ async fn rows_from_the_middle_of_a_file_are_known_again_after_a_recovery() {
     cluster.crash();
     cluster.resume(&options);
     let (code, said) = import(&cluster, &["tuesday"]);
-    assert!(code == 1 && said.contains("also in monday") && said.contains("in the same order"), "{said}");
+    assert!(code == 1 && said.contains("30 rows are also in monday"), "{said}");
 }
 
 #[tokio::test]
@@ -306,24 +330,11 @@ async fn a_small_file_that_gets_in_while_a_large_one_is_checked_is_looked_for_in
     write_calls(&cluster, "large", 1..20_000);
     write_calls(&cluster, "small", 5_000..5_030);
     // The large file's importer is heard through a relay, which imports the small one just before it names its own.
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let relay = format!("http://{}", listener.local_addr().unwrap());
-    let (url, folder) = (cluster.gateways()[0].clone(), cluster.dir().to_owned());
-    std::thread::spawn(move || {
-        for mut importer in listener.incoming().map(Result::unwrap) {
-            let mut gateway = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-            let (mut answers, mut back) = (gateway.try_clone().unwrap(), importer.try_clone().unwrap());
-            std::thread::spawn(move || (std::io::copy(&mut answers, &mut back), back.shutdown(Shutdown::Both)));
-            let mut rival = import_command(&url, &folder, &["small"]);
-            std::thread::spawn(move || {
-                let mut buffer = [0; 1024];
-                while let Ok(length @ 1..) = importer.read(&mut buffer) {
-                    if buffer[..length].starts_with(b"POST /v1/imports/files") {
-                        rival.output().unwrap();
-                    }
-                    gateway.write_all(&buffer[..length]).ok();
-                }
-            });
+    let url = cluster.gateways()[0].clone();
+    let folder = cluster.dir().to_owned();
+    let relay = relay(&cluster, move |request| {
+        if request.starts_with(b"POST /v1/imports/files") {
+            import_command(&url, &folder, &["small"]).output().unwrap();
         }
     });
     let output = import_command(&relay, cluster.dir(), &["large"]).output().unwrap();

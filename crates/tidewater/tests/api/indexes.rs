@@ -1,142 +1,88 @@
-//! The indexes of imported files, by which any stretch of a file is known again, however large or old that is.
+//! The indexes of imported files in the store: what is read of them, what happens without them, and when they go.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::sync::mpsc;
 use std::time::Instant;
 
 use tidewater_client::{Error, ImportedFiles};
 use tidewater_gateway::Role;
-use tidewater_model::{FileIndex, FileSamples, FileVersion, IndexSegment, KnownFile};
+use tidewater_model::{FileIndex, FileVersion, IndexEntry, IndexNode, IndexRun, KnownFile, NodeRef, RowClaim};
 
 use super::admission::Site;
-use super::imports::{import, import_command, write_calls};
+use super::imports::{import_command, relay, write_calls};
+use super::overlaps::{OPTIONS, assert_imported, assert_refused, total_weight, write_busy};
 use super::*;
 
-const OPTIONS: [&str; 6] = ["--workers", "1", "--placement", "hash", "--programs", "cdlp:1"];
-
-#[track_caller]
-fn assert_imported(cluster: &Cluster, arguments: &[&str]) {
-    let (code, said) = import(cluster, arguments);
-    assert_eq!(code, 0, "{arguments:?}: {said}");
+/// In the order of their times.
+fn objects(cluster: &Cluster) -> Vec<PathBuf> {
+    let mut paths = super::restore::files(&cluster.dir().join("data/store/indexes"));
+    paths.sort();
+    paths
 }
 
-#[track_caller]
-fn assert_refused(cluster: &Cluster, arguments: &[&str], why: &str) {
-    let (code, said) = import(cluster, arguments);
-    assert!(code == 1 && said.contains("nothing was imported") && said.contains(why), "{arguments:?}: {said}");
+/// It covers all times.
+fn leaf(key: u128) -> IndexNode {
+    IndexNode::Leaf { latest: u32::MAX, entries: [key, u128::MAX].map(|key| IndexEntry { key, row: 0 }).into() }
 }
 
-fn segments(cluster: &Cluster) -> Vec<PathBuf> {
-    super::restore::files(&cluster.dir().join("data/store/indexes"))
-}
-
-/// A file of calls among a few subscribers, so that it may be long and the graph stay small.
-fn write_busy(cluster: &Cluster, name: &str, times: impl Iterator<Item = u64>) {
-    let lines = String::from_iter(times.map(|time| format!("{},{},1,{time}\n", time % 7, 10 + time % 5)));
-    fs::write(cluster.dir().join(name), format!("src,dst,weight,time\n{lines}")).unwrap();
-}
-
-/// Begins as an importer does, and returns the one segment that is then to be stored.
-async fn note_file(client: &Client, source: &Source) -> IndexSegment {
-    let (version, index) = (FileVersion { rows: 2, hash: [3, 4] }, FileIndex { earliest: 1, latest: 2, line: 0 });
-    let file = KnownFile { name: "calls".into(), versions: vec![version], samples: None, index: Some(index) };
-    client.note_files(&ImportedFiles { based_on: u64::MAX, files: [(source.clone(), file)].into() }).await.unwrap();
-    IndexSegment { version, number: 0, samples: Some(FileSamples::default()), rows: vec![[0; 4]; 2] }
-}
-
-#[tokio::test]
-async fn four_rows_from_anywhere_in_a_large_file_are_refused_even_after_a_restore() {
-    let old = start(&OPTIONS).await;
-    let [monday, tuesday] = ["monday", "tuesday"].map(|name| old.dir().join(name).to_str().unwrap().to_owned());
-    let write_tuesday = |shared| write_busy(&old, "tuesday", (300_000..300_100).chain(shared).chain(300_100..300_900));
-    let seam = IndexSegment::ROWS as u64;
-    write_busy(&old, "monday", 0..seam + 1_000);
-    write_tuesday(5_001..5_005);
-    assert_refused(
-        &old,
-        &["monday", "tuesday"],
-        "tuesday: line 105: this row and those just before it are also in monday",
-    );
-    assert_imported(&old, &["monday"]);
-    for first in [5_001, seam - 2, seam + 500] {
-        write_tuesday(first..first + 4);
-        assert_refused(&old, &["tuesday"], "tuesday: line 105: this row and those just before it are also in monday");
-    }
-
-    run(&old, &["backup", "--out", "backup"]).unwrap();
-    let new = start(&["--workers", "1", "--restore", old.dir().join("backup").to_str().unwrap()]).await;
-    assert_refused(&new, &[&tuesday], "just before it are also in monday");
-    write_tuesday(5_001..5_004);
-    assert_imported(&new, &[&monday, &tuesday]);
-    assert_eq!(edges(&new).await.iter().map(|edge| edge[2]).sum::<u64>(), seam + 1_903);
-}
-
-#[tokio::test]
-async fn exports_whose_times_overlap_a_little_are_refused_however_they_are_sorted() {
-    let cluster = start(&OPTIONS).await;
-    let write = |name, times: std::ops::Range<u64>| {
-        let mut times = Vec::from_iter(times);
-        fastrand::Rng::with_seed(times[0]).shuffle(&mut times);
-        write_busy(&cluster, name, times.into_iter());
+/// A record of a file that nobody has, and whose times meet all others.
+fn false_file(source: &Source, root: Option<NodeRef>) -> ImportedFiles {
+    let claim = |root| RowClaim {
+        rows: 1,
+        runs: vec![IndexRun { calls: Some(root), ..IndexRun::default() }],
+        ..RowClaim::default()
     };
-    write("monday", 10_000..20_000);
-    write("tuesday", 19_980..30_000);
-    write("sunday", 0..10_020);
-    assert_refused(&cluster, &["monday", "tuesday"], "overlap in time");
-    assert_imported(&cluster, &["monday"]);
-    assert_refused(&cluster, &["tuesday"], "earliest calls are also in monday");
-    assert_refused(&cluster, &["sunday"], "latest calls are also in monday");
-    write("tuesday", 20_000..30_000);
-    assert_imported(&cluster, &["tuesday"]);
+    let file = KnownFile {
+        name: "false".into(),
+        versions: vec![FileVersion { rows: 1, hash: [0; 2] }],
+        samples: None,
+        index: Some(FileIndex { earliest: 0, latest: u32::MAX, line: 0 }),
+        claim: root.map(claim),
+    };
+    ImportedFiles { based_on: u64::MAX, files: [(source.clone(), file)].into() }
 }
 
 #[tokio::test]
-async fn only_the_new_rows_of_a_file_that_grows_are_compared_and_all_of_them_are_known_afterwards() {
+async fn an_hours_file_reads_only_its_part_of_a_weeks_index_however_that_file_was_sorted() {
     let cluster = start(&OPTIONS).await;
-    let tuesday = || (30_000..30_100).chain(5_001..5_005).chain(30_100..40_000);
-    write_busy(&cluster, "monday", 0..20_000);
-    write_busy(&cluster, "tuesday", tuesday());
-    assert_imported(&cluster, &["monday", "tuesday", "--anyway"]);
-    // That did not wait for a slow store.
-    assert_imported(&cluster, &["monday", "tuesday"]);
-    write_busy(&cluster, "tuesday", tuesday().chain(40_000..40_100).chain(7_001..7_005).chain(40_100..50_000));
-    assert_refused(&cluster, &["tuesday"], "also in monday");
-    write_busy(&cluster, "tuesday", tuesday().chain(40_000..50_000));
-    assert_imported(&cluster, &["tuesday"]);
-    for first in [35_001, 45_001] {
-        write_busy(&cluster, "wednesday", (60_000..60_100).chain(first..first + 4).chain(60_100..61_000));
-        assert_refused(&cluster, &["wednesday"], "also in tuesday");
-    }
-    assert_eq!(segments(&cluster).len(), 2);
+    let rows = 4 * IndexNode::ENTRIES_MAX as u64;
+    let mut times = Vec::from_iter(0..rows);
+    fastrand::Rng::with_seed(1).shuffle(&mut times);
+    write_busy(&cluster, "week", times.into_iter());
+    assert_imported(&cluster, &["week"]);
+    let leaves = objects(&cluster);
+    assert_eq!(leaves.len(), 5);
+    [0, 2].into_iter().try_for_each(|leaf| fs::remove_file(&leaves[leaf])).unwrap();
+    write_busy(&cluster, "hour", (rows / 3..).take(3_600).chain([rows - 1]));
+    assert_refused(&cluster, &["hour"], "3,601 rows are also in week");
+    write_busy(&cluster, "hour", 0..1);
+    assert_refused(&cluster, &["hour"], "is not in the store");
 }
 
 #[tokio::test]
-async fn a_file_whose_samples_the_leader_has_forgotten_is_known_as_well_as_any() {
+async fn a_file_whose_samples_the_leader_has_forgotten_is_still_known_by_its_rows_and_under_other_options() {
     let cluster = start(&OPTIONS).await;
     write_calls(&cluster, "monday", 1..5_000);
     assert_imported(&cluster, &["monday"]);
     let client = cluster.client();
     for record in 0..KnownFile::SAMPLED_MAX.div_ceil(KnownFile::PER_RECORD_MAX) {
         let versions = vec![FileVersion { rows: 1, hash: [0; 2] }];
-        let file = KnownFile { name: "later".into(), versions, samples: None, index: None };
+        let file = KnownFile { name: "later".into(), versions, samples: None, index: None, claim: None };
         let files =
             (0..KnownFile::PER_RECORD_MAX).map(|it| (Source::new(format!("{record}.{it}")).unwrap(), file.clone()));
         client.note_files(&ImportedFiles { based_on: u64::MAX, files: files.collect() }).await.unwrap();
     }
-    assert_eq!(client.sources(Source::new("import:").ok(), 0).await.unwrap()[0].file.as_ref().unwrap().samples, None);
+    let monday = client.sources(Source::new("import:").ok(), 0).await.unwrap().remove(0).file.unwrap();
+    assert_eq!(monday.claim.unwrap().lines.len(), RowClaim::LINES_KEPT);
 
-    write_calls(&cluster, "stretch", (9_000..9_100).chain(2_001..2_005).chain(9_100..9_900));
-    assert_refused(&cluster, &["stretch"], "just before it are also in monday");
-    write_calls(&cluster, "reversed", (1..5_000).rev());
-    assert_refused(&cluster, &["reversed"], "many others are also in monday");
-    assert_refused(
-        &cluster,
-        &["monday", "--time", "src", "--src", "dst", "--dst", "src"],
-        "many others are also in monday",
-    );
+    write_calls(&cluster, "stretch", (9_000..9_100).chain([2_001]).chain(9_100..9_900));
+    assert_refused(&cluster, &["stretch"], "1 row is also in monday");
+    write_calls(&cluster, "reversed", (2..4_999).rev());
+    assert_refused(&cluster, &["reversed", "--time", "src", "--src", "dst", "--dst", "src"], "also in monday");
 }
 
 #[tokio::test]
@@ -144,47 +90,64 @@ async fn an_index_that_is_lost_damaged_or_stale_keeps_out_only_files_of_its_time
     let cluster = start(&OPTIONS).await;
     write_calls(&cluster, "monday", 1..100);
     assert_imported(&cluster, &["monday"]);
-    let [segment] = &segments(&cluster)[..] else { panic!("a small file has one segment") };
-    let stale = fs::read(segment).unwrap();
     write_calls(&cluster, "monday", 1..200);
     assert_imported(&cluster, &["monday"]);
-    let mut damaged = fs::read(segment).unwrap();
+    let [stale, current] = &objects(&cluster)[..] else { panic!("each version of a small file has one node") };
+    let mut damaged = fs::read(current).unwrap();
     damaged[100] ^= 1;
     let write_sound = |name, src| fs::write(cluster.dir().join(name), format!("src,dst,time\n{src},1,50\n")).unwrap();
 
-    for (src, (object, why)) in (2..).zip([
-        (Some(stale), "of its latest version"),
-        (Some(damaged), "is damaged"),
-        (None, "is not in the store"),
+    for (src, (object, why, remedy)) in (2..).zip([
+        (Some(fs::read(stale).unwrap()), "is damaged", "sound"),
+        (Some(damaged), "is damaged", "--reindex"),
+        (None, "is not in the store", "sound"),
     ]) {
-        object.map_or_else(|| fs::remove_file(segment), |object| fs::write(segment, object)).unwrap();
+        object.map_or_else(|| fs::remove_file(current), |object| fs::write(current, object)).unwrap();
         write_sound("sound", src);
         assert_refused(&cluster, &["sound"], why);
+        assert_refused(&cluster, &["sound", "--same-calls"], why);
         write_calls(&cluster, "later", 1_000 * src..1_000 * src + 10);
         assert_imported(&cluster, &["later"]);
         write_sound("vouched", src + 100);
         assert_imported(&cluster, &["vouched", "--anyway"]);
-        assert_imported(&cluster, &["sound", "monday"]);
+        assert_imported(&cluster, &[remedy, "monday"]);
+        assert_imported(&cluster, &["sound"]);
     }
     assert!(edges(&cluster).await.iter().all(|edge| edge[2] == 1));
 }
 
 #[tokio::test]
+async fn an_index_that_was_made_again_does_not_have_a_repeated_call_left_out_on_a_guess() {
+    let cluster = start(&OPTIONS).await;
+    write_calls(&cluster, "monday", [1, 2].into_iter());
+    write_calls(&cluster, "tuesday", [2, 3].into_iter());
+    assert_imported(&cluster, &["monday", "tuesday", "--same-calls"]);
+    assert_imported(&cluster, &["tuesday", "--reindex"]);
+    write_calls(&cluster, "wednesday", [2, 2].into_iter());
+    assert_refused(&cluster, &["wednesday", "--same-calls"], "no longer says how often");
+    write_calls(&cluster, "wednesday", [2, 4].into_iter());
+    assert_imported(&cluster, &["wednesday", "--same-calls"]);
+    assert_eq!(total_weight(&cluster).await, 4);
+}
+
+#[tokio::test]
 async fn two_growing_files_that_have_both_lost_their_index_go_in_as_the_refusal_says() {
     let cluster = start(&OPTIONS).await;
-    let grow = |end| {
-        write_calls(&cluster, "north", (2..end).step_by(2));
-        write_calls(&cluster, "south", (1..end).step_by(2));
+    // The later rows of each are among the times of the other's earlier ones.
+    let grow = |rows| {
+        for (name, first) in [("north", 1), ("south", 2)] {
+            write_calls(&cluster, name, (first..=400).step_by(4).chain((first + 2..=400).step_by(4)).take(rows));
+        }
     };
-    grow(200);
+    grow(100);
     assert_imported(&cluster, &["north", "south"]);
-    segments(&cluster).into_iter().try_for_each(fs::remove_file).unwrap();
-    grow(400);
+    objects(&cluster).into_iter().try_for_each(fs::remove_file).unwrap();
+    grow(200);
     for file in ["north", "south"] {
         assert_refused(&cluster, &[file], "Give that file to this command too");
     }
     assert_imported(&cluster, &["north", "south"]);
-    assert_eq!(segments(&cluster).len(), 2);
+    assert_eq!(total_weight(&cluster).await, 400);
 }
 
 #[tokio::test]
@@ -192,8 +155,8 @@ async fn the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_wind
     let cluster = start(&[&OPTIONS[..], &["--window", "700s"]].concat()).await;
     write_calls(&cluster, "monday", 1..101);
     assert_imported(&cluster, &["monday"]);
-    segments(&cluster).into_iter().try_for_each(fs::remove_file).unwrap();
-    fs::write(cluster.dir().join("late"), "src,dst,time\n1,2,50\n3,4,899\n").unwrap();
+    objects(&cluster).into_iter().try_for_each(fs::remove_file).unwrap();
+    fs::write(cluster.dir().join("late"), "src,dst,time\n1,2,100\n3,4,899\n").unwrap();
     let advance = async |time: u32| {
         apply(&cluster, &format!("clock.{time}"), &[insert(5, 6, 1, time)]).await;
         let end = cluster.client().log_end().await.unwrap().position;
@@ -209,16 +172,31 @@ async fn the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_wind
 }
 
 #[tokio::test]
+async fn indexes_are_deleted_once_their_calls_have_left_the_window() {
+    let cluster = start(&[&OPTIONS[..], &["--window", "1000s"]].concat()).await;
+    for first in (1..=4).map(|file| file * 10_000) {
+        write_calls(&cluster, "calls", first..first + 100);
+        assert_imported(&cluster, &["calls"]);
+    }
+    assert_eq!(edges(&cluster).await.len(), 100);
+    let client = cluster.client();
+    eventually("only one index is left", async || client.index_names().await.unwrap().len() == 1).await;
+    write_calls(&cluster, "again", 40_050..40_051);
+    assert_refused(&cluster, &["again"], "1 row is also in calls");
+}
+
+#[tokio::test]
 async fn a_token_with_no_room_for_an_answer_has_no_segment_fetched() {
     const SHARE_BYTES: u64 = 64 << 20;
     let site = Site::start(&OPTIONS).await;
     let (owner, source) = (site.client(Role::Writer), Source::new("file").unwrap());
-    owner.store_index(&source, &note_file(&owner, &source).await).await.unwrap();
+    let nodes = [0, 1].map(|key| leaf(key).encode());
+    owner.store_index(&source, nodes[0].1.clone()).await.unwrap();
     // One unread answer then takes the whole share.
-    fs::File::create(&segments(&site.cluster)[0]).unwrap().set_len(SHARE_BYTES).unwrap();
-    let ask = |number| {
+    fs::File::create(&objects(&site.cluster)[0]).unwrap().set_len(SHARE_BYTES).unwrap();
+    let ask = |number: usize| {
         let mut stream = TcpStream::connect(site.cluster.gateways()[0].trim_start_matches("http://")).unwrap();
-        let (name, token) = (IndexSegment::name(&source, number), site.token(Role::Writer));
+        let (name, token) = (nodes[number].0.name(&source), site.token(Role::Writer));
         let request = format!("GET /v1/imports/indexes?name={name} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
         stream.write_all(request.as_bytes()).unwrap();
         let mut status = String::new();
@@ -237,53 +215,52 @@ async fn a_token_with_no_room_for_an_answer_has_no_segment_fetched() {
 }
 
 #[tokio::test]
-async fn rows_go_in_while_the_store_refuses_their_index_and_the_import_ends_once_it_has_that() {
+async fn no_row_is_logged_until_the_store_has_its_index() {
     let cluster = start(&OPTIONS).await;
     let obstacle = cluster.dir().join("data/store/indexes");
     fs::write(&obstacle, "a file where the folder should be").unwrap();
     write_calls(&cluster, "monday", 1..101);
-    let mut command = import_command(&cluster.gateways().join(","), cluster.dir(), &["monday"]);
-    let mut importer = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut said = BufReader::new(importer.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let is_waiting = said.any(|line| line.contains("Waiting for the store"));
-    let rows = edges(&cluster).await.len();
-    write_calls(&cluster, "tuesday", 201..301);
-    let (code, vouched) = import(&cluster, &["tuesday", "--anyway"]);
+    let (attempted, attempts) = mpsc::channel();
+    let url = relay(&cluster, move |request| {
+        if request.starts_with(b"POST /v1/imports/indexes") {
+            attempted.send(()).ok();
+        }
+    });
+    let mut importer = import_command(&url, cluster.dir(), &["monday"]).stdout(Stdio::null()).spawn().unwrap();
+    assert_eq!(attempts.iter().take(3).count(), 3);
+    let weight_meanwhile = total_weight(&cluster).await;
     fs::remove_file(obstacle).unwrap();
-    assert!(importer.wait().unwrap().success() && is_waiting);
-    assert!(code == 0 && vouched.contains("needs --anyway"), "{vouched}");
-    assert_eq!((rows, segments(&cluster).len()), (100, 1));
+    assert!(importer.wait().unwrap().success());
+    assert_eq!((weight_meanwhile, total_weight(&cluster).await), (0, 100));
 }
 
 #[tokio::test]
-async fn an_importer_waits_for_the_index_that_another_has_yet_to_store() {
+async fn a_false_file_keeps_no_import_out() {
     let cluster = start(&OPTIONS).await;
-    let (rival, source) = (cluster.client(), Source::new("import:rival").unwrap());
-    let segment = note_file(&rival, &source).await;
-    write_calls(&cluster, "monday", 1..101);
-    let mut command = import_command(&cluster.gateways().join(","), cluster.dir(), &["monday"]);
-    let mut importer = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut said = BufReader::new(importer.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let is_waiting = said.any(|line| line.contains("Waiting for another import"));
-    rival.store_index(&source, &segment).await.unwrap();
-    assert!(importer.wait().unwrap().success() && is_waiting);
-}
-
-#[tokio::test]
-async fn the_store_takes_only_the_segments_that_a_record_names_and_only_from_its_owner() {
-    let site = Site::start(&OPTIONS).await;
-    let (owner, source) = (site.client(Role::Writer), Source::new("file").unwrap());
-    let segment = note_file(&owner, &Source::new("file.other").unwrap()).await;
-    let status = async |client: &Client, segment: &IndexSegment| match client.store_index(&source, segment).await {
+    let client = cluster.client();
+    let source = Source::new("import:false").unwrap();
+    let status = async |root| match client.note_files(&false_file(&source, root)).await {
         Err(Error::Refused(problem)) => problem.status,
-        outcome => outcome.map(|()| 200).unwrap(),
+        outcome => outcome.map(|_| 200).unwrap(),
     };
-    assert_eq!(status(&owner, &segment).await, 409);
-    note_file(&owner, &source).await;
-    assert_eq!(status(&site.client(Role::Admin), &segment).await, 403);
-    assert_eq!(status(&owner, &IndexSegment { rows: vec![[0; 4]; 3], ..segment.clone() }).await, 409);
-    assert_eq!(status(&owner, &IndexSegment { number: 1, samples: None, ..segment.clone() }).await, 409);
-    assert!(segments(&site.cluster).is_empty());
-    assert_eq!(status(&owner, &segment).await, 200);
-    assert_eq!(owner.index_segment(&IndexSegment::name(&source, 0)).await.unwrap(), segment.encode());
+    let (leaf, leaf_object) = leaf(0).encode();
+    let (branch, branch_object) = IndexNode::Branch(vec![leaf]).encode();
+    let forged = NodeRef { first: [0, 1], ..leaf };
+    let (liar, liar_object) = IndexNode::Branch(vec![forged]).encode();
+    assert_eq!([status(None).await, status(Some(leaf)).await, status(Some(branch)).await], [422, 409, 409]);
+    client.store_index(&source, branch_object).await.unwrap();
+    assert_eq!(status(Some(branch)).await, 409);
+    for object in [leaf_object, liar_object] {
+        client.store_index(&source, object).await.unwrap();
+    }
+
+    // Whatever the gateway takes, and whether or not its ids are used, it keeps out only rows that it has.
+    let disguised = NodeRef { is_leaf: true, ..branch };
+    for (root, first) in [branch, forged, liar, disguised].into_iter().zip((1..).step_by(100)) {
+        assert_eq!(status(Some(root)).await, 200);
+        write_calls(&cluster, "calls", first..first + 100);
+        assert_imported(&cluster, &["calls"]);
+        apply(&cluster, source.as_str(), &[insert(1, 1, 1, 1)]).await;
+    }
+    assert_eq!(total_weight(&cluster).await, 400);
 }

@@ -23,6 +23,7 @@ mod inquiries;
 mod memory;
 mod models;
 mod monitoring;
+mod overlaps;
 mod pressure;
 mod reads;
 mod reasons;

@@ -104,6 +104,35 @@ async fn a_released_backup_is_restored() {
     release.assert_served(&cluster, "backed-up", &["updates-0.csv", "updates-1.csv"]).await;
 }
 
+#[tokio::test]
+async fn a_file_that_overlaps_one_of_the_releases_is_refused_and_is_compared_exactly_once_that_is_given_again() {
+    use super::overlaps::{assert_imported, assert_refused, total_weight};
+
+    let release = Release::unpack();
+    let cluster = start(&["--workers", "2", "--restore", &release.path("backup")]).await;
+    let before = total_weight(&cluster).await;
+    let plain = release.path("plain.csv");
+    let text = fs::read_to_string(&plain).unwrap();
+    let row = text.lines().nth(1_000).unwrap();
+    let time = row.rsplit(',').next().unwrap();
+    // The row is written otherwise, so that no sample of lines can have it.
+    let write =
+        |name: &str, rows: String| fs::write(cluster.dir().join(name), format!("src,dst,weight,time,cell\n{rows}"));
+    write("overlap", format!("1,2,1,{time},a\n{row},a\n")).unwrap();
+    assert_refused(&cluster, &["overlap"], "from line 3 on: 1 row may also be in plain.csv");
+    assert_refused(&cluster, &["overlap", "--same-calls"], "imported by release 0.1.0");
+    // This is also what becomes of a file whose numbers or times this release reads otherwise.
+    assert_refused(&cluster, &[&plain, "--src", "dst", "--dst", "src"], "imported by release 0.1.0");
+    write("sound", format!("3,4,1,{time},a\n")).unwrap();
+    assert_imported(&cluster, &["sound"]);
+
+    fs::write(&plain, format!("{text}5,6,1,{time}\n")).unwrap();
+    assert!(assert_imported(&cluster, &[&plain]).contains("Imported 1 rows"));
+    assert_refused(&cluster, &["overlap"], "1 row is also in plain.csv");
+    assert_imported(&cluster, &["overlap", "--same-calls"]);
+    assert_eq!(total_weight(&cluster).await, before + 3);
+}
+
 #[test]
 fn a_released_model_keeps_its_results() {
     let release = Release::unpack();

@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 use tidewater_model::{Edge, Time};
 
 use super::file::{CheckedFile, Rules, Summary};
-use super::sample::Probes;
+use super::search::Probes;
 use super::{RowsLeftOut, progress_bar};
 use crate::output::table;
 

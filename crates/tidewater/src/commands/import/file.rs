@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileSamples, FileVersion, KnownFile, Time};
+use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileVersion, KnownFile, RowClaim, SampledLine, Time};
 use tidewater_records::{CallFile, Flaw, Place, Row};
 
-use super::extremes::Extremes;
 use super::rejects::Rejects;
-use super::sample::{Findings, Probes, RowHashes, RunningHash, Sampler, Search};
+use super::row::{GoodRow, RunningHash};
+use super::search::{Findings, Probes, Sampler, Search};
 use crate::fields::{Fields, describe_row};
 
 /// How to read a file.
@@ -31,8 +31,7 @@ pub struct CheckedFile {
     rules: Rules,
     /// Its rows up to the end of each batch. The last is the whole file.
     batches: Vec<FileVersion>,
-    samples: FileSamples,
-    extremes: Extremes,
+    lines: Vec<SampledLine>,
     findings: Findings,
     summary: Summary,
     rejects: Rejects,
@@ -88,13 +87,12 @@ impl CheckedFile {
         let mut reading = Reading::begin(path, rules, progress)?;
         let mut hash = RunningHash::default();
         let mut sampler = Sampler::default();
-        let mut extremes = Extremes::default();
         let mut search = Search::new(probes);
         let mut summary = Summary::default();
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
         let mut unfinished = None;
-        while let Some(Row { place, call, is_unfinished, fingerprint, .. }) = reading.next_row()? {
+        while let Some(Row { place, call, is_unfinished, fingerprint, id }) = reading.next_row()? {
             match call {
                 _ if is_unfinished => unfinished = Some(place),
                 Err(flaw) if rules.keeps_rejects => rejects.add(path, place, &flaw, &reading.file.text())?,
@@ -103,11 +101,10 @@ impl CheckedFile {
                     bail!("{row}\nMend it, or set bad rows aside with --rejects FILE")
                 }
                 Ok(call) => {
-                    let hashes = RowHashes::of(call, fingerprint);
-                    extremes.add(hash.rows(), call, hashes.of_call());
-                    hash.add(call);
-                    sampler.add(call, hashes);
-                    search.look(&hash, call, hashes, place);
+                    let row = GoodRow { number: hash.rows(), place, call, id, text: fingerprint };
+                    hash.add(&row);
+                    sampler.add(&row);
+                    search.look(&hash, &row);
                     summary.add(call);
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
                         batches.push(hash.version());
@@ -118,14 +115,12 @@ impl CheckedFile {
         if !summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
             batches.push(hash.version());
         }
-        let (samples, findings) = (sampler.finish(), search.finish());
         Ok(Self {
             path: path.into(),
             rules: rules.clone(),
             batches,
-            samples,
-            extremes,
-            findings,
+            lines: sampler.finish(),
+            findings: search.finish(),
             summary,
             rejects,
             unfinished,
@@ -135,48 +130,50 @@ impl CheckedFile {
     /// Reads the file again, to look for more than was known at first.
     pub fn search(&mut self, probes: &Probes, progress: &ProgressBar) -> Result<()> {
         let mut search = Search::new(probes);
-        self.read_again(progress, |hash, call, hashes, place| search.look(hash, call, hashes, place), |_| Ok(()))?;
+        self.read_again(progress, |hash, row| search.look(hash, row), |_| Ok(()))?;
         self.findings = search.finish();
         Ok(())
     }
 
-    /// Delivers the calls a batch at a time, and none of a batch that is not as it was when the file was checked.
+    /// Delivers the rows a batch at a time, and none of a batch that is not as it was when the file was checked.
     /// Rows that have been appended since are left for the next import.
-    pub fn read_batches(&self, deliver: impl FnMut(&[Edge]) -> Result<()>) -> Result<()> {
-        self.read_again(&ProgressBar::hidden(), |_, _, _, _| (), deliver)
+    pub fn read_batches(&self, deliver: impl FnMut(&[GoodRow]) -> Result<()>) -> Result<()> {
+        self.read_again(&ProgressBar::hidden(), |_, _| (), deliver)
     }
 
-    /// Reads the file again, and says where the first call is that is wanted.
-    pub fn find(&self, mut is_wanted: impl FnMut(Edge) -> bool) -> Result<Option<Place>> {
+    /// Reads the file again, and says where the good row of this number is.
+    pub fn place_of(&self, number: u64) -> Result<Place> {
         let mut found = None;
-        let look = |_: &RunningHash, call, _, place| found = found.or_else(|| is_wanted(call).then_some(place));
+        let look = |_: &RunningHash, row: &GoodRow| found = found.or((row.number == number).then_some(row.place));
         self.read_again(&ProgressBar::hidden(), look, |_| Ok(()))?;
-        Ok(found)
+        found.context("the file has no such row")
     }
 
     fn read_again(
         &self,
         progress: &ProgressBar,
-        mut look: impl FnMut(&RunningHash, Edge, RowHashes, Place),
-        mut deliver: impl FnMut(&[Edge]) -> Result<()>,
+        mut look: impl FnMut(&RunningHash, &GoodRow),
+        mut deliver: impl FnMut(&[GoodRow]) -> Result<()>,
     ) -> Result<()> {
         let mut read = || {
             let mut reading = Reading::begin(&self.path, &self.rules, progress)?;
             let mut hash = RunningHash::default();
-            let mut calls = Vec::new();
+            let mut rows = Vec::new();
             for &expected in &self.batches {
                 while hash.rows() < expected.rows
                     && let Some(row) = reading.next_row()?
                 {
                     if let Ok(call) = row.call {
-                        hash.add(call);
-                        look(&hash, call, RowHashes::of(call, row.fingerprint), row.place);
-                        calls.push(call);
+                        let row =
+                            GoodRow { number: hash.rows(), place: row.place, call, id: row.id, text: row.fingerprint };
+                        hash.add(&row);
+                        look(&hash, &row);
+                        rows.push(row);
                     }
                 }
                 ensure!(hash.version() == expected, "it changed while it was being imported");
-                deliver(&calls)?;
-                calls.clear();
+                deliver(&rows)?;
+                rows.clear();
             }
             Ok(())
         };
@@ -195,11 +192,11 @@ impl CheckedFile {
     /// What its record says of its index, unless it has no rows.
     pub fn index(&self) -> Option<FileIndex> {
         let (earliest, latest) = self.summary.times?;
-        Some(FileIndex { earliest, latest, line: *self.samples.lines.smallest.first()? })
+        Some(FileIndex { earliest, latest, line: self.lines.first()?.text })
     }
 
-    pub fn extremes(&self) -> &Extremes {
-        &self.extremes
+    pub fn lines(&self) -> &[SampledLine] {
+        &self.lines
     }
 
     pub fn findings(&self) -> &Findings {
@@ -214,15 +211,17 @@ impl CheckedFile {
         &self.rejects
     }
 
-    /// What the cluster is to remember of it, if it is the first version of a file.
+    /// What the cluster is to remember of it, if it is the first version of a file and no row is claimed yet.
     pub fn describe(&self) -> KnownFile {
         let name = self.path.file_name().unwrap_or_default().to_string_lossy();
         let name = name[..name.floor_char_boundary(KnownFile::NAME_BYTES_MAX)].into();
+        let has_ids = self.lines.iter().any(|line| line.id.is_some());
         KnownFile {
             name,
             versions: Vec::from_iter(self.version()),
-            samples: Some(self.samples.clone()),
+            samples: None,
             index: self.index(),
+            claim: Some(RowClaim { has_ids, lines: self.lines.clone(), ..RowClaim::default() }),
         }
     }
 

@@ -1,235 +1,157 @@
-//! Keeping each file's index in the store, and comparing new files with those of the files whose times meet theirs.
-
-use std::collections::BTreeSet;
-use std::pin::pin;
+//! Making, storing and reading the index of a run of rows.
 
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
 use tidewater_client::{Client, Error};
-use tidewater_model::{Edge, FileIndex, FileSamples, FileVersion, IndexSegment, KnownFile, Source};
-use tokio::sync::mpsc;
-use tokio::task::{block_in_place, spawn_blocking};
+use tidewater_model::{IndexEntry, IndexNode, IndexRun, NodeRef, Source, Time};
 
-use super::extremes::{Contained, ExtremeSearch};
-use super::file::CheckedFile;
-use super::known::{Change, KnownFiles, REMEDY};
-use super::stretches::{Holder, Shared, Stretch, Stretches, Tagger, Window};
+use super::row::{GoodRow, time_of};
 
-const REQUESTS_AT_ONCE: usize = 4;
-/// They take 64 MiB.
-const STRETCHES_HELD_MAX: usize = 1 << 22;
+pub const REQUESTS_AT_ONCE: usize = 8;
 
-/// The store lacks a segment that is needed, or has one that is damaged or of another version of the file.
+/// The store lacks a part of a file's index that is needed, or has a damaged one.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "it is not known whether these calls are also in {file}, because that file's index {flaw}. Give that file to this \
-     command too, with the token that imported it, which stores its index and counts no row twice. Or give --anyway if \
-     all of these are different calls"
-)]
+#[error("the index of {file} {flaw}")]
 pub struct Unusable {
-    file: String,
-    flaw: &'static str,
-    /// Whether its importer may be about to store it.
-    pub is_due: bool,
+    pub file: Source,
+    pub flaw: &'static str,
 }
 
-/// Stores the indexes of an import's files, each once. That mends those of files that were imported before.
+impl Unusable {
+    pub fn new(file: &Source, flaw: &'static str) -> Self {
+        Self { file: file.clone(), flaw }
+    }
+}
+
+/// The entries of a run, as its rows are read.
 #[derive(Default)]
-pub struct Indexer {
-    stored: BTreeSet<FileVersion>,
+pub struct RunBuilder {
+    calls: Vec<IndexEntry>,
+    ids: Vec<IndexEntry>,
+    /// Of the rows that have those ids.
+    latest: Time,
+    has_left_out: bool,
 }
 
-impl Indexer {
-    /// Stores those of the files that are the latest version of a known one. Says whether any was still to do.
-    pub async fn store(&mut self, client: &Client, files: &[CheckedFile], known: &KnownFiles) -> Result<bool> {
-        let (before, mut due) = (self.stored.len(), known.indexed_versions());
-        due.retain(|version, _| !self.stored.contains(version));
-        let due = files.iter().filter_map(|file| Some((file, due.remove_entry(&file.version()?)?)));
-        let store = async |(file, (version, source))| store_file(client, file, source).await.map(|()| version);
-        let mut outcomes = pin!(stream::iter(due).map(store).buffer_unordered(REQUESTS_AT_ONCE));
-        while let Some(version) = outcomes.try_next().await? {
-            self.stored.insert(version);
+/// Why a row is not sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Omission {
+    SameId,
+    SameCall,
+}
+
+impl RunBuilder {
+    /// Goes on from the first `rows` of a stored run, but for what has left the window.
+    pub async fn resume(
+        client: &Client,
+        source: &Source,
+        run: IndexRun,
+        rows: u64,
+        expired: Option<Time>,
+    ) -> Result<Self> {
+        let entries = async |root: Option<NodeRef>| {
+            let wanted = |node: &NodeRef| !node.has_expired(expired);
+            let mut entries = leaves(client, source, root, &wanted).try_concat().await?;
+            entries.retain(|entry| u64::from(entry.row) < rows);
+            anyhow::Ok(entries)
+        };
+        Ok(Self {
+            calls: entries(run.calls).await?,
+            ids: entries(run.ids).await?,
+            latest: run.ids.map_or(0, |root| root.latest),
+            has_left_out: run.has_left_out,
+        })
+    }
+
+    #[inline]
+    pub fn add(&mut self, row: &GoodRow, omission: Option<Omission>) {
+        let entry = |key| IndexEntry { key, row: (row.number % IndexRun::ROWS) as u32 };
+        self.has_left_out |= omission.is_some();
+        if omission.is_none() {
+            self.calls.push(entry(row.key()));
         }
-        Ok(self.stored.len() > before)
-    }
-}
-
-async fn store_file(client: &Client, file: &CheckedFile, source: &Source) -> Result<()> {
-    let (own, (sender, mut segments)) = (file.clone(), mpsc::channel(1));
-    let deliver = move |segment| sender.blocking_send(segment).ok().context("the import has stopped");
-    let reading = spawn_blocking(move || make_segments(&own, deliver));
-    while let Some(segment) = segments.recv().await {
-        match client.store_index(source, &segment).await {
-            // The file is another token's, or has grown since. Its index is then for that importer to store.
-            Err(Error::Refused(problem)) if matches!(problem.status, 403 | 409) => return Ok(()),
-            outcome => outcome?,
+        // A record that is left out as another file's call has been applied all the same, and its id with it.
+        if let Some(id) = row.id.filter(|_| omission != Some(Omission::SameId)) {
+            self.ids.push(entry(id));
+            self.latest = self.latest.max(row.call.time);
         }
     }
-    reading.await?
-}
 
-fn make_segments(file: &CheckedFile, deliver: impl Fn(IndexSegment) -> Result<()>) -> Result<()> {
-    let mut described = file.describe();
-    described.forget_runs();
-    let (Some(version), Some(index)) = (file.version(), file.index()) else { return Ok(()) };
-    let mut segment = IndexSegment { version, number: 0, samples: described.samples, rows: Vec::new() };
-    if index.has_rows() {
-        let mut tagger = Tagger::default();
-        file.read_batches(|calls| {
-            for &call in calls {
-                if segment.rows.len() == IndexSegment::ROWS {
-                    let next = IndexSegment { version, number: segment.number + 1, samples: None, rows: Vec::new() };
-                    deliver(std::mem::replace(&mut segment, next))?;
-                }
-                segment.rows.push(tagger.tag(call));
-            }
-            Ok(())
-        })?;
+    /// The run, and the objects that must be in the store before it is claimed.
+    pub fn finish(self) -> (IndexRun, Vec<Bytes>) {
+        let mut objects = Vec::new();
+        let calls = tree(self.calls, |last| time_of(last.key), &mut objects);
+        let ids = tree(self.ids, |_| self.latest, &mut objects);
+        (IndexRun { calls, ids, has_left_out: self.has_left_out }, objects)
     }
-    deliver(segment)
 }
 
-/// The first so many segments of a known file, in order.
-fn segments<'a>(
+/// Returns the root. `latest` gives the time of the leaf that ends with an entry.
+fn tree(
+    mut entries: Vec<IndexEntry>,
+    latest: impl Fn(&IndexEntry) -> Time + Sync,
+    objects: &mut Vec<Bytes>,
+) -> Option<NodeRef> {
+    entries.par_sort_unstable();
+    let leaf = |entries: &[IndexEntry]| IndexNode::Leaf {
+        latest: latest(&entries[entries.len() - 1]),
+        entries: entries.into(),
+    };
+    let (leaves, encoded): (Vec<_>, Vec<_>) =
+        entries.par_chunks(IndexNode::ENTRIES_MAX).map(|entries| leaf(entries).encode()).unzip();
+    objects.extend(encoded);
+    if leaves.len() <= 1 {
+        return leaves.first().copied();
+    }
+    let (root, object) = IndexNode::Branch(leaves).encode();
+    objects.push(object);
+    Some(root)
+}
+
+pub async fn store(client: &Client, objects: Vec<(Source, Bytes)>) -> Result<()> {
+    let store = |(source, object)| async move { client.store_index(&source, object).await };
+    let stored = stream::iter(objects).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, store).await;
+    stored.context("the store does not take the index of the rows")
+}
+
+/// The entries of each leaf below `root` that is wanted.
+pub fn leaves<'a>(
     client: &'a Client,
-    known: &'a KnownFiles,
-    (source, file): (&'a Source, &'a KnownFile),
-    count: u64,
-) -> impl Stream<Item = Result<IndexSegment>> {
-    let unusable = move |flaw| Unusable { file: known.describe(source), flaw, is_due: known.is_unfinished(source) };
-    let fetch = move |number| async move {
-        let object = match client.index_segment(&IndexSegment::name(source, number)).await {
-            Err(Error::Refused(problem)) if problem.status == 404 => bail!(unusable("is not in the store")),
-            outcome => outcome.with_context(|| {
-                format!(
-                    "cannot read the index of {}. Try again once the store is back, or give --anyway if all of these \
-                     are different calls",
-                    known.describe(source)
-                )
-            })?,
-        };
-        match IndexSegment::decode(&object) {
-            Ok(segment) if segment.number == number && segment.belongs_to(file) => Ok(segment),
-            Ok(_) => bail!(unusable("is not that of its latest version")),
-            Err(_) => bail!(unusable("is damaged")),
-        }
-    };
-    stream::iter(0..count).map(fetch).buffered(REQUESTS_AT_ONCE)
-}
-
-/// The samples that the leader has forgotten, of those files which may share rows with a new one.
-pub async fn recall_samples(
-    client: &Client,
-    files: &[CheckedFile],
-    known: &KnownFiles,
-) -> Result<Vec<(Source, Option<FileSamples>)>> {
-    let new = Vec::from_iter(files.iter().filter(|file| known.lacks(file)));
-    let may_share = |old: &KnownFile, new: &CheckedFile| {
-        let is_continued = old.versions.last().is_some_and(|version| new.findings().begins_with(version));
-        let meets = |(old, own): (FileIndex, _)| old.meets(own) || new.findings().has_row(old.line);
-        !is_continued && old.index.zip(new.index()).is_some_and(meets)
-    };
-    let wanted = known.by_source().filter(|(_, old)| old.samples.is_none() && new.iter().any(|it| may_share(old, it)));
-    let recall = async |old: (&Source, &KnownFile)| {
-        let first = pin!(segments(client, known, old, 1)).try_next().await?;
-        Ok((old.0.clone(), first.and_then(|segment| segment.samples)))
-    };
-    stream::iter(wanted).map(recall).buffered(REQUESTS_AT_ONCE).try_collect().await
-}
-
-/// A file of this import that has rows which the cluster has not been told of.
-struct NewFile<'a> {
     source: &'a Source,
-    file: &'a CheckedFile,
-    index: FileIndex,
-    known_rows: u64,
-}
-
-impl NewFile<'_> {
-    fn holder(&self, file: usize, stretch: Stretch) -> Holder {
-        Holder { file, is_new: stretch.first_row >= self.known_rows, keeps_out: self.index.has_rows() }
-    }
-
-    /// The file and the line of a call that it is known to have.
-    fn locate(&self, is_wanted: impl FnMut(Edge) -> bool) -> Result<String> {
-        let place = self.file.find(is_wanted)?.expect("the file has been found to be the same again");
-        Ok(format!("{}: {place}", self.file.path().display()))
-    }
-}
-
-/// Refuses `changes` if the rows that they add have a stretch of another file, or that has their earliest or latest
-/// calls, whether it is known or among them.
-pub async fn ensure_none_shared(
-    client: &Client,
-    files: &[CheckedFile],
-    known: &KnownFiles,
-    changes: &[Change],
-) -> Result<()> {
-    let mut new = Vec::<NewFile<'_>>::new();
-    for file in files {
-        let change = changes.iter().find(|(_, change)| change.versions.last().copied() == file.version());
-        if let Some(((source, _), index)) = change.zip(file.index())
-            && new.iter().all(|earlier| earlier.source != source)
-        {
-            new.push(NewFile { source, file, index, known_rows: known.rows_of(source) });
+    root: Option<NodeRef>,
+    is_wanted: &'a (impl Fn(&NodeRef) -> bool + Sync),
+) -> impl Stream<Item = Result<Vec<IndexEntry>>> {
+    let read = move |node: NodeRef| async move {
+        match IndexNode::decode(&fetch(client, source, &node.name(source)).await?) {
+            Ok((found, content)) if found.name(source) == node.name(source) => Ok(content),
+            _ => bail!(Unusable::new(source, "is damaged")),
         }
-    }
-    // A file that has grown has all of its earlier rows, so its own index is not needed.
-    let old = Vec::from_iter(known.by_source().filter(|(source, old)| {
-        old.index.is_some_and(|index| index.has_rows() && new.iter().any(|it| it.index.meets(index)))
-            && new.iter().all(|it| it.source != *source)
-    }));
-    let meets_another = |own: &NewFile<'_>| {
-        let others = new.iter().filter(|it| it.source != own.source).map(|it| it.index);
-        let mut others = others.chain(old.iter().filter_map(|(_, old)| old.index));
-        others.any(|other| other.meets(own.index) && (other.has_rows() || own.index.has_rows()))
     };
+    let list = move |root: NodeRef| async move {
+        let mut leaves = vec![root];
+        if !root.is_leaf
+            && let IndexNode::Branch(below) = read(root).await?
+        {
+            leaves = below;
+        }
+        anyhow::Ok(stream::iter(leaves.into_iter().filter(is_wanted).map(Ok)))
+    };
+    let entries = move |leaf| async move {
+        match read(leaf).await? {
+            IndexNode::Leaf { entries, .. } => Ok(entries),
+            // Only a false claim calls a branch a leaf, and that must keep no other file out.
+            IndexNode::Branch(_) => Ok(Vec::new()),
+        }
+    };
+    stream::iter(root.filter(is_wanted)).then(list).try_flatten().map_ok(entries).try_buffered(REQUESTS_AT_ONCE)
+}
 
-    let (mut stretches, mut extremes, mut contained) =
-        (Stretches::holding(STRETCHES_HELD_MAX), ExtremeSearch::default(), None);
-    (old.len()..).zip(&new).for_each(|(number, own)| extremes.want(number, own.file.extremes(), own.known_rows));
-    for (file, &known_file) in old.iter().enumerate() {
-        let (holder, mut window) = (Holder { file, is_new: false, keeps_out: true }, Window::default());
-        let mut segments = pin!(segments(client, known, known_file, IndexSegment::count(known_file.1)));
-        while let Some(segment) = segments.try_next().await? {
-            let mut found =
-                segment.rows.into_iter().inspect(|&tag| extremes.look(tag)).filter_map(|tag| window.add(tag));
-            block_in_place(|| found.try_for_each(|stretch| stretches.add(stretch, holder)))?;
-        }
-        contained = contained.or(extremes.end_file(file).zip(Some(file)));
+/// One object of the index of the file that `source` stands for.
+pub async fn fetch(client: &Client, source: &Source, name: &str) -> Result<Bytes> {
+    match client.index_segment(name).await {
+        Err(Error::Refused(problem)) if problem.status == 404 => bail!(Unusable::new(source, "is not in the store")),
+        outcome => outcome.context("cannot read the index of an earlier file; try again once the store is back"),
     }
-    block_in_place(|| {
-        for (number, own) in (old.len()..).zip(&new).filter(|(_, own)| meets_another(own)) {
-            let (mut tagger, mut window) = (Tagger::default(), Window::default());
-            own.file.read_batches(|calls| {
-                let tags = calls.iter().map(|&call| tagger.tag(call));
-                let mut found = tags.inspect(|&tag| extremes.look(tag)).filter_map(|tag| window.add(tag));
-                found.try_for_each(|stretch| stretches.add(stretch, own.holder(number, stretch)))
-            })?;
-            contained = contained.or(extremes.end_file(number).filter(|_| own.index.has_rows()).zip(Some(number)));
-        }
-        let describe = |other: usize| match old.get(other) {
-            Some((source, _)) => known.describe(source),
-            None => new[other - old.len()].file.path().display().to_string(),
-        };
-        if let Some(Shared { hash, file, other }) = stretches.find_shared()? {
-            let (own, mut tagger, mut window) = (&new[file - old.len()], Tagger::default(), Window::default());
-            let is_shared = |stretch: Stretch| stretch.hash == hash && own.holder(file, stretch).is_new;
-            bail!(
-                "{}: this row and those just before it are also in {}, in the same order and with the same times, so \
-                 those calls would count twice. {REMEDY}",
-                own.locate(|call| window.add(tagger.tag(call)).is_some_and(is_shared))?,
-                describe(other)
-            );
-        }
-        let Some((Contained { file, is_latest, row }, other)) = contained else { return Ok(()) };
-        let mut rows = 0..;
-        bail!(
-            "{}: this row and the file's other {} calls are also in {}. The two exports seem to overlap in time, so \
-             those calls would count twice. {REMEDY}",
-            new[file - old.len()].locate(|_| rows.next() == Some(row))?,
-            if is_latest { "latest" } else { "earliest" },
-            describe(other)
-        )
-    })
 }

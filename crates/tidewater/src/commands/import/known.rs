@@ -1,214 +1,206 @@
-//! Which rows of which files the cluster lacks, given the files that it has had.
+//! The files that the cluster has had, and which of their sources each file of an import belongs to.
 //!
 //! A file's source is named after its first version. A later version continues that source only if it begins with all
-//! of the latest one. A file that shares many rows with a known one in any other way is refused, since nothing says
-//! which of its rows are new.
+//! of the latest one. Any other is a new file, whose rows are compared with those of the rest.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, ensure};
 use indicatif::HumanCount;
-use tidewater_client::SourceStatus;
-use tidewater_model::{FileSamples, FileVersion, KnownFile, Source, Time};
+use tidewater_client::{Client, SourceStatus};
+use tidewater_model::{FileVersion, IndexRun, KnownFile, Position, RowClaim, Source};
 
 use super::file::CheckedFile;
 
-pub const SOURCE_PREFIX: &str = "import:";
-pub const REMEDY: &str = "Import a file of only its new rows, or give --anyway if all of them are different calls";
-
-/// Rows that are to be sent. Each has its number in the file for its `seq`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Part {
-    /// An index into the import's files.
-    pub file: usize,
-    pub source: Source,
-    pub rows: Range<u64>,
-}
-
-/// What the cluster is to remember of a source from now on.
-pub type Change = (Source, KnownFile);
-
 #[derive(Clone, Default)]
-pub struct KnownFiles(BTreeMap<Source, Entry>);
-
-#[derive(Clone)]
-struct Entry {
-    file: KnownFile,
-    /// How many of its first rows need not be sent.
-    applied: u64,
+pub struct KnownFiles {
+    /// The position that they are as of.
+    pub position: Position,
+    pub entries: BTreeMap<Source, Entry>,
 }
 
-impl KnownFiles {
-    pub fn of(sources: Vec<SourceStatus>) -> Self {
-        let entries = sources.into_iter().filter_map(|SourceStatus { source, file, lowest_open, .. }| {
-            Some((source, Entry { file: file?, applied: lowest_open.unwrap_or(u64::MAX) }))
-        });
-        Self(entries.collect())
-    }
+/// A file, and how far its import has come.
+#[derive(Clone)]
+pub struct Entry {
+    pub file: KnownFile,
+    /// How many of its first rows are applied, or were left out.
+    pub applied: u64,
+    /// Whether later ones are too, which happens only if an operator has skipped a record or closed some ids.
+    pub has_gaps: bool,
+}
 
-    /// Takes the files that have no call after `time` to have no index.
-    pub fn forget_indexes_until(&mut self, time: Time) {
-        self.0.values_mut().for_each(|entry| _ = entry.file.index.take_if(|index| index.latest <= time));
-    }
-
-    pub fn files(&self) -> impl Iterator<Item = &KnownFile> {
-        self.0.values().map(|entry| &entry.file)
-    }
-
-    pub fn by_source(&self) -> impl Iterator<Item = (&Source, &KnownFile)> {
-        self.0.iter().map(|(source, entry)| (source, &entry.file))
-    }
-
-    /// The latest version of each file that is to have an index.
-    pub fn indexed_versions(&self) -> BTreeMap<FileVersion, &Source> {
-        let indexed = self.by_source().filter(|(_, file)| file.index.is_some());
-        indexed.filter_map(|(source, file)| Some((*file.versions.last()?, source))).collect()
-    }
-
-    /// How many rows a source's file has, or 0 if it has none yet.
-    pub fn rows_of(&self, source: &Source) -> u64 {
-        self.0.get(source).and_then(|entry| entry.file.versions.last()).map_or(0, |version| version.rows)
-    }
-
-    pub fn is_unfinished(&self, source: &Source) -> bool {
-        self.0[source].applied < self.rows_of(source)
-    }
-
-    pub fn describe(&self, source: &Source) -> String {
-        self.0[source].describe()
-    }
-
-    pub fn recall(&mut self, samples: Vec<(Source, Option<FileSamples>)>) {
-        for (source, samples) in samples {
-            self.0.entry(source).and_modify(|entry| entry.file.samples = samples);
-        }
-    }
-
-    /// Whether the file has rows, and is no version of a known one.
-    pub fn lacks(&self, file: &CheckedFile) -> bool {
-        file.version().is_some_and(|version| self.source_with(version).is_none())
-    }
-
-    pub fn update(&mut self, changes: &[Change]) {
-        for (source, file) in changes {
-            let applied = self.0.get(source).map_or(0, |entry| entry.applied);
-            self.0.insert(source.clone(), Entry { file: file.clone(), applied });
-        }
-    }
-
-    /// The files with a version that `earlier` does not have.
-    pub fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = &'a KnownFile> {
-        let changed = self.0.iter().filter(|(source, entry)| {
-            earlier.0.get(source).is_none_or(|earlier| earlier.file.versions != entry.file.versions)
-        });
-        changed.map(|(_, entry)| &entry.file)
-    }
-
-    pub fn has_same_versions(&self, other: &Self) -> bool {
-        self.0.len() == other.0.len() && self.changed_since(other).next().is_none()
-    }
-
-    /// The rows to send, and what the cluster must be told first. Each file is compared with those before it too.
-    pub fn plan(&self, files: &[CheckedFile], may_overlap: bool) -> Result<(Vec<Part>, Vec<Change>)> {
-        let mut planned = self.clone();
-        let mut parts = Vec::new();
-        let mut changes = BTreeMap::new();
-        for (index, file) in files.iter().enumerate() {
-            let Some(version) = file.version() else { continue };
-            let source = match planned.source_with(version) {
-                Some(source) => source.clone(),
-                None => {
-                    let change = planned.admit(file, version, may_overlap);
-                    let (source, known) = change.with_context(|| file.path().display().to_string())?;
-                    planned.update(&[(source.clone(), known.clone())]);
-                    changes.insert(source.clone(), known);
-                    source
-                }
-            };
-            let entry = planned.0.get_mut(&source).expect("it was known, or has just been added");
-            if entry.applied < version.rows {
-                parts.push(Part { file: index, source, rows: entry.applied..version.rows });
-                entry.applied = version.rows;
-            }
-        }
-        // The cluster would forget the others' at once.
-        changes.values_mut().rev().skip(KnownFile::WITH_RUNS_MAX).for_each(KnownFile::forget_runs);
-        Ok((parts, changes.into_iter().collect()))
-    }
-
-    fn source_with(&self, version: FileVersion) -> Option<&Source> {
-        self.0.iter().find(|(_, entry)| entry.file.versions.contains(&version)).map(|(source, _)| source)
-    }
-
-    /// Takes a new version as the growth of a known file, or as a new file, unless it overlaps another.
-    fn admit(&self, file: &CheckedFile, version: FileVersion, may_overlap: bool) -> Result<Change> {
-        let findings = file.findings();
-        let beginnings = self.0.iter().filter_map(|(source, entry)| {
-            let longest = entry.file.versions.iter().rfind(|version| findings.begins_with(version))?;
-            Some((longest.rows, entry.file.versions.last() == Some(longest), source))
-        });
-        let (known_rows, continued) = match beginnings.max() {
-            Some((rows, true, source)) => (rows, Some(source)),
-            Some((rows, false, source)) if !may_overlap => bail!(
-                "its first {} rows are those of {}, but it does not go on as that did, so some calls would count \
-                 twice. {REMEDY}",
-                HumanCount(rows),
-                self.0[source].describe()
-            ),
-            _ => (0, None),
-        };
-        // A file may repeat its own rows, whether or not it was imported while it grew.
-        for (_, other) in self.0.iter().filter(|(source, _)| !may_overlap && Some(*source) != continued) {
-            let samples = other.file.samples.as_ref();
-            if let Some(place) = samples.and_then(|samples| findings.wide_overlap(known_rows..version.rows, samples)) {
-                bail!(
-                    "{place}: this row and many others are also in {}. The file may be an edited or reordered copy, or \
-                     one read with other options, so those calls would count twice. {REMEDY}",
-                    other.describe()
-                );
-            }
-            if let Some(place) = samples.and_then(|samples| findings.seam(known_rows..version.rows, samples)) {
-                bail!(
-                    "{place}: this row is also at one end of {}. The two exports seem to overlap there, so those calls \
-                     would count twice. {REMEDY}",
-                    other.describe()
-                );
-            }
-            if let Some(place) = samples.and_then(|samples| findings.shared_run(known_rows..version.rows, samples)) {
-                bail!(
-                    "{place}: this row and those just before it are also in {}, in the same order and with the same \
-                     times, so those calls would count twice. {REMEDY}",
-                    other.describe()
-                );
-            }
-        }
-        let mut known = file.describe();
-        let Some(source) = continued else {
-            let [high, low] = version.hash;
-            return Ok((Source::new(format!("{SOURCE_PREFIX}{high:016x}{low:016x}"))?, known));
-        };
-        known.versions.splice(..0, self.0[source].file.versions.iter().copied());
-        if known.versions.len() > KnownFile::VERSIONS_MAX {
-            // The first stays, since a file that is just that version again would be given the same source's name.
-            known.versions.remove(1);
-        }
-        Ok((source.clone(), known))
-    }
+/// A file of this import, with its source.
+#[derive(Clone)]
+pub struct Target {
+    pub file: CheckedFile,
+    pub source: Source,
+    /// As the cluster has it, but with this file among its versions.
+    pub entry: Entry,
 }
 
 impl Entry {
-    fn describe(&self) -> String {
+    /// How many of its first rows may be sent.
+    pub fn claimed(&self) -> u64 {
+        self.file.claim.as_ref().map_or(self.file.rows(), |claim| claim.rows)
+    }
+
+    pub fn seq_offset(&self) -> u64 {
+        self.file.claim.as_ref().map_or(0, |claim| claim.seq_offset)
+    }
+
+    pub fn has_ids(&self) -> bool {
+        self.file.claim.as_ref().is_some_and(|claim| claim.has_ids)
+    }
+
+    /// Whether a claimed row from this one on may have been left out.
+    pub fn may_have_left_out_from(&self, row: u64) -> bool {
+        self.file.claim.as_ref().is_some_and(|claim| claim.has_surplus)
+            || self.file.runs().iter().skip((row / IndexRun::ROWS) as usize).any(|run| run.has_left_out)
+    }
+
+    /// Whether the file stands for the same rows as this one, with the same index. Samples are forgotten in time.
+    pub fn is_alike(&self, other: &KnownFile) -> bool {
+        let outline = |file: &KnownFile| (file.index, file.claim.as_ref().map(|claim| (claim.rows, claim.seq_offset)));
+        self.file.versions == other.versions
+            && outline(&self.file) == outline(other)
+            && self.file.runs() == other.runs()
+    }
+
+    pub fn describe(&self) -> String {
         let name = self.file.name.escape_debug();
-        let rows = self.file.versions.last().map_or(0, |version| version.rows);
-        if self.applied < rows {
-            format!(
-                "{name}, of whose {} rows the first {} were imported before",
-                HumanCount(rows),
-                HumanCount(self.applied)
-            )
+        let rows = HumanCount(self.file.rows());
+        if self.applied < self.file.rows() {
+            format!("{name}, of whose {rows} rows the first {} were imported before", HumanCount(self.applied))
         } else {
-            format!("{name} ({} rows), which was imported before or comes earlier in this import", HumanCount(rows))
+            format!("{name} ({rows} rows), which was imported before")
         }
     }
+}
+
+impl Target {
+    pub fn rows(&self) -> u64 {
+        self.file.summary().rows
+    }
+
+    pub fn has_unclaimed_rows(&self) -> bool {
+        self.entry.claimed() < self.rows()
+    }
+
+    /// Whether this file and another could have the same record, so that their imports must not go on side by side.
+    pub fn meets(&self, other: &Entry) -> bool {
+        let other_lines = other.file.claim.iter().flat_map(|claim| &claim.lines);
+        self.entry.file.index.zip(other.file.index).is_some_and(|(own, other)| own.meets(other))
+            || (self.entry.has_ids() && other.has_ids())
+            || other_lines.into_iter().any(|line| self.file.lines().iter().any(|own| own.text == line.text))
+    }
+}
+
+impl KnownFiles {
+    pub async fn read(client: &Client, min_cutoff: Position) -> Result<Self> {
+        Self::read_under(client, Source::new(KnownFile::SOURCE_PREFIX)?, min_cutoff).await
+    }
+
+    /// Those whose sources begin with `prefix`.
+    pub async fn read_under(client: &Client, prefix: Source, min_cutoff: Position) -> Result<Self> {
+        let (position, sources) = client.sources_as_of(Some(prefix), min_cutoff).await?;
+        let entries = sources.into_iter().filter_map(|SourceStatus { source, file, lowest_open, gaps, .. }| {
+            let mut entry = Entry { file: file?, applied: 0, has_gaps: gaps > 0 };
+            entry.applied = lowest_open.unwrap_or(u64::MAX).saturating_sub(entry.seq_offset()).min(entry.claimed());
+            Some((source, entry))
+        });
+        Ok(Self { position, entries: entries.collect() })
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &KnownFile> {
+        self.entries.values().map(|entry| &entry.file)
+    }
+
+    /// Whether the file has rows that nobody has claimed for it.
+    pub fn lacks(&self, file: &CheckedFile) -> bool {
+        let is_claimed = |version: FileVersion| {
+            self.entries.values().any(|entry| entry.file.versions.contains(&version) && entry.claimed() >= version.rows)
+        };
+        !file.version().is_none_or(is_claimed)
+    }
+
+    /// The files that `earlier` does not have, or has with other rows.
+    pub fn changed_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = (&'a Source, &'a Entry)> {
+        let has_changed =
+            |source, entry: &Entry| earlier.entries.get(source).is_none_or(|old| !old.is_alike(&entry.file));
+        self.entries.iter().filter(move |(source, entry)| has_changed(*source, entry))
+    }
+
+    /// Gives each file with rows its source. Of several versions of one file, only the longest becomes a target.
+    pub fn assign(&self, files: &[CheckedFile]) -> Result<Vec<Target>> {
+        let mut entries = self.entries.clone();
+        let mut sources = BTreeMap::new();
+        for (source, entry) in &entries {
+            sources.extend(entry.file.versions.iter().map(|&version| (version, source.clone())));
+        }
+        let mut longest = Vec::<(Source, &CheckedFile)>::new();
+        for file in files {
+            let Some(version) = file.version() else { continue };
+            let rows_max = RowClaim::RUNS_MAX as u64 * IndexRun::ROWS;
+            ensure!(
+                version.rows <= rows_max,
+                "{}: split it into files of {} rows",
+                file.path().display(),
+                HumanCount(rows_max)
+            );
+            let source = match sources.get(&version) {
+                Some(source) => source.clone(),
+                None => add_version(&mut entries, &sources, file, version)?,
+            };
+            sources.insert(version, source.clone());
+            match longest.iter_mut().find(|(earlier, _)| *earlier == source) {
+                Some((_, earlier)) if earlier.summary().rows < version.rows => *earlier = file,
+                Some(_) => {}
+                None => longest.push((source, file)),
+            }
+        }
+        let target = |(source, file): (Source, &CheckedFile)| {
+            let mut entry = entries[&source].clone();
+            // An index that was made from a shorter version has narrower times.
+            if let Some((index, own)) = entry.file.index.as_mut().zip(file.index()) {
+                index.earliest = index.earliest.min(own.earliest);
+                index.latest = index.latest.max(own.latest);
+            }
+            Target { file: file.clone(), source, entry }
+        };
+        Ok(longest.into_iter().map(target).collect())
+    }
+}
+
+/// Takes a new version as the growth of a known file, or else as a new file.
+fn add_version(
+    entries: &mut BTreeMap<Source, Entry>,
+    sources: &BTreeMap<FileVersion, Source>,
+    file: &CheckedFile,
+    version: FileVersion,
+) -> Result<Source> {
+    let mut described = file.describe();
+    let continued = file.findings().versions.iter().rev().find_map(|beginning| {
+        sources.get(beginning).filter(|source| entries[*source].file.versions.last() == Some(beginning))
+    });
+    let Some(source) = continued else {
+        let [high, low] = version.hash;
+        let source = Source::new(format!("{}{high:016x}{low:016x}", KnownFile::SOURCE_PREFIX))?;
+        ensure!(
+            !entries.contains_key(&source),
+            "{}: its source, {source}, stands for another file",
+            file.path().display()
+        );
+        entries.insert(source.clone(), Entry { file: described, applied: 0, has_gaps: false });
+        return Ok(source);
+    };
+    let entry = entries.get_mut(source).expect("every version is of an entry");
+    described.versions.splice(..0, entry.file.versions.iter().copied());
+    if described.versions.len() > KnownFile::VERSIONS_MAX {
+        // The first stays, since a file that is just that version again would be given the same source's name.
+        described.versions.remove(1);
+    }
+    let earlier = entry.file.claim.clone().unwrap_or(RowClaim { rows: entry.claimed(), ..RowClaim::default() });
+    described.claim = Some(RowClaim { lines: file.lines().into(), ..earlier });
+    entry.file = described;
+    Ok(source.clone())
 }

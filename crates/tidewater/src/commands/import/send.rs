@@ -1,95 +1,129 @@
-//! Sending the rows that the cluster lacks, in order, as one declared import.
+//! Sending rows that have been claimed, in order, as one declared import.
 
 use std::pin::pin;
 
 use anyhow::{Context, Result};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use indicatif::ProgressBar;
-use itertools::Itertools;
+use futures::{Stream, StreamExt, stream};
 use tidewater_client::{CHUNK_ROWS_MAX, Client, Error, Importer};
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Change, Edge, Import, Position, Source};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
-use super::file::CheckedFile;
-use super::known::Part;
+use super::known::Target;
 use super::progress_bar;
 
 const UPLOADS_AT_ONCE: usize = 6;
+const STOPPED: &str = "the import has stopped";
 
 /// Some consecutive rows of a file.
 pub struct Block {
     pub source: Source,
-    pub first_row: u64,
+    pub first_seq: u64,
     pub calls: Vec<Edge>,
 }
 
-/// Returns the position by which all rows are durable, or 0 if there are none.
-pub async fn send(client: &Client, files: &[CheckedFile], parts: &[Part], bulk: bool) -> Result<Position> {
-    let rows = parts.iter().map(|part| part.rows.end - part.rows.start).sum();
-    let sources = parts.iter().map(|part| part.source.clone()).unique().collect();
-    let latest = parts.iter().filter_map(|part| files[part.file].summary().times).map(|(_, latest)| latest).max();
+impl Block {
+    fn split(self, rows_max: usize) -> impl Iterator<Item = Self> {
+        (0..self.calls.len()).step_by(rows_max).map(move |start| Self {
+            source: self.source.clone(),
+            first_seq: self.first_seq + start as u64,
+            calls: self.calls[start..self.calls.len().min(start + rows_max)].into(),
+        })
+    }
+}
+
+/// Takes the rows that are to be sent.
+pub struct Outbox {
+    blocks: mpsc::Sender<Vec<Block>>,
+    rows_given: u64,
+    rows_durable: watch::Receiver<u64>,
+}
+
+impl Outbox {
+    pub async fn send(&mut self, blocks: Vec<Block>) -> Result<()> {
+        self.rows_given += blocks.iter().map(|block| block.calls.len() as u64).sum::<u64>();
+        self.blocks.send(blocks).await.ok().context(STOPPED)
+    }
+
+    /// Waits until all that it was given is durable.
+    pub async fn drain(&mut self) -> Result<()> {
+        self.rows_durable.wait_for(|&rows| rows == self.rows_given).await.map(drop).context(STOPPED)
+    }
+}
+
+/// Sends what `fill` gives its outbox, which is about so many `rows` of the targets. Returns the position by which they
+/// are durable, or 0 if there are none.
+pub async fn send(
+    client: &Client,
+    targets: &[Target],
+    rows: u64,
+    bulk: bool,
+    fill: impl AsyncFnOnce(Outbox) -> Result<()>,
+) -> Result<Position> {
+    let sources = targets.iter().map(|target| target.source.clone()).collect();
+    let latest = targets.iter().filter_map(|target| target.file.summary().times).map(|(_, latest)| latest).max();
     let importer = Importer::new(client, Import { sources, rows, latest });
     let progress = progress_bar(rows, "Importing {wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
-    let sent = if bulk {
-        send_chunks(client, &importer, blocks(files, parts, CHUNK_ROWS_MAX), &progress).await
-    } else {
-        send_batches(&importer, blocks(files, parts, BATCH_UPDATES_MAX), &progress).await
+    let (sender, mut receiver) = mpsc::channel(1);
+    let (durable, rows_durable) = watch::channel(0);
+    let blocks = stream::poll_fn(move |context| receiver.poll_recv(context)).flat_map(stream::iter);
+    let note_durable = move |rows: u64| {
+        progress.inc(rows);
+        durable.send_modify(|total| *total += rows);
     };
+    let sending = async {
+        if bulk {
+            send_chunks(client, &importer, blocks, note_durable).await
+        } else {
+            send_batches(&importer, blocks, note_durable).await
+        }
+    };
+    // Rows that are claimed are sent even if the rest cannot be, so that no other importer has to wait for them.
+    let (sent, filled) = tokio::join!(sending, fill(Outbox { blocks: sender, rows_given: 0, rows_durable }));
     // The rows are durable or not whatever becomes of this. Without it, the cluster waits for a timeout.
     if let Err(error) = importer.end().await {
         tracing::debug!("could not end the import: {error}");
     }
-    sent
+    sent.and_then(|position| filled.map(|()| position))
 }
 
-/// Delivers a part in blocks of up to `rows_max`, which is at least a batch.
-pub fn read_part(
-    file: &CheckedFile,
-    part: &Part,
-    rows_max: usize,
-    mut deliver: impl FnMut(Block) -> Result<()>,
-) -> Result<()> {
-    let mut first_row = part.rows.start;
-    let mut deliver = |calls: Vec<Edge>| {
-        let block = Block { source: part.source.clone(), first_row, calls };
-        first_row += block.calls.len() as u64;
-        if block.calls.is_empty() { Ok(()) } else { deliver(block) }
-    };
-    let mut to_skip = part.rows.start;
-    let mut block = Vec::new();
-    file.read_batches(|batch| {
-        let skipped = to_skip.min(batch.len() as u64);
-        to_skip -= skipped;
-        block.extend(&batch[skipped as usize..]);
-        if block.len() + BATCH_UPDATES_MAX > rows_max { deliver(std::mem::take(&mut block)) } else { Ok(()) }
-    })?;
-    deliver(block)
-}
-
-/// The rows in order, read a little ahead on another thread.
-fn blocks(files: &[CheckedFile], parts: &[Part], rows_max: usize) -> impl Stream<Item = Result<Block>> {
-    let work = Vec::from_iter(parts.iter().map(|part| (files[part.file].clone(), part.clone())));
-    let (sender, mut receiver) = mpsc::channel(2);
-    spawn_blocking(move || {
-        let deliver = |block| sender.blocking_send(Ok(block)).ok().context("the import has stopped");
-        if let Err(error) = work.iter().try_for_each(|(file, part)| read_part(file, part, rows_max, deliver)) {
-            sender.blocking_send(Err(error)).ok();
-        }
+/// Gives the outbox those rows of a target that are claimed and not applied. None of them may have been left out.
+pub async fn resend(target: &Target, outbox: &mut Outbox) -> Result<()> {
+    let Target { file, source, entry } = target.clone();
+    let (sender, mut blocks) = mpsc::channel(1);
+    let reading = spawn_blocking(move || {
+        let mut block = Block { source, first_seq: entry.applied + entry.seq_offset(), calls: Vec::new() };
+        let deliver = |block: &mut Block| {
+            let next = Block {
+                source: block.source.clone(),
+                first_seq: block.first_seq + block.calls.len() as u64,
+                calls: Vec::new(),
+            };
+            sender.blocking_send(std::mem::replace(block, next)).ok().context(STOPPED)
+        };
+        file.read_batches(|batch| {
+            let rows = batch.iter().filter(|row| (entry.applied..entry.claimed()).contains(&row.number));
+            block.calls.extend(rows.map(|row| row.call));
+            if block.calls.len() + BATCH_UPDATES_MAX > CHUNK_ROWS_MAX { deliver(&mut block) } else { Ok(()) }
+        })?;
+        deliver(&mut block)
     });
-    stream::poll_fn(move |context| receiver.poll_recv(context))
+    while let Some(block) = blocks.recv().await {
+        outbox.send(vec![block]).await?;
+    }
+    reading.await?
 }
 
 async fn send_batches(
     importer: &Importer,
-    blocks: impl Stream<Item = Result<Block>>,
-    progress: &ProgressBar,
+    blocks: impl Stream<Item = Block>,
+    note_durable: impl Fn(u64),
 ) -> Result<Position> {
-    let mut blocks = pin!(blocks);
+    let mut blocks = pin!(blocks.flat_map(|block| stream::iter(block.split(BATCH_UPDATES_MAX))));
     let mut position = 0;
-    while let Some(block) = blocks.try_next().await? {
+    while let Some(block) = blocks.next().await {
         position = send_as_batches(importer, &block).await?;
-        progress.inc(block.calls.len() as u64);
+        note_durable(block.calls.len() as u64);
     }
     Ok(position)
 }
@@ -97,9 +131,9 @@ async fn send_batches(
 /// One batch at a time, since only an acknowledgement orders one write before the next.
 async fn send_as_batches(importer: &Importer, block: &Block) -> Result<Position, Error> {
     let mut position = 0;
-    for (calls, first_row) in block.calls.chunks(BATCH_UPDATES_MAX).zip((block.first_row..).step_by(BATCH_UPDATES_MAX))
+    for (calls, first_seq) in block.calls.chunks(BATCH_UPDATES_MAX).zip((block.first_seq..).step_by(BATCH_UPDATES_MAX))
     {
-        let batch = Batch::numbered(block.source.clone(), first_row, calls.iter().copied().map(Change::Insert));
+        let batch = Batch::numbered(block.source.clone(), first_seq, calls.iter().copied().map(Change::Insert));
         position = importer.write(&batch).await?;
     }
     Ok(position)
@@ -109,14 +143,13 @@ async fn send_as_batches(importer: &Importer, block: &Block) -> Result<Position,
 async fn send_chunks(
     client: &Client,
     importer: &Importer,
-    blocks: impl Stream<Item = Result<Block>>,
-    progress: &ProgressBar,
+    blocks: impl Stream<Item = Block>,
+    note_durable: impl Fn(u64),
 ) -> Result<Position> {
-    let uploads = blocks.map(|block| {
+    let uploads = blocks.flat_map(|block| stream::iter(block.split(CHUNK_ROWS_MAX))).map(|block| {
         let client = client.clone();
         tokio::spawn(async move {
-            let block = block?;
-            let pack = move || (BulkChunk::pack(block.source.clone(), block.first_row, &block.calls), block);
+            let pack = move || (BulkChunk::pack(block.source.clone(), block.first_seq, &block.calls), block);
             let ((chunk, object), block) = spawn_blocking(pack).await?;
             anyhow::Ok((client.store_chunk(&chunk, object).await, block))
         })
@@ -133,7 +166,7 @@ async fn send_chunks(
             }
             logged => logged?,
         };
-        progress.inc(rows);
+        note_durable(rows);
     }
     Ok(position)
 }

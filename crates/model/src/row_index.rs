@@ -1,0 +1,197 @@
+//! The index of an imported file, which has a key for every row that the file brought.
+//!
+//! A file is indexed a *run* of rows at a time. A run's entries are sorted by key and cut into leaves, and a run with
+//! several leaves has a branch that lists them. Each node is an object in the store, named by its content, and the
+//! file's [`RowClaim`](crate::RowClaim) in the log refers to the roots. So an importer reads only the leaves whose keys
+//! matter to it, and notices any that is missing or damaged.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::format::{Format, FormatError};
+use crate::hash::Digest;
+use crate::{Source, Time};
+
+const LEAF: Format = Format { name: "leaf of a file's index", tag: *b"TWil", version: 1 };
+const BRANCH: Format = Format { name: "branch of a file's index", tag: *b"TWib", version: 1 };
+
+const ENTRY_BYTES: usize = size_of::<u128>() + size_of::<u32>();
+
+/// The index of [`IndexRun::ROWS`] consecutive rows of a file, or of fewer at its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexRun {
+    /// The calls of the rows that were not left out, unless all were.
+    pub calls: Option<NodeRef>,
+    /// The ids that these rows were the first to have, if the file has ids.
+    pub ids: Option<NodeRef>,
+    /// Whether any row was left out.
+    pub has_left_out: bool,
+}
+
+impl IndexRun {
+    /// How many rows a run has.
+    pub const ROWS: u64 = 1 << 21;
+
+    /// The root of each of its trees.
+    pub fn roots(&self) -> impl Iterator<Item = &NodeRef> {
+        self.calls.iter().chain(&self.ids)
+    }
+}
+
+/// One row in an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IndexEntry {
+    /// What identifies its call, or its id.
+    pub key: u128,
+    /// Its number within its run.
+    pub row: u32,
+}
+
+/// One object of an index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IndexNode {
+    /// Entries in order, of rows that have no time after `latest`.
+    #[allow(missing_docs)]
+    Leaf { latest: Time, entries: Vec<IndexEntry> },
+    /// Leaves in order.
+    Branch(Vec<NodeRef>),
+}
+
+/// Names a node, and says enough about it for most importers to know that they need not read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRef {
+    /// Of its object.
+    pub digest: Digest,
+    /// Whether it has entries, and not other nodes.
+    pub is_leaf: bool,
+    /// The high and the low half of its least key.
+    pub first: [u64; 2],
+    /// Likewise its greatest.
+    pub last: [u64; 2],
+    /// None of its rows has a later time, so it is of no use once this has left the window.
+    pub latest: Time,
+}
+
+impl IndexNode {
+    /// The most entries that a leaf has.
+    pub const ENTRIES_MAX: usize = 1 << 15;
+    /// The most leaves that a branch has.
+    pub const LEAVES_MAX: usize = IndexRun::ROWS as usize / Self::ENTRIES_MAX;
+    /// No object is larger.
+    pub const BYTES_MAX: usize = 1 << 20;
+
+    /// Its object, and the reference to that. A node is never empty.
+    pub fn encode(&self) -> (NodeRef, Bytes) {
+        let object = match self {
+            Self::Leaf { latest, entries } => LEAF.seal(size_of::<Time>() + entries.len() * ENTRY_BYTES, |bytes| {
+                bytes.extend(latest.to_le_bytes());
+                for entry in entries {
+                    bytes.extend(entry.key.to_le_bytes());
+                    bytes.extend(entry.row.to_le_bytes());
+                }
+            }),
+            Self::Branch(leaves) => BRANCH.encode(leaves),
+        };
+        (self.reference(&object).expect("a node is not empty"), object)
+    }
+
+    /// Checks an object and reads it. The reference follows from the object alone.
+    pub fn decode(object: &[u8]) -> Result<(NodeRef, Self), FormatError> {
+        let (format, node) = if object.starts_with(&BRANCH.tag) {
+            let leaves: Vec<NodeRef> = BRANCH.decode(object)?;
+            let is_sound = leaves.len() <= Self::LEAVES_MAX && leaves.iter().all(|leaf| leaf.is_leaf);
+            (BRANCH, is_sound.then_some(Self::Branch(leaves)))
+        } else {
+            (LEAF, Self::leaf(&LEAF.open(object)?))
+        };
+        node.and_then(|node| Some((node.reference(object)?, node))).ok_or(FormatError::Malformed(format.name))
+    }
+
+    fn leaf(payload: &[u8]) -> Option<Self> {
+        let (latest, entries) = payload.split_first_chunk()?;
+        let (entries, []) = entries.as_chunks::<ENTRY_BYTES>() else { return None };
+        let entry = |&[key @ .., a, b, c, d]: &[u8; ENTRY_BYTES]| IndexEntry {
+            key: u128::from_le_bytes(key),
+            row: u32::from_le_bytes([a, b, c, d]),
+        };
+        let entries = Vec::from_iter(entries.iter().map(entry));
+        let is_sound = entries.len() <= Self::ENTRIES_MAX
+            && entries.is_sorted()
+            && entries.iter().all(|entry| u64::from(entry.row) < IndexRun::ROWS);
+        is_sound.then_some(Self::Leaf { latest: Time::from_le_bytes(*latest), entries })
+    }
+
+    fn reference(&self, object: &[u8]) -> Option<NodeRef> {
+        let halves = |entry: &IndexEntry| [(entry.key >> 64) as u64, entry.key as u64];
+        let (first, last, latest) = match self {
+            Self::Leaf { latest, entries } => (halves(entries.first()?), halves(entries.last()?), *latest),
+            Self::Branch(leaves) => {
+                (leaves.first()?.first, leaves.last()?.last, leaves.iter().map(|leaf| leaf.latest).max()?)
+            }
+        };
+        Some(NodeRef { digest: Digest::of(object), is_leaf: matches!(self, Self::Leaf { .. }), first, last, latest })
+    }
+}
+
+impl NodeRef {
+    /// From its least key to its greatest.
+    pub fn keys(&self) -> std::ops::RangeInclusive<u128> {
+        let join = |[high, low]: [u64; 2]| u128::from(high) << 64 | u128::from(low);
+        join(self.first)..=join(self.last)
+    }
+
+    /// Whether all of its calls are gone for good, given the [latest time](crate::Window::latest_expired) that is.
+    pub fn has_expired(&self, expired: Option<Time>) -> bool {
+        Some(self.latest) <= expired
+    }
+
+    /// What it is called in the [folder of indexes](crate::FileIndex::folder), as a node of this source's file.
+    pub fn name(&self, source: &Source) -> String {
+        format!("{:010}-{:.16}-{:.32}", self.latest, Digest::of(source.as_str().as_bytes()), self.digest)
+    }
+
+    /// The latest time of the node that has this name, unless no node could have it.
+    pub fn latest_in_name(name: &str) -> Option<Time> {
+        let is_hex = |part: &str, digits| part.len() == digits && part.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let [latest, source, digest] = Vec::from_iter(name.split('-'))[..] else { return None };
+        (is_hex(latest, 10) && is_hex(source, 16) && is_hex(digest, 32)).then(|| latest.parse().ok())?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn leaf(keys: &[u128]) -> IndexNode {
+        IndexNode::Leaf { latest: 9, entries: keys.iter().map(|&key| IndexEntry { key, row: 3 }).collect() }
+    }
+
+    #[test]
+    fn a_node_keeps_its_layout_and_its_name() {
+        let (reference, object) = leaf(&[5]).encode();
+        assert_eq!(*LEAF.open(&object).unwrap(), [&[9, 0, 0, 0, 5][..], &[0; 15], &[3, 0, 0, 0]].concat());
+        let name = reference.name(&Source::new("abc").unwrap());
+        assert_eq!(name, format!("0000000009-ba7816bf8f01cfea-{:.32}", Digest::of(&object)));
+        assert_eq!([&name, &format!("{name}/..")].map(|name| NodeRef::latest_in_name(name)), [Some(9), None]);
+
+        let branch = IndexNode::Branch(vec![reference, leaf(&[7, u128::MAX]).encode().0]);
+        let (reference, object) = branch.encode();
+        assert_eq!(reference.keys(), 5..=u128::MAX);
+        assert_eq!(IndexNode::decode(&object), Ok((reference, branch)));
+    }
+
+    #[test]
+    fn a_node_that_an_importer_could_not_use_is_refused() {
+        let branch = IndexNode::Branch(vec![leaf(&[1]).encode().0]).encode().0;
+        for object in [
+            leaf(&[2, 1]).encode().1,
+            leaf(&vec![1; IndexNode::ENTRIES_MAX + 1]).encode().1,
+            IndexNode::Branch(vec![branch]).encode().1,
+            BRANCH.encode(&Vec::<NodeRef>::new()),
+            LEAF.seal(0, |bytes| bytes.extend([0; 4])),
+            LEAF.seal(0, |bytes| bytes.extend([0; 25])),
+        ] {
+            assert!(IndexNode::decode(&object).is_err());
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Indexing new rows, claiming them in the log, and only then handing them on to be sent.
+//!
+//! The three go on side by side, a run of rows at a time, so an import's memory does not grow with its size. A claim
+//! has an effect only if no other has had one since the importer last read the log, so of two importers with the same
+//! row, one always learns of the other before it sends that.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use tidewater_client::{Client, ImportedFiles};
+use tidewater_model::{Edge, IndexRun, KnownFile, RowClaim, Source, Time};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use super::compare::SharedRows;
+use super::index::{self, Omission, RunBuilder};
+use super::known::{KnownFiles, Target};
+use super::send::{Block, Outbox};
+
+/// How many rows were claimed, by what is to become of them.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub sent: u64,
+    pub same_ids: u64,
+    pub same_calls: u64,
+}
+
+impl std::ops::AddAssign for Counts {
+    fn add_assign(&mut self, other: Self) {
+        self.sent += other.sent;
+        self.same_ids += other.same_ids;
+        self.same_calls += other.same_calls;
+    }
+}
+
+/// The rows of one claim: a run of one file, or those of several small files.
+#[derive(Default)]
+struct Group {
+    files: BTreeMap<Source, KnownFile>,
+    objects: Vec<(Source, Bytes)>,
+    blocks: Vec<Block>,
+    counts: Counts,
+    /// Whether it leaves out rows that an earlier file of this import may bring, and so must wait until that has.
+    waits: bool,
+}
+
+/// Claims the targets' rows and gives them to `outbox`. It stops early if another importer has got in between with a
+/// file that the rest must be compared with.
+pub async fn claim_all(
+    client: &Client,
+    known: &mut KnownFiles,
+    targets: &[Target],
+    shared: Vec<SharedRows>,
+    expired: Option<Time>,
+    counts: &mut Counts,
+    outbox: &mut Outbox,
+) -> Result<()> {
+    let (sender, mut groups) = mpsc::channel(1);
+    let mut grouper = Grouper { client: client.clone(), expired, group: Group::default(), rows: 0, sender };
+    let work = Vec::from_iter(targets.iter().cloned().zip(shared));
+    let reading = spawn_blocking(move || {
+        work.iter().enumerate().try_for_each(|(number, (target, shared))| grouper.read(target, shared, number > 0))?;
+        grouper.flush()
+    });
+    while let Some(group) = groups.recv().await {
+        index::store(client, group.objects).await?;
+        if group.waits {
+            outbox.drain().await?;
+        }
+        let Outcome { has_effect, is_overtaken } = note(client, known, group.files, targets).await?;
+        if has_effect {
+            *counts += group.counts;
+            outbox.send(group.blocks).await?;
+        }
+        if is_overtaken {
+            return Ok(());
+        }
+    }
+    reading.await?
+}
+
+pub struct Outcome {
+    pub has_effect: bool,
+    /// Whether another importer has changed a target's file, or one that meets it.
+    is_overtaken: bool,
+}
+
+/// Logs what is known of some files, and reads the list again. It tries until it has an effect or is overtaken.
+pub async fn note(
+    client: &Client,
+    known: &mut KnownFiles,
+    files: BTreeMap<Source, KnownFile>,
+    targets: &[Target],
+) -> Result<Outcome> {
+    let mut record = ImportedFiles { based_on: 0, files };
+    loop {
+        record.based_on = known.position;
+        let now = KnownFiles::read(client, client.note_files(&record).await?).await?;
+        let is_as_noted = |source: &Source| {
+            now.entries.get(source).zip(record.files.get(source)).is_some_and(|(now, own)| now.is_alike(own))
+        };
+        let has_effect = record.files.keys().all(is_as_noted);
+        let is_overtaken = now.changed_since(known).any(|(source, entry)| {
+            !(has_effect && is_as_noted(source)) && targets.iter().any(|own| own.source == *source || own.meets(entry))
+        });
+        *known = now;
+        if has_effect || is_overtaken {
+            return Ok(Outcome { has_effect, is_overtaken });
+        }
+    }
+}
+
+/// Reads the targets, on a thread of its own, and makes the groups.
+struct Grouper {
+    client: Client,
+    expired: Option<Time>,
+    group: Group,
+    /// How many the group has.
+    rows: u64,
+    sender: mpsc::Sender<Group>,
+}
+
+impl Grouper {
+    fn read(&mut self, target: &Target, shared: &SharedRows, follows_another: bool) -> Result<()> {
+        let Target { file, source, entry } = target;
+        let mut described = entry.file.clone();
+        let mut claim = described.claim.take().unwrap_or_default();
+        ensure!(
+            claim.runs.len() as u64 == entry.claimed().div_ceil(IndexRun::ROWS),
+            "{}: it goes on from {}, and only the token that imported that may continue it",
+            file.path().display(),
+            entry.file.name.escape_debug()
+        );
+        let mut builder = RunBuilder::default();
+        if let Some(&run) = claim.runs.get((claim.rows / IndexRun::ROWS) as usize) {
+            let resuming = RunBuilder::resume(&self.client, source, run, claim.rows % IndexRun::ROWS, self.expired);
+            builder = Handle::current().block_on(resuming)?;
+        }
+        let mut calls = Vec::new();
+        let mut counts = Counts::default();
+        file.read_batches(|batch| {
+            for row in batch.iter().filter(|row| row.number >= entry.claimed()) {
+                let omission = shared.omission(row.number);
+                builder.add(row, omission);
+                *match omission {
+                    None => &mut counts.sent,
+                    Some(Omission::SameId) => &mut counts.same_ids,
+                    Some(Omission::SameCall) => &mut counts.same_calls,
+                } += 1;
+                // A call from a number to itself has no effect. It uses up the row's id, so the source has no gap.
+                calls.push(if omission.is_some() { Edge { src: 0, dst: 0, ..row.call } } else { row.call });
+                let end = row.number + 1;
+                if end.is_multiple_of(IndexRun::ROWS) || end == target.rows() {
+                    let (run, objects) = std::mem::take(&mut builder).finish();
+                    let first_seq = claim.rows + claim.seq_offset;
+                    claim.runs.truncate((claim.rows / IndexRun::ROWS) as usize);
+                    claim.runs.push(run);
+                    claim.rows = end;
+                    let block = Block { source: source.clone(), first_seq, calls: std::mem::take(&mut calls) };
+                    let file = KnownFile { claim: Some(claim.clone()), ..described.clone() };
+                    self.add(file, objects, block, std::mem::take(&mut counts), follows_another)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn add(
+        &mut self,
+        file: KnownFile,
+        objects: Vec<Bytes>,
+        block: Block,
+        counts: Counts,
+        follows_another: bool,
+    ) -> Result<()> {
+        let rows = block.calls.len() as u64;
+        let waits = follows_another && counts.sent < rows;
+        if waits || self.rows + rows > IndexRun::ROWS {
+            self.flush()?;
+        }
+        self.rows += rows;
+        let group = &mut self.group;
+        group.waits |= waits;
+        group.counts += counts;
+        group.objects.extend(objects.into_iter().map(|object| (block.source.clone(), object)));
+        group.files.insert(block.source.clone(), file);
+        group.blocks.push(block);
+        if self.rows >= IndexRun::ROWS || group.files.len() == KnownFile::PER_RECORD_MAX {
+            self.flush()
+        } else {
+            Ok(())
+        }
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.rows) == 0 {
+            return Ok(());
+        }
+        self.sender.blocking_send(std::mem::take(&mut self.group)).ok().context("the import has stopped")
+    }
+}
+
+/// Makes and stores the index of a known file's claimed rows anew, and returns what is then to be known of it.
+///
+/// Only the index said which rows were left out, so the new one has them too.
+pub async fn reindex(client: &Client, known: &KnownFiles, target: &Target) -> Result<KnownFile> {
+    let entry = &known.entries[&target.source];
+    let file = target.file.clone();
+    let rows = entry.claimed();
+    let (sender, mut built) = mpsc::channel(1);
+    let reading = spawn_blocking(move || {
+        let mut builder = RunBuilder::default();
+        file.read_batches(|batch| {
+            for row in batch.iter().filter(|row| row.number < rows) {
+                builder.add(row, None);
+                if (row.number + 1).is_multiple_of(IndexRun::ROWS) || row.number + 1 == rows {
+                    sender
+                        .blocking_send(std::mem::take(&mut builder).finish())
+                        .ok()
+                        .context("the import has stopped")?;
+                }
+            }
+            Ok(())
+        })
+    });
+    let mut runs = Vec::new();
+    while let Some((run, objects)) = built.recv().await {
+        index::store(client, objects.into_iter().map(|object| (target.source.clone(), object)).collect()).await?;
+        runs.push(run);
+    }
+    reading.await??;
+    let described = target.file.describe();
+    let claim = described.claim.map(|claim| RowClaim {
+        rows,
+        seq_offset: entry.seq_offset(),
+        has_surplus: entry.may_have_left_out_from(0),
+        runs,
+        ..claim
+    });
+    Ok(KnownFile { samples: None, index: described.index, claim, ..entry.file.clone() })
+}

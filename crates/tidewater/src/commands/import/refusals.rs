@@ -1,0 +1,97 @@
+//! The reasons not to import a file without the user's word, each with its line, the other file and the remedy.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use indicatif::HumanCount;
+use itertools::Itertools;
+use tidewater_model::SampledLine;
+
+use super::compare::{Holder, Tallies};
+use super::known::{Entry, KnownFiles, Target};
+use super::released;
+
+/// How many other files a message names.
+const HOLDERS_NAMED: usize = 5;
+
+const SAME_CALLS_REMEDY: &str = "Give --same-calls to leave those rows out and import the rest, or --anyway if they are \
+    different calls that happen to be equal";
+
+/// Refuses a new row that is one of another file's sampled lines, unless the indexes will show that it is.
+pub fn ensure_read_alike(known: &KnownFiles, targets: &[Target]) -> Result<()> {
+    let mut samples = BTreeMap::<u64, Vec<(_, &Entry, Option<SampledLine>)>>::new();
+    for (source, entry) in known.entries.iter().filter(|(_, entry)| entry.claimed() > 0) {
+        let lines = entry.file.claim.iter().flat_map(|claim| &claim.lines).map(|&line| (line.text, Some(line)));
+        for (hash, line) in lines.chain(released::sampled_hashes(&entry.file).map(|hash| (hash, None))) {
+            samples.entry(hash).or_default().push((source, entry, line));
+        }
+    }
+    for target in targets {
+        let rows = target.file.findings().rows.iter().filter(|(_, row)| row.number >= target.entry.claimed());
+        for (hash, row) in rows.sorted_by_key(|(_, row)| row.number) {
+            for (_, other, line) in samples.get(hash).into_iter().flatten().filter(|it| *it.0 != target.source) {
+                let why = match line {
+                    None => released::REMEDY,
+                    Some(_) if other.file.index.is_none() => {
+                        "That file has no index. Import it again as it was, which makes one and counts no row twice. Or \
+                         give --anyway if all of these are different calls"
+                    }
+                    Some(line) if is_read_alike(*line, row.as_sampled()) => continue,
+                    Some(_) => {
+                        "It was read with other options then, so no one can tell which calls are the same. Use those \
+                         options, or give --anyway if all of these are different calls"
+                    }
+                };
+                bail!(
+                    "{}: {}: this row is also in {}. {why}",
+                    target.file.path().display(),
+                    row.place,
+                    other.describe()
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+fn is_read_alike(one: SampledLine, other: SampledLine) -> bool {
+    one.id.zip(other.id).map_or(one.call == other.call, |(one, other)| one == other)
+}
+
+pub fn ensure_no_same_calls(known: &KnownFiles, targets: &[Target], tallies: &Tallies) -> Result<()> {
+    let Some((place, shares)) = describe(known, targets, tallies, ["is also", "are also"])? else { return Ok(()) };
+    bail!("{place}: {shares}, and would count twice. {SAME_CALLS_REMEDY}")
+}
+
+pub fn ensure_none_released(known: &KnownFiles, targets: &[Target], tallies: &Tallies) -> Result<()> {
+    let Some((place, shares)) = describe(known, targets, tallies, ["may also be"; 2])? else { return Ok(()) };
+    bail!("{place}: {shares}, and would count twice. {}", released::REMEDY)
+}
+
+/// The first shared row of the first target that has any, and how many of its rows each other file has.
+fn describe(
+    known: &KnownFiles,
+    targets: &[Target],
+    tallies: &Tallies,
+    verbs: [&str; 2],
+) -> Result<Option<(String, String)>> {
+    let Some(&(number, _)) = tallies.keys().next() else { return Ok(None) };
+    let own = tallies.iter().filter(|((target, _), _)| *target == number).sorted_by_key(|(_, tally)| tally.first);
+    let own = Vec::from_iter(own);
+    let mut shares = Vec::from_iter(own.iter().take(HOLDERS_NAMED).map(|((_, holder), tally)| {
+        let other = match holder {
+            Holder::Known(source) => known.entries[source].describe(),
+            Holder::Target(other) => {
+                format!("{}, which comes earlier in this import", targets[*other].file.path().display())
+            }
+        };
+        match tally.rows {
+            1 => format!("1 row {} in {other}", verbs[0]),
+            rows => format!("{} rows {} in {other}", HumanCount(rows), verbs[1]),
+        }
+    }));
+    let more: u64 = own.iter().skip(HOLDERS_NAMED).map(|(_, tally)| tally.rows).sum();
+    shares.extend((more > 0).then(|| format!("{} more {} in other files", HumanCount(more), verbs[1])));
+    let file = &targets[number].file;
+    Ok(Some((format!("{}: from {} on", file.path().display(), file.place_of(own[0].1.first)?), shares.join("; "))))
+}

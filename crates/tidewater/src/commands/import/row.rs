@@ -1,0 +1,68 @@
+//! One good row of a file, and the hashes by which it is known.
+//!
+//! The cluster keeps these hashes for good, so the way in which they are made must never change.
+
+use tidewater_model::{Edge, FileVersion, SampledLine, Time};
+use tidewater_records::Place;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+
+const TIME_SHIFT: u32 = u128::BITS - Time::BITS;
+
+#[derive(Clone, Copy)]
+pub struct GoodRow {
+    /// How many good rows come before it.
+    pub number: u64,
+    pub place: Place,
+    pub call: Edge,
+    pub id: Option<u128>,
+    /// A hash of the row as it is written.
+    pub text: u64,
+}
+
+impl GoodRow {
+    /// The call's time, and then 96 bits of a hash of its ends, so that an index is in the order of time. It leaves the
+    /// weight out, since `--ignore-weights` does not make it another call.
+    #[inline]
+    pub fn key(&self) -> u128 {
+        let Edge { src, dst, time, .. } = self.call;
+        u128::from(time) << TIME_SHIFT | xxh3_128([src, dst].map(u64::to_le_bytes).as_flattened()) >> Time::BITS
+    }
+
+    pub fn as_sampled(&self) -> SampledLine {
+        let hash = |key: u128| xxh3_128(&key.to_le_bytes()) as u32;
+        SampledLine { text: self.text, call: hash(self.key()), id: self.id.map(hash) }
+    }
+}
+
+/// The time of the call that has this [key](GoodRow::key).
+pub fn time_of(key: u128) -> Time {
+    (key >> TIME_SHIFT) as Time
+}
+
+/// The hash of a file's calls so far, and of their ids if they have any.
+#[derive(Default)]
+pub struct RunningHash {
+    rows: u64,
+    hasher: Xxh3Default,
+}
+
+impl RunningHash {
+    #[inline]
+    pub fn add(&mut self, row: &GoodRow) {
+        let Edge { src, dst, weight, time } = row.call;
+        self.rows += 1;
+        self.hasher.update([src, dst, u64::from(weight) << 32 | u64::from(time)].map(u64::to_le_bytes).as_flattened());
+        if let Some(id) = row.id {
+            self.hasher.update(&id.to_le_bytes());
+        }
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    pub fn version(&self) -> FileVersion {
+        let hash = self.hasher.digest128();
+        FileVersion { rows: self.rows, hash: [(hash >> 64) as u64, hash as u64] }
+    }
+}

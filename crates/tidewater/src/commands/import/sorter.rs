@@ -1,0 +1,118 @@
+//! Bringing together the rows of several files that have equal keys, however many rows there are.
+
+use std::fs::File;
+use std::io::{BufReader, Read, Seek, Write};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use tidewater_model::Time;
+use tidewater_model::hash::mix;
+
+const BUCKETS: usize = 128;
+const NO_ROOM: &str = "cannot use a temporary file, which takes 32 bytes for each row that is compared; set TMPDIR";
+
+/// One row of one file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Occurrence {
+    pub key: u128,
+    pub file: u32,
+    pub row: u64,
+    /// Only where the key does not tell it, and it is needed.
+    pub time: Time,
+}
+
+impl Occurrence {
+    fn to_bytes(self) -> [[u8; 16]; 2] {
+        let rest = u128::from(self.file) << 96 | u128::from(self.time) << 64 | u128::from(self.row);
+        [self.key, rest].map(u128::to_le_bytes)
+    }
+
+    fn from_bytes(bytes: [[u8; 16]; 2]) -> Self {
+        let [key, rest] = bytes.map(u128::from_le_bytes);
+        Self { key, file: (rest >> 96) as u32, time: (rest >> 64) as Time, row: rest as u64 }
+    }
+}
+
+/// Occurrences in buckets by their keys. Only one bucket at a time need fit in memory.
+pub struct Sorter {
+    buckets: Vec<Bucket>,
+    held_max: usize,
+}
+
+#[derive(Default)]
+struct Bucket {
+    held: Vec<Occurrence>,
+    spilled: Option<File>,
+    spilled_count: usize,
+}
+
+impl Default for Sorter {
+    /// It holds 64 MiB.
+    fn default() -> Self {
+        Self::holding(1 << 21)
+    }
+}
+
+impl Sorter {
+    fn holding(held_max: usize) -> Self {
+        Self { buckets: std::iter::repeat_with(Bucket::default).take(BUCKETS).collect(), held_max: held_max / BUCKETS }
+    }
+
+    #[inline]
+    pub fn add(&mut self, occurrence: Occurrence) -> Result<()> {
+        let bucket = &mut self.buckets[mix(occurrence.key as u64 ^ (occurrence.key >> 64) as u64) as usize % BUCKETS];
+        bucket.held.push(occurrence);
+        if bucket.held.len() >= self.held_max { bucket.spill().context(NO_ROOM) } else { Ok(()) }
+    }
+
+    /// Visits the occurrences of each key that has several, in the order of their files and rows.
+    pub fn for_each_group(self, mut visit: impl FnMut(&[Occurrence])) -> Result<()> {
+        for bucket in self.buckets {
+            let mut occurrences = bucket.into_all().context(NO_ROOM)?;
+            occurrences.par_sort_unstable();
+            occurrences.chunk_by(|one, next| one.key == next.key).filter(|group| group.len() > 1).for_each(&mut visit);
+        }
+        Ok(())
+    }
+}
+
+impl Bucket {
+    fn spill(&mut self) -> std::io::Result<()> {
+        let file = self.spilled.take().map_or_else(tempfile::tempfile, Ok)?;
+        self.spilled_count += self.held.len();
+        let bytes = Vec::from_iter(self.held.drain(..).map(Occurrence::to_bytes));
+        self.spilled.insert(file).write_all(bytes.as_flattened().as_flattened())
+    }
+
+    fn into_all(mut self) -> std::io::Result<Vec<Occurrence>> {
+        if let Some(mut file) = self.spilled {
+            file.rewind()?;
+            let mut file = BufReader::with_capacity(1 << 20, file);
+            self.held.reserve_exact(self.spilled_count);
+            for _ in 0..self.spilled_count {
+                let mut bytes = [[0; 16]; 2];
+                file.read_exact(bytes.as_flattened_mut())?;
+                self.held.push(Occurrence::from_bytes(bytes));
+            }
+        }
+        Ok(self.held)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_keys_come_together_through_temporary_files() {
+        let occurrence = |key: u64, file| Occurrence { key: u128::from(key) << 70, file, row: key + 1, time: 7 };
+        let mut sorter = Sorter::holding(3 * BUCKETS);
+        for (file, keys) in [(2, 900..2_000), (1, 0..1_000)] {
+            keys.for_each(|key| sorter.add(occurrence(key, file)).unwrap());
+        }
+        let mut groups = Vec::new();
+        sorter.for_each_group(|group| groups.push(group.to_vec())).unwrap();
+        groups.sort();
+        assert_eq!(groups, Vec::from_iter((900..1_000).map(|key| vec![occurrence(key, 1), occurrence(key, 2)])));
+    }
+}
