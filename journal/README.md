@@ -40,6 +40,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |
 | [drift](drift.md) | Following communities that change, and why building under a stream is slow |
 | [files-and-imports](files-and-imports.md) | One reader of call records, knowing a file by its rows, and declaring an import |
+| [exact-imports](exact-imports.md) | A key for every row, claims in the log, and taking a silent importer's turn away |
 | [placed-imports](placed-imports.md) | Partitioning an import before it is loaded, and where to do that |
 | [planning](planning.md) | A partitioner that sends a tenth of the bytes, and building under the stream by its plan |
 | [full-size-import](full-size-import.md) | What would have stopped an import of three billion edges, where its time goes, and admitting it whole |

@@ -45,6 +45,8 @@ decimal point is refused. The first file that we tried from pandas then failed i
 
 ## Knowing a file
 
+The thresholds below were later replaced by [an exact comparison](exact-imports.md).
+
 Before, a source's name held the hash of a file's first row, so any file with another first row was a stranger. The options were these.
 
 | Option | Why not, or why |

@@ -7,11 +7,9 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 - [In the local log, one flipped bit stopped the cluster until an operator mended it, and heavier damage still can](damage-that-the-local-log-cannot-pass.md)
 - [A token that reserves ids takes one more source in each epoch](each-epoch-adds-a-source.md)
-- [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [In a Kafka that Tidewater does not run, one broker's old disk can erase the others](foreign-kafka-elects-an-old-disk.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
 - [A bulk import that was acknowledged into a copy of the store was missing when the original was back](import-lost-with-a-copy-of-the-store.md)
-- [The index of an imported file is kept after its calls have left the window](indexes-outlast-the-window.md)
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
 - [A lost write whose witness spoke late did not always halt the cluster](late-loss-halts-nothing.md)
 - [A gateway's later write hid the loss of an earlier one](later-write-hides-a-lost-one.md)
@@ -22,7 +20,6 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [With workers on two machines, a clock that is behind can stop inserts](one-of-two-clocks-stops-inserts.md)
 - [One slow link between two workers is never noticed](one-slow-link-is-kept.md)
 - [A leader that was cut off and replaced made a sound feed stop, and ask for a new source](replaced-leader-stops-a-feed.md)
-- [Rows from the middle of an imported file count twice if another has them too](rows-from-the-middle-count-twice.md)
 - [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
 - [A bit that changed in a worker's graph or values was computed with, and several bits still can be](spoilt-memory-is-computed-with.md)
 - [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
@@ -34,6 +31,9 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Mended or refuted
 
+- [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
+- [The index of an imported file is kept after its calls have left the window](indexes-outlast-the-window.md)
+- [Rows from the middle of an imported file count twice if another has them too](rows-from-the-middle-count-twice.md)
 - [With two replicas, a crossing that a read showed is neither told nor in a gap](brief-crossing-is-not-told.md)
 - [A feed seemed to exit with status 1 after a restore (refuted)](a-feed-in-a-test-died-of-a-hangup.md)
 - [A store that changed in the middle of a search could confirm an object that the cluster's store lacks](a-search-mixes-two-stores.md)

@@ -11,15 +11,22 @@ An honest file does the same if it has stray dates, and both it and its index ar
 
 ## What was tried
 
-No cure was built. Passing over a file that has sent no row would let two racing importers both in, and a false one need only send a row. Bounding an index by the rows that its source has had fails too, since a writer can close any ids, as the script does.
+At first no cure was built. Passing over a file that has sent no row would let two racing importers both in, and a false one need only send a row. Bounding an index by the rows that its source has had fails too, since a writer can close any ids, as the script does.
 A fixed quota would stop honest imports one day.
 
 The way out works: an admin takes the source over, and declares its file without an index. The script's `--control` does that, and the import then goes in. Rubbish must be deleted from the store by hand.
 
+## Fix
+
+[The index is now stored before the record](../exact-imports.md), and a gateway takes no record whose index the store lacks. Objects are named by their content, so none can be made to look damaged.
+A false file then keeps out only rows whose keys it has. Objects that no record refers to are deleted within two hours.
+
+No quota bounds an index that a record does refer to, as none bounds the log.
+
 ## Test
 
-The script, which is expected to fail.
+`indexes::a_false_file_keeps_no_import_out`, in `api`, in which the script's declaration gets 422. The sweep has a unit test in the gateway's `indexes.rs`.
 
 ## Cost
 
-None, since nothing changed. No row is lost or counted twice, `--anyway` still imports, and feeds and the API are not kept out.
+A gateway looks for each new object once. An import waits for the store, even with `--anyway`.

@@ -15,10 +15,15 @@ Importers no longer read or store the index of a file whose calls have all left 
 A collector was not built, though one is possible. Only the leader knows each file's times, and a key does not hold them. A file that grows keeps its keys, so a collector could delete the index that had just replaced an old one.
 Keys with the file's latest time in them would settle both, but growth would then leave orphans in a cluster without a window.
 
+## Fix
+
+The objects of [the exact index](../exact-imports.md) are in the order of time, and each name begins with the latest time in it. A gateway deletes those that have left the window whenever that has moved by a step.
+An hourly sweep deletes what growth has replaced, and the segments of release 0.1.0 once their files have left the window.
+
 ## Test
 
-The script, which is expected to fail. `the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_window`, in `api`, shows that deleting is safe.
+`indexes::indexes_are_deleted_once_their_calls_have_left_the_window`, in `api`, is the script, but waits for the collector. The sweep has a unit test in the gateway's `indexes.rs`.
 
 ## Cost
 
-Four bytes for each imported row, in the store and in every backup.
+Each gateway lists the indexes once for each step of the window, and once an hour. The sweep also reads one small object for each two million rows.

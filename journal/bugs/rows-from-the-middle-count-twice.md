@@ -8,6 +8,11 @@
 
 Only single rows were sampled. One equal row may be another call, so it took a quarter of the sample to refuse a file.
 
+## Fix
+
+[Every row is compared exactly](../exact-imports.md), and one shared row is a question for the user. The script became `overlaps::rows_from_the_middle_of_a_file_are_refused_however_few_or_scattered_even_after_a_restore`, in `api`.
+The rest of this page is about the guesses that came before, whose code and tests are gone.
+
 ## What was tried
 
 Four consecutive calls with the same callers, callees and times are no coincidence. The cluster now keeps up to 1,024 such runs of each file, evenly spread (`import/runs.rs`), and the importer looks for them at every row of a new file.
@@ -46,7 +51,7 @@ The store has a four-byte hash of every row, in segments of 250,000, and the fil
   (`two_growing_files_that_have_both_lost_their_index_go_in_as_the_refusal_says`).
 - **A lost index kept files out after all its calls had left the window,** though those can no longer count. Such an index is now neither read nor stored (`the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_window`).
 
-None of the three tests passed without its change. Two bugs that the index brought stay open: [a false file](false-file-keeps-imports-out.md), and [growth with age](indexes-outlast-the-window.md).
+None of the three tests passed without its change. The index brought two bugs: [a false file](false-file-keeps-imports-out.md), and [growth with age](indexes-outlast-the-window.md).
 
 ### What is left
 

@@ -88,6 +88,8 @@ class Writers:
 
     def _import(self, rng, name, file, patience):
         command = [self.run.binary, "import", file, "--url", ",".join(self.run.urls)]
+        # Random calls may be equal, and each is a call of its own.
+        command += ["--anyway"]
         command += ["--bulk"] * (rng.random() < 0.7)
         seen = {"start": time.monotonic(), "status": None, "body": None, "was_memory_full": False}
         has_ended = threading.Event()
