@@ -4,7 +4,7 @@ use tidewater_host::{LogError, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Omission, Position, Rank};
 
-use crate::{CatalogError, ControlError, Flaw, Halt, SwitchOff};
+use crate::{CatalogError, ControlError, Epoch, Flaw, Halt, SwitchOff};
 
 /// How the reason for an epoch shows that the one before it ran out of memory.
 pub(crate) const OUT_OF_MEMORY: &str = "it is out of memory";
@@ -13,9 +13,9 @@ pub(crate) const OUT_OF_MEMORY: &str = "it is out of memory";
 #[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum EpochError {
-    #[error("a message from worker {0} was lost")]
+    #[error("a message from the worker of rank {0} was lost")]
     Lost(Rank),
-    #[error("worker {0} does not answer")]
+    #[error("the worker of rank {0} does not answer")]
     Silent(Rank),
     #[error("this worker cannot reach its peers")]
     CutOff,
@@ -55,6 +55,15 @@ pub enum EpochError {
 }
 
 impl EpochError {
+    /// The message for operators, who know the workers of an epoch by name. A rank differs from one epoch to the next.
+    pub(crate) fn describe(&self, epoch: &Epoch) -> String {
+        match *self {
+            Self::Lost(peer) => format!("a message from {} was lost", epoch.members[peer].name),
+            Self::Silent(peer) => format!("{} does not answer", epoch.members[peer].name),
+            _ => self.to_string(),
+        }
+    }
+
     /// Whether another epoch would only meet the same trouble, or worse, carry on past it.
     pub(crate) fn is_fatal(&self) -> bool {
         matches!(self, Self::LogChanged(..) | Self::Unreadable(..) | Self::Trimmed(_) | Self::Program(_))
@@ -89,5 +98,18 @@ impl From<LogError> for EpochError {
             LogError::Untrustworthy(reason) => Self::LogChanged(reason, Flaw::Refuses),
             LogError::Unavailable(_) => Self::Control(error.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn operators_are_told_a_peers_name_and_not_its_rank() {
+        let mut epoch = Epoch::on_machines(["a", "b"]);
+        epoch.members[1].name = "worker-3".into();
+        assert_eq!(EpochError::Silent(1).describe(&epoch), "worker-3 does not answer");
+        assert_eq!(EpochError::Lost(1).describe(&epoch), "a message from worker-3 was lost");
     }
 }

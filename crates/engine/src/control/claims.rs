@@ -213,6 +213,7 @@ impl ControlState {
         self.cluster = Some(epoch.cluster);
         self.epochs_claimed = epoch.number;
         self.note_claim(&epoch);
+        self.add_to_history(&epoch);
         if epoch.replicas == 1
             && let Some(replica) = self.replicas.first_mut()
             && replica.dispute.take().is_some()

@@ -28,6 +28,7 @@ impl ControlState {
 
     /// A shadow's supersteps are shown to nobody. A disputed replica's count, since a gateway may not know of that yet.
     pub(super) fn complete(&mut self, epoch: u64, superstep: Superstep) {
+        self.note_ready(epoch);
         let replica = self.replicas.iter().find(|it| it.is_running(epoch) && it.declared.superstep == superstep);
         let Some(epoch) = replica.filter(|it| !it.is_shadow()).and_then(|it| it.epoch.as_ref()) else { return };
         if superstep > self.highest_completed() {

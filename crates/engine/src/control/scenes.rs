@@ -174,6 +174,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
             term: 1,
             worker_statuses: [("w".into(), WorkerStatus::Sick(Sickness::NoStore))].into(),
         },
+        ControlRecord::Dated { term: 1, event: super::EpochEvent::Claimed(1), unix_ms: 17 },
         ControlRecord::Orders(orders),
         ControlRecord::Time(TimeNote { revision: 1, time: 14, boots: vec![-15], is_of_one_machine: true }),
         ControlRecord::Retention(Retention::default().after(Duration::ZERO, 5, Duration::from_secs(60)).unwrap()),

@@ -14,6 +14,7 @@ use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
 use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
+use super::history::{EpochEvent, PastEpoch};
 use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
 use super::{
@@ -101,6 +102,8 @@ pub enum ControlRecord {
     Lost(Landmark),
     /// It has that write again.
     Found(Landmark),
+    /// When the active coordinator saw something happen to an epoch. It is for operators.
+    Dated { term: u64, event: EpochEvent, unix_ms: u64 },
 }
 
 /// Why a position may not be skipped.
@@ -234,6 +237,8 @@ pub struct ControlState {
     pub(crate) time_note: Option<TimeNote>,
     /// The workers that are not at work, or not well.
     pub worker_statuses: WorkerStatuses,
+    /// The latest epochs, oldest first.
+    pub history: Vec<PastEpoch>,
 }
 
 impl ControlRecord {
@@ -331,6 +336,7 @@ impl ControlState {
             ControlRecord::Declare { epoch, declaration } => self.declare(epoch, declaration),
             ControlRecord::Cutoff { epoch, after, cutoff } => self.propose_cutoff(epoch, after, cutoff),
             ControlRecord::Complete { epoch, superstep } => self.complete(epoch, superstep),
+            ControlRecord::Dated { term, event, unix_ms } => self.date(term, event, unix_ms),
             ControlRecord::Checkpoint { epoch, base, head, cutoff } => {
                 // A late record of an epoch that has ended could bring back what has been skipped since.
                 let may_commit = |replica: &&mut ReplicaState| replica.is_running(epoch) || self.skipped.is_empty();

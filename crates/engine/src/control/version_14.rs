@@ -174,6 +174,7 @@ impl From<ControlState> for super::ControlState {
             retention: old.retention,
             time_note: old.time_note,
             worker_statuses: old.worker_statuses,
+            history: Vec::new(),
         }
     }
 }

@@ -7,6 +7,7 @@ mod backoff;
 mod chunk_collector;
 mod convener;
 mod diagnosis;
+mod event_times;
 mod failure_detector;
 mod garbage_collector;
 mod halts;
@@ -239,7 +240,9 @@ impl Coordinator {
         };
         let collecting = race(collecting, provenance::examine_workers(control, self.state.witnesses()));
         let looking = lost_writes::keep_looking(control, self.state.witnesses(), || self.is_active(control));
-        let assisting = race(self.stand_by(control), race(race(collecting, looking), self.log_statuses(control)));
+        let reporting =
+            race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
+        let assisting = race(self.stand_by(control), race(race(collecting, looking), reporting));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
     }
 

@@ -101,7 +101,7 @@ impl EpochStatus {
         self.state.with(|state| {
             if state.epoch_number() == epoch.number {
                 let ending = error.failure().map(Ending::Failure).or_else(|| error.halt().map(Ending::Halt));
-                state.trouble = Some(Trouble { reason: error.to_string(), suspect, ending: ending.map(Box::new) });
+                state.trouble = Some(Trouble { reason: error.describe(epoch), suspect, ending: ending.map(Box::new) });
             }
         });
     }
