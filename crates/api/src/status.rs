@@ -19,6 +19,9 @@ pub struct Status {
     pub health: Health,
     /// How long the oldest update that no superstep has is known to have waited, whichever gateway took it.
     pub behind_ms: u64,
+    /// Whether the graph is empty only because the first updates, such as a first import, are still being loaded.
+    #[serde(default)]
+    pub loading: bool,
     /// The ends of edges, and flagged ids.
     pub vertices: u64,
     /// Directed edges.
@@ -102,6 +105,20 @@ pub struct Status {
     /// Each worker's figures, by its number, if `workers=true` was asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub workers: Vec<WorkerStatus>,
+    /// Every worker as of now, at work or not, if `workers=true` was asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub roster: Vec<RosterEntry>,
+}
+
+/// Where a worker stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RosterEntry {
+    /// Its name.
+    pub name: String,
+    /// The replica whose newest epoch has it, if any.
+    pub replica: Option<usize>,
+    /// `at_work`, or one of the states that `left_out` lists.
+    pub state: String,
 }
 
 /// One whole set of workers, as the answering gateway sees it.
@@ -111,6 +128,8 @@ pub struct ReplicaStatus {
     pub replica: usize,
     /// Whether all its workers are at work and its supersteps are keeping up, so that it could carry the cluster alone.
     pub in_step: bool,
+    /// For people: why it is not in step, if it is not.
+    pub out_of_step: Option<String>,
     /// Whether it is on trial, so that nobody is answered from it.
     pub shadow: bool,
     /// Whether its results have differed from another replica's, and have not agreed with any since.
@@ -129,6 +148,15 @@ pub struct ReplicaStatus {
     pub superstep: u64,
     /// That superstep's cutoff. The remaining figures are also that superstep's, and mean what the status's own do.
     pub cutoff: u64,
+    /// The ends of edges, and flagged ids.
+    #[serde(default)]
+    pub vertices: u64,
+    /// Directed edges.
+    #[serde(default)]
+    pub edges: u64,
+    /// The heaviest worker's load over the mean.
+    #[serde(default)]
+    pub imbalance: f64,
     /// The share of edges whose ends are on different workers.
     pub cut: f64,
     /// Vertices moved.

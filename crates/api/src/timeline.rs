@@ -3,22 +3,25 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The last ten minutes, as one gateway saw them. Times are Unix milliseconds, by its clock.
+/// The last ten minutes, as one gateway saw them. Times are Unix milliseconds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Timeline {
     /// One a second, oldest first.
     pub samples: Vec<Sample>,
-    /// The latest epochs, oldest first.
+    /// The cluster's latest epochs, oldest first. Every gateway has the same, through any restart.
     pub epochs: Vec<EpochInfo>,
 }
 
 /// One second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Sample {
-    /// When it ended.
+    /// When it ended, by this gateway's clock.
     pub time_ms: u64,
-    /// The newest completed superstep then, of the first replica that kept up. The next five figures are from it.
+    /// The newest completed superstep then, of the first replica that kept up. The next six figures are from it.
     pub superstep: u64,
+    /// Its replica.
+    #[serde(default)]
+    pub replica: usize,
     /// Its epoch.
     pub epoch: u64,
     /// How many workers shared the graph.
@@ -33,6 +36,15 @@ pub struct Sample {
     pub updates: u64,
     /// How long those had taken. Null if there were none.
     pub freshness: Option<Freshness>,
+    /// How many updates this gateway acknowledged in this second.
+    #[serde(default)]
+    pub acknowledged: u64,
+    /// The rate at which updates entered the log, through all gateways. It is measured only for a minute after a request
+    /// with `arrivals=true`, and is null otherwise.
+    pub arrivals_per_s: Option<f64>,
+    /// How long the oldest update that no superstep has was known to have waited, whichever gateway took it.
+    #[serde(default)]
+    pub behind_ms: u64,
 }
 
 /// The time from a gateway's handing an update to the log until it learns of a completed superstep that includes it.
@@ -55,8 +67,12 @@ pub struct EpochInfo {
     pub reason: String,
     /// How many workers it has.
     pub worker_count: usize,
-    /// When this gateway learned of it.
+    /// When it began.
     pub claimed_ms: u64,
-    /// When this gateway learned of its first completed superstep, if it has.
+    /// When it completed its first superstep, if it has.
     pub ready_ms: Option<u64>,
+    /// Whether a coordinator has logged those times, by its own clock. If not, one says only when this gateway learned
+    /// of the event, which may be much later.
+    #[serde(default)]
+    pub dated: bool,
 }

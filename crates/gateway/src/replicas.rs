@@ -15,6 +15,7 @@ pub fn describe(reader: &Reader, replica: usize, health: &Health) -> ReplicaStat
     reader.control().read(|state| ReplicaStatus {
         replica,
         in_step,
+        out_of_step: (!in_step).then(|| why_out_of_step(health)),
         shadow: state.replica(replica).is_shadow(),
         disputed: state.replica(replica).dispute.is_some(),
         agreed_cutoff: agreed_cutoff(state, replica),
@@ -24,6 +25,9 @@ pub fn describe(reader: &Reader, replica: usize, health: &Health) -> ReplicaStat
         supersteps: state.replica(replica).declarations,
         superstep: summary.stamp.superstep,
         cutoff: summary.stamp.cutoff,
+        vertices: summary.stamp.vertices,
+        edges: summary.edges(),
+        imbalance: summary.imbalance(),
         cut: summary.cut(),
         moves: summary.moves,
         placing: summary.is_placing && state.orders.migration_bytes_per_s != Some(0),
@@ -32,6 +36,11 @@ pub fn describe(reader: &Reader, replica: usize, health: &Health) -> ReplicaStat
         busy_ms: summary.workers.iter().map(|worker| worker.busy_milliseconds).sum(),
         workers: Vec::new(),
     })
+}
+
+/// The control log may know that a replica is late before this gateway's probes do, or still think so after them.
+fn why_out_of_step(health: &Health) -> String {
+    if health.is_up_to_date() { "it has yet to reach a meeting in time".into() } else { health.to_string() }
 }
 
 /// The last meeting at which this replica's present epoch had the same digest as another replica.
@@ -70,6 +79,7 @@ mod tests {
         ReplicaStatus {
             replica,
             in_step: health.is_up_to_date(),
+            out_of_step: None,
             shadow: false,
             disputed: health == Health::Disputed,
             agreed_cutoff: None,
@@ -79,6 +89,9 @@ mod tests {
             supersteps: 0,
             superstep: 0,
             cutoff: 0,
+            vertices: 0,
+            edges: 0,
+            imbalance: 1.0,
             cut: 0.0,
             moves: 0,
             placing: false,

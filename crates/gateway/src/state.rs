@@ -85,7 +85,8 @@ impl GatewayState {
             Err(error) => return error,
         };
         tokio::select! {
-            failure = self.0.timeline.follow(&reader) => failure,
+            failure = reader.control().failure() => failure,
+            never = self.0.timeline.follow(&self.0.cluster, &reader) => match never {},
             never = self.0.security.audit().keep_writing_outcomes(&reader) => match never {},
             never = crate::indexes::keep_collecting(&self.0.cluster) => match never {},
             never = self.clean_up(&reader) => match never {},

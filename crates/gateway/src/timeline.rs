@@ -9,13 +9,17 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use tidewater_api::{self as api, EpochInfo, Freshness, Sample};
-use tidewater_engine::{Answer, ControlError, ControlState, Reader, Wanted};
+use tidewater_engine::{Answer, EpochEvent, PastEpoch, Reader, Wanted};
 use tidewater_model::Position;
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::arrivals::ArrivalMeter;
+use crate::cluster::Cluster;
+
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 const SAMPLES_KEPT: usize = 600;
-const EPOCHS_KEPT: usize = 50;
+/// Reading the log costs a gateway as much as it costs a leader, so it does that only while somebody looks.
+const ARRIVALS_MEASURED_FOR: Duration = Duration::from_secs(60);
 
 pub struct Timeline {
     state: Mutex<State>,
@@ -32,7 +36,10 @@ struct State {
     /// For the writes that have become readable since the last sample: how long each took, and its updates.
     delays: Vec<(Duration, u64)>,
     samples: VecDeque<Sample>,
-    epochs: VecDeque<EpochInfo>,
+    /// The updates that this gateway has taken since the last sample.
+    acknowledged: u64,
+    measures_arrivals_until: Option<Instant>,
+    first_told: Vec<(EpochEvent, u64)>,
 }
 
 struct Write {
@@ -49,6 +56,7 @@ impl Timeline {
     /// Notes a write that was handed to the log at `began`. A superstep may have it before the log has answered.
     pub fn acknowledged(&self, position: Position, updates: u64, began: Instant) {
         let mut state = self.state.lock();
+        state.acknowledged += updates;
         if position <= state.cutoff {
             state.delays.push((began.elapsed(), updates));
         } else {
@@ -56,67 +64,50 @@ impl Timeline {
         }
     }
 
-    pub fn since(&self, after_ms: u64) -> api::Timeline {
-        let state = self.state.lock();
+    /// Has the next minute's samples include the whole cluster's rate of arrivals.
+    pub fn measure_arrivals(&self) {
+        self.state.lock().measures_arrivals_until = Some(Instant::now() + ARRIVALS_MEASURED_FOR);
+    }
+
+    pub fn since(&self, after_ms: u64, history: Vec<PastEpoch>) -> api::Timeline {
+        let mut state = self.state.lock();
         let samples = state.samples.iter().filter(|sample| sample.time_ms > after_ms).copied().collect();
-        api::Timeline { samples, epochs: state.epochs.iter().cloned().collect() }
+        api::Timeline { samples, epochs: state.describe(history) }
     }
 
-    /// Returns only if the control log can no longer be followed.
-    pub async fn follow(&self, reader: &Reader) -> ControlError {
+    pub async fn follow(&self, cluster: &Cluster, reader: &Reader) -> Infallible {
         tokio::select! {
-            Err(failure) = self.follow_epochs(reader) => failure,
-            never = self.follow_supersteps(reader) => match never {},
-            never = self.take_samples(reader) => match never {},
-        }
-    }
-
-    async fn follow_epochs(&self, reader: &Reader) -> Result<Infallible, ControlError> {
-        let mut known = 0;
-        loop {
-            let newer = |state: &ControlState| {
-                state.epochs().filter(|epoch| epoch.number > known).min_by_key(|epoch| epoch.number).cloned()
-            };
-            let epoch = reader.control().until(newer).await?;
-            known = epoch.number;
-            let (reason, worker_count) = (epoch.reason.clone(), epoch.members.len());
-            let claimed_ms = unix_ms();
-            // Word of its first superstep can overtake the control log.
-            let ready_ms = reader
-                .latest_of(epoch.replica)
-                .filter(|latest| latest.layout.epoch.number == known)
-                .map(|_| claimed_ms);
-            let info = EpochInfo { epoch: known, replica: epoch.replica, reason, worker_count, claimed_ms, ready_ms };
-            keep(&mut self.state.lock().epochs, info, EPOCHS_KEPT);
+            never = self.follow_supersteps(reader) => never,
+            never = self.take_samples(cluster, reader) => never,
         }
     }
 
     async fn follow_supersteps(&self, reader: &Reader) -> Infallible {
         let mut wanted = Wanted { wait: SAMPLE_EVERY, ..Wanted::default() };
         loop {
-            let Ok(Answer { stamp, layout, .. }) = reader.summary(wanted).await else { continue };
+            let Ok(Answer { stamp, .. }) = reader.summary(wanted).await else { continue };
             wanted.min_superstep = stamp.superstep + 1;
-            let State { cutoff, unseen, delays, epochs, .. } = &mut *self.state.lock();
+            let State { cutoff, unseen, delays, .. } = &mut *self.state.lock();
             *cutoff = stamp.cutoff;
             let seen = unseen.extract_if(.., |write| write.position <= stamp.cutoff);
             delays.extend(seen.map(|write| (write.began.elapsed(), write.updates)));
-            if let Some(info) = epochs.iter_mut().rfind(|info| info.epoch == layout.epoch.number) {
-                info.ready_ms.get_or_insert_with(unix_ms);
-            }
         }
     }
 
-    async fn take_samples(&self, reader: &Reader) -> Infallible {
+    async fn take_samples(&self, cluster: &Cluster, reader: &Reader) -> Infallible {
         let mut ticks = interval(SAMPLE_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut arrivals = ArrivalMeter::default();
         loop {
             ticks.tick().await;
-            // A shadow, or a replica that is never ahead, answers no request for a summary.
-            for info in self.state.lock().epochs.iter_mut().filter(|info| info.ready_ms.is_none()) {
-                if reader.latest_of(info.replica).is_some_and(|latest| latest.layout.epoch.number == info.epoch) {
-                    info.ready_ms = Some(unix_ms());
-                }
-            }
+            let is_measuring = self.state.lock().measures_arrivals_until.is_some_and(|until| Instant::now() < until);
+            let arrivals_per_s = if is_measuring {
+                arrivals.rate(reader.updates()).await
+            } else {
+                arrivals = ArrivalMeter::default();
+                None
+            };
+            let acknowledged = std::mem::take(&mut self.state.lock().acknowledged);
             let Some(Answer { stamp, layout, value: summary }) = reader.steady() else { continue };
             let mut delays = std::mem::take(&mut self.state.lock().delays);
             delays.iter().for_each(|(delay, _)| self.freshness.observe(delay.as_secs_f64()));
@@ -125,6 +116,7 @@ impl Timeline {
             let sample = Sample {
                 time_ms: unix_ms(),
                 superstep: stamp.superstep,
+                replica: layout.epoch.replica,
                 epoch: layout.epoch.number,
                 worker_count: summary.workers.len(),
                 edges: summary.edges(),
@@ -132,15 +124,40 @@ impl Timeline {
                 moves: summary.moves,
                 updates: delays.iter().map(|(_, updates)| updates).sum(),
                 freshness: median.zip(high).map(|(p50_ms, p99_ms)| Freshness { p50_ms, p99_ms }),
+                acknowledged,
+                arrivals_per_s,
+                behind_ms: cluster.behind().as_millis() as u64,
             };
-            keep(&mut self.state.lock().samples, sample, SAMPLES_KEPT);
+            let samples = &mut self.state.lock().samples;
+            samples.push_back(sample);
+            samples.drain(..samples.len().saturating_sub(SAMPLES_KEPT));
         }
     }
 }
 
-fn keep<T>(latest: &mut VecDeque<T>, item: T, count: usize) {
-    latest.push_back(item);
-    latest.drain(..latest.len().saturating_sub(count));
+impl State {
+    /// An event that has no logged time gets the one at which this gateway first told of it.
+    fn describe(&mut self, history: Vec<PastEpoch>) -> Vec<EpochInfo> {
+        let first_told = std::mem::take(&mut self.first_told);
+        let mut time_of = |event, logged: Option<u64>| {
+            logged.unwrap_or_else(|| {
+                let known = first_told.iter().find(|(told, _)| *told == event);
+                let time = known.map_or_else(unix_ms, |&(_, time)| time);
+                self.first_told.push((event, time));
+                time
+            })
+        };
+        let describe = |past: PastEpoch| EpochInfo {
+            epoch: past.number,
+            replica: past.replica,
+            worker_count: past.worker_count,
+            claimed_ms: time_of(EpochEvent::Claimed(past.number), past.claimed_ms),
+            ready_ms: past.is_ready.then(|| time_of(EpochEvent::Ready(past.number), past.ready_ms)),
+            dated: past.claimed_ms.is_some() && past.is_ready == past.ready_ms.is_some(),
+            reason: past.reason,
+        };
+        history.into_iter().map(describe).collect()
+    }
 }
 
 /// Over updates, not over the writes that carried them.
@@ -167,5 +184,24 @@ mod tests {
         let delays = [(1, 10), (2, 89), (30, 1)].map(|(ms, updates)| (Duration::from_millis(ms), updates));
         assert_eq!([10, 11, 99, 100].map(|percent| percentile_ms(&delays, percent).unwrap()), [1.0, 2.0, 2.0, 30.0]);
         assert_eq!(percentile_ms(&[(Duration::ZERO, 0)], 50), None);
+    }
+
+    #[test]
+    fn a_time_that_no_coordinator_has_logged_is_marked_as_such_and_stays_the_same() {
+        let past = |number, claimed_ms, ready_ms| PastEpoch {
+            number,
+            replica: 0,
+            reason: String::new(),
+            worker_count: 1,
+            is_ready: true,
+            claimed_ms,
+            ready_ms,
+        };
+        let mut state = State { first_told: vec![(EpochEvent::Ready(2), 9)], ..State::default() };
+        for _ in 0..2 {
+            let told = state.describe(vec![past(1, Some(3), Some(4)), past(2, Some(5), None)]);
+            let times = told.iter().map(|info| (info.claimed_ms, info.ready_ms, info.dated));
+            assert_eq!(Vec::from_iter(times), [(3, Some(4), true), (5, Some(9), false)]);
+        }
     }
 }

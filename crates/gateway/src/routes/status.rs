@@ -8,11 +8,12 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Deserialize;
-use tidewater_api::{self as api, ProgramInfo, Stamped, Status, Wanted, WorkerStatus, WrongClock};
+use tidewater_api::{self as api, ProgramInfo, RosterEntry, Stamped, Status, Wanted, WorkerStatus, WrongClock};
 use tidewater_engine::{Answer, ControlState, Health, Layout, Member, Summary, Traffic, WorkerReport};
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
+use crate::arrivals::has_updates_after;
 use crate::cluster::Cluster;
 use crate::floors::Floored;
 use crate::http::Query;
@@ -45,12 +46,14 @@ pub async fn status(
     let mut status = reader.control().read(|state| describe(&summary, &layout, state, health));
     status.replicas = cluster.replicas();
     status.replicas_warning = crate::replicas::warning(&status.replicas);
+    status.loading = status.vertices == 0 && has_updates_after(reader.updates(), stamp.cutoff).await;
     status.memory_full = cluster.is_memory_full();
     status.region = numbering.name();
     status.present = reader.agreed_time();
     status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();
     if detail.workers {
         status.workers = describe_workers(&layout, &summary);
+        status.roster = reader.control().read(roster);
     }
     if detail.workers && status.replicas.len() > 1 {
         for replica in &mut status.replicas {
@@ -68,6 +71,9 @@ pub struct Since {
     /// Only the samples after this time.
     #[serde(default)]
     after_ms: u64,
+    /// Measure the whole cluster's rate of arrivals for the next minute, for which this gateway reads the update log.
+    #[serde(default)]
+    arrivals: bool,
 }
 
 /// What this gateway has seen lately
@@ -76,8 +82,16 @@ pub struct Since {
 #[utoipa::path(get, path = "/v1/timeline", tag = "Reads", params(Since),
     responses((status = OK, description = "The timeline", body = api::Timeline)),
 )]
-pub async fn timeline(State(timeline): State<Arc<Timeline>>, Query(since): Query<Since>) -> Json<api::Timeline> {
-    Json(timeline.since(since.after_ms))
+pub async fn timeline(
+    State(cluster): State<Arc<Cluster>>,
+    State(timeline): State<Arc<Timeline>>,
+    Query(since): Query<Since>,
+) -> Json<api::Timeline> {
+    if since.arrivals {
+        timeline.measure_arrivals();
+    }
+    let history = cluster.connected().map(|reader| reader.control().read(|state| state.history.clone()));
+    Json(timeline.since(since.after_ms, history.unwrap_or_default()))
 }
 
 /// The file of a model that a replica runs
@@ -118,6 +132,7 @@ fn describe(
         cluster: layout.epoch.cluster,
         health: crate::health::describe(&health),
         behind_ms: behind.as_millis() as u64,
+        loading: false,
         vertices: summary.stamp.vertices,
         edges: summary.edges(),
         cut: summary.cut(),
@@ -158,7 +173,19 @@ fn describe(
         wrong_clocks: Vec::new(),
         programs: programs.collect(),
         workers: Vec::new(),
+        roster: Vec::new(),
     }
+}
+
+/// The members of each replica's newest epoch, and then the workers that are left out.
+fn roster(control: &ControlState) -> Vec<RosterEntry> {
+    let entry = |name: &String, replica| {
+        let state = control.worker_statuses.get(name).map_or("at_work", |status| status.name());
+        RosterEntry { name: name.clone(), replica, state: state.into() }
+    };
+    let members =
+        control.epochs().flat_map(|epoch| epoch.members.iter().map(|it| entry(&it.name, Some(epoch.replica))));
+    members.chain(control.left_out().map(|(name, _)| entry(name, None))).collect()
 }
 
 fn describe_clock(clock: tidewater_engine::WrongClock) -> WrongClock {

@@ -42,6 +42,9 @@ pub async fn run(Arguments { workers, output, connection }: Arguments) -> Result
 
 fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> String {
     let state = match status.health.state {
+        State::Running | State::Stale if status.loading => {
+            format!("loading the first updates, which have waited {} s", status.behind_ms / 1000)
+        }
         state if state != State::Running => format!("{}: {}", state.name().to_uppercase(), status.health.detail),
         _ if status.memory_full => "refusing inserts, because memory is full".into(),
         _ if status.checkpoints_failing => "running, but the store is refusing checkpoints".into(),
@@ -69,7 +72,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
     listing([
         ("state", state),
         ("superstep", format!("{superstep} (cutoff {cutoff}), which took {:.1} ms{skipped}", status.superstep_ms)),
-        ("graph", format!("{} vertices, {} edges", HumanCount(status.vertices), HumanCount(status.edges))),
+        ("graph", graph(status)),
         ("sources", sources(status)),
         ("window", status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status))),
         ("clocks", clocks(status)),
@@ -106,7 +109,17 @@ fn by_replica(replicas: &[ReplicaStatus]) -> String {
     table(["replica", "standing", "state", "epoch", "workers", "cutoff", "agreed at", "cut", "memory"], rows)
 }
 
+fn graph(status: &Status) -> String {
+    if status.loading {
+        return "not served until the first updates are loaded".into();
+    }
+    format!("{} vertices, {} edges", HumanCount(status.vertices), HumanCount(status.edges))
+}
+
 fn stream_time(status: &Status) -> String {
+    if status.stream_time == 0 {
+        return ", counted back from the latest call once there is one".into();
+    }
     let time = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(status.stream_time.into()));
     format!(", up to {time}{}", if status.stream_time_advanced { " (moved on while memory was full)" } else { "" })
 }

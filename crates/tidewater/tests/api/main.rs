@@ -29,6 +29,7 @@ mod reads;
 mod reasons;
 mod released;
 mod replicas;
+mod reports;
 mod restore;
 mod security;
 mod shadows;
