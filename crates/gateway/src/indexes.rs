@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_engine::SourcePage;
 use tidewater_host::{Store, StoreError};
-use tidewater_model::{FileIndex, IndexNode, IndexSegment, KnownFile, NodeRef, Source, Time, Window};
+use tidewater_model::{FileIndex, IndexNode, IndexRun, IndexSegment, KnownFile, NodeRef, Source, Time, Window};
 
 use crate::cluster::Cluster;
 use crate::refusal::Refusal;
@@ -23,7 +23,11 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is stored before its claim is logged, so it is deleted only if two sweeps find no claim to it.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 
-pub type KnownFiles = BTreeMap<Source, Arc<KnownFile>>;
+/// The leader keeps about 200 bytes for each run of a file's index. So many runs stand for 500 billion rows.
+const RUNS_PER_TOKEN_MAX: usize = 250_000;
+
+/// Each with the name of the token that owns it.
+pub type KnownFiles = BTreeMap<Source, (Option<Arc<str>>, Arc<KnownFile>)>;
 
 /// The files that importers know, as of the log's end.
 pub async fn known_files(cluster: &Cluster) -> Result<KnownFiles, Refusal> {
@@ -35,11 +39,37 @@ pub async fn known_files(cluster: &Cluster) -> Result<KnownFiles, Refusal> {
         let page = SourcePage { prefix: prefix.clone(), after, owner: None, limit: FILES_PER_PAGE };
         let (_, reports) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
         after = reports.get(FILES_PER_PAGE - 1).map(|last| last.source.clone());
-        files.extend(reports.into_iter().filter_map(|report| Some((report.source, report.file?))));
+        files.extend(reports.into_iter().filter_map(|report| Some((report.source, (report.owner, report.file?)))));
         if after.is_none() {
             return Ok(files);
         }
     }
+}
+
+/// Refuses to describe `files` if the token would then have more runs than its budget, and more than before.
+pub fn ensure_within_budget(
+    known: &KnownFiles,
+    token: Option<&str>,
+    files: &BTreeMap<Source, KnownFile>,
+) -> Result<(), Refusal> {
+    let is_listed = |source: &Source| source.as_str().starts_with(KnownFile::SOURCE_PREFIX);
+    if files.iter().any(|(source, file)| !is_listed(source) && !file.runs().is_empty()) {
+        let detail = format!("only a source that begins with `{}` may have an index", KnownFile::SOURCE_PREFIX);
+        return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
+    }
+    let owned = || known.iter().filter(|(_, (owner, _))| token.is_none() || owner.as_deref() == token);
+    let before: usize = owned().map(|(_, (_, file))| file.runs().len()).sum();
+    let unchanged = owned().filter(|(source, _)| !files.contains_key(source)).map(|(_, (_, file))| &**file);
+    let after: usize = unchanged.chain(files.values()).map(|file| file.runs().len()).sum();
+    if after > before.max(RUNS_PER_TOKEN_MAX) {
+        let detail = format!(
+            "this token's files would pass their budget of {RUNS_PER_TOKEN_MAX} runs, each of which is the index of up to \
+             {} rows of one file; import with another token, or take the index of old files away",
+            IndexRun::ROWS
+        );
+        return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
+    }
+    Ok(())
 }
 
 /// One cluster's folder of indexes.
@@ -65,10 +95,19 @@ impl<'a> Indexes<'a> {
         format!("{}/{name}", self.folder)
     }
 
-    pub async fn names(&self) -> Result<Vec<String>, StoreError> {
+    async fn names(&self) -> Result<Vec<String>, StoreError> {
         let keys = self.store.list(&self.folder).await?;
         let names = keys.iter().filter_map(|key| key.rsplit('/').next());
         Ok(names.filter(|name| Self::is_name(name)).map(String::from).collect())
+    }
+
+    /// The names of the objects that have not left the window, which are all that a backup needs.
+    pub async fn live_names(&self) -> Result<Vec<String>, StoreError> {
+        Ok(self.names().await?.into_iter().filter(|name| !self.has_expired(name)).collect())
+    }
+
+    fn has_expired(&self, name: &str) -> bool {
+        NodeRef::latest_in_name(name).is_some_and(|time| Some(time) <= self.expired)
     }
 
     /// Refuses a file that would gain an index which the store lacks. It would keep out every file of its times.
@@ -120,8 +159,7 @@ impl<'a> Indexes<'a> {
 
     /// Deletes what has left the window, and returns the names of the rest.
     async fn delete_expired(&self) -> Result<Vec<String>, StoreError> {
-        let has_expired = |name: &String| NodeRef::latest_in_name(name).is_some_and(|time| Some(time) <= self.expired);
-        let (expired, others) = self.names().await?.into_iter().partition(has_expired);
+        let (expired, others) = self.names().await?.into_iter().partition(|name| self.has_expired(name));
         self.delete(expired).await?;
         Ok(others)
     }
@@ -134,7 +172,7 @@ impl<'a> Indexes<'a> {
         suspects: &BTreeSet<String>,
     ) -> Result<BTreeSet<String>, StoreError> {
         let mut unneeded = BTreeSet::from_iter(names);
-        for (source, file) in files {
+        for (source, (_, file)) in files {
             if file.index.is_some_and(|index| Some(index.latest) <= self.expired) {
                 continue;
             }
@@ -197,9 +235,24 @@ pub async fn keep_collecting(cluster: &Cluster) -> Infallible {
 #[cfg(test)]
 mod tests {
     use tidewater_host::MemoryCluster;
-    use tidewater_model::{FileVersion, IndexEntry, IndexRun, RowClaim};
+    use tidewater_model::{FileVersion, IndexEntry, RowClaim};
 
     use super::*;
+
+    #[test]
+    fn a_token_has_a_budget_of_runs_and_may_always_give_some_up() {
+        let file = |runs| {
+            let claim = Some(RowClaim { runs: vec![IndexRun::default(); runs], ..RowClaim::default() });
+            KnownFile { name: "calls".into(), versions: Vec::new(), samples: None, index: None, claim }
+        };
+        let source = |name: &str| Source::new(name).unwrap();
+        let known =
+            KnownFiles::from([(source("import:old"), (Some("ann".into()), file(RUNS_PER_TOKEN_MAX + 2).into()))]);
+        let is_taken =
+            |token, name, runs| ensure_within_budget(&known, Some(token), &[(source(name), file(runs))].into()).is_ok();
+        assert!(!is_taken("ann", "import:new", 1) && is_taken("ann", "import:old", RUNS_PER_TOKEN_MAX + 1));
+        assert!(is_taken("bob", "import:new", 1) && !is_taken("bob", "unlisted", 1));
+    }
 
     #[tokio::test]
     async fn a_node_goes_once_it_has_left_the_window_or_two_sweeps_have_found_no_claim_to_it() {
@@ -226,7 +279,7 @@ mod tests {
         };
         let runs = vec![IndexRun { calls: Some(root), ..IndexRun::default() }];
         let new = KnownFile { claim: Some(RowClaim { rows: 2, runs, ..RowClaim::default() }), ..old.clone() };
-        let files = KnownFiles::from([(source.clone(), new.into()), (released, old.into())]);
+        let files = KnownFiles::from([(source.clone(), (None, new.into())), (released, (None, old.into()))]);
         let mut kept = BTreeSet::from([segment, root.name(&source), live.name(&source), unclaimed.name(&source)]);
         let mut suspects = BTreeSet::new();
         for _ in 0..3 {

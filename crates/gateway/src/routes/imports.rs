@@ -13,7 +13,7 @@ use tidewater_model::{Import, KnownFile, SourceChange};
 use super::sources::change_source;
 use crate::cluster::Cluster;
 use crate::http::Upload;
-use crate::indexes::{FILES_PER_PAGE, Indexes, known_files};
+use crate::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, known_files};
 use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
@@ -83,9 +83,11 @@ pub async fn files(
     caller.account.scans.admit(SOURCE_PAGE_COST).await;
     let known = known_files(&cluster).await?;
     caller.account.scans.admit(SOURCE_PAGE_COST * (known.len() / FILES_PER_PAGE) as u32).await;
+    ensure_within_budget(&known, caller.name.as_deref(), &files)?;
     let indexes = Indexes::of(&cluster).await?;
-    let checks =
-        files.iter().map(|(source, file)| indexes.ensure_stored(source, file, known.get(source).map(Arc::as_ref)));
+    let checks = files
+        .iter()
+        .map(|(source, file)| indexes.ensure_stored(source, file, known.get(source).map(|(_, old)| &**old)));
     stream::iter(Vec::from_iter(checks)).buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
     let intent = Intent::without_ids(caller.name.as_deref(), files.keys().cloned());
     change_source(&writes, &caller, intent, SourceChange::Files { based_on, files: files.into_iter().collect() }).await

@@ -80,10 +80,10 @@ pub async fn segment(
 
 /// List the objects of all files' indexes
 ///
-/// For `tidewater backup`. It needs no worker.
+/// For `tidewater backup`. It leaves out what has left the window, and needs no worker.
 #[utoipa::path(get, path = "/v1/admin/indexes", tag = "Administration",
     responses((status = OK, description = "Their names", body = Vec<String>)),
 )]
 pub async fn list(State(cluster): State<Arc<Cluster>>) -> Result<Json<Vec<String>>, Refusal> {
-    Ok(Json(Indexes::of(&cluster).await?.names().await?))
+    Ok(Json(Indexes::of(&cluster).await?.live_names().await?))
 }

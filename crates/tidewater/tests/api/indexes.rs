@@ -179,8 +179,9 @@ async fn indexes_are_deleted_once_their_calls_have_left_the_window() {
         assert_imported(&cluster, &["calls"]);
     }
     assert_eq!(edges(&cluster).await.len(), 100);
-    let client = cluster.client();
-    eventually("only one index is left", async || client.index_names().await.unwrap().len() == 1).await;
+    await_position(&cluster, cluster.client().log_end().await.unwrap().position).await;
+    assert_eq!(cluster.client().index_names().await.unwrap().len(), 1);
+    eventually("only one index is left in the store", async || objects(&cluster).len() == 1).await;
     write_calls(&cluster, "again", 40_050..40_051);
     assert_refused(&cluster, &["again"], "1 row is also in calls");
 }

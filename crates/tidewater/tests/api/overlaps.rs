@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::process::Stdio;
-use std::sync::mpsc;
+use std::process::{Child, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
 
 use fastrand::Rng;
 use tidewater_model::IndexRun;
@@ -188,25 +189,43 @@ async fn importers_that_race_with_overlapping_files_count_each_row_once() {
     assert_eq!(counts(&cluster).await, once_each(1..20_001));
 }
 
+/// Returns once an importer has sent so many batches. Its others are held up on their way until the gate is set.
+fn import_held_up(cluster: &Cluster, arguments: &[&str], batches_passed: u32) -> (Child, Arc<OnceLock<()>>) {
+    let (held, is_held) = mpsc::channel();
+    let gate = Arc::new(OnceLock::new());
+    let opened = Arc::clone(&gate);
+    let batches = AtomicU32::new(0);
+    let url = relay(cluster, move |request| {
+        if request.starts_with(b"POST /v1/updates") && batches.fetch_add(1, Ordering::SeqCst) >= batches_passed {
+            held.send(()).ok();
+            opened.wait();
+        }
+    });
+    let importer = import_command(&url, cluster.dir(), arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn();
+    is_held.recv_timeout(PATIENCE).expect("the importer sends that batch");
+    (importer.unwrap(), gate)
+}
+
+#[tokio::test]
+async fn an_import_that_was_killed_while_it_left_rows_out_leaves_them_out_when_it_is_run_again() {
+    let cluster = start(&OPTIONS).await;
+    let end = 2 * BATCH_UPDATES_MAX as u64;
+    write_calls(&cluster, "monday", (1..end).step_by(2));
+    write_calls(&cluster, "tuesday", 1..end);
+    assert_imported(&cluster, &["monday"]);
+    let (mut importer, _gate) = import_held_up(&cluster, &["tuesday", "--same-calls"], 1);
+    importer.kill().unwrap();
+    importer.wait().unwrap();
+    assert!(assert_imported(&cluster, &["tuesday", "--same-calls"]).contains("Imported 4,999 rows"));
+    assert_eq!(counts(&cluster).await, once_each(1..end));
+}
+
 #[tokio::test]
 async fn a_silent_importer_loses_its_turn_and_its_late_rows_have_no_effect() {
     let cluster = start(&OPTIONS).await;
     let batch = BATCH_UPDATES_MAX as u64;
     write_calls(&cluster, "monday", 1..=2 * batch + 10);
-    // Monday's second batch is held up on its way, however often it is sent.
-    let (held, is_held) = mpsc::channel();
-    let gate = std::sync::Arc::new(std::sync::OnceLock::<()>::new());
-    let batches = std::sync::atomic::AtomicU32::new(0);
-    let opened = gate.clone();
-    let url = relay(&cluster, move |request| {
-        if request.starts_with(b"POST /v1/updates") && batches.fetch_add(1, std::sync::atomic::Ordering::SeqCst) > 0 {
-            held.send(()).ok();
-            opened.wait();
-        }
-    });
-    let mut command = import_command(&url, cluster.dir(), &["monday"]);
-    let monday = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    is_held.recv().unwrap();
+    let (monday, gate) = import_held_up(&cluster, &["monday"], 1);
 
     write_calls(&cluster, "applied", batch..=batch + 1);
     assert_refused(&cluster, &["applied"], "1 row is also in monday");
