@@ -76,12 +76,24 @@ def test_frames_and_tables_go_in_and_come_out_whole(start: Callable[..., Cluster
 
     for columns, words in [
         ({"src": [1]}, "no column `dst`"),
+        ({"src": [1], "dst": [2], "SRC": [3]}, "more than one column"),
         ({"src": [1.0], "dst": [2]}, "floats"),
         ({"src": [1, None], "dst": [2, 3]}, "missing values"),
         ({"src": [-1], "dst": [2]}, "does not fit"),
     ]:
         with pytest.raises(ValueError, match=words):
             client.write_calls(pa.table(columns))
+
+
+def test_columns_match_in_either_case_and_a_number_that_lost_its_zero_is_refused(
+    start: Callable[..., Cluster],
+) -> None:
+    client = start("--region", "GB").client()
+    client.write_calls(pa.table({"SRC": [447400123456], "Dst": [447400123457], "Weight": [4], "Time": [60]}))
+    evidence = client.evidence_of(447400123456)
+    assert evidence and [(edge.weight, edge.time) for edge in evidence.edges] == [(4, 60)]
+    with pytest.raises(Refused, match="national number of 447400123456"):
+        client.write_calls(pa.table({"src": [7400123456], "dst": [447400123457]}))
 
 
 def test_a_guarded_cluster_wants_its_authority_and_a_token(start: Callable[..., Cluster], tmp_path: Path) -> None:

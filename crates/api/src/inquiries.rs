@@ -19,6 +19,13 @@ pub struct Number {
     pub id: u64,
 }
 
+/// Where a gateway reads national numbers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Region {
+    /// A country's two-letter code, or `none` for padded ids. Without one, digits are ids as they stand.
+    pub region: Option<String>,
+}
+
 /// The subscribers to look up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -23,7 +23,7 @@ pub use evidence::{Evidence, Member};
 pub use health::{Health, State};
 pub use inquiries::{
     Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX,
-    Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, RingParts, Suspects,
+    Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, Region, RingParts, Suspects,
 };
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};

@@ -513,6 +513,14 @@ impl Client {
         asking.await.map(|number: Number| number.id)
     }
 
+    /// The name of the gateway's region, if it has one.
+    pub async fn region(&self) -> Result<Option<String>, Error> {
+        let asking = self
+            .session
+            .persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/region")).await });
+        asking.await.map(|answer: tidewater_api::Region| answer.region)
+    }
+
     /// Follows the supersteps after the given one, which is usually that of a read of the present scores.
     pub fn alerts(&self, threshold: u64, after: Superstep) -> Alerts {
         self.alerts_for(Subscription::at(threshold), after)

@@ -12,7 +12,6 @@ use axum::http::{HeaderMap, StatusCode};
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
-use tidewater_model::VertexId;
 
 use crate::budget::{Account, Lease};
 use crate::limits::{BodyLimits, SMALL_BODY};
@@ -43,19 +42,6 @@ impl<S: Send + Sync> FromRequestParts<S> for Segment {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
         let path = axum::extract::Path::from_request_parts(parts, state).await;
         path.map(|path| Self(path.0)).map_err(Refusal::malformed)
-    }
-}
-
-/// The same, where it is a subscriber's number.
-pub struct Id(pub VertexId);
-
-impl<S: Send + Sync> FromRequestParts<S> for Id {
-    type Rejection = Refusal;
-
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
-        let not_an_id =
-            |_| Refusal::malformed(format!("a subscriber's id is a whole number from 0 to {}", VertexId::MAX));
-        Segment::from_request_parts(parts, state).await?.0.parse().map(Self).map_err(not_an_id)
     }
 }
 

@@ -20,6 +20,7 @@ mod identity;
 mod indexes;
 mod limits;
 mod metrics;
+mod numbers;
 mod parameters;
 mod parse;
 mod pins;

@@ -11,15 +11,15 @@ use crate::{Error, Flaw, Mapping, csv};
 pub enum Encoding {
     /// An object.
     Json,
-    /// One line of values, whose columns have these names.
+    /// One line of values, whose columns have these names. Without a separator, each record may use any.
     #[allow(missing_docs)]
-    Csv { columns: Vec<String>, separator: u8 },
+    Csv { columns: Vec<String>, separator: Option<u8> },
 }
 
 impl Encoding {
-    /// Values with commas between them.
+    /// Values with any of the usual separators between them.
     pub fn csv(columns: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self::Csv { columns: columns.into_iter().map(Into::into).collect(), separator: b',' }
+        Self::Csv { columns: columns.into_iter().map(Into::into).collect(), separator: None }
     }
 }
 
@@ -38,7 +38,11 @@ impl Decoder {
         Self::with_times(mapping, encoding, true)
     }
 
-    pub(crate) fn with_times(mapping: Mapping, encoding: Encoding, has_own_times: bool) -> Result<Self, Error> {
+    pub(crate) fn for_file(mapping: Mapping, encoding: Encoding) -> Result<Self, Error> {
+        Self::with_times(mapping, encoding, false)
+    }
+
+    fn with_times(mapping: Mapping, encoding: Encoding, has_own_times: bool) -> Result<Self, Error> {
         let indexes = match &encoding {
             Encoding::Csv { columns, .. } => mapping.locate(columns, has_own_times)?,
             Encoding::Json => [None; FIELDS],
@@ -51,30 +55,63 @@ impl Decoder {
         matches!(self.encoding, Encoding::Json)
     }
 
-    /// Reads one record. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
-    #[inline]
+    /// Reads a record of a topic. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
     pub fn call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
-        self.read(record, own_time).map(|call| call.edge)
+        self.with_values(self.unframed(record)?, |values| {
+            let call = self.mapping.call(values, own_time)?;
+            self.mapping.check_time(values, false).map(|()| call.edge)
+        })
+    }
+
+    /// Reads a line of a file.
+    #[inline]
+    pub(crate) fn read(&self, line: &[u8]) -> Result<Call, Flaw> {
+        self.with_values(line, |values| self.mapping.call(values, None))
+    }
+
+    /// Refuses a file whose first call has a time that was hardly meant as it is read.
+    pub(crate) fn check_first_time(&self, line: &[u8]) -> Result<(), Flaw> {
+        self.with_values(line, |values| self.mapping.check_time(values, true))
+    }
+
+    /// A schema registry's serializer writes a zero and four bytes of a schema's id before each record.
+    fn unframed<'a>(&self, record: &'a [u8]) -> Result<&'a [u8], Flaw> {
+        match (record, &self.encoding) {
+            ([0, _, _, _, _, json @ ..], Encoding::Json) if json.trim_ascii().starts_with(b"{") => Ok(json),
+            ([0, _, _, _, _, _, ..], _) => {
+                Err(Flaw::Unreadable("text: it has a schema registry's frame, and Avro and Protobuf are not read"))
+            }
+            _ => Ok(record.strip_prefix("\u{feff}".as_bytes()).unwrap_or(record)),
+        }
     }
 
     #[inline]
-    pub(crate) fn read(&self, record: &[u8], own_time: Option<Time>) -> Result<Call, Flaw> {
-        let Encoding::Csv { columns, separator } = &self.encoding else { return self.json_call(record, own_time) };
+    fn with_values<T>(
+        &self,
+        record: &[u8],
+        apply: impl FnOnce([Value<'_>; FIELDS]) -> Result<T, Flaw>,
+    ) -> Result<T, Flaw> {
+        let Encoding::Csv { columns, separator } = &self.encoding else {
+            return apply(self.json_texts(record)?.each_ref().map(|text| Value::text(text.as_bytes())));
+        };
+        let line = without_line_end(record);
+        let separator = separator.or_else(|| csv::separator_for(line, columns.len())).unwrap_or(b',');
         let mut values = [Value::Missing; FIELDS];
-        let found = csv::split(without_line_end(record), *separator, |index, text| {
+        let found = csv::split(line, separator, |index, text| {
             for (value, wanted) in values.iter_mut().zip(self.indexes) {
                 if wanted == Some(index) {
                     *value = Value::text(text);
                 }
             }
         })?;
-        if found != columns.len() {
+        // A spreadsheet does not always write the empty cells at the end of a row, under columns that have no name.
+        if found != columns.len() && columns.get(found..).is_none_or(|rest| rest.iter().any(|name| !name.is_empty())) {
             return Err(Flaw::Columns { found, expected: columns.len() });
         }
-        self.mapping.call(values, own_time)
+        apply(values)
     }
 
-    fn json_call(&self, record: &[u8], own_time: Option<Time>) -> Result<Call, Flaw> {
+    fn json_texts(&self, record: &[u8]) -> Result<[String; FIELDS], Flaw> {
         let object = Object::parse(record)?;
         let mut texts = <[String; FIELDS]>::default();
         for (text, name) in texts.iter_mut().zip(self.mapping.names()) {
@@ -82,7 +119,7 @@ impl Decoder {
                 *text = object.text(name)?;
             }
         }
-        self.mapping.call(texts.each_ref().map(|text| Value::text(text.as_bytes())), own_time)
+        Ok(texts)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What can be wrong with one record, and with a whole file.
 
-use crate::Place;
+use crate::{NumberFlaw, Place};
 
 /// What is wrong with a record. It names fields and never quotes them, so it is fit for any log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -8,7 +8,9 @@ use crate::Place;
 pub enum Flaw {
     #[error("it is not {0}")]
     Unreadable(&'static str),
-    #[error("the quotation mark that opens its field {0} is not closed on the same line, just before the next field")]
+    #[error(
+        "the quotation mark that opens its field {0} is not closed on the same line, just before the next field (a field may hold no line break)"
+    )]
     Quotes(usize),
     #[error("it has {found} columns, not {expected}")]
     Columns { found: usize, expected: usize },
@@ -32,26 +34,45 @@ impl Flaw {
     }
 }
 
+impl NumberFlaw {
+    /// The flaw of a line in a list of numbers.
+    pub fn in_list(self) -> Flaw {
+        Flaw::Invalid { field: "number".into(), expected: self.expected() }
+    }
+}
+
 /// Why a file or a mapping cannot be used at all. The caller knows the file's name, and adds it.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Error {
     #[error(transparent)]
     Io(#[from] std::io::Error),
-    #[error(transparent)]
-    Parquet(#[from] parquet::errors::ParquetError),
+    #[error("it is damaged or cut short, or uses a feature that is not read: {0}")]
+    Parquet(parquet::errors::ParquetError),
     #[error("there is no column `{name}` among {:.500}; name the right one with --{option}", columns.join(", "))]
     NoColumn { name: String, option: &'static str, columns: Vec<String> },
     #[error("more than one column is called `{0}`, in upper or lower case; rename all but one")]
     AmbiguousColumn(String),
-    #[error("the column `{0}` must hold numbers, text or timestamps")]
+    #[error("the column `{0}` must hold one number, text, date or timestamp in each row")]
     ColumnType(String),
-    #[error("it is in UTF-16; save it as UTF-8")]
-    Utf16,
-    #[error("it is a JSON array; write one object a line, as `jq -c '.[]'` does")]
-    JsonArray,
+    #[error("it has no header; name its columns in order with --csv, as in --csv src,dst,time")]
+    NoHeader,
+    #[error(
+        "there is no column `{0}`, and the header is not in UTF-8; name its encoding, as in --encoding windows-1252"
+    )]
+    HeaderNotUtf8(String),
+    #[error("it is {0}")]
+    OtherFormat(&'static str),
+    #[error("it is a JSON array, or an object over several lines; write one object a line, as `jq -c '.[]'` does")]
+    JsonDocument,
     #[error("it is empty, without even a header")]
     Empty,
     #[error("{0}: {1}")]
     Row(Place, Flaw),
+}
+
+impl From<parquet::errors::ParquetError> for Error {
+    fn from(error: parquet::errors::ParquetError) -> Self {
+        Self::Parquet(error)
+    }
 }

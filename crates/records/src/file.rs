@@ -2,16 +2,16 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{Read, Seek};
+use std::io::{BufRead, BufReader, Seek};
 use std::path::Path;
 
 use tidewater_model::Edge;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::lines::Lines;
+use crate::lines::{BUFFER_BYTES, Lines};
 use crate::mapping::Call;
 use crate::parquet::ParquetRows;
-use crate::{Decoder, Encoding, Error, Flaw, Mapping, csv};
+use crate::text::TextRows;
+use crate::{Charset, Error, Flaw, Mapping};
 
 /// Where a row is in its file, counted from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +55,15 @@ impl Row {
     }
 }
 
+/// What must be known of a text file, where it does not say so itself.
+#[derive(Clone, Debug, Default)]
+pub struct Layout {
+    /// The columns of CSV that has no header.
+    pub columns: Option<Vec<String>>,
+    /// By default UTF-8, or what a byte-order mark says.
+    pub charset: Option<Charset>,
+}
+
 /// The rows of one file, in order.
 pub struct CallFile {
     rows: Rows,
@@ -63,25 +72,20 @@ pub struct CallFile {
 }
 
 enum Rows {
-    /// `is_pending` is set while `lines` stands on a row that has not been returned.
-    Text {
-        lines: Lines,
-        decoder: Box<Decoder>,
-        is_pending: bool,
-    },
+    Text(Box<TextRows>),
     Parquet(Box<ParquetRows>),
 }
 
 impl CallFile {
-    /// Opens CSV, JSON lines, either of them gzipped, or Parquet. CSV has a header unless `columns` are given.
-    pub fn open(path: &Path, mapping: &Mapping, columns: Option<&[String]>) -> Result<Self, Error> {
+    /// Opens CSV or JSON lines, which may be compressed with gzip or zstd or come through a pipe, or Parquet.
+    pub fn open(path: &Path, mapping: &Mapping, layout: &Layout) -> Result<Self, Error> {
         let mut file = File::open(path)?;
-        let mut start = Vec::new();
-        file.by_ref().take(4).read_to_end(&mut start)?;
-        file.rewind()?;
-        let rows = match &start[..] {
-            b"PAR1" => Rows::Parquet(Box::new(ParquetRows::open(file.try_clone()?, mapping)?)),
-            _ => text_rows(Lines::new(file.try_clone()?)?, mapping, columns)?,
+        let mut input = BufReader::with_capacity(BUFFER_BYTES, file.try_clone()?);
+        let rows = if input.fill_buf()?.starts_with(b"PAR1") && file.rewind().is_ok() {
+            Rows::Parquet(Box::new(ParquetRows::open(file.try_clone()?, mapping)?))
+        } else {
+            let lines = Lines::new(input, layout.charset)?;
+            Rows::Text(Box::new(TextRows::open(lines, mapping, layout.columns.as_deref())?))
         };
         Ok(Self { rows, file })
     }
@@ -89,23 +93,25 @@ impl CallFile {
     /// The next row. An error means that the rest of the file cannot be read.
     #[inline]
     pub fn next_row(&mut self) -> Result<Option<Row>, Error> {
-        let (lines, decoder, is_pending) = match &mut self.rows {
-            Rows::Text { lines, decoder, is_pending } => (lines, decoder, is_pending),
-            Rows::Parquet(rows) => return rows.next_row(),
-        };
-        if !std::mem::take(is_pending) && !lines.advance()? {
-            return Ok(None);
+        match &mut self.rows {
+            Rows::Text(rows) => rows.next_row(),
+            Rows::Parquet(rows) => rows.next_row(),
         }
-        let call = decoder.read(lines.text(), None);
-        let is_unfinished = !(lines.is_finished() || (decoder.notices_truncation() && call.is_ok()));
-        Ok(Some(Row::new(lines.place(), call, is_unfinished, xxh3_64(lines.text()))))
     }
 
     /// The last row that was returned, as it is written. Of Parquet, only the columns that are read.
     pub fn text(&self) -> String {
         match &self.rows {
-            Rows::Text { lines, .. } => String::from_utf8_lossy(lines.text()).into(),
+            Rows::Text(rows) => rows.text(),
             Rows::Parquet(rows) => rows.text(),
+        }
+    }
+
+    /// How many lines so far were no rows: titles, comments, repeated headers and rows of empty cells.
+    pub fn lines_skipped(&self) -> u64 {
+        match &self.rows {
+            Rows::Text(rows) => rows.lines_skipped(),
+            Rows::Parquet(_) => 0,
         }
     }
 
@@ -113,30 +119,4 @@ impl CallFile {
     pub fn bytes_read(&mut self) -> u64 {
         self.file.stream_position().unwrap_or(0)
     }
-}
-
-fn text_rows(mut lines: Lines, mapping: &Mapping, columns: Option<&[String]>) -> Result<Rows, Error> {
-    // A file that is meant for a spreadsheet may name its separator in a line of its own.
-    let names_separator = |line: &[u8]| matches!(line.strip_prefix(b"sep="), Some([_]));
-    if !lines.advance()? || (names_separator(lines.text()) && !lines.advance()?) {
-        return Err(Error::Empty);
-    }
-    let separator = csv::separator_of(lines.text());
-    let (encoding, is_pending) = match columns {
-        Some(columns) => (Encoding::Csv { columns: columns.to_vec(), separator }, true),
-        None if lines.text().trim_ascii().starts_with(b"{") => (Encoding::Json, true),
-        None if is_json_array(lines.text()) => return Err(Error::JsonArray),
-        None => {
-            let mut columns = Vec::new();
-            let name = |_, name: &[u8]| columns.push(String::from_utf8_lossy(name.trim_ascii()).into());
-            csv::split(lines.text(), separator, name).map_err(|flaw| Error::Row(lines.place(), flaw))?;
-            (Encoding::Csv { columns, separator }, false)
-        }
-    };
-    Ok(Rows::Text { decoder: Box::new(Decoder::with_times(mapping.clone(), encoding, false)?), lines, is_pending })
-}
-
-/// A header may begin with a bracket too, but not with a brace or nothing after it.
-fn is_json_array(line: &[u8]) -> bool {
-    line.trim_ascii().strip_prefix(b"[").is_some_and(|rest| matches!(rest.trim_ascii(), [] | [b'{', ..]))
 }

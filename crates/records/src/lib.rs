@@ -1,7 +1,7 @@
 //! The one reader of call records, for `import`, the feed, `run` and `train`.
 //!
 //! A [`Mapping`] says which fields make a call and how they are written. A [`Decoder`] applies it to one line of CSV or
-//! JSON, and a [`CallFile`] to a whole file, which may also be gzipped or Parquet. Each row yields a call or a
+//! JSON, and a [`CallFile`] to a whole file, which may also be compressed or Parquet. Each row yields a call or a
 //! [`Flaw`], so a row is never left out unless the caller chooses that.
 //!
 //! ```
@@ -15,6 +15,7 @@
 //! ```
 
 mod csv;
+mod decimal;
 mod decoder;
 mod error;
 mod file;
@@ -22,17 +23,20 @@ mod json;
 mod lines;
 mod list;
 mod mapping;
+mod notation;
 mod numbering;
 mod parquet;
 pub mod strict;
 #[cfg(test)]
 mod tests;
+mod text;
 mod time;
 
 pub use decoder::{Decoder, Encoding};
 pub use error::{Error, Flaw};
-pub use file::{CallFile, Place, Row};
-pub use list::read_numbers;
+pub use file::{CallFile, Layout, Place, Row};
+pub use lines::Charset;
+pub use list::{Listed, read_numbers};
 pub use mapping::{Mapping, Weight};
-pub use numbering::{Numbering, UnknownRegion};
-pub use time::{TimeFormat, TimePattern, TimeUnit, UtcOffset};
+pub use numbering::{NumberFlaw, Numbering, Preference, Reading, UnknownRegion};
+pub use time::{TimeFormat, TimePattern, TimeUnit, Zone};

@@ -1,35 +1,68 @@
 //! Lists of subscribers, such as those that are flagged.
 
 use std::fs::File;
+use std::io::BufReader;
 use std::path::Path;
 
-use tidewater_model::VertexId;
-
 use crate::lines::Lines;
-use crate::{Error, Flaw, Numbering, csv};
+use crate::text::has_long_number;
+use crate::{Error, Flaw, Numbering, Place, Preference, Reading, csv};
 
-/// Reads one number a line. A first line that begins with a letter, and is no number, is a header.
-pub fn read_numbers(path: &Path, numbering: Numbering) -> Result<Vec<VertexId>, Error> {
-    let mut lines = Lines::new(File::open(path)?)?;
+/// One line of a list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// Where it is.
+    pub place: Place,
+    /// Whom it names. It has at least one reading.
+    pub reading: Reading,
+}
+
+/// Reads one number a line. Titles and a header may come first, and comments anywhere.
+pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Preference>) -> Result<Vec<Listed>, Error> {
+    let mut lines = Lines::new(BufReader::new(File::open(path)?), None)?;
     let mut numbers = Vec::new();
-    let mut may_be_header = true;
+    let mut is_empty = true;
     while lines.advance()? {
-        let flawed = |flaw| Error::Row(lines.place(), flaw);
-        let mut text = &[][..];
-        let found = csv::split(lines.text(), b',', |_, field| text = field.trim_ascii()).map_err(flawed)?;
-        // Another column might say that the number is innocent, so it cannot be ignored.
-        if found != 1 {
-            return Err(flawed(Flaw::Unreadable(
-                "one number alone. Another column might say that it is honest, so first keep only the rows and the \
-                 column that you mean, as with `cut -d, -f1`",
-            )));
+        let (line, place) = (lines.text(), lines.place());
+        is_empty = false;
+        if csv::is_blank(line) || matches!(line, [b'#', b' ', ..] | [b'#']) {
+            continue;
         }
-        match numbering.parse(text) {
-            Ok(number) => numbers.push(number),
-            Err(_) if may_be_header && String::from_utf8_lossy(text).starts_with(char::is_alphabetic) => {}
-            Err(expected) => return Err(flawed(Flaw::Invalid { field: "number".into(), expected })),
+        let reading = read_line(line, |text| numbering.read(text, preference));
+        match reading {
+            Ok(reading) => numbers.push(Listed { place, reading }),
+            Err(_) if numbers.is_empty() && is_heading(line) => {}
+            Err(flaw) => return Err(Error::Row(place, flaw)),
         }
-        may_be_header = false;
     }
-    Ok(numbers)
+    if is_empty { Err(Error::Empty) } else { Ok(numbers) }
+}
+
+fn read_line(line: &[u8], read: impl Fn(&[u8]) -> Reading) -> Result<Reading, Flaw> {
+    // Spaces group a number's digits, and an address has semicolons of its own.
+    let separator = Some(csv::separator_of(line)).filter(|&it| it != csv::SPACES && !line.contains(&b':'));
+    let mut cells = Vec::new();
+    csv::split(line, separator.unwrap_or(b','), |_, cell| cells.push(cell.trim_ascii()))?;
+    cells.retain(|cell| !cell.is_empty());
+    let [cell] = cells[..] else {
+        return Err(Flaw::Unreadable(
+            "one number alone. Another column might say that it is honest, so first keep only the rows and the column \
+             that you mean, as with `cut -d, -f1`",
+        ));
+    };
+    match read(cell) {
+        Reading { by_rule: Err(flaw), as_printed: None } => Err(flaw.in_list()),
+        reading => Ok(reading),
+    }
+}
+
+/// Whether a line is words, and not a number that could not be read, which must never be dropped as a header.
+fn is_heading(line: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(line);
+    let is_date_or_time = |word: &&str| word.matches(['-', '/', ':', '.']).count() > 1 && word.contains("20");
+    let words = text.split([' ', ',', ';', '\t', '"']).filter(|word| !is_date_or_time(word));
+    let digits = words.flat_map(str::chars).filter(char::is_ascii_digit).count();
+    let begins_with_letter =
+        text.trim_start_matches(['"', ' ', ',', ';', '\t', '#', '_']).starts_with(char::is_alphabetic);
+    begins_with_letter && digits <= 6 && !has_long_number(line) && !text.contains('@')
 }

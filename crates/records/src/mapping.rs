@@ -3,9 +3,10 @@
 use tidewater_model::{Edge, Time, VertexId};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::decimal::exact_whole_number;
 use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
-use crate::time::seconds;
-use crate::{Error, Flaw, Numbering, TimeFormat};
+use crate::time::{seconds, whole_part};
+use crate::{Error, Flaw, NumberFlaw, Numbering, Preference, TimeFormat};
 
 /// How many fields a mapping can name.
 pub(crate) const FIELDS: usize = 5;
@@ -25,6 +26,10 @@ pub struct Mapping {
     pub id: Option<String>,
     /// How subscribers are written.
     pub numbering: Numbering,
+    /// How to read digits that are a national number and an international one alike. By default they are refused.
+    pub if_ambiguous: Option<Preference>,
+    /// Whether the calls' times matter. If not, a file may have none, and its calls then have the time 0.
+    pub needs_times: bool,
     /// How times are written.
     pub time_format: TimeFormat,
 }
@@ -80,6 +85,8 @@ impl Default for Mapping {
             time: None,
             id: None,
             numbering: Numbering::default(),
+            if_ambiguous: None,
+            needs_times: true,
             time_format: TimeFormat::default(),
         }
     }
@@ -98,11 +105,17 @@ impl Mapping {
 
     /// Where each field is among these columns. Upper and lower case are the same.
     pub(crate) fn locate(&self, columns: &[String], has_own_times: bool) -> Result<[Option<usize>; FIELDS], Error> {
-        let is_needed = [true, true, self.weight != Weight::Usual, self.time.is_some() || !has_own_times, true];
+        let is_needed = [
+            true,
+            true,
+            self.weight != Weight::Usual,
+            self.time.is_some() || (self.needs_times && !has_own_times),
+            true,
+        ];
         let mut indexes = [None; FIELDS];
         for (field, option) in ["src", "dst", "weight", "time", "id"].into_iter().enumerate() {
             let Some(name) = self.names()[field] else { continue };
-            let matches = |column: &String| column.eq_ignore_ascii_case(name);
+            let matches = |column: &String| column.to_lowercase() == name.to_lowercase();
             indexes[field] = columns.iter().position(matches);
             if indexes[field] != columns.iter().rposition(matches) {
                 return Err(Error::AmbiguousColumn(name.into()));
@@ -138,11 +151,10 @@ impl Mapping {
     #[inline]
     fn subscriber(&self, value: Value<'_>) -> Result<VertexId, &'static str> {
         const EXPECTED: &str = "a whole number from 0 to 2^64-1";
+        let parse = |text: &[u8]| self.numbering.parse(text, self.if_ambiguous).map_err(NumberFlaw::expected);
         match (value, self.numbering) {
-            (Value::Text(text), _) => self.numbering.parse(text),
-            (Value::Integer(number @ 0..), Numbering::National(_)) => {
-                self.numbering.parse(number.to_string().as_bytes())
-            }
+            (Value::Text(text), _) => parse(text),
+            (Value::Integer(number @ 0..), Numbering::National(_)) => parse(number.to_string().as_bytes()),
             (Value::Integer(id), _) => id.try_into().map_err(|_| EXPECTED),
             (Value::Missing | Value::Timestamp { .. }, _) => Err(EXPECTED),
         }
@@ -152,7 +164,7 @@ impl Mapping {
     fn weight(&self, value: Value<'_>) -> Result<u32, &'static str> {
         let weight = match value {
             Value::Missing if !matches!(self.weight, Weight::Field(_)) => return Ok(DEFAULT_WEIGHT),
-            Value::Text(text) => whole_number(text),
+            Value::Text(text) => whole_number(text).or_else(|| exact_whole_number(str::from_utf8(text).ok()?)),
             Value::Integer(weight) => weight.try_into().ok(),
             Value::Missing | Value::Timestamp { .. } => None,
         };
@@ -170,7 +182,21 @@ impl Mapping {
             (Value::Timestamp { seconds: utc, is_utc: true }, _) => seconds(utc),
             (Value::Timestamp { seconds: local, is_utc: false }, _) => self.time_format.local(local),
             (Value::Missing, Some(time)) if self.time.is_none() => Ok(time),
+            (Value::Missing, None) if self.time.is_none() && !self.needs_times => Ok(0),
             (Value::Missing, _) => Err("a time"),
+        }
+    }
+
+    /// Refuses a time that is a number, and was hardly meant as it is read.
+    pub(crate) fn check_time(&self, values: [Value<'_>; FIELDS], in_file: bool) -> Result<(), Flaw> {
+        let count = match values[3] {
+            Value::Text(text) => str::from_utf8(text).ok().and_then(whole_part).map(i128::from),
+            Value::Integer(count) => Some(count),
+            Value::Missing | Value::Timestamp { .. } => None,
+        };
+        match count.filter(|_| self.needs_times).and_then(|count| self.time_format.doubt(count, in_file)) {
+            Some(expected) => Err(Flaw::Invalid { field: self.names()[3].unwrap_or_default().into(), expected }),
+            None => Ok(()),
         }
     }
 }

@@ -1,13 +1,23 @@
 //! From a subscriber's number, however it is written, to one vertex: the digits of its E.164 form.
+//!
+//! Digits with neither a plus nor a leading zero have two readings in a region: a national number, and an international
+//! one without its plus, which is how switches write numbers and how Tidewater prints ids. [`choose`] decides between them.
 
 use std::str::FromStr;
 
-use rlibphonenumber::{NumberLengthType, PHONE_NUMBER_UTIL, PhoneNumber, PhoneNumberFormat, Region};
+use rlibphonenumber::{NumberLengthType, PHONE_NUMBER_UTIL, PhoneNumber, PhoneNumberFormat, PhoneNumberType, Region};
 use tidewater_model::VertexId;
 
-use crate::strict::whole_number;
+use crate::notation::{Unwrapped, unwrap};
+use crate::strict::{plain_id, whole_number};
 
-/// How to read a number that does not begin with a plus. One that does is always a phone number.
+/// ANONYMOUS, RESTRICTED, UNAVAILABLE, UNKNOWN, BLOCKED, PRIVATE and WITHHELD, as carriers spell them on a keypad.
+const KEYPAD_WORDS: [&str; 7] = ["266696687", "7378742833", "86282452253", "8656696", "2562533", "7748283", "94844353"];
+/// Short codes have at most six digits.
+const SHORT_CODE_DIGITS_MAX: usize = 6;
+
+/// How to read a number that does not begin with a plus. One that does is always a phone number, and `id:7` is always
+/// the id 7.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Numbering {
     /// Digits are an id as they stand. A leading zero is refused, since it marks a national number, which would
@@ -18,6 +28,83 @@ pub enum Numbering {
     PaddedIds,
     /// It is a phone number, as it would be dialled in this region.
     National(Region),
+}
+
+/// Which reading to take of digits that are as good a national number as an international one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Preference {
+    National,
+    International,
+}
+
+/// Why a text names no subscriber.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NumberFlaw {
+    /// It begins with a zero, and there is no region.
+    LeadingZero,
+    /// It is neither an id nor an international number, and there is no region.
+    NoRegion,
+    /// It has two readings.
+    Ambiguous,
+    /// It stands in for a number that was withheld.
+    Filler,
+    /// Many people dial it, and nobody has it.
+    ShortCode,
+    /// A spreadsheet has dropped its last digits.
+    Rounded,
+    /// It is no phone number.
+    Other,
+}
+
+impl NumberFlaw {
+    /// The same as [`Self::expected`], for those who have no command line and so no options to give.
+    pub fn cause(self) -> &'static str {
+        let expected = self.expected();
+        expected.split_once(" (give ").map_or(expected, |(cause, _)| cause)
+    }
+
+    /// What the text should have been, to follow "is not".
+    pub fn expected(self) -> &'static str {
+        match self {
+            Self::LeadingZero => {
+                "an id, since it begins with 0, and no region is set for national numbers (give --region, or `--region none` for padded ids)"
+            }
+            Self::NoRegion => {
+                "a whole number from 0 to 2^64-1, or a phone number with its + (give --region for national ones)"
+            }
+            Self::Ambiguous => {
+                "one number: it is ambiguous, and could be either a national number or one that begins with its \
+                 country's code. Write it with a + and its country's code (give --if-ambiguous national or \
+                 international to read all such numbers one way)"
+            }
+            Self::Filler => "a subscriber, but a filler for a withheld number",
+            Self::ShortCode => {
+                "a whole phone number, but a short code or a part of one (give `--region none` if these are plain ids)"
+            }
+            Self::Rounded => {
+                "a whole number any more: a spreadsheet has rounded it to scientific notation (export the column as text)"
+            }
+            Self::Other => "a whole phone number",
+        }
+    }
+}
+
+/// A number as it is read by those who can ask the graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    /// What [`Numbering::parse`] makes of it.
+    pub by_rule: Result<VertexId, NumberFlaw>,
+    /// The id that its digits are as they stand, if that is something else. Tidewater prints ids so, and therefore this
+    /// reading wins if the graph has such a subscriber.
+    pub as_printed: Option<VertexId>,
+}
+
+impl Reading {
+    /// Of digits that a program sent as an id: that id, if a file would take them for another subscriber or a filler.
+    pub fn doubtful_id(self) -> Option<VertexId> {
+        self.as_printed.filter(|_| matches!(self.by_rule, Ok(_) | Err(NumberFlaw::Filler)))
+    }
 }
 
 /// A name that is no [`Numbering`].
@@ -37,6 +124,18 @@ impl FromStr for Numbering {
     }
 }
 
+impl FromStr for Preference {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name {
+            "national" => Ok(Self::National),
+            "international" => Ok(Self::International),
+            _ => Err("it is national or international"),
+        }
+    }
+}
+
 impl Numbering {
     /// The name that it is parsed from. The default has none.
     pub fn name(self) -> Option<String> {
@@ -47,43 +146,112 @@ impl Numbering {
         }
     }
 
-    /// The vertex, or else what the text should have been.
+    /// The subscriber that a text names. Without a `preference`, one that has two readings is refused.
     #[inline]
-    pub fn parse(self, text: &[u8]) -> Result<VertexId, &'static str> {
+    pub fn parse(self, text: &[u8], preference: Option<Preference>) -> Result<VertexId, NumberFlaw> {
         match (self, whole_number(text)) {
-            (Self::Ids, Some(_)) if text.len() > 1 && text[0] == b'0' => Err(
-                "an id, since it begins with 0 (give --region for national numbers, or `--region none` for padded ids)",
-            ),
+            (Self::Ids, Some(_)) if text.len() > 1 && text[0] == b'0' => Err(NumberFlaw::LeadingZero),
             (Self::Ids | Self::PaddedIds, Some(id)) => Ok(id),
-            (Self::Ids | Self::PaddedIds, None) => phone_number(text, None).ok_or(
-                "a whole number from 0 to 2^64-1, or a phone number with its + (give --region for national ones)",
-            ),
-            (Self::National(region), _) => {
-                // pandas writes whole numbers so if one is missing. No phone number is long enough to have been rounded.
-                let digits = text.strip_suffix(b".0").filter(|digits| whole_number(digits).is_some());
-                phone_number(digits.unwrap_or(text), Some(region)).ok_or("a whole phone number")
-            }
+            _ => self.parse_written(text, preference),
         }
+    }
+
+    /// The same, with the other reading that plain digits may have.
+    #[inline]
+    pub fn read(self, text: &[u8], preference: Option<Preference>) -> Reading {
+        let by_rule = self.parse(text, preference);
+        Reading { by_rule, as_printed: plain_id(text).filter(|&id| by_rule != Ok(id)) }
+    }
+
+    fn parse_written(self, written: &[u8], preference: Option<Preference>) -> Result<VertexId, NumberFlaw> {
+        if let Some(digits) = written.strip_prefix(b"id:") {
+            return plain_id(digits).ok_or(NumberFlaw::Other);
+        }
+        if let Self::National(region) = self {
+            return phone_number(&unwrap(written)?.text, Some(region), preference);
+        }
+        let parsed = unwrap(written).and_then(|Unwrapped { text, is_address }| match whole_number(text.as_bytes()) {
+            Some(_) if is_address => phone_number(&format!("+{text}"), None, None),
+            Some(_) => self.parse(text.as_bytes(), None),
+            None => phone_number(&text, None, None),
+        });
+        parsed.map_err(|flaw| match flaw {
+            NumberFlaw::Other | NumberFlaw::ShortCode => NumberFlaw::NoRegion,
+            _ => flaw,
+        })
     }
 }
 
-fn phone_number(text: &[u8], region: Option<Region>) -> Option<VertexId> {
-    let text = str::from_utf8(text).ok()?;
-    let text = text.strip_prefix("tel:").unwrap_or(text);
-    // The library finds a number in almost anything, such as the 4.47701E+11 of a spreadsheet.
-    let is_punctuated = text.chars().all(|c| c.is_ascii_digit() || c.is_whitespace() || "+-()./".contains(c));
-    if !is_punctuated || text.matches('.').count() == 1 {
-        return None;
+fn phone_number(text: &str, region: Option<Region>, preference: Option<Preference>) -> Result<VertexId, NumberFlaw> {
+    let digits: String = text.chars().filter(char::is_ascii_digit).collect();
+    let is_short = digits.len() <= SHORT_CODE_DIGITS_MAX;
+    if KEYPAD_WORDS.contains(&digits.as_str()) || (!is_short && is_one_digit_repeated(&digits) && !text.contains('+')) {
+        return Err(NumberFlaw::Filler);
     }
-    let dialled = PhoneNumber::parse(text, region).ok();
-    // Switches often write a foreign number with its country's code and no plus.
-    let may_be_foreign = region.is_some() && !text.starts_with('0') && whole_number(text.as_bytes()).is_some();
-    let foreign = if may_be_foreign && !dialled.as_ref().is_some_and(PhoneNumber::is_valid) {
-        PhoneNumber::parse(format!("+{text}"), None).ok().filter(PhoneNumber::is_valid)
-    } else {
-        None
+    let number = match region {
+        Some(region) if !text.contains('+') && !digits.starts_with('0') => choose(text, &digits, region, preference),
+        _ => possible(text, region).ok_or(NumberFlaw::Other),
     };
-    // Only the length is checked, since ranges are assigned faster than any library learns of them.
-    let number = foreign.or(dialled).filter(|it| it.is_possible_with_reason() == Ok(NumberLengthType::IsPossible))?;
-    whole_number(number.format_as(PhoneNumberFormat::E164).strip_prefix('+')?.as_bytes())
+    let number = number.map_err(|flaw| if is_short && !digits.is_empty() { NumberFlaw::ShortCode } else { flaw })?;
+    // Ranges are assigned faster than any library learns of them, so only a number that looks odd has to be valid.
+    let significant = number.get_national_significant_number();
+    if significant.len() <= SHORT_CODE_DIGITS_MAX && !number.is_valid() {
+        return Err(NumberFlaw::ShortCode);
+    }
+    if is_one_digit_repeated(&significant) && !number.is_valid() {
+        return Err(NumberFlaw::Filler);
+    }
+    whole_number(format!("{}{significant}", number.country_code).as_bytes()).ok_or(NumberFlaw::Other)
+}
+
+/// The better reading of a number with neither a plus nor a leading zero. A valid one is better than one that only has a
+/// possible length, and so is one that begins with the region's own code.
+fn choose(text: &str, digits: &str, region: Region, preference: Option<Preference>) -> Result<PhoneNumber, NumberFlaw> {
+    let as_national = || {
+        // A short code would often pass for a national number that has lost its zero.
+        let national = possible(text, Some(region));
+        national.filter(|number| digits.len() > SHORT_CODE_DIGITS_MAX || is_national_form(digits, number))
+    };
+    let international = possible(&format!("+{digits}"), None).filter(|_| digits.len() > SHORT_CODE_DIGITS_MAX);
+    let Some(international) = international else { return as_national().ok_or(NumberFlaw::Other) };
+    let has_own_code = PHONE_NUMBER_UTIL.get_country_code_for_region(region) == Some(international.country_code);
+    let is_valid_abroad = international.is_valid();
+    if has_own_code && is_valid_abroad {
+        return Ok(international);
+    }
+    let Some(national) = as_national().filter(|national| *national != international) else { return Ok(international) };
+    let better = match (national.is_valid(), is_valid_abroad) {
+        (false, true) => Some(Preference::International),
+        (false, false) if has_own_code => Some(Preference::International),
+        (true, false) if is_national_form(digits, &national) => Some(Preference::National),
+        // The national reading supposes a lost zero, so it does not beat what may be a foreign mobile of a new range.
+        (true, false) if !has_own_code && !has_mobile_length(&international) => Some(Preference::National),
+        (true, false) if has_own_code && national.get_type() == PhoneNumberType::Mobile => Some(Preference::National),
+        // Neither a switch nor Tidewater groups the digits of an international number and leaves out its plus.
+        _ if text != digits && is_national_form(digits, &national) => Some(Preference::National),
+        _ => preference,
+    };
+    match better.ok_or(NumberFlaw::Ambiguous)? {
+        Preference::National => Ok(national),
+        Preference::International => Ok(international),
+    }
+}
+
+fn possible(text: &str, region: Option<Region>) -> Option<PhoneNumber> {
+    let number = PhoneNumber::parse(text, region).ok()?;
+    (number.is_possible_with_reason() == Ok(NumberLengthType::IsPossible)).then_some(number)
+}
+
+fn has_mobile_length(number: &PhoneNumber) -> bool {
+    PHONE_NUMBER_UTIL.is_possible_number_for_type_with_reason(number, PhoneNumberType::Mobile)
+        == Ok(NumberLengthType::IsPossible)
+}
+
+/// Whether the digits are all that the number is written with in its own country, where it may have no prefix.
+fn is_national_form(digits: &str, number: &PhoneNumber) -> bool {
+    number.format_as(PhoneNumberFormat::National).chars().filter(char::is_ascii_digit).eq(digits.chars())
+}
+
+fn is_one_digit_repeated(digits: &str) -> bool {
+    digits.as_bytes().windows(2).all(|pair| pair[0] == pair[1])
 }

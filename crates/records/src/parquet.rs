@@ -12,9 +12,11 @@ use parquet::schema::types::ColumnDescriptor;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use crate::mapping::{FIELDS, Value};
+use crate::time::DAY_SECONDS;
 use crate::{Error, Mapping, Place, Row};
 
 const PAGE_ROWS: usize = 1 << 14;
+const DECIMAL_DIGITS_MAX: u32 = 38;
 
 pub(crate) struct ParquetRows {
     reader: SerializedFileReader<File>,
@@ -30,6 +32,7 @@ pub(crate) struct ParquetRows {
     /// How many rows have been returned: of the present page, and in all.
     returned_of_page: usize,
     returned: u64,
+    has_had_call: bool,
 }
 
 /// One column of one row group.
@@ -52,7 +55,16 @@ enum Cell {
 enum Kind {
     Plain,
     Unsigned,
-    Timestamp { ticks_per_second: i64, is_utc: bool },
+    Timestamp {
+        ticks_per_second: i64,
+        is_utc: bool,
+    },
+    /// Days since 1970.
+    Date,
+    /// So many of its last digits are a fraction.
+    Decimal {
+        scale: u32,
+    },
 }
 
 impl ParquetRows {
@@ -72,6 +84,7 @@ impl ParquetRows {
             page_rows: 0,
             returned_of_page: 0,
             returned: 0,
+            has_had_call: false,
         })
     }
 
@@ -81,8 +94,13 @@ impl ParquetRows {
         }
         self.returned_of_page += 1;
         self.returned += 1;
+        let call = self.mapping.call(self.values(), None);
+        let place = Place::Row(self.returned);
+        if call.is_ok() && !std::mem::replace(&mut self.has_had_call, true) {
+            self.mapping.check_time(self.values(), true).map_err(|flaw| Error::Row(place, flaw))?;
+        }
         let fingerprint = xxh3_64_with_seed(&self.returned.to_le_bytes(), self.file_hash);
-        Ok(Some(Row::new(Place::Row(self.returned), self.mapping.call(self.values(), None), false, fingerprint)))
+        Ok(Some(Row::new(place, call, false, fingerprint)))
     }
 
     pub(crate) fn text(&self) -> String {
@@ -150,7 +168,14 @@ impl Kind {
             },
             (TIMESTAMP_MILLIS, _) => timestamp(1_000, true),
             (TIMESTAMP_MICROS, _) => timestamp(1_000_000, true),
-            (INT_8 | INT_16 | INT_32 | INT_64 | UTF8, _) | (NONE, None) => Some(Self::Plain),
+            (DATE, _) => Some(Self::Date),
+            (DECIMAL, _) => u32::try_from(column.type_scale())
+                .ok()
+                .filter(|&scale| scale <= DECIMAL_DIGITS_MAX)
+                .map(|scale| Self::Decimal { scale }),
+            // A column in which every value is null has the type `Unknown`.
+            (INT_8 | INT_16 | INT_32 | INT_64 | UTF8 | ENUM, _)
+            | (NONE, None | Some(LogicalType::Unknown | LogicalType::Uuid)) => Some(Self::Plain),
             (UINT_8 | UINT_16 | UINT_32 | UINT_64, _) => Some(Self::Unsigned),
             _ => None,
         }
@@ -163,7 +188,17 @@ impl Kind {
             Self::Timestamp { ticks_per_second, is_utc } => {
                 Value::Timestamp { seconds: signed.div_euclid(ticks_per_second), is_utc }
             }
+            Self::Date => Value::Timestamp { seconds: signed.saturating_mul(DAY_SECONDS), is_utc: false },
+            Self::Decimal { scale } => return decimal(signed.into(), scale),
         })
+    }
+
+    fn cell_of_bytes(self, bytes: ByteArray) -> Cell {
+        let Self::Decimal { scale } = self else { return Cell::Text(bytes) };
+        // The most significant byte comes first, and has the sign.
+        let sign = bytes.data().first().map_or(0, |first| i128::from(first.cast_signed() >> 7));
+        let unscaled = bytes.data().iter().try_fold(sign, |high, &low| high.checked_mul(256)?.checked_add(low.into()));
+        unscaled.map_or_else(|| Cell::Text("a decimal of over 38 digits".into()), |it| decimal(it, scale))
     }
 }
 
@@ -189,9 +224,17 @@ impl Column {
                 Cell::Number(Value::Timestamp { seconds: value.to_seconds(), is_utc: true })
             })?,
             // pandas turns a column of integers into these if one is missing.
-            ColumnReader::DoubleColumnReader(reader) => cells(reader, rows, defined, double)?,
-            ColumnReader::ByteArrayColumnReader(reader) => cells(reader, rows, defined, Cell::Text)?,
-            _ => return Err(Error::ColumnType(self.name.clone())),
+            ColumnReader::DoubleColumnReader(reader) => {
+                cells(reader, rows, defined, |value| float(value, f64::MANTISSA_DIGITS))?
+            }
+            ColumnReader::FloatColumnReader(reader) => {
+                cells(reader, rows, defined, |value| float(value.into(), f32::MANTISSA_DIGITS))?
+            }
+            ColumnReader::ByteArrayColumnReader(reader) => cells(reader, rows, defined, |it| kind.cell_of_bytes(it))?,
+            ColumnReader::FixedLenByteArrayColumnReader(reader) => {
+                cells(reader, rows, defined, |it| kind.cell_of_bytes(it.into()))?
+            }
+            ColumnReader::BoolColumnReader(_) => return Err(Error::ColumnType(self.name.clone())),
         };
         if self.page.len() != rows {
             return Err(ParquetError::EOF(format!("the column `{}` is shorter than the file says", self.name)).into());
@@ -200,13 +243,25 @@ impl Column {
     }
 }
 
-/// Only a whole number below 2^53 is sure not to have been rounded. Any other is judged as text, with its point.
-fn double(value: f64) -> Cell {
-    if value.fract() == 0.0 && value.abs() < (1_u64 << f64::MANTISSA_DIGITS) as f64 {
+/// A number that its float may have rounded is shown as a spreadsheet would, and refused for that. A fraction is text.
+fn float(value: f64, mantissa_digits: u32) -> Cell {
+    if value.abs() >= (1_u64 << mantissa_digits) as f64 {
+        Cell::Text(format!("{value:.5E}").as_str().into())
+    } else if value.fract() == 0.0 {
         Cell::Number(Value::Integer(value as i128))
     } else {
-        Cell::Text(format!("{value:.3}").as_str().into())
+        Cell::Text(value.to_string().as_str().into())
     }
+}
+
+fn decimal(unscaled: i128, scale: u32) -> Cell {
+    let one = 10_i128.pow(scale);
+    if unscaled % one == 0 {
+        return Cell::Number(Value::Integer(unscaled / one));
+    }
+    let sign = if unscaled < 0 { "-" } else { "" };
+    let (whole, fraction) = ((unscaled / one).unsigned_abs(), (unscaled % one).unsigned_abs());
+    Cell::Text(format!("{sign}{whole}.{fraction:0width$}", width = scale as usize).as_str().into())
 }
 
 /// The next rows of a column, nulls included.

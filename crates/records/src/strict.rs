@@ -21,3 +21,9 @@ pub fn whole_number(text: &[u8]) -> Option<u64> {
         value.checked_mul(10)?.checked_add(byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?)
     })
 }
+
+/// An id as Tidewater prints it: a whole number without a leading zero.
+#[inline]
+pub fn plain_id(text: &[u8]) -> Option<u64> {
+    whole_number(text).filter(|_| text.len() == 1 || text[0] != b'0')
+}

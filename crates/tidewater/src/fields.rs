@@ -1,12 +1,14 @@
 //! The options that say how call records are written, which `import`, the feed, `run` and `train` share.
 
+use std::collections::HashSet;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
-use tidewater_model::{Edge, VertexId};
+use anyhow::{Context, Result, anyhow, ensure};
+use tidewater_client::{Client, LOOKUP_IDS_MAX, Wanted};
+use tidewater_model::VertexId;
 use tidewater_records::{
-    CallFile, Decoder, Encoding, Flaw, Mapping, Numbering, Place, TimeFormat, TimePattern, TimeUnit, UtcOffset, Weight,
-    read_numbers,
+    CallFile, Charset, Decoder, Encoding, Flaw, Layout, Listed, Mapping, NumberFlaw, Numbering, Place, Preference,
+    Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone, read_numbers,
 };
 
 /// The most of a bad row that a message shows.
@@ -33,12 +35,22 @@ pub struct Fields {
     /// That field counts milliseconds
     #[arg(long, help_heading = "Fields")]
     milliseconds: bool,
+    /// What that field counts: seconds, milliseconds, microseconds, nanoseconds or spreadsheet-days
+    #[arg(long, value_name = "UNIT", conflicts_with_all = ["milliseconds", "time_format"], help_heading = "Fields")]
+    time_unit: Option<TimeUnit>,
     /// That field is written in this way, as in "%d/%m/%Y %H:%M:%S" or "%Y%m%d%H%M%S"
     #[arg(long, value_name = "PATTERN", conflicts_with = "milliseconds", help_heading = "Fields")]
     time_format: Option<TimePattern>,
     /// The offset of times that are written without one, such as +01:00
-    #[arg(long, value_name = "OFFSET", allow_hyphen_values = true, help_heading = "Fields")]
-    utc_offset: Option<UtcOffset>,
+    #[arg(long, value_name = "OFFSET", allow_hyphen_values = true, value_parser = Zone::at_offset)]
+    #[arg(help_heading = "Fields")]
+    utc_offset: Option<Zone>,
+    /// Their zone, such as Europe/London. A time that its clocks skipped or showed twice is a bad row
+    #[arg(long, value_name = "NAME", conflicts_with = "utc_offset", value_parser = Zone::named, help_heading = "Fields")]
+    time_zone: Option<Zone>,
+    /// The encoding of files that have no byte-order mark, such as windows-1252 [default: UTF-8]
+    #[arg(long, value_name = "NAME", help_heading = "Fields")]
+    encoding: Option<Charset>,
     /// The records are lines of CSV with these columns, and no header
     #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', help_heading = "Fields")]
     csv: Option<Vec<String>>,
@@ -53,37 +65,33 @@ pub struct Fields {
 #[derive(Clone, Copy, Debug, clap::Args)]
 #[group(skip)]
 pub struct Region {
-    /// The country of numbers that are written without their +, such as GB, or `none` for ids that are padded with zeros
-    /// [default: digits are an id as they stand]
+    /// The country of numbers that are written without their +, such as GB, or `none` for plain ids, which may be padded
+    /// with zeros [default: the cluster's. Without one, digits are an id as they stand]
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY", help_heading = "Fields")]
     region: Option<Numbering>,
+    /// How to read digits that are as good a national number as an international one without its + [default: refuse them]
+    #[arg(long, value_name = "national|international", help_heading = "Fields")]
+    if_ambiguous: Option<Preference>,
 }
 
 impl Fields {
     pub fn open(&self, path: &Path) -> Result<CallFile> {
-        Ok(CallFile::open(path, &self.mapping(), self.csv.as_deref())?)
+        Ok(CallFile::open(path, &self.mapping(), &self.layout())?)
+    }
+
+    /// For a command that makes no use of the calls' times, so that a plain list of edges will do.
+    pub fn open_edges(&self, path: &Path) -> Result<CallFile> {
+        Ok(CallFile::open(path, &Mapping { needs_times: false, ..self.mapping() }, &self.layout())?)
     }
 
     /// For records that come one at a time.
     pub fn decoder(&self) -> Result<Decoder> {
+        ensure!(self.encoding.is_none(), "--encoding is for files; the records of a topic are read as UTF-8");
         Ok(Decoder::new(self.mapping(), self.csv.clone().map_or(Encoding::Json, Encoding::csv))?)
     }
 
-    /// All the rows of a file, for the commands that need no cluster. What they write can be made again, so a last
-    /// line without its end gets only a warning.
-    pub fn for_each_call(&self, path: &Path, mut visit: impl FnMut(Edge)) -> Result<()> {
-        let mut read = || {
-            let mut file = self.open(path)?;
-
-            while let Some(row) = file.next_row()? {
-                visit(row.call.map_err(|flaw| anyhow!(describe_row(row.place, &flaw, &file.text())))?);
-                if row.is_unfinished {
-                    eprintln!("{}: {} has no line end, and is taken to be whole.", path.display(), row.place);
-                }
-            }
-            anyhow::Ok(())
-        };
-        read().with_context(|| path.display().to_string())
+    fn layout(&self) -> Layout {
+        Layout { columns: self.csv.clone(), charset: self.encoding }
     }
 
     fn mapping(&self) -> Mapping {
@@ -92,7 +100,11 @@ impl Fields {
             None if self.ignore_weights => Weight::Ignored,
             None => Weight::Usual,
         };
-        let unit = if self.milliseconds { TimeUnit::Milliseconds } else { TimeUnit::Seconds };
+        let time_format = TimeFormat {
+            unit: self.time_unit.or(self.milliseconds.then_some(TimeUnit::Milliseconds)),
+            zone: self.time_zone.clone().or_else(|| self.utc_offset.clone()),
+            pattern: self.time_format.clone(),
+        };
         Mapping {
             src: self.src.clone(),
             dst: self.dst.clone(),
@@ -100,25 +112,95 @@ impl Fields {
             time: self.time.clone(),
             id: self.id.clone(),
             numbering: self.region.numbering(),
-            time_format: TimeFormat { unit, offset: self.utc_offset, pattern: self.time_format.clone() },
+            if_ambiguous: self.region.if_ambiguous,
+            needs_times: true,
+            time_format,
         }
     }
 }
 
 impl Region {
-    /// A subscriber who is named on the command line.
-    pub fn parse(self, number: &str) -> Result<VertexId> {
-        self.numbering().parse(number.trim().as_bytes()).map_err(|expected| anyhow!("{number:?} is not {expected}"))
+    pub fn is_given(self) -> bool {
+        self.region.is_some()
     }
 
-    /// A file with one number a line.
+    /// Takes the cluster's region, unless one was given.
+    pub async fn default_to_clusters(&mut self, client: &Client) -> Result<()> {
+        if self.region.is_none() {
+            self.region = client.region().await?.map(|name| name.parse()).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// The subscriber of a cluster who is named on the command line.
+    pub async fn subscriber(self, client: &Client, number: String) -> Result<VertexId> {
+        Ok(self.subscribers(client, &[number], None).await?[0])
+    }
+
+    /// Those who are named on the command line, and then those in a file. Plain digits that are the id of a subscriber in
+    /// the graph name that subscriber, so that whatever Tidewater prints is read back as it was meant.
+    pub async fn subscribers(
+        mut self,
+        client: &Client,
+        numbers: &[String],
+        file: Option<&Path>,
+    ) -> Result<Vec<VertexId>> {
+        self.default_to_clusters(client).await?;
+        let named = Vec::from_iter(numbers.iter().map(|number| self.read(number)));
+        let listed = file.map(|path| self.read_list(path)).transpose()?.unwrap_or_default();
+        let readings = named.iter().chain(listed.iter().map(|listed| &listed.reading));
+        let printed = in_graph(client, &Vec::from_iter(readings.filter_map(|reading| reading.as_printed))).await?;
+        let resolve =
+            |reading: Reading| reading.as_printed.filter(|id| printed.contains(id)).map_or(reading.by_rule, Ok);
+
+        let named =
+            numbers.iter().zip(named).map(|(number, reading)| resolve(reading).map_err(|it| unreadable(number, it)));
+        let listed = file.into_iter().flat_map(|path| {
+            listed.iter().map(move |it| resolve(it.reading).map_err(|flaw| unreadable_line(path, it.place, flaw)))
+        });
+        named.chain(listed).collect()
+    }
+
+    /// A number on the command line, where there is no cluster to ask.
+    pub fn parse(self, number: &str) -> Result<VertexId> {
+        self.read(number).by_rule.map_err(|flaw| unreadable(number, flaw))
+    }
+
+    /// The same for a file with one number a line.
     pub fn read_numbers(self, path: &Path) -> Result<Vec<VertexId>> {
-        read_numbers(path, self.numbering()).with_context(|| path.display().to_string())
+        let by_rule = |listed: Listed| listed.reading.by_rule.map_err(|flaw| unreadable_line(path, listed.place, flaw));
+        self.read_list(path)?.into_iter().map(by_rule).collect()
+    }
+
+    fn read(self, number: &str) -> Reading {
+        self.numbering().read(number.trim().as_bytes(), self.if_ambiguous)
+    }
+
+    fn read_list(self, path: &Path) -> Result<Vec<Listed>> {
+        read_numbers(path, self.numbering(), self.if_ambiguous).with_context(|| path.display().to_string())
     }
 
     fn numbering(self) -> Numbering {
         self.region.unwrap_or_default()
     }
+}
+
+/// Those of the ids that have a call or a flag in a cluster's graph.
+async fn in_graph(client: &Client, ids: &[VertexId]) -> Result<HashSet<VertexId>> {
+    let mut found = HashSet::new();
+    for ids in ids.chunks(LOOKUP_IDS_MAX) {
+        let answer = client.neighbourhoods(ids, 0, Wanted::LATEST).await?;
+        found.extend(answer.value.subscribers.iter().map(|subscriber| subscriber.id));
+    }
+    Ok(found)
+}
+
+fn unreadable(number: &str, flaw: NumberFlaw) -> anyhow::Error {
+    anyhow!("{number:?} is not {}", flaw.expected())
+}
+
+fn unreadable_line(path: &Path, place: Place, flaw: NumberFlaw) -> anyhow::Error {
+    anyhow!("{}: {place}: {}", path.display(), flaw.in_list())
 }
 
 /// Where a bad row is, what is wrong with it, and how it begins.

@@ -1,28 +1,36 @@
 //! The files that `run` and `train` take, which need no cluster.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::HumanCount;
 use tidewater_model::{Edge, VertexId};
 use tidewater_programs::ModelFile;
 use tidewater_suspicion::{MODEL_BYTES_MAX, ModelError};
 
-use crate::fields::Fields;
+use crate::commands::RowsLeftOut;
+use crate::fields::{Fields, Region, describe_row};
+use crate::inputs::{files_in, skipped_lines_note};
+use crate::rejects::{self, Rejects};
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
 pub struct GraphFiles {
-    /// The calls, in any form that `import` takes
-    #[arg(long, value_name = "FILE")]
-    edges: PathBuf,
+    /// The calls: files or folders, in any form that `import` takes. They need no times
+    #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
+    edges: Vec<PathBuf>,
     /// The numbers that are flagged: a header, and then one a line
     #[arg(long, value_name = "FILE")]
     flags: Option<PathBuf>,
     /// The numbers that are known to be honest, in the same form. They count as that even if they are flagged too
     #[arg(long, value_name = "FILE")]
     cleared: Option<PathBuf>,
+    /// Set bad rows aside in this new file, and use the others. The exit code is then 3 if there were any
+    #[arg(long, value_name = "FILE")]
+    rejects: Option<PathBuf>,
     #[command(flatten)]
     fields: Fields,
 }
@@ -34,16 +42,44 @@ pub struct MarkedGraph {
     pub cleared: Vec<VertexId>,
 }
 
+/// What one reading of the calls has left out, file by file.
+#[derive(Default)]
+pub struct LeftOut(Vec<LeftOutOfFile>);
+
+#[derive(Default)]
+struct LeftOutOfFile {
+    path: PathBuf,
+    rejects: Rejects,
+    notes: Vec<String>,
+}
+
+/// The sentences about bad rows, with which a command ends once it has done its work without them.
+#[must_use]
+pub struct BadRows(Vec<String>);
+
+impl BadRows {
+    pub fn into_outcome(self) -> Result<()> {
+        if self.0.is_empty() { Ok(()) } else { bail!(RowsLeftOut(self.0.join("\n"))) }
+    }
+}
+
 impl GraphFiles {
-    pub fn read(&self) -> Result<MarkedGraph> {
+    pub fn read(&self) -> Result<(MarkedGraph, BadRows)> {
         let [flagged, cleared] = self.read_marks()?;
         let mut edges = Vec::new();
-        self.for_each_call(|call| edges.push(call))?;
-        Ok(MarkedGraph { edges, flagged, cleared })
+        let bad_rows = self.report(self.for_each_call(|call| edges.push(call))?)?;
+        for (path, ids) in [(&self.flags, &flagged), (&self.cleared, &cleared)] {
+            path.iter().for_each(|path| warn_of_numbers_without_calls(path, ids, &edges));
+        }
+        Ok((MarkedGraph { edges, flagged, cleared }, bad_rows))
     }
 
-    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
-        [&self.edges].into_iter().chain(&self.flags).chain(&self.cleared)
+    pub fn paths(&self) -> Result<Vec<PathBuf>> {
+        Ok(files_in(&self.edges)?.into_iter().chain(self.flags.clone()).chain(self.cleared.clone()).collect())
+    }
+
+    pub fn region(&self) -> Region {
+        self.fields.region
     }
 
     /// The flagged numbers, and the cleared ones.
@@ -52,13 +88,78 @@ impl GraphFiles {
         Ok([ids(&self.flags)?, ids(&self.cleared)?])
     }
 
-    pub fn for_each_call(&self, visit: impl FnMut(Edge)) -> Result<()> {
-        self.fields.for_each_call(&self.edges, visit)
-    }
-
     /// One number a line, written as those of the calls are.
     pub fn read_ids(&self, path: &Path) -> Result<Vec<VertexId>> {
-        self.fields.region.read_numbers(path)
+        self.region().read_numbers(path)
+    }
+
+    pub fn for_each_call(&self, mut visit: impl FnMut(Edge)) -> Result<LeftOut> {
+        let read = |path: PathBuf| self.read_file(&path, &mut visit).with_context(|| path.display().to_string());
+        files_in(&self.edges)?.into_iter().map(read).collect::<Result<_>>().map(LeftOut)
+    }
+
+    /// Says what a reading has left out, and sets its bad rows aside.
+    pub fn report(&self, LeftOut(files): LeftOut) -> Result<BadRows> {
+        for file in &files {
+            file.notes.iter().for_each(|note| eprintln!("{}: {note}", file.path.display()));
+        }
+        if let Some(path) = &self.rejects {
+            let all = Vec::from_iter(files.iter().map(|file| &file.rejects));
+            rejects::ensure_writable(path, &all)?;
+            rejects::write(path, &all)?;
+        }
+        Ok(BadRows(
+            files.iter().filter_map(|file| file.rejects.describe(&file.path, self.rejects.as_deref())).collect(),
+        ))
+    }
+
+    /// What these commands write can be made again, so a last line without its end gets only a note.
+    fn read_file(&self, path: &Path, visit: &mut impl FnMut(Edge)) -> Result<LeftOutOfFile> {
+        let mut file = self.fields.open_edges(path)?;
+        let mut left_out = LeftOutOfFile { path: path.into(), ..LeftOutOfFile::default() };
+        let mut self_calls = 0;
+        while let Some(row) = file.next_row()? {
+            if row.is_unfinished {
+                left_out.notes.push(format!("{} has no line end, and is taken to be whole.", row.place));
+            }
+            match row.call {
+                Ok(call) => {
+                    self_calls += u64::from(call.src == call.dst);
+                    visit(call);
+                }
+                Err(flaw) if self.rejects.is_some() => left_out.rejects.add(path, row.place, &flaw, &file.text())?,
+                Err(flaw) => {
+                    let row = describe_row(row.place, &flaw, &file.text());
+                    bail!("{row}\nMend it, or set bad rows aside with --rejects FILE")
+                }
+            }
+        }
+        if self_calls > 0 {
+            let count = HumanCount(self_calls);
+            left_out.notes.push(format!("{count} rows are calls from a number to itself, which have no effect."));
+        }
+        left_out.notes.extend(skipped_lines_note(file.lines_skipped()));
+        Ok(left_out)
+    }
+}
+
+/// A mark that meets no call changes nobody else's score, and often means that the two files write numbers differently.
+fn warn_of_numbers_without_calls(path: &Path, ids: &[VertexId], edges: &[Edge]) {
+    let mut unseen: HashSet<VertexId> = ids.iter().copied().collect();
+    let listed = unseen.len();
+    for edge in edges {
+        if unseen.is_empty() {
+            break;
+        }
+        unseen.remove(&edge.src);
+        unseen.remove(&edge.dst);
+    }
+    if listed == 0 {
+        eprintln!("{}: it has no numbers.", path.display());
+    } else if let Some(example) = unseen.iter().min() {
+        let advice = if unseen.len() == listed { " If they are national numbers, give --region." } else { "" };
+        let (unseen, listed) = (HumanCount(unseen.len() as u64), HumanCount(listed as u64));
+        eprintln!("{}: {unseen} of its {listed} numbers have no calls, such as {example}.{advice}", path.display());
     }
 }
 

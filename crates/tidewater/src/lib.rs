@@ -17,6 +17,10 @@ compile_error!(
     "remove `panic = \"abort\"` from the profile: a program's panic could not be caught, and would stop the cluster"
 );
 
+// These are the standard macros, except that they do not panic when the reader has gone, as `head` does.
+#[macro_use(println, eprintln)]
+extern crate anstream;
+
 mod allocator;
 mod commands;
 mod connection;
@@ -25,11 +29,13 @@ mod fields;
 mod files;
 #[cfg(target_os = "linux")]
 mod huge_pages;
+mod inputs;
 mod logging;
 mod monitoring;
 mod node;
 mod one_machine;
 mod output;
+mod rejects;
 mod settings;
 mod supervisor;
 mod workload;

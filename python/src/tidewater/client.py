@@ -128,7 +128,10 @@ class Client:
     def write_calls(
         self, calls: pa.Table | pd.DataFrame, *, source: str | None = None, first_seq: int | None = None
     ) -> Written:
-        """Like `write`, for a table with the columns src and dst, and perhaps weight and time (seconds or timestamps)."""
+        """Like `write`, for a table with the columns src and dst, and perhaps weight and time (seconds or timestamps).
+
+        Upper and lower case are the same in their names.
+        """
         from . import tables
 
         checked = tables._checked_calls(calls)

@@ -30,13 +30,16 @@ def _checked_calls(calls: pa.Table | pd.DataFrame) -> pa.Table:
     table = pa.Table.from_pandas(calls, preserve_index=False) if isinstance(calls, pd.DataFrame) else pa.table(calls)
     columns = {}
     for name, kind in [("src", pa.uint64()), ("dst", pa.uint64()), ("weight", pa.uint32()), ("time", pa.uint32())]:
-        if name not in table.column_names:
+        matches = [index for index, found in enumerate(table.column_names) if found.strip().lower() == name]
+        if len(matches) > 1:
+            raise ValueError(f"more than one column is called `{name}`, in upper or lower case; rename all but one")
+        if not matches:
             if name in _IDS:
                 raise ValueError(f"there is no column `{name}`; calls have src, dst, and perhaps weight and time")
             columns[name] = pa.nulls(table.num_rows, kind)
             continue
         try:
-            columns[name] = _whole_numbers(name, table[name], kind)
+            columns[name] = _whole_numbers(name, table.column(matches[0]), kind)
         except pa.ArrowException as error:
             raise ValueError(f"the column `{name}` does not fit {kind}: {error}") from error
     return pa.table(columns)

@@ -2,10 +2,11 @@
 
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Record};
 
-use super::{Clock, too_many_updates};
+use super::{Clock, Subscribers, too_many_updates};
 use crate::refusal::Refusal;
 
-pub fn parse(body: &[u8], clock: Clock) -> Result<Batch, Refusal> {
+/// The sender has read the subscribers' numbers already, so these are ids.
+pub fn parse(body: &[u8], clock: Clock, _: &mut Subscribers) -> Result<Batch, Refusal> {
     let rules = "it must be a batch whose sources are valid and whose weights are at least 1";
     let mut batch = match Record::decode(body) {
         Ok(Record::Batch(batch)) => batch,

@@ -5,9 +5,10 @@ use std::borrow::Cow;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidewater_model::Batch;
+use tidewater_records::strict::plain_id;
 use utoipa::ToSchema;
 
-use super::{Builder, Clock, Fault, Fields};
+use super::{Builder, Clock, Fault, Fields, Subscribers, number};
 use crate::refusal::Refusal;
 
 /// Updates that enter the log together or not at all.
@@ -37,7 +38,7 @@ struct Update<'a> {
     #[serde(borrow)]
     #[schema(value_type = String, pattern = "^(insert|expire|(flag|clear|unflag)(_if_(unmarked|flagged|cleared))?)$")]
     op: Cow<'a, str>,
-    /// The caller, or the subscriber to mark.
+    /// The caller, or the subscriber to mark: an id, or a string with a phone number such as `"07400 123456"`.
     #[schema(value_type = u64)]
     src: &'a RawValue,
     /// The one called.
@@ -52,20 +53,30 @@ struct Update<'a> {
 }
 
 impl Update<'_> {
-    fn fields(&self) -> Fields<'_> {
+    fn fields(&self) -> Result<Fields<'_>, Fault> {
         let numbers = [Some(self.seq), Some(self.src), self.dst, self.weight, self.time];
         let [seq, src, dst, weight, time] = numbers.map(|number| number.map_or("", RawValue::get).as_bytes());
-        Fields { source: self.source.as_bytes(), seq, op: self.op.as_bytes(), src, dst, weight, time }
+        let (src, dst) = (subscriber("src", src)?, subscriber("dst", dst)?);
+        Ok(Fields { source: self.source.as_bytes(), seq, op: self.op.as_bytes(), src, dst, weight, time })
     }
 }
 
-pub fn parse(body: &[u8], clock: Clock) -> Result<Batch, Refusal> {
+/// An id is a whole number, and a phone number is a string. A float may have been rounded by whatever wrote it.
+fn subscriber<'a>(field: &'static str, value: &'a [u8]) -> Result<&'a [u8], Fault> {
+    match value {
+        [b'"', text @ .., b'"'] if !text.is_empty() && plain_id(text).is_none() => Ok(text),
+        [] => Ok(value),
+        _ => number(field, value, 0..=u64::MAX).map(|_| value),
+    }
+}
+
+pub fn parse(body: &[u8], clock: Clock, subscribers: &mut Subscribers) -> Result<Batch, Refusal> {
     let Updates { updates } = serde_json::from_slice(body)
         .map_err(|why| Refusal::malformed(format!(r#"the body must be {{"updates": [...]}}, but: {why}"#)))?;
-    let mut builder = Builder::new(clock);
+    let mut builder = Builder::new(clock, subscribers);
     for text in updates {
         match serde_json::from_str::<Update>(text.get()) {
-            Ok(update) => builder.push(Ok(update.fields()))?,
+            Ok(update) => builder.push(update.fields())?,
             Err(why) => builder.push(Err(Fault::Shape(without_position(&why))))?,
         }
     }

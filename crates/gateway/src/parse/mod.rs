@@ -1,11 +1,13 @@
 //! From a request's body to a [`Batch`], or to the reason why not.
 //!
 //! Each format only splits its rows into [`Fields`] of text. The rules are here, once, so the formats cannot disagree.
-//! They take only the [strict](tidewater_records::strict) form of each field, since a program wrote it.
+//! They take only the [strict](tidewater_records::strict) form of each field, since a program wrote it, but a subscriber
+//! may also be a phone number.
 
 mod binary;
 mod csv;
 mod json;
+mod subscribers;
 #[cfg(test)]
 mod tests;
 
@@ -16,13 +18,15 @@ use axum::http::StatusCode;
 use tidewater_api::BINARY;
 use tidewater_engine::Present;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mark, Source, Time, Update, VertexId};
+use tidewater_records::NumberFlaw;
 use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};
 
 pub use self::json::Updates;
+pub use self::subscribers::{Doubt, Subscribers};
 use crate::refusal::Refusal;
 
 /// Reads a body of one media type.
-pub type Parser = fn(&[u8], Clock) -> Result<Batch, Refusal>;
+pub type Parser = fn(&[u8], Clock, &mut Subscribers) -> Result<Batch, Refusal>;
 
 pub fn parser_for(media_type: &str) -> Result<Parser, Refusal> {
     match media_type {
@@ -80,6 +84,8 @@ pub enum Fault {
     Missing(&'static str),
     #[error("`{field}` is {found}, but must be a whole number from {} to {}", allowed.start(), allowed.end())]
     Number { field: &'static str, found: String, allowed: RangeInclusive<u64> },
+    #[error("`{field}` is {found}, which is not {}", flaw.cause())]
+    Subscriber { field: &'static str, found: String, flaw: NumberFlaw },
     #[error(
         "`op` is {0}, but must be insert, expire, flag, clear or unflag; the last three may end in _if_unmarked, _if_flagged or _if_cleared"
     )]
@@ -125,8 +131,8 @@ struct Fields<'a> {
 }
 
 impl Fields<'_> {
-    fn change(&self, clock: Clock) -> Result<Change, Fault> {
-        let id = |field, text| number(field, text, 0..=u64::MAX);
+    fn change(&self, clock: Clock, row: usize, subscribers: &mut Subscribers) -> Result<Change, Fault> {
+        let mut id = |field, text| subscribers.read(row, field, text);
         let absent = |field, text: &[u8]| if text.is_empty() { Ok(()) } else { Err(Fault::Unwanted(field)) };
         let (src, time) = (id("src", self.src)?, self.time(clock)?);
         match self.op {
@@ -187,15 +193,16 @@ fn too_many_updates() -> Refusal {
 }
 
 /// A batch, growing row by row.
-struct Builder {
+struct Builder<'a> {
     clock: Clock,
+    subscribers: &'a mut Subscribers,
     batch: Batch,
     source_indexes: HashMap<Vec<u8>, u16>,
 }
 
-impl Builder {
-    fn new(clock: Clock) -> Self {
-        Self { clock, batch: Batch::default(), source_indexes: HashMap::new() }
+impl<'a> Builder<'a> {
+    fn new(clock: Clock, subscribers: &'a mut Subscribers) -> Self {
+        Self { clock, subscribers, batch: Batch::default(), source_indexes: HashMap::new() }
     }
 
     fn push(&mut self, fields: Result<Fields<'_>, Fault>) -> Result<(), Refusal> {
@@ -203,14 +210,18 @@ impl Builder {
         if row > BATCH_UPDATES_MAX {
             return Err(too_many_updates());
         }
-        let update = fields.and_then(|fields| self.update(&fields)).map_err(|fault| fault.in_row(row))?;
+        let update = fields.and_then(|fields| self.update(row, &fields)).map_err(|fault| fault.in_row(row))?;
         self.batch.updates.push(update);
         Ok(())
     }
 
-    fn update(&mut self, fields: &Fields<'_>) -> Result<Update, Fault> {
+    fn update(&mut self, row: usize, fields: &Fields<'_>) -> Result<Update, Fault> {
         let source = self.source_index(fields.source)?;
-        Ok(Update { source, seq: number("seq", fields.seq, 0..=u64::MAX)?, change: fields.change(self.clock)? })
+        Ok(Update {
+            source,
+            seq: number("seq", fields.seq, 0..=u64::MAX)?,
+            change: fields.change(self.clock, row, self.subscribers)?,
+        })
     }
 
     fn source_index(&mut self, name: &[u8]) -> Result<u16, Fault> {

@@ -93,14 +93,14 @@ proptest! {
     #[test]
     fn every_format_gives_back_what_was_sent(rows in rows()) {
         for (parse, body) in bodies(&rows) {
-            prop_assert_eq!(&rows_of(&parse(&body, CLOCK).unwrap()), &rows);
+            prop_assert_eq!(&rows_of(&parse(&body, CLOCK, &mut Subscribers::default()).unwrap()), &rows);
         }
     }
 
     #[test]
     fn a_damaged_body_is_refused_or_sound(rows in rows(), damage in damage()) {
         for (parse, body) in bodies(&rows) {
-            assert_sound(parse(&damaged(body, &damage), CLOCK));
+            assert_sound(parse(&damaged(body, &damage), CLOCK, &mut Subscribers::default()));
         }
     }
 
@@ -109,7 +109,7 @@ proptest! {
         let [.., (parse, body)] = bodies(&rows);
         let envelope = Format { name: "record", tag: *body.first_chunk().unwrap(), version: body[4] };
         let payload = damaged(envelope.open(&body).unwrap().to_vec(), &damage);
-        assert_sound(parse(&envelope.seal(0, |bytes| bytes.extend(payload)), CLOCK));
+        assert_sound(parse(&envelope.seal(0, |bytes| bytes.extend(payload)), CLOCK, &mut Subscribers::default()));
     }
 }
 
@@ -120,8 +120,9 @@ fn a_refusal_names_the_row_and_the_remedy() {
         ("a,2,insert_if_flagged,1,2,1,0", "the last three"),
         ("a,2,merge,1,2,1,0", "insert, expire, flag, clear or unflag"),
         ("a,2,insert,1,,1,0", "`dst` is missing"),
-        ("a,2,insert,-1,2,1,0", "from 0 to 18446744073709551615"),
+        ("a,2,insert,-1,2,1,0", "from 0 to 2^64-1"),
         ("a,2,insert,18446744073709551616,2,1,0", "from 0 to"),
+        ("a,2,flag,07400123456,,,", "begins with 0"),
         ("a,2,insert,1,2,0,0", "from 1 to 4294967295"),
         ("a,2,insert,1,2,4294967296,0", "from 1 to 4294967295"),
         ("a,2,insert,1,2,1,1700000000000", "not milliseconds"),
@@ -129,16 +130,20 @@ fn a_refusal_names_the_row_and_the_remedy() {
         ("a b,2,flag,1,,,", "1 to 64 characters"),
         ("a,2,insert", "all 7"),
     ] {
-        let refusal = csv::parse(format!("{HEADER}a,1,flag,1,,,\n{row}").as_bytes(), CLOCK).unwrap_err();
+        let refusal =
+            csv::parse(format!("{HEADER}a,1,flag,1,,,\n{row}").as_bytes(), CLOCK, &mut Subscribers::default())
+                .unwrap_err();
         assert!(refusal.row == Some(2) && refusal.detail.contains(remedy), "{row}: {refusal:?}");
     }
     let misspelt = br#"{"updates": [{"source": "a", "seq": 1, "op": "insert", "src": 1, "dst": 2, "wieght": 3}]}"#;
-    assert_eq!(json::parse(misspelt, CLOCK).unwrap_err().row, Some(1));
+    assert_eq!(json::parse(misspelt, CLOCK, &mut Subscribers::default()).unwrap_err().row, Some(1));
 }
 
 #[test]
 fn weight_defaults_to_one_and_time_to_now() {
-    let batch = csv::parse(format!("\u{feff}{HEADER}\"a\",1,insert,1,2,,").as_bytes(), CLOCK).unwrap();
+    let batch =
+        csv::parse(format!("\u{feff}{HEADER}\"a\",1,insert,1,2,,").as_bytes(), CLOCK, &mut Subscribers::default())
+            .unwrap();
     assert_eq!(batch.updates[0].change, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: CLOCK.now }));
 }
 
@@ -146,27 +151,29 @@ fn weight_defaults_to_one_and_time_to_now() {
 fn every_format_keeps_to_the_same_limits() {
     let insert = |time| ("a".to_string(), 0, Change::Insert(Edge { src: 1, dst: 2, weight: 1, time }));
     for (parse, body) in bodies(&[insert(CLOCK.now + 3600), insert(CLOCK.now + 3601)]) {
-        assert!(parse(&body, CLOCK).is_ok());
+        assert!(parse(&body, CLOCK, &mut Subscribers::default()).is_ok());
         let limited = Clock { time_max: CLOCK.now + 3600, disputed_max: CLOCK.now + 3600, ..CLOCK };
-        assert_eq!(parse(&body, limited).unwrap_err().row, Some(2));
+        assert_eq!(parse(&body, limited, &mut Subscribers::default()).unwrap_err().row, Some(2));
     }
     for (count, accepted) in [(BATCH_UPDATES_MAX, true), (BATCH_UPDATES_MAX + 1, false)] {
         for (parse, body) in bodies(&vec![insert(0); count]) {
-            assert_eq!(parse(&body, CLOCK).is_ok(), accepted);
+            assert_eq!(parse(&body, CLOCK, &mut Subscribers::default()).is_ok(), accepted);
         }
     }
-    assert!(binary::parse(&Record::Advance(Time::MAX).encode(), CLOCK).is_err());
+    assert!(binary::parse(&Record::Advance(Time::MAX).encode(), CLOCK, &mut Subscribers::default()).is_err());
 }
 
 #[test]
 fn no_body_with_a_field_twice_is_taken() {
     let update = r#"{"source": "a", "seq": 1, "op": "flag", "src": 1}"#;
-    assert!(json::parse(format!(r#"{{"updates": [{update}]}}"#).as_bytes(), CLOCK).is_ok());
+    assert!(
+        json::parse(format!(r#"{{"updates": [{update}]}}"#).as_bytes(), CLOCK, &mut Subscribers::default()).is_ok()
+    );
     for body in [
         format!(r#"{{"updates": [{update}], "updates": []}}"#),
         format!(r#"{{"updates": [{}]}}"#, update.replace('}', r#", "src": 3}"#)),
     ] {
-        assert!(json::parse(body.as_bytes(), CLOCK).is_err(), "{body}");
+        assert!(json::parse(body.as_bytes(), CLOCK, &mut Subscribers::default()).is_err(), "{body}");
     }
     let files = |second: &str| {
         let file = r#"{"name": "calls.csv", "versions": []}"#;
@@ -175,4 +182,34 @@ fn no_body_with_a_field_twice_is_taken() {
     };
     assert_eq!(files("b").unwrap().files.len(), 2);
     assert!(files("a").unwrap_err().to_string().contains("duplicate field `a`"));
+}
+
+#[test]
+fn a_phone_number_is_read_as_in_a_file_and_an_id_that_a_file_would_read_otherwise_is_doubted() {
+    let read = |parse: Parser, body: String| {
+        let mut subscribers = Subscribers::new("GB".parse().unwrap());
+        let change = parse(body.as_bytes(), CLOCK, &mut subscribers).ok()?.updates[0].change;
+        Some((change, !subscribers.into_doubts().is_empty()))
+    };
+    let in_json = |src: &str| {
+        read(json::parse, format!(r#"{{"updates": [{{"source": "a", "seq": 1, "op": "flag", "src": {src}}}]}}"#))
+    };
+    for (text, id, is_doubted) in [
+        ("07400 123456", 447_400_123_456, false),
+        ("+447400123456", 447_400_123_456, false),
+        ("447400123456", 447_400_123_456, false),
+        ("7", 7, false),
+        ("7400123456", 7_400_123_456, true),
+        ("266696687", 266_696_687, true),
+        ("id:7400123456", 7_400_123_456, false),
+    ] {
+        let expected = Some((Change::Flag(id), is_doubted));
+        assert_eq!(read(csv::parse, format!("{HEADER}a,1,flag,{text},,,")), expected, "{text}");
+        let value =
+            if text.starts_with(|first| matches!(first, '1'..='9')) { text.into() } else { format!("{text:?}") };
+        assert_eq!(in_json(&value), expected, "{value}");
+    }
+    for value in [r#""7""#, r#""anonymous""#, r#""""#, "7.0", "-7400123456"] {
+        assert_eq!(in_json(value), None, "{value}");
+    }
 }

@@ -10,8 +10,9 @@ use tidewater_inquiry::{Inquiry, InquiryError, Json, Profile, Scorers};
 
 use super::inquiries::Score;
 use crate::floors::Floored;
-use crate::http::{Id, Query};
+use crate::http::Query;
 use crate::limits::{INQUIRY_ITEMS_MAX, Resource};
+use crate::numbers::{Id, Label};
 use crate::pins::{Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
@@ -49,7 +50,7 @@ pub async fn of_ring(
     State(scorers): State<Arc<Scorers>>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
-    Id(label): Id,
+    Label(label): Label,
     Query(score): Query<Score>,
     Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {

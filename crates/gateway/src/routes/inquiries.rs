@@ -16,8 +16,9 @@ use utoipa::IntoParams;
 
 use crate::budget::Account;
 use crate::floors::Floored;
-use crate::http::{Id, Query, Upload};
+use crate::http::{Query, Upload};
 use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
+use crate::numbers::{Id, Label};
 use crate::pins::{Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
@@ -221,7 +222,7 @@ pub async fn ring(
     State(pins): State<Arc<Pins>>,
     State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
-    Id(label): Id,
+    Label(label): Label,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
     Floored(wanted): Floored,

@@ -69,6 +69,7 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(reads::subscriber))
         .routes(routes!(reads::rings))
         .routes(routes!(numbers::number))
+        .routes(routes!(numbers::region))
         .merge(scans)
         .routes(routes!(alerts::alerts))
         .routes(routes!(status::status))

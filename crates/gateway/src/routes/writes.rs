@@ -13,13 +13,16 @@ use tidewater_engine::{GraphSketch, Intent, Reader};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{BulkChunk, ClusterId, Record, Source};
+use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
 use super::admin::in_time;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::{Query, Upload, media_type, offload};
 use crate::limits::{BATCH_BODY, CHUNK_BODY, INLINE_PARSE_BYTES_MAX};
-use crate::parse::{Clock, Updates, parser_for};
+use crate::numbers::ensure_in_graph;
+use crate::parse::{Clock, Subscribers, Updates, parser_for};
+use crate::pins::Pins;
 use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
@@ -41,9 +44,9 @@ pub async fn updates(
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
     State(security): State<Arc<Security>>,
+    (State(pins), State(numbering)): (State<Arc<Pins>>, State<Arc<Numbering>>),
     Extension(caller): Extension<Caller>,
-    Query(PartOfImport { import }): Query<PartOfImport>,
-    Query(MarkReason { reason }): Query<MarkReason>,
+    (Query(PartOfImport { import }), Query(MarkReason { reason })): (Query<PartOfImport>, Query<MarkReason>),
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<BatchAcknowledgement>, Refusal> {
@@ -53,16 +56,23 @@ pub async fn updates(
     let token = caller.name.clone();
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
     let prepare = move || {
-        let batch = parse(&bytes, clock)?;
+        let mut subscribers = Subscribers::new(*numbering);
+        let batch = parse(&bytes, clock, &mut subscribers)?;
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         let marks = SentMarks::of(&batch, reason.as_deref())?;
         let late = cluster.count_late(&batch);
-        Ok::<_, Refusal>((Write::sketched(&Record::Batch(batch), intent, sketch_key), marks, late))
+        Ok::<_, Refusal>((
+            Write::sketched(&Record::Batch(batch), intent, sketch_key),
+            marks,
+            late,
+            subscribers.into_doubts(),
+        ))
     };
-    let (mut write, marks, late) =
+    let (mut write, marks, late, doubts) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
+    ensure_in_graph(&pins, &caller.account, &doubts).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let admitted = writes.admit(&caller, kind, write).await?;
     if let Some(marks) = &marks {

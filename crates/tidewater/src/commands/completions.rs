@@ -1,7 +1,5 @@
 //! `tidewater completions`: a script that teaches a shell the command line.
 
-use std::io::{Write, stdout};
-
 use anyhow::Result;
 use clap::CommandFactory;
 use clap_complete::Shell;
@@ -17,5 +15,6 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(arguments.shell, &mut CommandLine::command(), "tidewater", &mut script);
-    Ok(stdout().write_all(&script)?)
+    println!("{}", String::from_utf8(script)?.trim_end());
+    Ok(())
 }

@@ -31,7 +31,15 @@ pub async fn run(Arguments { number, label, program, region, connection }: Argum
     let program = program.as_deref();
     let answer = match label {
         Some(label) => client.evidence::<Map<String, Value>>(label, program, Wanted::LATEST).await?,
-        None => client.evidence_of(region.parse(&number.context("give a number")?)?, program, Wanted::LATEST).await?,
+        None => {
+            client
+                .evidence_of(
+                    region.subscriber(&client, number.context("give a number")?).await?,
+                    program,
+                    Wanted::LATEST,
+                )
+                .await?
+        }
     };
     ensure!(answer.value.is_some(), "superstep {} has no such subscriber or label", answer.superstep);
     let text = serde_json::to_string_pretty(&answer)?;

@@ -28,8 +28,8 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { number, region, program, limit, output, connection }: Arguments) -> Result<()> {
-    let id = region.parse(&number)?;
     let client = connection.client()?;
+    let id = region.subscriber(&client, number).await?;
     let answer = client.reasons(id, program.as_deref(), limit, Wanted::LATEST).await?;
     let superstep = answer.superstep;
     let Some(found) = &answer.value else { return Err(missing(&client, id, superstep).await) };

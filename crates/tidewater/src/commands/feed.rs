@@ -129,7 +129,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
-    let Calls { ends, dead_letters, source, give_up_after, accept_holes_below, recover, fields } = calls;
+    let Calls { ends, dead_letters, source, give_up_after, accept_holes_below, recover, mut fields } = calls;
+    // Options that cannot work are refused without waiting for the cluster.
+    fields.decoder()?;
+    let client = ends.connection.client()?;
+    while let Err(error) = fields.region.default_to_clusters(&client).await {
+        ensure!(error.downcast_ref().is_some_and(tidewater_client::Error::is_temporary), error);
+        tracing::warn!("waiting for the cluster: {error}");
+    }
     let mapping = Mapping(fields.decoder()?);
     if recover {
         return recover_letters(&ends, &mapping).await;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use tidewater_client::{Acknowledgement, MarkReason, ReservedIds, Wanted};
+use tidewater_client::{Acknowledgement, Client, LOOKUP_IDS_MAX, MarkReason, ReservedIds, Wanted};
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Mark, RESERVED_IDS_MAX, VertexId};
 
 use crate::connection::Connection;
@@ -36,13 +36,12 @@ pub async fn run(
     Arguments { numbers, file, reason, only_if, region, output, connection }: Arguments,
     change: fn(VertexId) -> Change,
 ) -> Result<()> {
-    let mut ids = numbers.iter().map(|number| region.parse(number)).collect::<Result<Vec<_>>>()?;
-    ids.extend(file.map_or(Ok(Vec::new()), |path| region.read_numbers(&path))?);
+    let client = connection.client()?;
+    let ids = region.subscribers(&client, &numbers, file.as_deref()).await?;
     ensure!(
         (1..=RESERVED_IDS_MAX as usize).contains(&ids.len()),
         "give from 1 to {RESERVED_IDS_MAX} subscribers at a time"
     );
-    let client = connection.client()?;
     // Every run is a new decision, even about the same subscriber, so it needs ids that no other run has had.
     let ReservedIds { source, first_seq } = client.reserve(ids.len() as u32).await?;
     let condition = Mark::STATES.into_iter().find(|(name, _)| only_if.as_deref() == Some(name));
@@ -54,9 +53,23 @@ pub async fn run(
     }
     // Waiting lets the next command see the effect. The write is durable whether or not a superstep comes in time.
     let effect = match client.status(Wanted::including(position)).await {
-        Ok(status) => format!("scores include it from superstep {}", status.superstep),
+        Ok(status) => {
+            warn_if_none_has_calls(&client, &ids).await;
+            format!("scores include it from superstep {}", status.superstep)
+        }
         Err(_) => "scores do not include it yet".into(),
     };
     let scope = only_if.map(|state| format!(", for the numbers that were {state} at that point")).unwrap_or_default();
     output.print(&Acknowledgement { position }, |_| format!("Saved at position {position}{scope}; {effect}."))
+}
+
+/// Marks that meet no call often mean that the numbers were not read as they were meant. The marks are saved by now, so a
+/// failure to look is no failure of the command.
+async fn warn_if_none_has_calls(client: &Client, ids: &[VertexId]) {
+    let sample = &ids[..ids.len().min(LOOKUP_IDS_MAX)];
+    let found = client.neighbourhoods(sample, 0, Wanted::LATEST).await;
+    if found.is_ok_and(|found| found.value.subscribers.iter().all(|subscriber| subscriber.degree == 0)) {
+        let first = ids[0];
+        eprintln!("The graph has no calls of these numbers, the first of which was read as {first}. See --region.");
+    }
 }

@@ -24,8 +24,8 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { number, region, program, output, connection }: Arguments) -> Result<()> {
-    let id = region.parse(&number)?;
     let client = connection.client()?;
+    let id = region.subscriber(&client, number).await?;
     let answer = client.results::<Map<String, Value>>(id, program.as_deref(), Wanted::LATEST).await?;
     if answer.value.is_none() {
         return Err(super::explain::missing(&client, id, answer.superstep).await);

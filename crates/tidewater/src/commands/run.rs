@@ -13,6 +13,7 @@ use tidewater_model::Change;
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
 use tidewater_reference::Graph;
 
+use crate::fields::Region;
 use crate::files::{GraphFiles, MarkedGraph, read_model_file};
 use crate::one_machine::{Computed, OneMachine};
 
@@ -32,12 +33,13 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { graph, programs, model, out }: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result<()> {
+    let programs = with_source_as_id(programs, graph.region())?;
     let program = match model {
         Some(path) => OneMachine::new(catalog, ProgramSpec { model: Some(read_model_file(&path)?), ..programs })
             .with_context(|| format!("with the model in {}", path.display()))?,
         None => OneMachine::new(catalog, programs)?,
     };
-    let MarkedGraph { edges, flagged, cleared } = graph.read()?;
+    let (MarkedGraph { edges, flagged, cleared }, bad_rows) = graph.read()?;
     let marks = flagged.into_iter().map(Change::Flag).chain(cleared.into_iter().map(Change::Clear));
     let mut graph = Graph::new(None);
     edges.into_iter().map(Change::Insert).chain(marks).for_each(|change| graph.change(change));
@@ -51,7 +53,17 @@ pub fn run(Arguments { graph, programs, model, out }: Arguments, catalog: &Catal
     if let unscored @ 1.. = results.unscored(&program.schema) {
         eprintln!("Warning: this model does not score hubs, so the 0 of {unscored} of them says nothing.");
     }
-    Ok(())
+    bad_rows.into_outcome()
+}
+
+/// The `source` of a search is a subscriber, and is written as those of the calls are.
+fn with_source_as_id(mut program: ProgramSpec, region: Region) -> Result<ProgramSpec> {
+    if matches!(program.name.as_str(), "bfs" | "sssp") {
+        for (_, number) in program.parameters.iter_mut().filter(|(name, _)| name == "source") {
+            *number = region.parse(number).context("the `source` of --programs")?.to_string();
+        }
+    }
+    Ok(program)
 }
 
 /// As in a cluster's export.

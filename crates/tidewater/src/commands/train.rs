@@ -9,7 +9,7 @@ use indicatif::{HumanCount, ProgressBar};
 use tidewater_suspicion::{ALERT_SCORE, AlertChanges, Evidence, FOLDS, Labelled, Model, Passes, Quality, Signs};
 
 use super::import::progress_bar;
-use crate::files::{GraphFiles, MarkedGraph};
+use crate::files::{BadRows, GraphFiles, LeftOut, MarkedGraph};
 use crate::output::table;
 
 /// So many new alerts are about a day's work for an analyst.
@@ -43,34 +43,37 @@ pub struct Arguments {
 pub fn run(Arguments { graph, outcomes, passes, sample, out, review }: Arguments) -> Result<()> {
     let review = review.unwrap_or_else(|| out.with_extension("review.csv"));
     // An analyst's verdicts may well be in the last review's file, and nothing could bring them back.
-    let inputs = Vec::from_iter(graph.paths().chain(&outcomes).filter_map(|path| path.canonicalize().ok()));
+    let inputs = Vec::from_iter(graph.paths()?.iter().chain(&outcomes).filter_map(|path| path.canonicalize().ok()));
     for output in [&out, &review] {
         let is_input = output.canonicalize().is_ok_and(|path| inputs.contains(&path));
         ensure!(!is_input, "{} would be read and then overwritten; see --out and --review", output.display());
     }
     let fraud: Option<HashSet<_>> = outcomes.map(|path| graph.read_ids(&path)).transpose()?.map(HashSet::from_iter);
-    let evidence = read(&graph, sample)?;
+    let (evidence, bad_rows) = read(&graph, sample)?;
     let [subscribers, flagged, cleared] = evidence.counts().map(|count| HumanCount(count as u64));
     eprintln!("Learning from {subscribers} subscribers, of whom {flagged} are flagged and {cleared} cleared.");
 
     if let Some(fraud) = fraud {
         let labelled = Labelled::new(evidence, |id| fraud.contains(&id));
-        write(labelled.evidence(), &from_outcomes(&labelled)?, &out, &review)
+        write(labelled.evidence(), &from_outcomes(&labelled)?, &out, &review)?;
     } else {
-        write(&evidence, &from_flags(&evidence, passes.map(|count| Passes::ALL[count as usize]))?, &out, &review)
+        write(&evidence, &from_flags(&evidence, passes.map(|count| Passes::ALL[count as usize]))?, &out, &review)?;
     }
+    bad_rows.into_outcome()
 }
 
-fn read(graph: &GraphFiles, sample: Option<i64>) -> Result<Evidence> {
+fn read(graph: &GraphFiles, sample: Option<i64>) -> Result<(Evidence, BadRows)> {
     let Some(people) = sample else {
-        let MarkedGraph { edges, flagged, cleared } = graph.read()?;
-        return Ok(Evidence::new(edges, &flagged, &cleared));
+        let (MarkedGraph { edges, flagged, cleared }, bad_rows) = graph.read()?;
+        return Ok((Evidence::new(edges, &flagged, &cleared), bad_rows));
     };
     let [flagged, cleared] = graph.read_marks()?;
-    Evidence::sample(people as usize, [&flagged, &cleared], |visit| {
+    let mut left_out = LeftOut::default();
+    let evidence = Evidence::sample(people as usize, [&flagged, &cleared], |visit| {
         eprintln!("Reading the calls.");
-        graph.for_each_call(visit)
-    })
+        graph.for_each_call(visit).map(|latest| left_out = latest)
+    })?;
+    Ok((evidence, graph.report(left_out)?))
 }
 
 fn from_outcomes(labelled: &Labelled) -> Result<Model> {

@@ -10,6 +10,7 @@ use tidewater_model::{Edge, Time};
 use super::file::{CheckedFile, Rules, Summary};
 use super::search::Probes;
 use super::{RowsLeftOut, progress_bar};
+use crate::inputs::{skipped_lines_note, time_warning};
 use crate::output::table;
 
 const ROWS_SHOWN: usize = 10;
@@ -25,14 +26,22 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
             progress_bar(path.metadata()?.len(), "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
         let file = CheckedFile::check(path.clone(), &rules, &Probes::default(), &progress)?;
         drop(progress);
-        let Summary { rows, self_calls, times } = file.summary();
+        let Summary { rows, self_calls, lines_skipped, times } = file.summary();
+        let warning = times.and_then(|(first, _)| time_warning(first)).map(String::from);
         let times = times.map_or(String::new(), |(first, last)| format!(", from {} to {}", utc(first), utc(last)));
         println!(
-            "{} good rows{times}. {} are calls from a number to itself.\n",
+            "{} good rows{times}. {} are calls from a number to itself, which have no effect.",
             HumanCount(rows),
             HumanCount(self_calls)
         );
+        skipped_lines_note(lines_skipped).iter().chain(&warning).for_each(|note| println!("{note}"));
+        println!();
         left_out.extend(file.left_out(None));
+    }
+    if !rules.fields.region.is_given() {
+        println!(
+            "Numbers were read without a region. An import takes the cluster's, so give --region if that has one."
+        );
     }
     println!("Nothing was imported, and the files were not compared with any that a cluster has had.");
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use indicatif::{HumanCount, ProgressBar};
+use indicatif::ProgressBar;
 use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileVersion, KnownFile, RowClaim, SampledLine, Time};
 use tidewater_records::{CallFile, Flaw, Place, Row};
 
@@ -43,6 +43,8 @@ pub struct CheckedFile {
 pub struct Summary {
     pub rows: u64,
     pub self_calls: u64,
+    /// Those that are no rows at all, such as titles.
+    pub lines_skipped: u64,
     /// The earliest and the latest.
     pub times: Option<(Time, Time)>,
 }
@@ -115,6 +117,7 @@ impl CheckedFile {
         if !summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
             batches.push(hash.version());
         }
+        summary.lines_skipped = reading.file.lines_skipped();
         Ok(Self {
             path: path.into(),
             rules: rules.clone(),
@@ -228,14 +231,7 @@ impl CheckedFile {
     /// A sentence for each kind of row that an import leaves out.
     pub fn left_out(&self, rejects: Option<&Path>) -> Vec<String> {
         let path = self.path.display();
-        let set_aside =
-            rejects.map_or(String::new(), |rejects| format!(", and are set aside in {}", rejects.display()));
-        let bad = self.rejects.first().map(|first| {
-            format!(
-                "{path}: {} bad rows are left out{set_aside}. The first is {first}",
-                HumanCount(self.rejects.count())
-            )
-        });
+        let bad = self.rejects.describe(&self.path, rejects);
         let unfinished = self.unfinished.map(|place| {
             format!(
                 "{path}: {place} is left for later, because it has no line end and may be half written. \

@@ -40,13 +40,14 @@ use self::search::Probes;
 use self::session::{EqualRows, Options, Session};
 use crate::connection::Connection;
 use crate::fields::Fields;
+use crate::inputs::{files_in, time_warning};
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// CSV, JSON lines, either of them gzipped, or Parquet. Files are applied in the order given
+    /// CSV, JSON lines, compressed or not, Parquet, or folders of them. Files are applied in the order given
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// Show how the first rows would be read, check the rest, and send nothing. It needs no cluster
@@ -83,10 +84,10 @@ pub struct Arguments {
     fields: Fields,
 }
 
-/// Every row has been imported, but for those that this names.
+/// Every row has been taken, but for those that this names.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct RowsLeftOut(String);
+pub struct RowsLeftOut(pub String);
 
 impl RowsLeftOut {
     /// It differs from that of a failure, after which the command is to be run again.
@@ -97,6 +98,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { files, dry_run, rejects, finished, bulk, id, same_calls, anyway, reindex, connection, mut fields } =
         arguments;
     fields.id = id;
+    let files = files_in(&files)?;
     ensure!(files.len() <= Import::SOURCES_MAX, "give at most {} files at a time", Import::SOURCES_MAX);
     let mut rules = Rules { fields, time_max: None, is_finished: finished, keeps_rejects: rejects.is_some() };
     if dry_run {
@@ -104,6 +106,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let began = Instant::now();
     let client = connection.client()?;
+    rules.fields.region.default_to_clusters(&client).await?;
     let status = client.status(Wanted::LATEST).await?.value;
     let present = status.present.map_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), u64::from);
     rules.time_max = status.window_s.map(|window| present + u64::from(clock_lead_max(window)));
@@ -160,6 +163,9 @@ fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &S
         println!("{} rows are calls from a number to itself, which have no effect.", HumanCount(self_calls));
     }
     let times = || summaries().filter_map(|summary| summary.times);
+    if let Some(warning) = times().find_map(|(earliest, _)| time_warning(earliest)) {
+        eprintln!("{warning}");
+    }
     let latest = times().map(|(_, latest)| latest).fold(status.stream_time, u32::max);
     if let Some(window) = status.window_s
         && times().any(|(earliest, _)| latest - earliest >= window)

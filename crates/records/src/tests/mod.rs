@@ -1,3 +1,8 @@
+mod files;
+mod numbers;
+mod parquet_types;
+mod times;
+
 use std::io::Write;
 use std::sync::Arc;
 
@@ -21,8 +26,20 @@ fn file_of(bytes: impl AsRef<[u8]>) -> NamedTempFile {
 }
 
 fn rows(bytes: impl AsRef<[u8]>) -> Result<Vec<Row>, Error> {
-    let mut file = CallFile::open(file_of(bytes).path(), &Mapping::default(), None)?;
+    let mut file = CallFile::open(file_of(bytes).path(), &Mapping::default(), &Layout::default())?;
     std::iter::from_fn(|| file.next_row().transpose()).collect()
+}
+
+/// The calls of a file, or else the first thing that is wrong with it.
+fn calls_in(bytes: impl AsRef<[u8]>, mapping: &Mapping, layout: &Layout) -> Result<Vec<Edge>, String> {
+    let mut file = CallFile::open(file_of(bytes).path(), mapping, layout).map_err(|error| error.to_string())?;
+    let call = |row: Result<Row, Error>| row.map_err(|error| error.to_string())?.call.map_err(|flaw| flaw.to_string());
+    std::iter::from_fn(|| file.next_row().transpose()).map(call).collect()
+}
+
+fn list(text: &str) -> Result<Vec<u64>, String> {
+    let listed = read_numbers(file_of(text).path(), Numbering::Ids, None).map_err(|error| error.to_string())?;
+    Ok(listed.iter().map(|line| line.reading.by_rule.unwrap()).collect())
 }
 
 fn gzip(text: &str) -> Vec<u8> {
@@ -97,11 +114,12 @@ fn a_bad_row_names_its_line_and_field_and_spoils_no_other() {
 #[test]
 fn a_file_that_cannot_be_read_whole_is_an_error() {
     for (bytes, expected) in [
-        (b"1,2,3,4\n".to_vec(), "no column `src`"),
+        (b"1,2,3,4\n".to_vec(), "--csv"),
+        (b"from,to,time\n1,2,3\n".to_vec(), "no column `src` among from, to"),
         (b"src,dst\n".to_vec(), "no column `time`"),
         (b"src,dst,time,dst\n".to_vec(), "more than one"),
-        (b"src,dst,time,cell\r1,2,3,4\r".to_vec(), "line 1: it is not one line"),
-        (b"\xFF\xFEs\0".to_vec(), "UTF-16"),
+        (b"src,dst,time,cell\r1,2,3,4\n".to_vec(), "line 1: it is not one line"),
+        (b"s\0r\0c\0".to_vec(), "UTF-16"),
         ([CSV.as_bytes(), &[b'1'; 2 << 20]].concat(), "line 4"),
         (br#"[{"src": 1}]"#.to_vec(), "one object a line"),
         (Vec::new(), "empty"),
@@ -116,7 +134,7 @@ fn a_file_that_cannot_be_read_whole_is_an_error() {
 #[test]
 fn a_half_written_line_is_marked_and_its_rest_is_never_read_as_a_row() {
     let mut growing = file_of("time,src,dst\n7,1,2\n7,1,44");
-    let mut file = CallFile::open(growing.path(), &Mapping::default(), None).unwrap();
+    let mut file = CallFile::open(growing.path(), &Mapping::default(), &Layout::default()).unwrap();
     assert_eq!([(); 2].map(|()| file.next_row().unwrap().unwrap().is_unfinished), [false, true]);
     growing.write_all(b"77\n7,1,2\n").unwrap();
     assert_eq!(file.next_row().unwrap(), None);
@@ -125,7 +143,7 @@ fn a_half_written_line_is_marked_and_its_rest_is_never_read_as_a_row() {
 
 #[test]
 fn a_subscriber_is_one_vertex_however_the_number_is_written() {
-    let parse = |region: &str, text: &str| region.parse::<Numbering>().unwrap().parse(text.as_bytes()).ok();
+    let parse = |region: &str, text: &str| region.parse::<Numbering>().unwrap().parse(text.as_bytes(), None).ok();
     let ways =
         "07400 123456|+44 (0)7400 123456|00447400123456|447400123456|7400123456|447400123456.0|tel:+44-7400-123456";
     ways.split('|').for_each(|text| assert_eq!(parse("gb", text), Some(447_400_123_456), "{text}"));
@@ -138,13 +156,13 @@ fn a_subscriber_is_one_vertex_however_the_number_is_written() {
         assert_eq!(parse("GB", text), None, "{text}");
     }
     assert_eq!(["0", "007", "+447400123456"].map(|text| parse("none", text)), [0, 7, 447_400_123_456].map(Some));
-    assert_eq!(Numbering::Ids.parse(b"0"), Ok(0));
+    assert_eq!(Numbering::Ids.parse(b"0", None), Ok(0));
     assert!(["XX", "Britain", ""].iter().all(|name| name.parse::<Numbering>().is_err()));
 }
 
 #[test]
 fn a_list_of_numbers_loses_none_silently() {
-    let read = |text: &str| read_numbers(file_of(text).path(), Numbering::Ids).map_err(|error| error.to_string());
+    let read = list;
     for text in ["subscriber\r\n7\r\n\r\n 8\n", "\u{feff}7\n8", "\u{feff}\"id\"\n\"7\"\n8\n"] {
         assert_eq!(read(text).unwrap(), [7, 8]);
     }
@@ -164,7 +182,8 @@ fn csv(mapping: Mapping) -> Result<Decoder, Error> {
 #[test]
 fn fields_are_found_and_defaults_filled_in() {
     let (plain, csv) = (json(Mapping::default()), csv(Mapping::default()).unwrap());
-    let time_format = TimeFormat { unit: TimeUnit::Milliseconds, offset: "+01:00".parse().ok(), pattern: None };
+    let time_format =
+        TimeFormat { unit: Some(TimeUnit::Milliseconds), zone: Zone::at_offset("+01:00").ok(), pattern: None };
     let nested = json(Mapping { src: "from.number".into(), time_format, ..Mapping::default() });
     let unweighted = json(Mapping { weight: Weight::Ignored, ..Mapping::default() });
     for (decoder, record, (src, dst, weight, time)) in [
@@ -188,7 +207,7 @@ fn a_flaw_is_named_without_quoting_the_record() {
         (&plain, "", "not a JSON object"),
         (&plain, "[555]", "not a JSON object"),
         (&plain, r#"{"src": 555}"#, "no `dst`"),
-        (&plain, r#"{"src": 555.0, "dst": 2}"#, "`src` is not a whole number"),
+        (&plain, r#"{"src": 555.5, "dst": 2}"#, "`src` is not a whole number"),
         (&plain, r#"{"src": 555, "dst": 18446744073709551616}"#, "`dst` is not a whole number"),
         (&plain, r#"{"src": 555, "dst": 2, "weight": 0}"#, "`weight` is not"),
         (&plain, r#"{"src": 555, "dst": 2, "time": 1700000000000}"#, "Unix seconds"),
@@ -243,7 +262,7 @@ fn times_are_read_as_switches_and_databases_write_them_and_never_guessed() {
     const NINE_THIRTY: u32 = 1_772_357_400;
     let read = |pattern: Option<&str>, text: &str| {
         let pattern = pattern.map(|pattern| pattern.parse().unwrap());
-        let time_format = TimeFormat { pattern, offset: "+01:00".parse().ok(), ..TimeFormat::default() };
+        let time_format = TimeFormat { pattern, zone: Zone::at_offset("+01:00").ok(), ..TimeFormat::default() };
         let record = format!(r#"{{"src": 1, "dst": 2, "time": {text}}}"#);
         json(Mapping { time_format, ..Mapping::default() }).call(record.as_bytes(), None).ok().map(|call| call.time)
     };
@@ -275,7 +294,7 @@ fn times_are_read_as_switches_and_databases_write_them_and_never_guessed() {
 fn a_records_own_id_is_the_same_in_every_format_and_must_be_there() {
     let mapping = Mapping { id: Some("weight".into()), weight: Weight::Ignored, ..Mapping::default() };
     let last_row = |bytes: &[u8]| {
-        let mut file = CallFile::open(file_of(bytes).path(), &mapping, None).unwrap();
+        let mut file = CallFile::open(file_of(bytes).path(), &mapping, &Layout::default()).unwrap();
         std::iter::from_fn(|| file.next_row().unwrap()).last().unwrap()
     };
     let json = br#"{"src": 3, "dst": 4, "time": 8, "weight": 6}"#;

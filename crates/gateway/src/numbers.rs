@@ -1,0 +1,82 @@
+//! From a number in a request to a subscriber, by the rule for files and with the help of the graph.
+//!
+//! Tidewater prints an id as plain digits, which in a region may also be somebody's national number. So plain digits that
+//! are the id of a subscriber in the graph always name that subscriber.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRef, FromRequestParts};
+use axum::http::request::Parts;
+use tidewater_api::Wanted;
+use tidewater_model::VertexId;
+use tidewater_records::{NumberFlaw, Numbering, Reading};
+
+use crate::budget::Account;
+use crate::cluster::Cluster;
+use crate::floors::Floored;
+use crate::http::Segment;
+use crate::limits::WRITTEN_NUMBER_BYTES_MAX;
+use crate::parse::Doubt;
+use crate::pins::{Pins, SharedPin};
+use crate::refusal::Refusal;
+use crate::state::GatewayState;
+
+/// The subscriber in a route's path.
+pub struct Id(pub VertexId);
+
+/// The label of a ring in a route's path. Nobody dials one, so plain digits always stand as they are.
+pub struct Label(pub VertexId);
+
+impl FromRequestParts<GatewayState> for Id {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &GatewayState) -> Result<Self, Refusal> {
+        match read_segment(parts, state).await? {
+            Reading { by_rule: Ok(national), as_printed: Some(id) } => {
+                let Floored(wanted) = Floored::from_request_parts(parts, state).await?;
+                Ok(Self(if is_in_graph(state.cluster(), id, wanted).await? { id } else { national }))
+            }
+            reading => as_it_stands(reading).map(Self),
+        }
+    }
+}
+
+impl FromRequestParts<GatewayState> for Label {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &GatewayState) -> Result<Self, Refusal> {
+        as_it_stands(read_segment(parts, state).await?).map(Self)
+    }
+}
+
+async fn read_segment(parts: &mut Parts, state: &GatewayState) -> Result<Reading, Refusal> {
+    let Segment(text) = Segment::from_request_parts(parts, state).await?;
+    read(*Arc::<Numbering>::from_ref(state), &text)
+}
+
+fn as_it_stands(reading: Reading) -> Result<VertexId, Refusal> {
+    let not_an_id = |flaw: NumberFlaw| Refusal::malformed(format!("the id in the path is not {}", flaw.cause()));
+    reading.as_printed.map_or(reading.by_rule, Ok).map_err(not_an_id)
+}
+
+pub fn read(numbering: Numbering, text: &str) -> Result<Reading, Refusal> {
+    if text.len() > WRITTEN_NUMBER_BYTES_MAX {
+        return Err(Refusal::malformed(format!("a number is written in at most {WRITTEN_NUMBER_BYTES_MAX} bytes")));
+    }
+    Ok(numbering.read(text.trim().as_bytes(), None))
+}
+
+pub async fn is_in_graph(cluster: &Cluster, id: VertexId, wanted: Wanted) -> Result<bool, Refusal> {
+    Ok(cluster.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?.value.is_some())
+}
+
+/// Refuses a batch that would add a subscriber under digits which a file reads otherwise.
+pub async fn ensure_in_graph(pins: &Pins, account: &Account, doubts: &[Doubt]) -> Result<(), Refusal> {
+    if doubts.is_empty() {
+        return Ok(());
+    }
+    let ids = Vec::from_iter(doubts.iter().map(|doubt| doubt.id));
+    let first_missing =
+        async |shared: Arc<SharedPin>| Ok(shared.pin().lookup(&ids).await?.iter().position(Option::is_none));
+    pins.inquire(account, Wanted::LATEST, first_missing).await?.map_or(Ok(()), |index| Err(doubts[index].refusal()))
+}

@@ -1,0 +1,60 @@
+//! The subscribers that a batch names.
+//!
+//! Plain digits are an id, since a program wrote them. Anything else is a phone number, read as in a file.
+
+use tidewater_model::VertexId;
+use tidewater_records::{NumberFlaw, Numbering};
+
+use super::{Fault, quoted};
+use crate::refusal::Refusal;
+
+/// Reads the subscribers of one batch.
+#[derive(Default)]
+pub struct Subscribers {
+    numbering: Numbering,
+    doubts: Vec<Doubt>,
+}
+
+/// An id that a file would take for another subscriber, or for a filler. It stands only if the graph has it already.
+pub struct Doubt {
+    pub id: VertexId,
+    row: usize,
+    field: &'static str,
+    by_rule: Result<VertexId, NumberFlaw>,
+}
+
+impl Subscribers {
+    pub fn new(numbering: Numbering) -> Self {
+        Self { numbering, doubts: Vec::new() }
+    }
+
+    #[inline]
+    pub(super) fn read(&mut self, row: usize, field: &'static str, text: &[u8]) -> Result<VertexId, Fault> {
+        if text.is_empty() {
+            return Err(Fault::Missing(field));
+        }
+        let reading = self.numbering.read(text, None);
+        if let Some(id) = reading.doubtful_id() {
+            self.doubts.push(Doubt { id, row, field, by_rule: reading.by_rule });
+        }
+        let id = reading.as_printed.map_or(reading.by_rule, Ok);
+        id.map_err(|flaw| Fault::Subscriber { field, found: quoted(text), flaw })
+    }
+
+    /// In the order of their rows.
+    pub fn into_doubts(self) -> Vec<Doubt> {
+        self.doubts
+    }
+}
+
+impl Doubt {
+    /// The refusal of a batch whose doubtful id is not in the graph.
+    pub fn refusal(&self) -> Refusal {
+        let Self { id, row, field, by_rule } = *self;
+        let meaning = match by_rule {
+            Ok(other) => format!("in this cluster's region those digits are the national number of {other}; send that"),
+            Err(_) => "those digits are a filler for a withheld number; leave the row out".into(),
+        };
+        Refusal::bad_row(row, format!("`{field}` is {id}, but {meaning}, or \"id:{id}\" if you mean that very id"))
+    }
+}

@@ -1,0 +1,44 @@
+//! Whole numbers as spreadsheets and data frames write them, once a column has been taken for floats.
+
+use crate::strict::whole_number;
+
+/// A float holds every whole number below this, so one that is written with a point has not been rounded.
+pub(crate) const EXACT_FLOAT_END: u64 = 1 << f64::MANTISSA_DIGITS;
+
+/// The number in `447700900101.0`, `4.47700900101E+11` or `447,700,900,101`, unless digits may have been lost.
+pub(crate) fn exact_whole_number(text: &str) -> Option<u64> {
+    let number = if let Some((digits, zeros_lacking)) = scientific(text) {
+        let whole_length = digits.len().checked_add_signed(zeros_lacking)?;
+        let (whole, fraction) = digits.split_at_checked(whole_length)?;
+        whole_number(whole.as_bytes()).filter(|_| is_zeros(fraction))
+    } else if text.matches(',').count() > 1 {
+        let is_grouped = text.split(',').skip(1).all(|group| group.len() == 3);
+        whole_number(text.replace(',', "").as_bytes()).filter(|_| is_grouped)
+    } else {
+        let (whole, fraction) = text.split_once(['.', ','])?;
+        // `3.000` is three in some countries, and three thousand in others.
+        let may_be_thousands = whole.len() <= 3 && fraction.len() == 3;
+        let is_padded = whole.len() > 1 && whole.starts_with('0');
+        whole_number(whole.as_bytes()).filter(|_| is_zeros(fraction) && !may_be_thousands && !is_padded)
+    };
+    number.filter(|&number| number < EXACT_FLOAT_END)
+}
+
+/// Whether the text is like `4.47701E+11`, which shows fewer digits than its number has.
+pub(crate) fn is_rounded(text: &str) -> bool {
+    scientific(text).is_some_and(|(_, zeros_lacking)| zeros_lacking > 0)
+}
+
+/// The digits that are shown, and the power of ten by which they are multiplied.
+fn scientific(text: &str) -> Option<(String, isize)> {
+    let (mantissa, exponent) = text.split_once(['E', 'e'])?;
+    let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
+    let digits = [whole, fraction].concat();
+    let exponent = isize::from(exponent.parse::<i8>().ok()?);
+    let is_number = !whole.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
+    is_number.then_some((digits, exponent - fraction.len().cast_signed()))
+}
+
+fn is_zeros(text: &str) -> bool {
+    text.bytes().all(|byte| byte == b'0')
+}

@@ -1,0 +1,178 @@
+//! The rule that reads a phone number.
+
+use rlibphonenumber::{PHONE_NUMBER_UTIL, PhoneNumber, PhoneNumberFormat, PhoneNumberType, Region};
+
+use super::*;
+
+fn parse(region: &str, text: &str) -> Result<u64, NumberFlaw> {
+    let numbering = if region.is_empty() { Numbering::Ids } else { region.parse().unwrap() };
+    numbering.parse(text.as_bytes(), None)
+}
+
+fn regions() -> Vec<Region> {
+    let mut regions = Vec::from_iter(PHONE_NUMBER_UTIL.get_supported_regions());
+    regions.sort_by_key(|region| region.as_region_str().to_string());
+    assert!(regions.len() > 240);
+    regions
+}
+
+/// Valid mobile and fixed numbers of a region, with their ids: the library's examples, with other last digits.
+fn valid_numbers(region: Region, tries: usize, random: &mut fastrand::Rng) -> Vec<(PhoneNumber, u64)> {
+    let mut numbers = Vec::new();
+    for kind in [PhoneNumberType::Mobile, PhoneNumberType::FixedLine] {
+        let Ok(example) = PHONE_NUMBER_UTIL.get_example_number_for_type_and_region(region, kind) else { continue };
+        let example = example.format_as(PhoneNumberFormat::E164);
+        for _ in 0..tries {
+            let kept = random.usize(4..=example.len());
+            let text: String = example[..kept].chars().chain((kept..example.len()).map(|_| random.digit(10))).collect();
+            let number = PhoneNumber::parse(&text, None).ok().filter(PhoneNumber::is_valid);
+            let id = |number: &PhoneNumber| number.format_as(PhoneNumberFormat::E164)[1..].parse().unwrap();
+            numbers.extend(number.map(|number| (number.clone(), id(&number))));
+        }
+    }
+    numbers
+}
+
+#[test]
+fn in_every_region_its_own_numbers_are_read_back_as_printed_and_as_written_there() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut checked = 0;
+    for region in regions() {
+        let numbering = Numbering::National(region);
+        for (number, id) in valid_numbers(region, 60, &mut random).into_iter().filter(|&(_, id)| id > 999_999) {
+            for text in [id.to_string(), number.format_as(PhoneNumberFormat::International).into()] {
+                assert_eq!(numbering.parse(text.as_bytes(), None), Ok(id), "{text} in {region:?}");
+            }
+            // In a few small countries the national form is bare digits, which may be refused but never misread.
+            let national = number.format_as(PhoneNumberFormat::National);
+            let read = numbering.parse(national.as_bytes(), None);
+            let is_bare = !national.starts_with('0') && national.bytes().all(|byte| byte.is_ascii_digit());
+            assert!(
+                read == Ok(id) || (is_bare && read == Err(NumberFlaw::Ambiguous)),
+                "{national} in {region:?}: {read:?}"
+            );
+            checked += 1;
+        }
+    }
+    assert!(checked > 15_000, "{checked}");
+}
+
+#[test]
+fn in_every_region_a_printed_foreign_number_is_read_back_or_refused_as_ambiguous() {
+    let mut random = fastrand::Rng::with_seed(2);
+    let ids = regions().into_iter().flat_map(|region| valid_numbers(region, 2, &mut random)).map(|(_, id)| id);
+    let ids = Vec::from_iter(ids.filter(|&id| id > 999_999));
+    let mut ambiguous = 0;
+    for region in regions() {
+        for &id in &ids {
+            let read = |preference| Numbering::National(region).parse(id.to_string().as_bytes(), preference);
+            let mut found = read(None);
+            if found == Err(NumberFlaw::Ambiguous) {
+                ambiguous += 1;
+                assert!(read(Some(Preference::National)).is_ok_and(|other| other != id));
+                found = read(Some(Preference::International));
+            }
+            assert_eq!(found, Ok(id), "in {region:?}");
+        }
+    }
+    assert!(ambiguous > 0 && ambiguous < regions().len() * ids.len() / 20, "{ambiguous}");
+}
+
+#[test]
+fn in_every_region_any_id_keeps_its_printed_reading_for_those_who_can_ask_the_graph() {
+    let mut random = fastrand::Rng::with_seed(3);
+    for region in regions() {
+        for id in (0..64).map(|bits| random.u64(..) >> bits) {
+            let numbering = Numbering::National(region);
+            let reading = numbering.read(id.to_string().as_bytes(), None);
+            assert_eq!(reading.as_printed.map_or(reading.by_rule, Ok), Ok(id), "in {region:?}");
+            assert_eq!(numbering.parse(format!("id:{id}").as_bytes(), None), Ok(id));
+        }
+    }
+}
+
+#[test]
+fn bare_digits_take_the_better_reading_and_are_refused_if_there_is_none() {
+    for (region, text, expected) in [
+        ("DE", "4915228817386", Ok(4_915_228_817_386)),
+        ("DE", "49 1522 8817386", Ok(4_915_228_817_386)),
+        ("ID", "62812345678", Ok(62_812_345_678)),
+        ("DE", "33639981234", Err(NumberFlaw::Ambiguous)),
+        ("GB", "2079460000", Ok(442_079_460_000)),
+        ("FR", "612345678", Ok(33_612_345_678)),
+        ("GB", "7700900101", Ok(447_700_900_101)),
+        ("GB", "447700900101", Ok(447_700_900_101)),
+        ("FR", "447700900101", Ok(447_700_900_101)),
+        ("US", "2025550111", Ok(12_025_550_111)),
+        ("US", "6598765432", Err(NumberFlaw::Ambiguous)),
+        ("US", "(659) 876-5432", Ok(16_598_765_432)),
+        // These national numbers begin with their own country's code.
+        ("IN", "9112345678", Ok(919_112_345_678)),
+        ("IT", "3931234567", Ok(393_931_234_567)),
+    ] {
+        assert_eq!(parse(region, text), expected, "{text} in {region}");
+    }
+}
+
+#[test]
+fn fillers_and_short_codes_are_nobody_but_ids_without_a_region_are_as_they_stand() {
+    for region in ["GB", "US", "DE", "IT", "IN"] {
+        for text in ["0000000000", "9999999999", "266696687", "+266696687", "7378742833", "+10000000000", "8656696"] {
+            assert_eq!(parse(region, text), Err(NumberFlaw::Filler), "{text} in {region}");
+        }
+        for text in ["0", "112", "7949", "11833", "44844", "82020", "116117"] {
+            assert_eq!(parse(region, text), Err(NumberFlaw::ShortCode), "{text} in {region}");
+        }
+    }
+    assert_eq!(parse("", "+266696687"), Err(NumberFlaw::Filler));
+    for id in [0, 1, 2, 11_833, 266_696_687, 9_999_999_999] {
+        assert_eq!(parse("", &id.to_string()), Ok(id));
+    }
+}
+
+#[test]
+fn a_number_is_found_in_its_wrapping_unless_digits_are_lost() {
+    for region in ["", "GB", "US"] {
+        for text in [
+            "sip:+447400123456@gw.example;user=phone",
+            "SIP:447400123456;npdi@10.0.0.1:5060",
+            "\"<sip:1@x>\" <sips:%2B447400123456@gw.example>;tag=7",
+            "tel:+44-7400-123456;cpc=ordinary",
+            "'+447400123456",
+            "=\"+447400123456\"",
+            "\u{202a}+44\u{a0}7400\u{2011}123456\u{202c}.",
+            "＋４４７４００１２３４５６",
+            "+44.7400123456",
+        ] {
+            assert_eq!(parse(region, text), Ok(447_400_123_456), "{text} in {region}");
+        }
+        for text in ["4.47401E+11", "4,47401E+11", "4.474e11"] {
+            assert_eq!(parse(region, text), Err(NumberFlaw::Rounded), "{text}");
+        }
+        for text in
+            ["sip:anonymous@anonymous.invalid", "sip:101@pbx", "-447400123456", "9007199254740993.0", "3.000", "."]
+        {
+            assert!(parse(region, text).is_err(), "{text}");
+        }
+    }
+    for text in ["447400123456.0", "447400123456,00", "4.47400123456E11", "447,400,123,456"] {
+        assert_eq!([parse("", text), parse("GB", text)], [Ok(447_400_123_456); 2], "{text}");
+    }
+}
+
+#[test]
+fn a_list_may_have_titles_and_empty_columns_but_no_number_passes_for_a_header() {
+    for text in [
+        "sip:+447400123456@voice.example\n8\n",
+        "number,\n+447400123456,\n8,\n,\n",
+        "Known fraud;\nExported 2026-05-14 08:15:20;\n;\nnumber;\n+44 7400 123456;\n# from the bank\n8;\n",
+        "number\r+447400123456\r8\r",
+    ] {
+        assert_eq!(list(text), Ok(vec![447_400_123_456, 8]), "{text}");
+    }
+    for text in ["Mobile +44 7400 123456\n8\n", "sip:fraud@voice.example\n8\n", "7;honest\n", "7\thonest\n"] {
+        assert!(list(text).unwrap_err().starts_with("line 1"), "{text}");
+    }
+    assert!(list("").unwrap_err().contains("empty"));
+    assert_eq!(list("number\n"), Ok(Vec::new()));
+}

@@ -1,0 +1,64 @@
+//! A phone number names the same subscriber by every way into a cluster, or is refused.
+
+use super::*;
+
+const MOBILE: u64 = 447_400_123_456;
+/// An id that is no phone number, and whose digits are a London number without its zero.
+const SYNTHETIC: u64 = 2_079_460_000;
+
+async fn flags(cluster: &Cluster) -> Vec<u64> {
+    let position = cluster.client().write(&Batch::default()).await.unwrap();
+    let export = get(cluster, &format!("/v1/export/flags?min_cutoff={position}")).await;
+    let mut ids = Vec::from_iter(export.text().lines().skip(1).map(|line| line.parse().unwrap()));
+    ids.sort();
+    ids
+}
+
+#[tokio::test]
+async fn http_reads_national_numbers_and_reads_back_what_it_prints() {
+    let cluster = start(&["--workers", "1", "--region", "GB"]).await;
+    apply(&cluster, "switch", &[insert(MOBILE, SYNTHETIC, 1, 70), insert(7, 442_079_460_000, 1, 70)]).await;
+    for (written, id) in [
+        ("07400123456", MOBILE),
+        ("%2B44%207400%20123456", MOBILE),
+        ("7400123456", MOBILE),
+        ("447400123456", MOBILE),
+        ("2079460000", SYNTHETIC),
+        ("02079460000", 442_079_460_000),
+        ("7", 7),
+    ] {
+        assert_eq!(get(&cluster, &format!("/v1/subscribers/{written}")).await.json()["id"], id, "{written}");
+        assert_eq!(get(&cluster, &format!("/v1/numbers?text={written}")).await.json()["id"], id, "{written}");
+    }
+    get(&cluster, "/v1/numbers?text=7949").await.assert_refused(422, "short code");
+    get(&cluster, "/v1/numbers?text=33639981234&region=DE").await.assert_refused(422, "ambiguous");
+
+    post_rows(&cluster, "a,0,flag,7400123456,,,\n").await.assert_refused(422, "national number of 447400123456");
+    post_rows(&cluster, "a,0,insert,266696687,7,1,70\n").await.assert_refused(422, "filler");
+    let marks = "a,0,flag,07400123456,,,\na,1,flag,2079460000,,,\na,2,flag,id:7400123456,,,\n";
+    assert_eq!(post_rows(&cluster, marks).await.status, 200);
+    assert_eq!(flags(&cluster).await, [SYNTHETIC, 7_400_123_456, MOBILE]);
+}
+
+#[tokio::test]
+async fn commands_take_the_clusters_region_and_read_back_its_exports() {
+    let (german, french) = (4_915_228_817_386, 33_639_981_234);
+    let cluster = start(&["--workers", "1", "--region", "DE"]).await;
+    let write = |name: &str, text: &str| std::fs::write(cluster.dir().join(name), text).unwrap();
+    write("bare.csv", "src,dst,time\n33639981234,4915228817386,1778746520\n");
+    assert!(run(&cluster, &["import", "bare.csv"]).unwrap_err().contains("--if-ambiguous"));
+    assert!(run(&cluster, &["flag", "33639981234"]).unwrap_err().contains("ambiguous"));
+
+    write("calls.csv", "src,dst,time\n+33639981234,01522 8817386,1778746520\n");
+    run(&cluster, &["import", "calls.csv"]).unwrap();
+    assert_eq!(edges(&cluster).await[0][..2], [french, german]);
+    run(&cluster, &["flag", "01522 8817386", "33639981234"]).unwrap();
+    assert_eq!(flags(&cluster).await, [french, german]);
+    for command in ["get", "explain"] {
+        assert!(run(&cluster, &[command, "01522 8817386"]).unwrap().starts_with("Subscriber 4915228817386 "));
+    }
+
+    run(&cluster, &["export", "flags", "--out", "./flags.csv"]).unwrap();
+    run(&cluster, &["unflag", "--file", "flags.csv"]).unwrap();
+    assert!(flags(&cluster).await.is_empty());
+}
