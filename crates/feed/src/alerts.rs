@@ -9,14 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexMap;
 use rdkafka::consumer::{CommitMode, Consumer, DefaultConsumerContext, StreamConsumer};
 use rdkafka::error::KafkaError;
-use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
+use rdkafka::producer::{FutureRecord, Producer};
 use rdkafka::util::Timeout;
 use rdkafka::{Offset, TopicPartitionList};
 use serde::Serialize;
 use tidewater_client::{AlertEvent, AlertPlace, Client, ClusterId, Subscription, Wanted};
 use tidewater_model::{Position, Superstep};
 
-use crate::kafka::{QUESTION_LIMIT, insist};
+use crate::kafka::{QUESTION_LIMIT, TopicProducer, insist};
 use crate::topic::Topic;
 use crate::{Error, Figures, Kafka, persist};
 
@@ -115,7 +115,7 @@ impl AlertFeed {
         &self,
         client: &Client,
         after: AlertPlace,
-        producer: &FutureProducer,
+        producer: &TopicProducer,
         group: &StreamConsumer,
         figures: &Figures,
     ) -> Result<Infallible, Error> {
@@ -142,7 +142,7 @@ impl AlertFeed {
     /// A subscriber's alerts share a partition, and so stay in order. A gap concerns the readers of every partition.
     async fn publish(
         &self,
-        producer: &FutureProducer,
+        producer: &TopicProducer,
         event: &AlertEvent<Alert>,
         cluster: Option<ClusterId>,
     ) -> Result<(), Error> {

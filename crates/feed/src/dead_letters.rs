@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{BorrowedMessage, Header, OwnedHeaders, OwnedMessage};
-use rdkafka::producer::{FutureProducer, FutureRecord};
+use rdkafka::producer::FutureRecord;
 use rdkafka::util::Timeout;
 use rdkafka::{Message, bindings as native};
 
+use crate::kafka::TopicProducer;
 use crate::ledger::PARTITION_MAX;
 use crate::mapping::Flaw;
 use crate::topic::TopicId;
@@ -80,7 +81,7 @@ fn header<T: FromStr>(letter: &BorrowedMessage, key: &str) -> Option<T> {
 
 /// Sets aside the records of one topic.
 pub(crate) struct DeadLetters<'a> {
-    producer: Arc<FutureProducer>,
+    producer: Arc<TopicProducer>,
     feed: &'a CallFeed,
     topic_id: TopicId,
     count: usize,

@@ -7,6 +7,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::{Client, DefaultClientContext};
+use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, MessageStream, Rebalance, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
@@ -87,13 +88,13 @@ impl Kafka {
     }
 
     /// It waits out any outage, and keeps each partition in order.
-    pub(crate) fn producer(&self) -> Result<Arc<FutureProducer>, Error> {
+    pub(crate) fn producer(&self) -> Result<Arc<TopicProducer>, Error> {
         // A dead letter is as large as its record was, so only the topic may limit it.
         let config = self.config(
             &[("message.max.bytes", "1000000000")],
             &[("enable.idempotence", "true"), ("message.timeout.ms", "0")],
         );
-        Ok(with_failover(config.create()?, FutureProducer::client))
+        Ok(with_failover(config.create_with_context(ProducerLog)?, FutureProducer::client))
     }
 
     /// How many partitions a topic has, if it exists.
@@ -119,12 +120,23 @@ impl Kafka {
         if self.partitions(topic)?.is_some() {
             return Ok(false);
         }
-        let (admin, new) = (self.admin()?, NewTopic::new(topic, 1, TopicReplication::Fixed(BROKERS_CHOICE)));
-        match admin.create_topics([&new], &AdminOptions::new()).await?.pop() {
-            Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
-                return Err(Error::Kafka(format!("cannot create the topic {topic}: {code}")));
-            }
-            _ => {}
+        let admin = self.admin()?;
+        let create = async |new: NewTopic<'_>| {
+            let outcome = admin.create_topics([&new], &AdminOptions::new()).await?.pop();
+            let refusal = outcome.and_then(Result::err).map(|(_, code)| code);
+            Ok::<_, Error>(refusal.filter(|&code| code != RDKafkaErrorCode::TopicAlreadyExists))
+        };
+        let mut refusal = create(NewTopic::new(topic, 1, TopicReplication::Fixed(BROKERS_CHOICE))).await?;
+        // The brokers' default asks for more replicas than there are brokers, so each broker gets one.
+        if refusal == Some(RDKafkaErrorCode::InvalidReplicationFactor) {
+            let brokers = block_in_place(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT))?.brokers().len();
+            tracing::info!("making {topic} with {brokers} replicas, since Kafka has too few brokers for its default");
+            let majority = (brokers / 2 + 1).to_string();
+            let new = NewTopic::new(topic, 1, TopicReplication::Fixed(brokers as i32));
+            refusal = create(new.set("min.insync.replicas", &majority)).await?;
+        }
+        if let Some(code) = refusal {
+            return Err(Error::Kafka(format!("cannot create the topic {topic}: {code}")));
         }
         // Brokers hear of a new topic a moment after it is made.
         while self.partitions(topic)?.is_none() {
@@ -149,10 +161,29 @@ impl Kafka {
     }
 }
 
+pub(crate) type TopicProducer = FutureProducer<ProducerLog>;
+
+/// Logs as the library does, except for the one retry that a new Kafka asks of its first producer.
+pub(crate) struct ProducerLog;
+
+impl ClientContext for ProducerLog {
+    fn log(&self, level: RDKafkaLogLevel, facility: &str, message: &str) {
+        let is_first_start = facility == "GETPID" && message.contains("load in progress");
+        DefaultClientContext.log(if is_first_start { RDKafkaLogLevel::Debug } else { level }, facility, message);
+    }
+}
+
 /// Tells of each change in the partitions that a consumer has. That happens only while its stream is being polled.
 pub(crate) struct Rebalances(pub(crate) watch::Sender<()>);
 
-impl ClientContext for Rebalances {}
+impl ClientContext for Rebalances {
+    /// A new group has no place, which the library reports as an error. The feed then gives it one.
+    fn error(&self, error: KafkaError, reason: &str) {
+        if !is_lost_place(&error) {
+            DefaultClientContext.error(error, reason);
+        }
+    }
+}
 
 impl ConsumerContext for Rebalances {
     fn post_rebalance(&self, _: &BaseConsumer<Self>, _: &Rebalance<'_>) {

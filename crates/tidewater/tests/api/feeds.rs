@@ -46,7 +46,7 @@ impl Kafka {
     fn start() -> Self {
         let (jars, ports, folder) = (Jars::fetch().unwrap(), Ports::reserve(), TempDir::new().unwrap());
         let settings = [
-            "default.replication.factor=1",
+            // The default of four replicas is left, so feeds have to make their topics with fewer.
             "min.insync.replicas=1",
             "offsets.topic.replication.factor=1",
             "transaction.state.log.replication.factor=1",
@@ -197,6 +197,7 @@ async fn feeds_carry_calls_in_and_alerts_out() {
         bad_records_are_set_aside(&kafka),
         recovered_letters_count_once(&kafka),
         gaps_are_closed(&kafka),
+        a_first_start_takes_the_clusters_region_and_logs_no_error(&kafka),
         monitors_are_told(&kafka),
         what_a_backup_lacks_is_read_again(&kafka),
         no_alert_is_missed(&kafka)
@@ -245,6 +246,18 @@ async fn each_call_applies_once(kafka: &Kafka) {
     assert!(second.stop().success() && twin.stop().success());
     let weights = Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[2]));
     assert_eq!(weights, [total / CALLERS; CALLERS as usize]);
+}
+
+async fn a_first_start_takes_the_clusters_region_and_logs_no_error(kafka: &Kafka) {
+    let cluster = start(&["--workers", "1", "--region", "GB"]).await;
+    kafka.create("national", PARTITIONS).await;
+    kafka.send("national", "none", ["07400 123456;7400123457".into()]).await;
+    let feed = kafka.feed(&cluster, "calls --topic national --csv src,dst");
+    await_calls(&cluster, 1).await;
+    assert_eq!(edges(&cluster).await[0][..2], [447_400_123_456, 447_400_123_457]);
+    let output = feed.output();
+    assert!(output.contains("making national-dead-letters with 1 replicas"), "{output}");
+    assert!(!output.contains("AutoOffsetReset"), "{output}");
 }
 
 async fn bad_records_are_set_aside(kafka: &Kafka) {
