@@ -2,6 +2,7 @@
 
 use tidewater_model::{Edge, Time};
 
+use crate::first_times::FirstTimes;
 use crate::json::Object;
 use crate::mapping::{Call, FIELDS, Value};
 use crate::{Error, Flaw, Mapping, csv};
@@ -69,9 +70,8 @@ impl Decoder {
         self.with_values(line, |values| self.mapping.call(values, None))
     }
 
-    /// Refuses a file whose first call has a time that was hardly meant as it is read.
-    pub(crate) fn check_first_time(&self, line: &[u8]) -> Result<(), Flaw> {
-        self.with_values(line, |values| self.mapping.check_time(values, true))
+    pub(crate) fn check_time(&self, line: &[u8], first_times: &mut FirstTimes) -> Result<(), Flaw> {
+        self.with_values(line, |values| first_times.check(&self.mapping, values))
     }
 
     /// A schema registry's serializer writes a zero and four bytes of a schema's id before each record.

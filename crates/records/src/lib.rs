@@ -19,6 +19,7 @@ mod decimal;
 mod decoder;
 mod error;
 mod file;
+mod first_times;
 mod json;
 mod lines;
 mod list;

@@ -189,15 +189,22 @@ impl Mapping {
 
     /// Refuses a time that is a number, and was hardly meant as it is read.
     pub(crate) fn check_time(&self, values: [Value<'_>; FIELDS], in_file: bool) -> Result<(), Flaw> {
-        let count = match values[3] {
+        let doubt = self.time_count(values).and_then(|count| self.time_format.doubt(count, in_file));
+        doubt.map_or(Ok(()), |expected| Err(self.invalid_time(expected)))
+    }
+
+    /// The whole part of the time, if that is a number and matters.
+    pub(crate) fn time_count(&self, values: [Value<'_>; FIELDS]) -> Option<i128> {
+        match values[3] {
+            _ if !self.needs_times => None,
             Value::Text(text) => str::from_utf8(text).ok().and_then(whole_part).map(i128::from),
             Value::Integer(count) => Some(count),
             Value::Missing | Value::Timestamp { .. } => None,
-        };
-        match count.filter(|_| self.needs_times).and_then(|count| self.time_format.doubt(count, in_file)) {
-            Some(expected) => Err(Flaw::Invalid { field: self.names()[3].unwrap_or_default().into(), expected }),
-            None => Ok(()),
         }
+    }
+
+    pub(crate) fn invalid_time(&self, expected: &'static str) -> Flaw {
+        Flaw::Invalid { field: self.names()[3].unwrap_or_default().into(), expected }
     }
 }
 

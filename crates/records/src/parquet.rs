@@ -11,6 +11,7 @@ use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
+use crate::first_times::FirstTimes;
 use crate::mapping::{FIELDS, Value};
 use crate::time::DAY_SECONDS;
 use crate::{Error, Mapping, Place, Row};
@@ -32,7 +33,7 @@ pub(crate) struct ParquetRows {
     /// How many rows have been returned: of the present page, and in all.
     returned_of_page: usize,
     returned: u64,
-    has_had_call: bool,
+    first_times: FirstTimes,
 }
 
 /// One column of one row group.
@@ -84,7 +85,7 @@ impl ParquetRows {
             page_rows: 0,
             returned_of_page: 0,
             returned: 0,
-            has_had_call: false,
+            first_times: FirstTimes::default(),
         })
     }
 
@@ -94,10 +95,11 @@ impl ParquetRows {
         }
         self.returned_of_page += 1;
         self.returned += 1;
-        let call = self.mapping.call(self.values(), None);
+        let values = values_in(&self.columns, self.returned_of_page - 1);
+        let call = self.mapping.call(values, None);
         let place = Place::Row(self.returned);
-        if call.is_ok() && !std::mem::replace(&mut self.has_had_call, true) {
-            self.mapping.check_time(self.values(), true).map_err(|flaw| Error::Row(place, flaw))?;
+        if call.is_ok() && !self.first_times.is_settled() {
+            self.first_times.check(&self.mapping, values).map_err(|flaw| Error::Row(place, flaw))?;
         }
         let fingerprint = xxh3_64_with_seed(&self.returned.to_le_bytes(), self.file_hash);
         Ok(Some(Row::new(place, call, false, fingerprint)))
@@ -110,15 +112,8 @@ impl ParquetRows {
             Value::Integer(number) => number.to_string(),
             Value::Timestamp { seconds, .. } => seconds.to_string(),
         };
-        self.values().map(text)[..FIELDS - usize::from(self.mapping.id.is_none())].join(",")
-    }
-
-    fn values(&self) -> [Value<'_>; FIELDS] {
-        self.columns.each_ref().map(|column| match column.as_ref().map(|it| &it.page[self.returned_of_page - 1]) {
-            Some(Cell::Number(value)) => *value,
-            Some(Cell::Text(text)) => Value::text(text.data()),
-            None => Value::Missing,
-        })
+        values_in(&self.columns, self.returned_of_page - 1).map(text)[..FIELDS - usize::from(self.mapping.id.is_none())]
+            .join(",")
     }
 
     fn read_page(&mut self) -> Result<bool, Error> {
@@ -139,6 +134,14 @@ impl ParquetRows {
         self.columns.iter_mut().flatten().try_for_each(|column| column.read(self.page_rows))?;
         Ok(true)
     }
+}
+
+fn values_in(columns: &[Option<Column>; FIELDS], row_of_page: usize) -> [Value<'_>; FIELDS] {
+    columns.each_ref().map(|column| match column.as_ref().map(|it| &it.page[row_of_page]) {
+        Some(Cell::Number(value)) => *value,
+        Some(Cell::Text(text)) => Value::text(text.data()),
+        None => Value::Missing,
+    })
 }
 
 fn hash_of(file: &File) -> std::io::Result<u64> {

@@ -2,6 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::first_times::FirstTimes;
 use crate::lines::Lines;
 use crate::{Decoder, Encoding, Error, Flaw, Mapping, Row, csv};
 
@@ -16,7 +17,7 @@ pub(crate) struct TextRows {
     is_pending: bool,
     /// Files that were joined end to end have it again.
     header: Option<Vec<u8>>,
-    has_had_call: bool,
+    first_times: FirstTimes,
     lines_skipped: u64,
 }
 
@@ -58,7 +59,14 @@ impl TextRows {
             };
             if let Some((decoder, header)) = start {
                 let is_pending = header.is_none();
-                return Ok(Self { lines, decoder, is_pending, header, has_had_call: false, lines_skipped });
+                return Ok(Self {
+                    lines,
+                    decoder,
+                    is_pending,
+                    header,
+                    first_times: FirstTimes::default(),
+                    lines_skipped,
+                });
             }
             lines_skipped += 1;
         }
@@ -75,8 +83,8 @@ impl TextRows {
                 self.lines_skipped += 1;
                 continue;
             }
-            if call.is_ok() && !is_unfinished && !std::mem::replace(&mut self.has_had_call, true) {
-                self.decoder.check_first_time(line).map_err(|flaw| Error::Row(place, flaw))?;
+            if call.is_ok() && !is_unfinished && !self.first_times.is_settled() {
+                self.decoder.check_time(line, &mut self.first_times).map_err(|flaw| Error::Row(place, flaw))?;
             }
             return Ok(Some(Row::new(place, call, is_unfinished, xxh3_64(line))));
         }

@@ -15,8 +15,6 @@ use crate::strict::whole_number;
 pub(crate) const DAY_SECONDS: i64 = 86_400;
 /// The day that a spreadsheet gives to 1 January 1970.
 const SPREADSHEET_EPOCH_DAY: f64 = 25_569.0;
-/// The years 2000 to 2049, as a spreadsheet counts days.
-const SPREADSHEET_DAYS: Range<i128> = 36_526..54_789;
 /// The Unix seconds from 2001 on.
 const MODERN_SECONDS: Range<i128> = 1_000_000_000..1 << Time::BITS;
 
@@ -217,14 +215,11 @@ impl TimeFormat {
     }
 
     /// Why a number that can be read as a time is most unlikely to be meant so. Small counts are not doubted, since a
-    /// graph may count its times from 1. Nor is what only a spreadsheet or a report writes, unless it is `in_file`.
+    /// graph may count its times from 1. A date with an hour is doubted only `in_file`, since from 2033 on it is
+    /// also a present time, which a feed must not set aside.
     pub(crate) fn doubt(&self, count: i128, in_file: bool) -> Option<&'static str> {
         match self.unit {
             _ if self.pattern.is_some() => None,
-            None if in_file && SPREADSHEET_DAYS.contains(&count) => Some(
-                "Unix seconds: it looks like a spreadsheet's count of days (give --time-unit spreadsheet-days, or \
-                 --time-unit seconds if 1970 is right)",
-            ),
             None if is_date(count) || (in_file && count % 100 < 24 && is_date(count / 100)) => Some(
                 "Unix seconds: it looks like a date (give --time-format \"%Y%m%d\" or \"%Y%m%d%H\", or --time-unit \
                  seconds if it is not)",

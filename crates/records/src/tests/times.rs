@@ -59,6 +59,7 @@ fn a_named_zone_follows_summer_time_and_never_guesses_at_its_changes() {
 fn a_number_that_is_no_unix_time_is_refused_with_the_option_that_reads_it() {
     for (time_format, text, advice) in [
         (in_london(), "46156.385417", "spreadsheet-days"),
+        (in_london(), "46156\n1;2;46157\n1;3;46157", "spreadsheet-days"),
         (in_london(), "20260514", "--time-format"),
         (in_london(), "2026051408", "--time-format"),
         (in_london(), "20260514081500", "--time-format"),
@@ -86,4 +87,5 @@ fn a_number_that_is_no_unix_time_is_refused_with_the_option_that_reads_it() {
 fn a_graph_may_count_its_times_from_one() {
     let calls = calls_in("src,dst,time\n1,2,1\n1,2,46156\n1,2,20260514\n", &Mapping::default(), &Layout::default());
     assert_eq!(Vec::from_iter(calls.unwrap().iter().map(|call| call.time)), [1, 46_156, 20_260_514]);
+    assert_eq!(read(in_london(), "46156\n1;2;46157\n1;2;46158"), Ok(46_156));
 }
