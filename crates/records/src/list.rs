@@ -8,6 +8,9 @@ use crate::lines::Lines;
 use crate::text::has_long_number;
 use crate::{Error, Flaw, Numbering, Place, Preference, Reading, csv};
 
+/// What exports write in place of a number that they lack.
+const GAP_WORDS: [&str; 7] = ["n/a", "na", "nan", "null", "none", "anonymous", "unknown"];
+
 /// One line of a list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Listed {
@@ -22,16 +25,22 @@ pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Prefer
     let mut lines = Lines::new(BufReader::new(File::open(path)?), None)?;
     let mut numbers = Vec::new();
     let mut is_empty = true;
+    let mut header = None;
     while lines.advance()? {
         let (line, place) = (lines.text(), lines.place());
         is_empty = false;
         if csv::is_blank(line) || matches!(line, [b'#', b' ', ..] | [b'#']) {
             continue;
         }
+        let is_under_header =
+            matches!((header, place), (Some(Place::Line(above)), Place::Line(this)) if above + 1 == this);
         let reading = read_line(line, |text| numbering.read(text, preference));
         match reading {
             Ok(reading) => numbers.push(Listed { place, reading }),
-            Err(_) if numbers.is_empty() && is_heading(line) => {}
+            Err(_) if numbers.is_empty() && !is_under_header && is_heading(line) => {
+                // A title is a phrase, and a header is one word.
+                header = (!line.trim_ascii().contains(&b' ')).then_some(place);
+            }
             Err(flaw) => return Err(Error::Row(place, flaw)),
         }
     }
@@ -64,5 +73,7 @@ fn is_heading(line: &[u8]) -> bool {
     let digits = words.flat_map(str::chars).filter(char::is_ascii_digit).count();
     let begins_with_letter =
         text.trim_start_matches(['"', ' ', ',', ';', '\t', '#', '_']).starts_with(char::is_alphabetic);
-    begins_with_letter && digits <= 6 && !has_long_number(line) && !text.contains('@')
+    let first_cell = text.split([',', ';', '\t']).next().unwrap_or_default().trim_matches(['"', ' ', '#']);
+    let is_gap = GAP_WORDS.iter().any(|word| first_cell.eq_ignore_ascii_case(word)) || first_cell.ends_with(['!', '?']);
+    begins_with_letter && !is_gap && digits <= 6 && !has_long_number(line) && !text.contains('@')
 }

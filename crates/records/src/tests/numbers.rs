@@ -173,6 +173,9 @@ fn a_list_may_have_titles_and_empty_columns_but_no_number_passes_for_a_header() 
     for text in ["Mobile +44 7400 123456\n8\n", "sip:fraud@voice.example\n8\n", "7;honest\n", "7\thonest\n"] {
         assert!(list(text).unwrap_err().starts_with("line 1"), "{text}");
     }
+    for text in ["number\nwithheld\n8\n", "phone number\nn/a\n8\n", "phone number\n#DIV/0!\n8\n"] {
+        assert!(list(text).unwrap_err().starts_with("line 2"), "{text}");
+    }
     assert!(list("").unwrap_err().contains("empty"));
     assert_eq!(list("number\n"), Ok(Vec::new()));
 }
