@@ -58,6 +58,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [budgets](budgets.md) | Keeping one client from harming the rest, and what a greedy reader still costs |
 | [admission](admission.md) | One door for every write, and a memory limit that is a limit |
 | [running-out](running-out.md) | A gateway's memory, imports through many gateways, and full disks |
+| [leaps](leaps.md) | Why a few calls with wrong dates wait, and are not refused |
 | [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age |
 | [soak](soak.md) | A drift in freshness, two wrong guesses, and what `verify` costs a running cluster |
 | [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |

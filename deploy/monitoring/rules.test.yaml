@@ -54,6 +54,7 @@ tests:
       - { series: 'tidewater_gateway_tokens_faulty', values: 1x60 }
       - { series: 'tidewater_gateway_audit_failing', values: 1x60 }
       - { series: 'tidewater_checkpoint_age_seconds', values: 0+60x60 }
+      - { series: 'tidewater_waiting_calls', values: 1x60 }
       - { series: 'tidewater_edges', values: 3e9x60 }
       - { series: 'tidewater_workers', values: 600x60 }
       - { series: 'tidewater_replica_in_step{replica="0"}', values: 1x60 }
@@ -78,6 +79,7 @@ tests:
           - { labels: '{alertname="TidewaterWritesFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterMemoryFull"}', value: 1 }
           - { labels: '{alertname="TidewaterClockWrong"}', value: 1 }
+          - { labels: '{alertname="TidewaterCallsWaiting"}', value: 1 }
           - { labels: '{alertname="TidewaterRecoveringOften"}', value: 1 }
           - { labels: '{alertname="TidewaterOneReplicaInStep"}', value: 1 }
           - { labels: '{alertname="TidewaterReplicaOutOfStep"}', value: 1 }

@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: A node's clock differs from the others'.
 
+      - alert: TidewaterCallsWaiting
+        expr: max(tidewater_waiting_calls) > 0 or max(tidewater_stream_time_leapt) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Calls are far ahead of stream time. They wait, or have ended most of the graph.
+
       - alert: TidewaterRecoveringOften
         expr: max(delta(tidewater_epoch[15m])) > 5
         labels: { severity: warning }

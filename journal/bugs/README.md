@@ -13,10 +13,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
 - [A lost write whose witness spoke late did not always halt the cluster](late-loss-halts-nothing.md)
 - [A gateway's later write hid the loss of an earlier one](later-write-hides-a-lost-one.md)
-- [Several machines that started with one wrong time emptied a windowed graph](machines-agree-on-a-wrong-time.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
 - [A feed's memory has no hard limit](one-batch-fills-a-feed.md)
-- [One live call ends a replay of history](one-call-ends-a-replay.md)
 - [With workers on two machines, a clock that is behind can stop inserts](one-of-two-clocks-stops-inserts.md)
 - [One slow link between two workers is never noticed](one-slow-link-is-kept.md)
 - [A leader that was cut off and replaced made a sound feed stop, and ask for a new source](replaced-leader-stops-a-feed.md)
@@ -132,6 +130,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A broker that has lost the first file of a log has the others delete theirs when it leads](lost-first-segment-trims-every-replica.md)
 - [A pin that a recovery had ended was answered "try again" for ever](lost-pin-says-try-again.md)
 - [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
+- [Several machines that started with one wrong time emptied a windowed graph](machines-agree-on-a-wrong-time.md)
 - [A halt on the update log's missing files blamed the checkpoints, and outlasted the files' return](missing-files-pass-for-a-trim.md)
 - [After a replacement was started with the wrong id and stopped, the next one set about evicting a live broker](mistaken-replacement-evicts-a-live-broker.md)
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
@@ -147,6 +146,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A source's old owner could write and close it after a handover was acknowledged](old-owner-writes-after-a-handover.md)
 - [One bad answer of the store halted the cluster, with advice to throw safe rows away](one-bad-answer-of-the-store.md)
 - [After a full stop, one broker's old, empty or damaged disk erased the other replicas](one-brokers-disk-erases-the-others.md)
+- [One live call ended a replay of history](one-call-ends-a-replay.md)
 - [A controller with an empty or old disk voted at once, and Kafka forgot its topics](one-controllers-disk-outvotes-the-others.md)
 - [One failed sync of the local log stopped a process from ever appending again](one-failed-sync-stops-the-cluster.md)
 - [One machine with a copy of the store outvoted all the others](one-machine-outvotes-the-store.md)

@@ -13,13 +13,15 @@ That fix let a note that a lone machine had left put any number of machines in d
 
 Such a note gives way to several machines if the cluster has had no call, or if their time lies between stream time and the note. In the first case the cluster is as good as new, and in the second the window moves less far than by the note.
 
-The doubt stays if the lone machine has dated calls by its wrong time, or was behind and has taken calls. The newcomers' time would then empty the graph, or lies before calls that it has, and they may share a bad time server.
-`lone_clock_dates_calls_and_stops_inserts` shows that with a clock that is a year behind, and that `confirm-time` ends it. It stays open: every node reads the same as if the first clock had been right and the newcomers a year ahead,
-and to believe them then would empty the graph for good.
+That left `lone_clock_dates_calls_and_stops_inserts`, in which the lone machine is a year behind and has dated calls. Every node reads the same as if it had been right and the newcomers a year ahead, so believing them could empty the graph.
+Since [leaps need evidence](../leaps.md), it cannot. So most of three machines now outvote one that still goes by its note. Their time is logged as *unproven*, which makes calls wait although the stream has been live, and the note
+is not replaced until stream time or an operator bears them out.
+
+The doubt stays if the lone machine has dated calls ahead of their time, since a call that they dated would be dropped as late. It also stays if no machine goes by the note any more: that is a long outage, or every clock changed at once.
 
 ## Test
 
-`machines_that_join_a_lone_one_outvote_its_note_unless_that_could_empty_the_graph`, which failed without the fix. On real processes, calls were then taken with the first clock a year ahead, and a year behind.
+`machines_that_join_a_lone_one_outvote_its_note_unless_calls_are_dated_beyond_their_time`, and on real processes `two_machines_outvote_the_lone_one_that_they_join_but_one_call_does_not_end_the_graph_that_it_has_dated`.
 
 ## Cost
 

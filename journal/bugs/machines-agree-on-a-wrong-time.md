@@ -23,8 +23,9 @@ The script demanded a 200 for the call, and now gets 503 until it gives up. With
 
 ## What was tried
 
-**A new cluster** still believes its first time, as `new_cluster_believes_a_wrong_time` shows, and so does one that dies before its first note, or is restored from a backup that has none. No fix is possible for a new cluster.
-Every clock, log and request in that script is what a sound cluster would see a year later, if it were given last year's calls and then a live one. The contract wants that call taken, with no operator.
+**A new cluster** still believes its first time, as `new_cluster_believes_a_wrong_time` shows, and so does one that dies before its first note, or is restored from a backup that has none. No gateway can know better in a new cluster.
+Every clock, log and request in that script is what a sound cluster would see a year later, if it were given last year's calls and then a live one. So that call is taken, and [waits until others bear it out](../leaps.md).
+`a_new_cluster_whose_clocks_are_all_far_ahead_keeps_its_graph_and_goes_on_once_they_are_mended`, in `operations`, has the script's scene.
 
 **Letting a machine that really was down go on by itself** needs evidence that a wrong clock could not give as well. We found none, and built nothing.
 

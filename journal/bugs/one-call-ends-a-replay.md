@@ -1,4 +1,4 @@
-# One live call ends a replay of history
+# One live call ended a replay of history
 
 ## How it showed
 
@@ -38,11 +38,14 @@ The contract settles the rest. It defines the graph as the window's rule applied
 
 What changed is that the rest of the replay is [told that its calls are late](late-calls-are-dropped-without-a-word.md). That is no fix.
 
+## Fix
+
+The argument above is about one call, and takes the rule for given. The rule was changed: [such a call waits](../leaps.md) until others bear it out.
+
 ## Test
 
-`clocks::a_sender_is_told_how_many_of_its_calls_have_already_left_the_window`, in `api`, goes live straight after history and checks the word that the history gets.
-The script still exits 1.
+`leaps::a_live_call_during_a_replay_waits_in_plain_sight_and_through_a_crash_until_the_time_is_confirmed`, in `api`, has the script's scene. The simulator's `WrongDates` holds the engine against the reference, through crashes.
 
 ## Cost
 
-None.
+The first live calls after a replay show late: until they are a tenth of the calls that they end, or 30,000, or `confirm-time` is run.

@@ -19,13 +19,15 @@ The script is left, since its machines have never agreed and both give a plausib
 gateway and the sender on that machine. Every difference between two readings is the same, and so are the logs. There the call must be refused, or [every punctual call after it is lost](one-machines-clock-empties-graph.md),
 and the contract lets no one bad clock empty the graph. Only a fixed date tells the two apart, and whichever is chosen, the same pair of clusters exists a year after it.
 
+[Evidence for leaps](../leaps.md) does not help. A sender on the wrong machine would soon supply it, and one wrong clock would have emptied the graph.
+
 By reading, the same happens at the first lull in the stream if a machine that is behind joins a lone one. That argument does not cover this, since stream time then speaks for the first machine. But that may have dated the calls itself,
 [by a wrong clock](lone-machines-note-stops-inserts.md), so the gateway stays in doubt. No cure was built.
 
 ## Test
 
 `of_two_machines_that_differ_it_believes_the_one_whose_clock_is_undisturbed`, which fails if the note is ignored, and `of_two_machines_that_have_both_booted_it_passes_over_one_whose_time_is_known_to_have_passed`,
-which failed without the second rule. The script still exits 1.
+which failed without the second rule. The script's scene is `two_clocks_that_have_never_agreed_have_calls_refused_with_the_cause_and_lose_none`, in `operations`.
 
 ## Cost
 

@@ -131,4 +131,6 @@ impl Recomputation {
 pub struct ConfirmedTime {
     /// What the cluster's clocks said, in Unix seconds.
     pub present: u32,
+    /// From this position on, no call that is dated up to the present waits any longer. Only with a window.
+    pub position: Option<u64>,
 }

@@ -31,7 +31,9 @@ pub use shadows::{
     ColumnDifference, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Shift, Trust, ValueChange,
 };
 pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus};
-pub use status::{ProgramInfo, ReplicaStatus, RosterEntry, Status, SwitchedOff, WorkerStatus, WrongClock};
+pub use status::{
+    ProgramInfo, ReplicaStatus, RosterEntry, Status, SwitchedOff, WaitingCalls, WorkerStatus, WrongClock,
+};
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{
     Acknowledgement, BatchAcknowledgement, ImportBeginning, ImportEnd, ImportedFiles, InvalidReason, MarkReason,

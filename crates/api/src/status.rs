@@ -96,6 +96,10 @@ pub struct Status {
     pub stream_time: u32,
     /// Whether that is later than any insert's, because it was moved on while memory was full.
     pub stream_time_advanced: bool,
+    /// The acknowledged calls that are not in the graph yet, because they are far ahead of stream time.
+    pub waiting_calls: Option<WaitingCalls>,
+    /// If stream time has leapt and ended most of the graph, the position up to which a backup still has that graph.
+    pub position_before_leap: Option<u64>,
     /// The time that the machines' clocks agree on, in Unix seconds. Without one, a cluster with a window may refuse inserts.
     pub present: Option<u32>,
     /// Which of the workers, the active coordinator and the answering gateway have a clock that differs from it.
@@ -119,6 +123,18 @@ pub struct RosterEntry {
     pub replica: Option<usize>,
     /// `at_work`, or one of the states that `left_out` lists.
     pub state: String,
+}
+
+/// Calls that are too few to make stream time leap. They count once it nears them, more join them, or an operator
+/// confirms the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WaitingCalls {
+    /// How many.
+    pub count: u64,
+    /// The time of the earliest, in Unix seconds.
+    pub earliest: u32,
+    /// The time of the latest.
+    pub latest: u32,
 }
 
 /// One whole set of workers, as the answering gateway sees it.

@@ -21,6 +21,10 @@ pub struct BatchAcknowledgement {
     /// How many of its inserts are known to have left the window already, and so have no effect. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub late: u64,
+    /// How many of its inserts are far ahead of stream time, and so may wait before they count. The status has
+    /// `waiting_calls` if any do. Left out if none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub early: u64,
 }
 
 fn is_zero(count: &u64) -> bool {

@@ -75,7 +75,7 @@ pub use milestone::Milestone;
 pub use peers::{Route, Traffic};
 pub use publish::{
     Contact, Contacts, Crossing, Crossings, Digests, Layout, ProgramSet, Selection, Stamp, StreamTime, Summary,
-    Threshold, VertexResult, WorkerReport,
+    Threshold, VertexResult, Waiting, WorkerReport,
 };
 pub use reader::{Answer, Feed, Pages, Pin, Present, ReadError, Reader, Unvouched, Wanted, WrongClock};
 pub use restored_log::Segment;

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use tidewater_graph::{IdIndex, Partition};
 use tidewater_host::Runtime;
-use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, Record, SourceChange};
+use tidewater_model::leap::{WAITING_CALLS_MAX, stride};
+use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, Record, SourceChange, Time, Window};
 use tidewater_placement::LoadReport;
 
 pub use self::first_import::first_import_bytes_each;
@@ -91,6 +92,10 @@ pub const PURGE_PERCENT: u64 = 85;
 const FULL_RUN_PERCENT: u64 = 25;
 /// Beyond this share, a worker gives up its epoch. No step between two checks takes it past 125%.
 const STOP_PERCENT: u64 = 115;
+// Calls that wait for stream time are not charged, so they must fit in the smallest worker when they all come at once.
+const _: () = assert!(
+    WAITING_CALLS_MAX * (EDGE_BYTES + 2 * VERTEX_BYTES) <= LIMIT_BYTES_MIN / 100 * (STOP_PERCENT - OTHERS_PERCENT)
+);
 /// The leader's read-ahead, and one instalment of an exchange, may each take this share. Each is copied about twice.
 const BUFFER_PERCENT: u64 = 2;
 /// Marks never leave the window, so they may take only this share.
@@ -123,6 +128,10 @@ pub struct Demand {
     pub unflags: u64,
     /// Its expiries.
     pub expiries: u64,
+    /// Whether its inserts are taken while memory is full, since they count only once older calls have left the window.
+    pub makes_room: bool,
+    /// The time of its earliest insert, if it is a batch.
+    earliest: Option<Time>,
     /// The vertices that its inserts may make.
     vertices: u64,
     /// About how many of its inserts meet at one vertex.
@@ -145,6 +154,7 @@ impl Demand {
                         Change::Insert(edge) if edge.src == edge.dst => {}
                         Change::Insert(edge) => {
                             demand.inserts += 1;
+                            demand.earliest = Some(demand.earliest.map_or(edge.time, |time| time.min(edge.time)));
                             ends.add(edge);
                         }
                         Change::Flag(_) | Change::Clear(_) | Change::MarkIf { mark: Some(_), .. } => demand.marks += 1,
@@ -179,6 +189,16 @@ impl Demand {
     /// The same, if its inserts have these ends. A chunk's record does not say.
     pub fn with_ends(self, ends: &EndCounts) -> Self {
         Self { hub_ends: ends.most_at_one_vertex().min(self.inserts), ..self }
+    }
+
+    /// The same in a cluster with this window, as after an outage. Inserts that are all far ahead of stream time either
+    /// wait or move the window. That may end few calls, so a worker with no room at all takes them only if it ends every call.
+    pub fn with_window(self, window: Option<Time>, summary: &Summary) -> Self {
+        let Some((window, earliest)) = window.zip(self.earliest) else { return self };
+        let lead = earliest.saturating_sub(summary.stream_time.time);
+        let ends_every_call = lead >= window.saturating_add(Window::new(window).step());
+        let has_some_room = summary.room_bytes(OTHERS_PERCENT).is_some_and(|room| room > 0);
+        Self { makes_room: ends_every_call || (lead > stride(window) && has_some_room), ..self }
     }
 
     /// The same, with so many more gaps.

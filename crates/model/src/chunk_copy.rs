@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{FormatError, take};
-use crate::record::RECORD;
-use crate::{Attributed, Position, Record};
+use crate::record::{RECORD, open_record};
+use crate::{Attributed, Dating, Position, Record};
 
 /// One piece of a chunk's object.
 ///
@@ -16,7 +16,7 @@ use crate::{Attributed, Position, Record};
 /// # use tidewater_model::{Attributed, ChunkPiece, Record};
 /// let piece = ChunkPiece { earlier: vec![7], bytes: "rows".into() };
 /// for (token, yields_to_feeds) in [(None, false), (Some("loader".into()), false), (None, true)] {
-///     let record = Attributed { record: Record::Meeting, token, yields_to_feeds };
+///     let record = Attributed { token, yields_to_feeds, ..Record::Meeting.into() };
 ///     let logged = piece.encode_after(record.clone());
 ///     assert_eq!(Attributed::decode(&logged).as_ref(), Ok(&record));
 ///     assert_eq!(ChunkPiece::decode(&logged), Ok(piece.clone()));
@@ -37,13 +37,13 @@ impl ChunkPiece {
 
     /// A record as it is logged with this piece after it.
     pub fn encode_after(&self, record: impl Into<Attributed>) -> Bytes {
-        let Attributed { record, token, yields_to_feeds } = record.into();
-        RECORD.encode(&(record, token.unwrap_or_default(), yields_to_feeds, self))
+        let Attributed { record, token, yields_to_feeds, dating } = record.into();
+        RECORD.encode(&(dating, record, token.unwrap_or_default(), yields_to_feeds, self))
     }
 
     /// The piece that was logged with a record. It fails if there is none.
     pub fn decode(logged: &[u8]) -> Result<Self, FormatError> {
-        let payload = RECORD.open(logged)?;
-        take::<(Record, &str, bool, Self)>(&mut &*payload).map(|(.., piece)| piece)
+        let payload = open_record(logged)?;
+        take::<(Option<Dating>, Record, &str, bool, Self)>(&mut &*payload).map(|(.., piece)| piece)
     }
 }

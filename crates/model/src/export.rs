@@ -7,7 +7,7 @@
 use bytes::{Buf, Bytes, BytesMut};
 
 use crate::format::FormatError;
-use crate::{Attributed, Edge, Record};
+use crate::{Attributed, Dating, Edge, Record};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -25,6 +25,8 @@ pub struct LogEntry {
     pub token: Option<String>,
     /// Whether it [yields to feeds](Attributed::yields_to_feeds).
     pub yields_to_feeds: bool,
+    /// What its gateway knew of the time.
+    pub dating: Option<Dating>,
     /// The record as it was logged.
     pub bytes: Bytes,
     /// The object that it names, if it is a bulk chunk.
@@ -79,8 +81,8 @@ impl Decoder {
             self.begun = Some((attributed, bytes));
             return Ok(None);
         }
-        let Attributed { record, token, yields_to_feeds } = attributed;
-        Ok(Some(LogEntry { record, token, yields_to_feeds, bytes, object }))
+        let Attributed { record, token, yields_to_feeds, dating } = attributed;
+        Ok(Some(LogEntry { record, token, yields_to_feeds, dating, bytes, object }))
     }
 }
 

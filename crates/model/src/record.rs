@@ -1,5 +1,6 @@
 //! The records of the update log. The graph as of a cutoff is the result of applying them in order.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -7,9 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{Format, FormatError, append, take};
 use crate::hash::Digest;
-use crate::{Batch, ClusterId, Edge, Omission, Source, SourceChange, Time};
+use crate::{Batch, ClusterId, Dating, Edge, Omission, Source, SourceChange, Time};
 
-pub(crate) const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 2 };
+pub(crate) const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 3 };
+/// Release 0.1.0's records, which are the same without the [`Dating`] that begins a record.
+const UNDATED_RECORD: Format = RECORD.at_version(2);
 const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 2 };
 /// A chunk is read six times on its way into two replicas, so its rows are compressed, at zstd's quickest level.
 const CHUNK_LEVEL: i32 = 1;
@@ -56,6 +59,8 @@ pub struct Attributed {
     /// Its writer is no feed, and has used a name like a feed's. Then the record has no effect at all if a feed has
     /// announced itself for one of its sources, by a [closing](SourceChange::Close) of its first partition's mark.
     pub yields_to_feeds: bool,
+    /// What its gateway knew of the time, if it may move a window.
+    pub dating: Option<Dating>,
 }
 
 impl Attributed {
@@ -63,9 +68,9 @@ impl Attributed {
     pub fn encode(&self) -> Bytes {
         let token = self.token.as_deref();
         if self.yields_to_feeds {
-            RECORD.encode(&(&self.record, token.unwrap_or_default(), true))
+            RECORD.encode(&(self.dating, &self.record, token.unwrap_or_default(), true))
         } else {
-            self.record.encode_for(token)
+            self.record.encode_dated(token, self.dating)
         }
     }
 
@@ -75,8 +80,9 @@ impl Attributed {
             return Ok(Record::Advance(0).into());
         }
         let malformed = || FormatError::Malformed(RECORD.name);
-        let payload = RECORD.open(bytes)?;
+        let payload = open_record(bytes)?;
         let rest = &mut &*payload;
+        let dating = take(rest).map_err(|_| malformed())?;
         let record = match take(rest).map_err(|_| malformed())? {
             Record::Batch(batch) if !batch.is_well_formed() => return Err(malformed()),
             Record::Bulk(chunk) if chunk.seqs().is_none() => return Err(malformed()),
@@ -84,25 +90,41 @@ impl Attributed {
         };
         let token: Option<String> = if rest.is_empty() { None } else { Some(take(rest).map_err(|_| malformed())?) };
         let yields_to_feeds = !rest.is_empty() && take(rest).map_err(|_| malformed())?;
-        Ok(Self { record, token: token.filter(|name| !name.is_empty()), yields_to_feeds })
+        Ok(Self { record, token: token.filter(|name| !name.is_empty()), yields_to_feeds, dating })
     }
+}
+
+/// A logged record's payload, in today's layout.
+pub(crate) fn open_record(bytes: &[u8]) -> Result<Cow<'_, [u8]>, FormatError> {
+    if !UNDATED_RECORD.labels(bytes) {
+        return RECORD.open(bytes);
+    }
+    let mut payload = Vec::new();
+    append(&mut payload, &None::<Dating>);
+    payload.extend_from_slice(&UNDATED_RECORD.open(bytes)?);
+    Ok(payload.into())
 }
 
 impl From<Record> for Attributed {
     fn from(record: Record) -> Self {
-        Self { record, token: None, yields_to_feeds: false }
+        Self { record, token: None, yields_to_feeds: false, dating: None }
     }
 }
 
 impl Record {
     /// The record as it is logged.
     pub fn encode(&self) -> Bytes {
-        RECORD.encode(self)
+        self.encode_for(None)
     }
 
     /// The same, [attributed](Attributed) to the token of this name.
     pub fn encode_for(&self, token: Option<&str>) -> Bytes {
-        token.map_or_else(|| self.encode(), |token| RECORD.encode(&(self, token)))
+        self.encode_dated(token, None)
+    }
+
+    /// The same, with what its gateway knows of the time.
+    pub fn encode_dated(&self, token: Option<&str>, dating: Option<Dating>) -> Bytes {
+        token.map_or_else(|| RECORD.encode(&(dating, self)), |token| RECORD.encode(&(dating, self, token)))
     }
 
     /// The sources that its writer must own. Some may come more than once.
@@ -259,6 +281,29 @@ mod tests {
     use crate::Change;
     use crate::hash::checksum;
 
+    /// The payload of an undated record, without the byte that says so.
+    fn undated_payload(bytes: &[u8]) -> Vec<u8> {
+        RECORD.open(bytes).unwrap().strip_prefix(&[0]).unwrap().to_vec()
+    }
+
+    #[test]
+    fn a_dating_comes_before_its_record_and_keeps_its_layout() {
+        let dating =
+            Some(Dating { time_max: 300, basis: crate::TimeBasis::SurelyReached, sender: crate::Sender::Operator });
+        let attributed = Attributed { dating, ..Record::Advance(7).into() };
+        assert_eq!(*RECORD.open(&attributed.encode()).unwrap(), [1, 0xAC, 2, 1, 2, 2, 7]);
+        assert_eq!(Attributed::decode(&attributed.encode()), Ok(attributed));
+    }
+
+    #[test]
+    fn a_record_of_the_first_release_is_undated_and_keeps_its_token_and_its_piece() {
+        let piece = crate::ChunkPiece { earlier: vec![7], bytes: "rows".into() };
+        let logged = UNDATED_RECORD.encode(&(Record::Meeting, "loader", true, &piece));
+        let expected = Attributed { token: Some("loader".into()), yields_to_feeds: true, ..Record::Meeting.into() };
+        assert_eq!(Attributed::decode(&logged), Ok(expected));
+        assert_eq!(crate::ChunkPiece::decode(&logged), Ok(piece));
+    }
+
     /// The log and its chunks cannot be made again, so a change of layout must come with a new version and a way to
     /// read the old one. Nothing else would notice a field being added or moved.
     #[test]
@@ -270,8 +315,9 @@ mod tests {
         let object = Format { version: 1, ..CHUNK }.seal(0, |bytes| bytes.extend(decompress(&object).unwrap()));
         let chunk = BulkChunk { digest: Digest::of(&object), ..chunk };
         let records = [Record::Batch(Batch::numbered(source, 10, changes)), Record::Bulk(chunk), Record::Advance(11)];
-        let bytes = [records.map(|record| record.encode()).concat(), object.into()].concat();
-        assert_eq!((RECORD.version, CHUNK.version, checksum(0, &bytes)), (2, 2, 0xFA65_8891_BA66_A459));
+        let released = records.map(|record| UNDATED_RECORD.seal(0, |it| it.extend(undated_payload(&record.encode()))));
+        let bytes = [released.concat(), object.into()].concat();
+        assert_eq!((RECORD.version, CHUNK.version, checksum(0, &bytes)), (3, 2, 0xFA65_8891_BA66_A459));
     }
 
     #[test]
@@ -306,7 +352,14 @@ mod tests {
     fn a_chunk_as_it_was_logged_before_generations_is_refused_and_never_misread() {
         for latest in [None, Some(0), Some(1), Some(127), Some(256), Some(1_700_000_000), Some(Time::MAX)] {
             for rows in [0_u64, 1, 1 << 20] {
-                let old = RECORD.encode(&(1_u8, Source::new("import").unwrap(), 9_u64, Digest::of(b""), rows, latest));
+                let old = UNDATED_RECORD.encode(&(
+                    1_u8,
+                    Source::new("import").unwrap(),
+                    9_u64,
+                    Digest::of(b""),
+                    rows,
+                    latest,
+                ));
                 assert_eq!(Record::decode(&old), Err(FormatError::Malformed(RECORD.name)));
             }
         }
@@ -346,17 +399,14 @@ mod tests {
         let mut with_runs = file.clone();
         with_runs.samples.as_mut().unwrap().runs = vec![30];
         let with_runs = Record::Source(SourceChange::Files { based_on: 4, files: vec![(source(), with_runs)] });
-        assert_eq!(
-            RECORD.open(&with_runs.encode()).unwrap()[12..],
-            [2, 1, 10, 1, 11, 1, 12, 1, 20, 1, 21, 1, 22, 1, 30]
-        );
+        assert_eq!(undated_payload(&with_runs.encode())[12..], [2, 1, 10, 1, 11, 1, 12, 1, 20, 1, 21, 1, 22, 1, 30]);
         assert_eq!(Record::decode(&with_runs.encode()), Ok(with_runs));
         let changes = [
             SourceChange::BeginImport(crate::Import { sources: vec![source()], rows: 300, latest: Some(2) }),
             SourceChange::EndImport { began: 3 },
             SourceChange::Files { based_on: 4, files: vec![(source(), file)] },
         ];
-        let payloads = changes.map(|change| RECORD.open(&Record::Source(change).encode()).unwrap().to_vec());
+        let payloads = changes.map(|change| undated_payload(&Record::Source(change).encode()));
         assert_eq!(payloads[0], [3, 5, 1, 1, b'f', 0xAC, 2, 1, 2]);
         assert_eq!(payloads[1], [3, 6, 3]);
         assert_eq!(
@@ -370,10 +420,10 @@ mod tests {
         let record = Record::Source(SourceChange::ShutOut { source: Source::new("s").unwrap(), handed_over: 7 });
         for (token, payload) in [(None, &[3, 8, 1, b's', 7][..]), (Some("t"), &[3, 8, 1, b's', 7, 1, b't'])] {
             let bytes = record.encode_for(token);
-            assert_eq!(RECORD.open(&bytes).unwrap(), payload);
+            assert_eq!(undated_payload(&bytes), payload);
             assert_eq!(
                 Attributed::decode(&bytes),
-                Ok(Attributed { record: record.clone(), token: token.map(Into::into), yields_to_feeds: false })
+                Ok(Attributed { token: token.map(Into::into), ..record.clone().into() })
             );
         }
     }
@@ -381,8 +431,8 @@ mod tests {
     #[test]
     fn a_record_that_yields_to_feeds_keeps_its_layout() {
         for (token, payload) in [(None, &[2, 7, 0, 1][..]), (Some("t".into()), &[2, 7, 1, b't', 1])] {
-            let attributed = Attributed { record: Record::Advance(7), token, yields_to_feeds: true };
-            assert_eq!(RECORD.open(&attributed.encode()).unwrap(), payload);
+            let attributed = Attributed { token, yields_to_feeds: true, ..Record::Advance(7).into() };
+            assert_eq!(undated_payload(&attributed.encode()), payload);
             assert_eq!(Attributed::decode(&attributed.encode()), Ok(attributed));
         }
     }

@@ -5,11 +5,13 @@ use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
-use tidewater_model::{Attributed, Change, Edge, Mark, Position, Record, Source, SourceChange, Time, VertexId};
+use tidewater_model::leap::LeapState;
+use tidewater_model::{Attributed, Change, Dating, Edge, Mark, Position, Record, Source, SourceChange, Time, VertexId};
 
 use crate::Snapshot;
 use crate::fraud::hash;
 use crate::ids::Ids;
+use crate::leaps::Leaps;
 
 /// A whole graph in one machine's memory.
 #[derive(Clone, Debug)]
@@ -20,6 +22,8 @@ pub struct Graph {
     calls_after_purge: usize,
     marks: BTreeMap<VertexId, Mark>,
     ids: Ids,
+    /// From the first dated record on, if there is a window.
+    leaps: Option<Leaps>,
     /// Of the last record applied.
     position: Position,
 }
@@ -64,6 +68,7 @@ impl Graph {
             calls_after_purge: 0,
             marks: BTreeMap::new(),
             ids: Ids::default(),
+            leaps: None,
             position: 0,
         }
     }
@@ -81,6 +86,11 @@ impl Graph {
         seen.into_iter().for_each(|(source, run)| self.ids.close(source, *run.start(), *run.end()));
     }
 
+    /// Takes over the calls that waited where the log was [skipped](Self::skip_to) to, and the counts that judge them.
+    pub fn note_leap_state(&mut self, state: Option<LeapState>) {
+        self.leaps = self.window.seconds.zip(state).map(|(window, state)| Leaps::resume(window, state));
+    }
+
     /// Takes note of a handover in the part of the log that was [skipped](Self::skip_to).
     pub fn note_handover(&mut self, source: &Source, position: Position, token: &str, is_completed: bool) {
         self.ids.apply(position, &SourceChange::HandOver { source: source.clone(), token: token.into() });
@@ -96,39 +106,68 @@ impl Graph {
 
     /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out.
     pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_edges: &[Edge]) {
-        let Attributed { record, token, yields_to_feeds } = attributed;
+        let Attributed { record, token, yields_to_feeds, dating } = attributed;
         if token.as_ref().is_some_and(|token| self.ids.is_shut_out(token, record))
             || (*yields_to_feeds && self.ids.meets_a_feed(record))
         {
             self.position += 1;
         } else {
-            self.apply(record, chunk_edges);
+            self.apply_dated(record, *dating, chunk_edges);
         }
     }
 
     /// Applies the log's next record. `chunk_edges` is what a [`Record::Bulk`] names, and empty for other records.
     pub fn apply(&mut self, record: &Record, chunk_edges: &[Edge]) {
+        self.apply_dated(record, None, chunk_edges);
+    }
+
+    fn apply_dated(&mut self, record: &Record, dating: Option<Dating>, chunk_edges: &[Edge]) {
         self.position += 1;
+        if self.leaps.is_none() && dating.is_some() {
+            self.leaps = self.window.seconds.map(|window| Leaps::new(window, self.stream_time()));
+        }
         match record {
             Record::Batch(batch) => {
                 for update in &batch.updates {
-                    if self.ids.is_new(&batch.sources[usize::from(update.source)], update.seq) {
+                    if self.ids.is_new(&batch.sources[usize::from(update.source)], update.seq)
+                        && self.admit(update.change, dating)
+                    {
                         self.change(update.change);
                     }
                 }
             }
             Record::Bulk(chunk) => {
                 assert_eq!(chunk.rows, chunk_edges.len() as u64, "a chunk must be given its edges");
+                let mut new_rows = 0;
                 for (&edge, seq) in chunk_edges.iter().zip(chunk.seq..=u64::MAX) {
                     if self.ids.is_new(&chunk.source, seq) {
                         self.insert(edge);
+                        new_rows += 1;
                     }
+                }
+                if let Some(leaps) = self.leaps.as_mut().filter(|_| dating.is_some()) {
+                    leaps.count_chunk(self.window.stream_time, new_rows);
                 }
             }
             Record::Advance(time) => self.advance(*time),
             Record::Omitted(_) | Record::Meeting | Record::Restored => {}
             Record::Source(change) => self.ids.apply(self.position, change),
         }
+        let released = self.leaps.as_mut().map(|leaps| leaps.release(self.window.stream_time, dating));
+        released.into_iter().flatten().for_each(|call| self.insert(call));
+    }
+
+    /// Whether a new update applies at once. If not, it waits.
+    fn admit(&mut self, change: Change, dating: Option<Dating>) -> bool {
+        let Some(leaps) = &mut self.leaps else { return true };
+        match (change, dating) {
+            (Change::Insert(call), Some(dating)) if call.src != call.dst => {
+                return leaps.admit(call, self.window.stream_time, dating);
+            }
+            (Change::Expire { src, dst }, _) => leaps.expire(src, dst),
+            _ => {}
+        }
+        true
     }
 
     /// Applies a change that has no id.
@@ -150,6 +189,11 @@ impl Graph {
     /// The greatest time of any insert or advance applied, or 0.
     pub fn stream_time(&self) -> Time {
         self.window.stream_time
+    }
+
+    /// The calls that are too far ahead of stream time to count yet.
+    pub fn waiting(&self) -> &[Edge] {
+        self.leaps.as_ref().map_or(&[], Leaps::waiting)
     }
 
     /// How many updates have been skipped, because their ids were seen before.

@@ -23,6 +23,7 @@ mod components;
 mod fraud;
 mod graph;
 mod ids;
+mod leaps;
 mod pagerank;
 mod paths;
 mod program;

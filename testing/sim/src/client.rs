@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{TryStreamExt, try_join};
 use tidewater_engine::{Answer, Control, Orders, ReadError, Reader, SkipError, Wanted};
 use tidewater_host::{Host, Store};
-use tidewater_model::{BulkChunk, Position, Record, VertexId};
+use tidewater_model::{BulkChunk, Dating, Position, Record, VertexId};
 
 use crate::cluster::Cluster;
 use crate::history::{Acknowledgement, Export, Read, Seen};
@@ -29,6 +29,16 @@ pub(crate) enum Question {
 
 /// Sends a record, through one gateway after another, until one says that it is durable.
 pub(crate) async fn write(cluster: &Cluster, gateways: &[usize], write: &Write) -> Position {
+    write_dated(cluster, gateways, write, None).await
+}
+
+/// The same, with what a gateway would log of the time.
+pub(crate) async fn write_dated(
+    cluster: &Cluster,
+    gateways: &[usize],
+    write: &Write,
+    dating: Option<Dating>,
+) -> Position {
     cluster
         .history
         .objects
@@ -37,7 +47,7 @@ pub(crate) async fn write(cluster: &Cluster, gateways: &[usize], write: &Write) 
     loop {
         let gateway = cluster.node(gateways[cluster.world.rng().usize(..gateways.len())]);
         if let Some(process) = gateway.process
-            && let Some(acknowledgement) = append(&process.host(&gateway.disk), gateway.reader, write).await
+            && let Some(acknowledgement) = append(&process.host(&gateway.disk), gateway.reader, write, dating).await
         {
             let position = acknowledgement.position;
             cluster.history.acknowledgements.lock().push(acknowledgement);
@@ -47,10 +57,10 @@ pub(crate) async fn write(cluster: &Cluster, gateways: &[usize], write: &Write) 
     }
 }
 
-async fn append(host: &Host, reader: Option<Reader>, write: &Write) -> Option<Acknowledgement> {
+async fn append(host: &Host, reader: Option<Reader>, write: &Write, dating: Option<Dating>) -> Option<Acknowledgement> {
     let reader = reader?;
     let log = async |record: &Record| {
-        let payload = record.encode();
+        let payload = record.encode_dated(None, dating);
         Some(Acknowledgement { position: reader.updates().append(payload.clone()).await.ok()?, payload })
     };
     let Some((chunk, object)) = &write.object else { return log(&write.record).await };

@@ -578,6 +578,11 @@ fn a_long_recovery_outlasts_brief_outages_of_the_store() {
 }
 
 #[test]
+fn stream_time_leaps_only_on_evidence_and_alike_after_any_crash() {
+    passes(Scenario::WrongDates, 30, &["supersteps with waiting calls", "supersteps after a leap"]);
+}
+
+#[test]
 fn no_one_wrong_clock_costs_a_punctual_call() {
     passes(Scenario::WrongClock, 60, &["fault: wrong clock", "clocks that were wrong from the start"]);
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tidewater_graph::Graph;
 use tidewater_host::{Host, StoreError};
 use tidewater_model::Rank;
@@ -14,6 +13,7 @@ use tidewater_model::format::{FormatError, take};
 use super::{Kind, key, open};
 use crate::Checkpoint;
 use crate::error::EpochError;
+use crate::leader::Sequencer;
 use crate::memory::{LOADED_BYTES_PER_STORED_BYTE, LOADED_SLOT_BYTES, MemoryGuard};
 use crate::shared_store::{Loss, read_again};
 use crate::tasks::RETRY_PAUSE;
@@ -95,8 +95,8 @@ impl<'a> Loader<'a> {
     }
 
     /// What the leader saved of its own.
-    pub(crate) async fn sequencer<T: DeserializeOwned>(&self, checkpoint: &Checkpoint) -> Result<T, EpochError> {
-        Ok(take(&mut &*self.fetch(key(&checkpoint.epoch, checkpoint.head, Kind::Sequencer)).await?)?)
+    pub(crate) async fn sequencer(&self, checkpoint: &Checkpoint) -> Result<Sequencer, EpochError> {
+        Ok(Sequencer::decode(self.fetch(key(&checkpoint.epoch, checkpoint.head, Kind::Sequencer)).await?)?)
     }
 
     /// They are fetched in any order, so that one which is slow to come holds up no other.

@@ -14,6 +14,8 @@ mod portable;
 mod restore;
 mod upload;
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use tidewater_model::format::{Format, FormatError, append, take};
 use tidewater_model::{ClusterId, Rank};
@@ -26,7 +28,9 @@ pub use self::plan::{Barrier, Urgency};
 pub(crate) use self::restore::Restored;
 use crate::{Checkpoint, ControlState, Epoch};
 
-const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 7 };
+const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 8 };
+/// Release 0.1.0's objects differ only in the sequencer, whose reader takes both.
+const RELEASED_OBJECT: Format = OBJECT.at_version(7);
 /// The quickest. Higher ones save little more of a delta.
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -93,7 +97,11 @@ fn seal_envelope(key: &str, compressed: &[u8]) -> Bytes {
 }
 
 fn open(key: &str, object: &[u8]) -> Result<Vec<u8>, FormatError> {
-    zstd::decode_all(without_key(key, &OBJECT.open(object)?)?).map_err(|_| FormatError::Malformed(OBJECT.name))
+    zstd::decode_all(without_key(key, &open_envelope(object)?)?).map_err(|_| FormatError::Malformed(OBJECT.name))
+}
+
+fn open_envelope(object: &[u8]) -> Result<Cow<'_, [u8]>, FormatError> {
+    if RELEASED_OBJECT.labels(object) { RELEASED_OBJECT.open(object) } else { OBJECT.open(object) }
 }
 
 fn without_key<'a>(key: &str, mut payload: &'a [u8]) -> Result<&'a [u8], FormatError> {

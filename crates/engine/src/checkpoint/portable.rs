@@ -8,11 +8,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_model::format::{FormatError, take};
+use tidewater_model::format::FormatError;
 use tidewater_model::{Change, ClusterId, Position, Time, Window};
 
 use super::load::{Stored, split_part};
-use super::{Kind, OBJECT, folder, name, open, seal_envelope, without_key};
+use super::{Kind, OBJECT, folder, name, open, open_envelope, seal_envelope, without_key};
 use crate::leader::Sequencer;
 use crate::{Checkpoint, Epoch, EpochError, Member, Settings};
 
@@ -75,7 +75,7 @@ impl Checkpoint {
 
     /// Reads the object that was taken out under [`Checkpoint::sequencer_name`].
     pub fn sequencer(&self, object: &[u8]) -> Result<Sequencer, FormatError> {
-        let sequencer: Sequencer = take(&mut &*open(&self.sequencer_name(), object)?)?;
+        let sequencer = Sequencer::decode(open(&self.sequencer_name(), object)?)?;
         if sequencer.position() == self.cutoff { Ok(sequencer) } else { Err(FormatError::Malformed(OBJECT.name)) }
     }
 
@@ -114,5 +114,5 @@ impl Checkpoint {
 }
 
 fn rename(object: &[u8], old: &str, new: &str) -> Result<Bytes, FormatError> {
-    Ok(seal_envelope(new, without_key(old, &OBJECT.open(object)?)?))
+    Ok(seal_envelope(new, without_key(old, &open_envelope(object)?)?))
 }

@@ -112,12 +112,13 @@ impl ControlState {
 
     /// The checkpoints that are kept for holds, whether or not a replica keeps them too.
     pub(crate) fn held_checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
-        self.holds.values().flat_map(|hold| &hold.checkpoints)
+        self.holds.values().flat_map(|hold| &hold.checkpoints).chain(self.leap_hold.checkpoints())
     }
 
     /// The update log must be kept from here on, if there is any hold.
     pub(crate) fn held_position(&self) -> Option<Position> {
-        self.holds.values().map(|hold| hold.checkpoints.last().map_or(0, |oldest| oldest.cutoff)).min()
+        let held = self.holds.values().map(|hold| hold.checkpoints.last().map_or(0, |oldest| oldest.cutoff));
+        held.chain(self.leap_hold.log_after()).min()
     }
 
     /// The backup's last position, if this cluster was restored from one. Its own update log begins after that.
@@ -158,11 +159,20 @@ impl ControlState {
         self.restoration = Some(restoration);
     }
 
-    /// A graph that is disputed is never copied, and one that a shadow saved only if there is no other.
+    /// The newest, and then those from before a leap, from which a backup up to an earlier position starts.
     fn checkpoints_to_hold(&self) -> Vec<Checkpoint> {
+        let mut checkpoints = self.newest_checkpoints(Position::MAX);
+        let oldest = checkpoints.last().map_or(Position::MAX, |oldest| oldest.cutoff);
+        checkpoints.extend(self.leap_hold.checkpoints().iter().filter(|it| it.cutoff < oldest).cloned());
+        checkpoints
+    }
+
+    /// A graph that is disputed is never copied, and one that a shadow saved only if there is no other.
+    pub(super) fn newest_checkpoints(&self, cutoff_max: Position) -> Vec<Checkpoint> {
         let replicas = self.replicas.iter().filter(|it| it.dispute.is_none() && !it.checkpoints.is_empty());
         let best = replicas.max_by_key(|replica| (!replica.is_shadow(), replica.saved_cutoff()));
-        best.into_iter().flat_map(|replica| &replica.checkpoints).take(CHECKPOINTS_HELD).cloned().collect()
+        let checkpoints = best.into_iter().flat_map(|replica| &replica.checkpoints);
+        checkpoints.filter(|checkpoint| checkpoint.cutoff <= cutoff_max).take(CHECKPOINTS_HELD).cloned().collect()
     }
 }
 

@@ -9,6 +9,7 @@ mod compression;
 mod cutoffs;
 mod disputes;
 mod history;
+mod leap_hold;
 mod lineage;
 mod lost_writes;
 mod meetings;

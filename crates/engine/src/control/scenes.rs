@@ -183,6 +183,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Chunks(crate::Chunks { generation: 4, collected: 2 }),
         ControlRecord::Name("production".into()),
         ControlRecord::Hold(7),
+        ControlRecord::LeapHold { cutoff: 18, leap: Some(17) },
         ControlRecord::EndHold { id: 8, backup: Some(FinishedBackup { cutoff: 3, time: 4 }) },
         ControlRecord::Restore(Box::new(restoration)),
         ControlRecord::Release { epoch: 2 },

@@ -15,6 +15,7 @@ use tidewater_model::format::{Format, FormatError};
 use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
 use super::history::{EpochEvent, PastEpoch};
+use super::leap_hold::LeapHold;
 use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
 use super::{
@@ -68,6 +69,8 @@ pub enum ControlRecord {
     Hold(u64),
     /// Ends a hold, and says if a backup came of it.
     EndHold { id: u64, backup: Option<FinishedBackup> },
+    /// As of a leader's cutoff, the graph from before the record at `leap` is to be kept, or none is.
+    LeapHold { cutoff: Position, leap: Option<Position> },
     /// The name by which the cluster's nodes know each other. The first wins.
     Name(String),
     /// Begins or completes a restore.
@@ -186,6 +189,7 @@ pub struct ControlState {
     pub restoration: Option<Restoration>,
     /// What is being kept for backups and verifications, by their ids.
     pub(crate) holds: BTreeMap<u64, Hold>,
+    pub(crate) leap_hold: LeapHold,
     /// How far the collection of imports' chunks has come.
     pub chunks: Chunks,
     /// The backup that goes furthest.
@@ -390,6 +394,7 @@ impl ControlState {
             ControlRecord::Settle(site) => _ = self.site.get_or_insert(site),
             ControlRecord::Move(site) => self.site = Some(site),
             ControlRecord::Lease(reach) => self.leased = self.leased.max(reach),
+            ControlRecord::LeapHold { cutoff, leap } => self.hold_for_leap(cutoff, leap),
             ControlRecord::Hold(id) => self.hold(id),
             ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),
             ControlRecord::Restore(restoration) => self.restore(*restoration),

@@ -147,6 +147,7 @@ impl From<ControlState> for super::ControlState {
             site: old.site,
             restoration: old.restoration,
             holds: old.holds,
+            leap_hold: Default::default(),
             chunks: old.chunks,
             last_backup: old.last_backup,
             snapshot_position: old.snapshot_position,

@@ -310,8 +310,8 @@ impl LogApplier {
             if logged.record == Record::Meeting {
                 self.meeting = Some(logged.position);
             }
-            let limits = &self.epoch.settings.limits;
-            chunks.extend(self.sequencer.admit(logged.record, limits, |update| address(update, updates, homes)));
+            let apply = |update| address(update, updates, homes);
+            chunks.extend(self.sequencer.admit(logged.record, logged.dating, &self.epoch.settings, apply));
         }
         let times = time_before..self.sequencer.stream_time();
         let (is_full_run, next_chunks) = (self.full_run.is_some(), first_chunks(&self.backlog, homes.count()));
@@ -384,7 +384,7 @@ impl LogApplier {
             log_checksum: sequencer.log_checksum(),
             landmark: sequencer.landmark().or(self.inherited_landmark),
             sources: sequencer.sources().figures(self.epoch.settings.source_budgets),
-            stream_time: StreamTime { time: sequencer.stream_time(), is_advanced: sequencer.is_advanced() },
+            stream_time: sequencer.describe_time(),
             is_full_run: full_run.is_some(),
             has_import: full_run.is_some_and(FullRun::has_import),
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),

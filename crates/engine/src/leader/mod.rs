@@ -10,6 +10,7 @@ mod company;
 mod doubt;
 mod full_run;
 mod import_wait;
+mod leap_guard;
 mod pacing;
 mod plan;
 mod preview;
@@ -93,10 +94,11 @@ pub struct Leader {
     cadence: Cadence,
     /// Set if there are other replicas.
     cutoffs: Option<SharedCutoffs>,
-    /// The tasks that are logging the last declaration, checkpoint and meeting.
+    /// The tasks that are logging the last declaration, checkpoint, meeting and hold for a leap.
     declaring: Option<Task>,
     committing: Option<Task>,
     meeting: Option<Task>,
+    holding: Option<Task>,
     waited: Duration,
 }
 
@@ -125,6 +127,7 @@ impl Leader {
             declaring: None,
             committing: None,
             meeting: None,
+            holding: None,
             waited: Duration::ZERO,
         }
     }
@@ -312,6 +315,9 @@ impl Leader {
     fn declare(&mut self, applied: Applied) -> SuperstepPlan {
         let now = self.now();
         let plan = self.control.read(|state| self.scheduler.plan(applied, state, now));
+        if let Some(record) = self.control.read(|state| state.due_leap_hold(plan.cutoff, plan.stream_time.kept_leap)) {
+            self.holding = Some(self.propose_in_background(record));
+        }
         let record = ControlRecord::Declare { epoch: self.epoch.number, declaration: self.scheduler.declared() };
         self.declaring = Some(self.propose_in_background(record));
         plan

@@ -130,7 +130,7 @@ impl Preview {
                 self.latest = self.latest.max(import.latest.unwrap_or(0));
             }
             let horizon = Horizon { window: settings.window, time: self.sequencer.stream_time().max(self.latest) };
-            let chunk = self.sequencer.admit(logged.record, &settings.limits, |update| {
+            let chunk = self.sequencer.admit(logged.record, logged.dating, settings, |update| {
                 if matches!(update, Change::Insert(call) if horizon.counts(call)) {
                     address(update, updates, homes);
                 }

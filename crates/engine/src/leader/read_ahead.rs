@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use tidewater_host::{Entry, Host, LogError, LogReader};
 use tidewater_model::hash::checksum;
-use tidewater_model::{Attributed, BulkChunk, Omission, Position, Record, Update};
+use tidewater_model::{Attributed, BulkChunk, Dating, Omission, Position, Record, Update};
 
 use super::Sequencer;
 use crate::error::EpochError;
@@ -25,6 +25,7 @@ pub(super) struct Logged {
     /// The name of its writer's token.
     pub token: Option<String>,
     pub yields_to_feeds: bool,
+    pub dating: Option<Dating>,
     /// What it takes of the memory.
     pub bytes: u64,
 }
@@ -192,11 +193,11 @@ async fn fill(
                 unwanted(position - 1, &entry),
             ));
         }
-        let Attributed { record, token, yields_to_feeds } = decoder.decode(&entry)?;
+        let Attributed { record, token, yields_to_feeds, dating } = decoder.decode(&entry)?;
         let bytes = decoded_bytes(&record, entry.payload.len()) + token.as_ref().map_or(0, String::len) as u64;
         let landmark = Landmark::new(position, &entry.payload);
         seen = if record.updates() > 0 { Stretch::of(landmark) } else { seen.and(landmark) };
-        let logged = Logged { position, checksum: landmark.checksum, record, token, yields_to_feeds, bytes };
+        let logged = Logged { position, checksum: landmark.checksum, record, token, yields_to_feeds, dating, bytes };
         queue.update(|queue| {
             queue.records.push_back(logged);
             queue.bytes += bytes;
@@ -218,7 +219,7 @@ mod tests {
         let mut sequencer = Sequencer::default();
         for (record, position) in [flag(1), Record::Meeting].into_iter().zip(1..) {
             sequencer.reach(position, checksum(0, &record.encode()));
-            sequencer.admit(record, &crate::Settings::default().limits, drop);
+            sequencer.admit(record, None, &crate::Settings::default(), drop);
         }
         let mut control = ControlState::default();
         control.declared.landmark = sequencer.landmark();

@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Checked;
-use tidewater_model::{Batch, BulkChunk, Change, Edge, Position, Record, Source, SourceChange, Time, Window};
+use tidewater_model::format::{FormatError, take};
+use tidewater_model::leap::LeapState;
+use tidewater_model::{Batch, BulkChunk, Change, Dating, Edge, Position, Record, Source, SourceChange, Time, Window};
 
+use super::leap_guard::LeapGuard;
 use super::read_ahead::Logged;
 use crate::flaw::running_checksum;
 use crate::sources::{OpenImport, Sources};
-use crate::{Landmark, Limits};
+use crate::{Landmark, Settings, StreamTime};
 
 /// Which calls are inside the window at some stream time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -60,6 +63,10 @@ impl AdmittedChunk {
     }
 }
 
+fn new_rows(chunk: &BulkChunk, repeats: &[RangeInclusive<u64>]) -> u64 {
+    chunk.rows - repeats.iter().map(|run| run.end() - run.start() + 1).sum::<u64>()
+}
+
 /// `runs` are in order.
 fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
     runs.get(runs.partition_point(|run| *run.end() < seq)).is_some_and(|run| run.contains(&seq))
@@ -75,15 +82,24 @@ pub struct Sequencer {
     /// The last record that had updates, since the checkpoint. The control log has the one before.
     #[serde(skip)]
     landmark: Option<Landmark>,
-    /// The greatest time of any insert so far.
+    /// The greatest time of any insert that has been applied.
     stream_time: Checked<Time>,
     /// Where a logged advance last took it.
     advanced_to: Option<Time>,
     /// Copied on write, so that a checkpoint costs the superstep only a pointer.
     sources: Arc<Sources>,
+    /// Only with a window, and from the first dated record on.
+    leap_guard: Option<LeapGuard>,
 }
 
 impl Sequencer {
+    /// Reads the contents of a checkpoint's object.
+    pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
+        // Release 0.1.0's object ends before the last field, for which this byte says `None`. Later ones leave it unread.
+        bytes.push(0);
+        take(&mut &*bytes)
+    }
+
     pub(crate) fn position(&self) -> Position {
         self.position.get()
     }
@@ -126,8 +142,20 @@ impl Sequencer {
         self.stream_time.get()
     }
 
-    pub(crate) fn is_advanced(&self) -> bool {
-        self.advanced_to == Some(self.stream_time())
+    /// The calls that wait, and all else that decides whether stream time may leap.
+    pub fn leap_state(&self) -> Option<LeapState> {
+        self.leap_guard.clone().map(Into::into)
+    }
+
+    pub(super) fn describe_time(&self) -> StreamTime {
+        let guard = self.leap_guard.as_ref();
+        StreamTime {
+            time: self.stream_time(),
+            is_advanced: self.advanced_to == Some(self.stream_time()),
+            is_live: guard.is_some_and(LeapGuard::is_live),
+            waiting: guard.and_then(LeapGuard::waiting),
+            kept_leap: guard.and_then(LeapGuard::kept_leap).map(|leap| leap.position),
+        }
     }
 
     pub(crate) fn advance(&mut self, time: Time) {
@@ -149,7 +177,7 @@ impl Sequencer {
         if logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record))
             || (logged.yields_to_feeds && self.sources.meets_a_feed(&logged.record))
         {
-            logged.record = Record::Advance(0);
+            (logged.record, logged.dating) = (Record::Advance(0), None);
         }
     }
 
@@ -176,7 +204,7 @@ impl Sequencer {
             }
             Record::Bulk(chunk) if chunk.rows > 0 && chunk.latest.is_some_and(|time| horizon.may_count(time)) => {
                 let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=chunk.seq + (chunk.rows - 1)));
-                chunk.rows - repeats.iter().map(|run| run.end() - run.start() + 1).sum::<u64>()
+                new_rows(chunk, &repeats)
             }
             _ => 0,
         }
@@ -197,28 +225,47 @@ impl Sequencer {
         new.map(|(row, _)| row.time).max()
     }
 
-    /// Takes in the record that has just been [reached](Self::reach). A batch's new updates go to `apply`, and a chunk
-    /// with any new row is returned.
+    /// Takes in the record that has just been [reached](Self::reach). A batch's new updates go to `apply`, as do
+    /// calls that stop waiting. A chunk with any new row is returned.
     pub(super) fn admit(
         &mut self,
         record: Record,
-        limits: &Limits,
-        apply: impl FnMut(Change),
+        dating: Option<Dating>,
+        settings: &Settings,
+        mut apply: impl FnMut(Change),
     ) -> Option<AdmittedChunk> {
         if record.updates() > 0 {
             self.landmark = Some(Landmark { position: self.position(), checksum: self.last_checksum });
         }
+        if let Some(window) = settings.window.filter(|_| dating.is_some() && self.leap_guard.is_none()) {
+            self.leap_guard = Some(LeapGuard::new(window, self.stream_time()));
+        }
+        let mut admitted = None;
         match record {
-            Record::Batch(batch) => self.admit_batch(&batch, limits, apply),
-            Record::Bulk(chunk) => return self.admit_chunk(chunk),
+            Record::Batch(batch) => self.admit_batch(&batch, dating, settings, &mut apply),
+            Record::Bulk(chunk) => admitted = self.admit_chunk(chunk),
             Record::Source(change) => self.change_source(change),
             Record::Advance(time) => self.advance(time),
             Record::Omitted(_) | Record::Meeting | Record::Restored => {}
         }
-        None
+        if let Some((guard, window)) = self.leap_guard.as_mut().zip(settings.window) {
+            let mut judge = guard.judge(window, self.stream_time.get(), dating);
+            admitted.iter().for_each(|chunk| judge.count_chunk(new_rows(&chunk.chunk, &chunk.repeats)));
+            self.stream_time = Checked::new(judge.finish(self.position.get(), apply));
+        }
+        admitted
     }
 
-    pub(crate) fn admit_batch(&mut self, batch: &Batch, limits: &Limits, mut apply: impl FnMut(Change)) {
+    fn admit_batch(
+        &mut self,
+        batch: &Batch,
+        dating: Option<Dating>,
+        settings: &Settings,
+        mut apply: impl FnMut(Change),
+    ) {
+        let mut now = self.stream_time();
+        let guard = self.leap_guard.as_mut().zip(settings.window);
+        let mut judge = guard.map(|(guard, window)| guard.judge(window, now, dating));
         let sources = Arc::make_mut(&mut self.sources);
         let mut indexes = 0..;
         let mut skipped_marks = Vec::new();
@@ -231,13 +278,16 @@ impl Sequencer {
                 }
                 match update.change {
                     Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => continue,
-                    Change::Insert(edge) => self.stream_time.update(|time| time.max(edge.time)),
+                    Change::Insert(call) if judge.as_mut().is_some_and(|judge| !judge.admit(call)) => continue,
+                    Change::Insert(call) => now = now.max(call.time),
+                    Change::Expire { src, dst } => judge.iter_mut().for_each(|judge| judge.expire(src, dst)),
                     _ => {}
                 }
                 apply(update.change);
             }
         }
-        sources.note_skipped_marks(self.position.get(), skipped_marks, limits.skipped_marks_max);
+        self.stream_time = Checked::new(now);
+        sources.note_skipped_marks(self.position.get(), skipped_marks, settings.limits.skipped_marks_max);
     }
 
     /// `None` if every row was seen before.

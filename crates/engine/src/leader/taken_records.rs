@@ -70,7 +70,15 @@ mod tests {
         let skipped = Record::Omitted(Omission { reason: String::new(), may_lose_updates: true, is_accepted: true });
         let mut taken = TakenRecords::default();
         for (record, position) in [Record::Meeting, skipped, Record::Meeting].into_iter().zip(5..) {
-            taken.note(&Logged { position, checksum: position, record, token: None, yields_to_feeds: false, bytes: 0 });
+            taken.note(&Logged {
+                position,
+                checksum: position,
+                record,
+                token: None,
+                yields_to_feeds: false,
+                dating: None,
+                bytes: 0,
+            });
             taken.compare(&ControlState::default()).unwrap();
         }
         for (position, checksum, is_sound) in

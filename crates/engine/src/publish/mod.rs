@@ -117,6 +117,21 @@ pub struct StreamTime {
     pub time: Time,
     /// Whether it was last moved by a [`Record::Advance`](tidewater_model::Record::Advance), and not by an insert.
     pub is_advanced: bool,
+    /// Whether it has ever been at the present, so that punctual calls move it by any amount.
+    pub is_live: bool,
+    /// The calls that are too far ahead of it to count yet.
+    pub waiting: Option<Waiting>,
+    /// The record at which it leapt and ended most of the graph, while the graph from before is to be kept.
+    pub kept_leap: Option<tidewater_model::Position>,
+}
+
+/// Calls that are acknowledged, and wait for stream time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Waiting {
+    pub calls: u64,
+    pub earliest: Time,
+    pub latest: Time,
 }
 
 /// A completed superstep, in figures. Counters start again with each epoch.

@@ -210,6 +210,9 @@ impl Clocks {
     /// The same if they are believed, and a new gateway that lacked one of the machines might not believe that.
     pub(super) fn due_note(&self, now: Duration) -> Option<TimeNote> {
         let (stream, agreed) = (self.stream?, self.agreed.filter(|&agreed| Some(agreed) == self.verdict())?);
+        if self.is_unproven() {
+            return None;
+        }
         let is_current = |(note, last_known): (&TimeNote, Reading)| {
             let undisturbed = BTreeSet::from_iter(self.undisturbed_since(note).filter_map(|(node, _)| node.machine()));
             agreed.0 - last_known.0 <= (stream.step_ms() / 4).max(NOTE_LIFE_MIN_MS)
@@ -217,6 +220,13 @@ impl Clocks {
                 && undisturbed.len() >= self.boots_by_machine(agreed).len().min(UNDISTURBED_MIN)
         };
         if self.memory().is_some_and(is_current) { None } else { self.draft_note(now) }
+    }
+
+    /// Whether the present is far from the last known time, and is believed only because most machines outvote the one
+    /// that told that. No note is left of it, so later gateways find the same, until the stream or an operator bears it out.
+    pub(super) fn is_unproven(&self) -> bool {
+        let is_far = |new| self.last_known().is_some_and(|known| !self.is_borne_out(new, known));
+        self.verdict().is_some_and(|new| self.has_lone_note() && !self.replaces_lone_note(new) && is_far(new))
     }
 
     /// `None` while there is no telling which clocks are right.
@@ -324,20 +334,40 @@ impl Clocks {
         let is_doubtful = match self.precedent() {
             Some(old) => stream.forbids_leap(old.reading, new),
             // Across a boot, wrong clocks that agree look just like a long outage. A new cluster has to believe them.
-            None => self.last_known().is_some() && !self.outvotes_lone_note(new),
-        };
-        let is_near = |known: Reading| (new.0 - known.0).abs() <= stream.step_ms();
-        let is_borne_out = |(note, known): (&TimeNote, Reading)| {
-            is_near(known) || self.undisturbed_since(note).any(|(_, reading)| is_near(reading))
+            None => self.last_known().is_some() && !self.replaces_lone_note(new) && !self.outvotes_lone_machine(new),
         };
         // What this node has had from several machines outweighs what one machine has left.
         let known = if self.precedent().is_some() { self.memory() } else { self.last_known() };
-        is_doubtful && !known.is_some_and(is_borne_out)
+        is_doubtful && !known.is_some_and(|known| self.is_borne_out(new, known))
+    }
+
+    /// Whether the last known time, or a clock that has run on undisturbed since its note, is near a new time.
+    fn is_borne_out(&self, new: Reading, (note, known): (&TimeNote, Reading)) -> bool {
+        self.are_near(new, known) || self.undisturbed_since(note).any(|(_, reading)| self.are_near(new, reading))
+    }
+
+    fn are_near(&self, first: Reading, second: Reading) -> bool {
+        self.stream.is_some_and(|stream| (first.0 - second.0).abs() <= stream.step_ms())
+    }
+
+    /// Whether the note is one machine's, and there are now several.
+    fn has_lone_note(&self) -> bool {
+        self.last_known().is_some() && self.memory().is_none()
+    }
+
+    /// Whether most of three machines or more tell a new time, against one that still goes by a lone machine's note.
+    /// Unless calls have been taken beyond that time: a call that it dated would then be dropped as late.
+    fn outvotes_lone_machine(&self, new: Reading) -> bool {
+        let Some((stream, known)) = self.stream.zip(self.last_known()) else { return false };
+        let votes = self.witnesses();
+        let is_outvoted = votes.len() >= QUORUM && votes.iter().any(|&vote| self.is_borne_out(vote, known));
+        let is_majority = 2 * votes.iter().filter(|&&vote| self.are_near(new, vote)).count() > votes.len();
+        self.has_lone_note() && is_outvoted && is_majority && stream.reached.is_some() && !stream.refutes(new)
     }
 
     /// Whether a time may replace what a lone machine has noted, now that there are several. That machine's may have been
     /// the one wrong clock. A time between stream time and the note empties no graph that the note would not have.
-    fn outvotes_lone_note(&self, new: Reading) -> bool {
+    fn replaces_lone_note(&self, new: Reading) -> bool {
         let Some((stream, (_, known))) = self.stream.zip(self.last_known()) else { return false };
         let is_between = stream.reached.is_some() && !stream.refutes(new) && new <= known;
         self.memory().is_none() && (stream.is_unused || is_between)

@@ -1,5 +1,5 @@
-//! What a gateway asks about time before it logs an insert. Stream time never goes back, so an insert from the future
-//! would empty a windowed graph for good.
+//! What a gateway asks about time before it logs an insert. Stream time never goes back, so inserts from the future
+//! would empty a windowed graph.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -84,6 +84,10 @@ impl ClusterClock {
         self.clocks.with(|clocks| clocks.present(self.own_reading(), self.host.runtime.uptime()))
     }
 
+    pub(super) fn is_unproven(&self) -> bool {
+        self.clocks.with(|clocks| clocks.is_unproven())
+    }
+
     pub(super) fn wrong_clocks(&self) -> Vec<WrongClock> {
         self.clocks.with(|clocks| clocks.wrong())
     }
@@ -105,6 +109,7 @@ impl ClusterClock {
             };
             self.control.propose(&ControlRecord::Time(note.clone())).await?;
             if self.control.read(|state| state.time_note.as_ref() == Some(&note)) {
+                self.recall_note();
                 return Ok(Some(note.time));
             }
         }

@@ -373,6 +373,11 @@ impl Reader {
         self.0.clock.agreed_time()
     }
 
+    /// Whether most machines have outvoted the clock that the cluster went by, and nothing has borne them out yet.
+    pub fn is_present_unproven(&self) -> bool {
+        self.0.clock.is_unproven()
+    }
+
     /// Takes an operator's word that the clocks are right, for every gateway. Returns their time, if they agree on one.
     pub async fn confirm_time(&self) -> Result<Option<Time>, ControlError> {
         self.0.clock.confirm().await

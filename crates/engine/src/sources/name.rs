@@ -1,4 +1,5 @@
-//! A source's name as a key with parity. If one changed in memory unnoticed, all its ids would count as new.
+//! A source's name as a key with a checksum. If one changed in memory unnoticed, all its ids would count as new.
+//! No scrub or digest reads names, so a parity, in which two changed bits can cancel, is not enough.
 
 use std::borrow::Borrow;
 use std::cmp::Ordering;
@@ -6,30 +7,31 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_graph::ensure_parity;
 use tidewater_model::Source;
+use tidewater_model::hash::checksum;
 
 /// It compares and is serialised as the source alone, and each of those checks it. A search for the name that it had
 /// still leads to it, so a map does not deny that.
 #[derive(Clone, Debug)]
 pub(super) struct Name {
     source: Source,
-    parity: u8,
+    checksum: u64,
 }
 
 impl Name {
     pub(super) fn new(source: Source) -> Self {
-        Self { parity: parity(&source), source }
+        Self { checksum: checksum_of(&source), source }
     }
 
     #[inline]
     pub(super) fn get(&self) -> &Source {
-        ensure_parity(parity(&self.source) == self.parity);
+        ensure_parity(checksum_of(&self.source) == self.checksum);
         &self.source
     }
 }
 
 #[inline]
-fn parity(source: &Source) -> u8 {
-    source.as_str().bytes().fold(0, |all, byte| all ^ byte)
+fn checksum_of(source: &Source) -> u64 {
+    checksum(0, source.as_str().as_bytes())
 }
 
 impl Borrow<Source> for Name {
@@ -80,8 +82,18 @@ mod tests {
     #[test]
     #[should_panic = "has changed in memory"]
     fn a_source_whose_name_has_changed_is_not_taken_for_a_new_one() {
-        let [sound, spoilt] = ["switch-2", "switch-3"].map(|name| Source::new(name).unwrap());
-        let names = BTreeSet::from([Name { source: spoilt, ..Name::new(sound.clone()) }]);
+        look_up_after_change("switch-2", "switch-3");
+    }
+
+    #[test]
+    #[should_panic = "has changed in memory"]
+    fn two_changed_bits_of_a_name_do_not_cancel() {
+        look_up_after_change("noticed-aa", "noticed-cc");
+    }
+
+    fn look_up_after_change(sound: &str, changed: &str) {
+        let [sound, changed] = [sound, changed].map(|name| Source::new(name).unwrap());
+        let names = BTreeSet::from([Name { source: changed, ..Name::new(sound.clone()) }]);
         assert!(names.contains(&sound));
     }
 }

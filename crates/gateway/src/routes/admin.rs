@@ -15,6 +15,7 @@ use crate::http::Upload;
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
+use crate::writes::Writes;
 
 pub const ORDER_LIMIT: Duration = Duration::from_secs(8);
 /// How long a replica that has made a full run may take to be in step again, before the next is left unchecked.
@@ -95,15 +96,20 @@ pub async fn migration(
 /// Confirm that the clocks are right
 ///
 /// A cluster with a window doubts clocks that are far from the last time that it knew, as they are after a long stop
-/// of every machine, or the restore of an old backup. If they are wrong after all, the next insert moves the window for good.
+/// of every machine, or the restore of an old backup. Calls that wait for stream time then count, if they are dated up
+/// to the present. If the clocks are wrong after all, the window moves for good.
 #[utoipa::path(post, path = "/v1/admin/confirm-time", tag = "Administration",
     responses((status = OK, description = "The time that is now believed", body = ConfirmedTime)),
 )]
-pub async fn confirm_time(State(cluster): State<Arc<Cluster>>) -> Result<Json<ConfirmedTime>, Refusal> {
+pub async fn confirm_time(
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
+) -> Result<Json<ConfirmedTime>, Refusal> {
     let why = "the machines' clocks differ, or too few can be read, so there is no one time to confirm; mend the clocks, \
                and start the workers";
     let present = in_time(cluster.reader(ORDER_LIMIT).await?.confirm_time()).await?;
-    Ok(Json(ConfirmedTime { present: present.ok_or_else(|| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))? }))
+    let present = present.ok_or_else(|| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
+    Ok(Json(ConfirmedTime { present, position: writes.confirm_time(present).await? }))
 }
 
 /// Switch a program off, or on again

@@ -103,6 +103,16 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
         ("worker_resident_bytes_max", "The memory of the largest worker", (largest << 20) as f64),
         ("stream_time_seconds", "The time from which the window is counted", summary.stream_time.time.into()),
         ("stream_time_advanced", "1 if full memory has moved it on", summary.stream_time.is_advanced.into()),
+        (
+            "waiting_calls",
+            "Calls too far ahead of stream time to count",
+            summary.stream_time.waiting.map_or(0, |it| it.calls) as f64,
+        ),
+        (
+            "stream_time_leapt",
+            "1 while the graph from before a leap is kept",
+            summary.stream_time.kept_leap.is_some().into(),
+        ),
         ("checkpoints_failing", "1 while the store refuses checkpoints", summary.are_checkpoints_failing.into()),
     ] {
         registry.register(name, help, ConstGauge::new(value));

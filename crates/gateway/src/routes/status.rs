@@ -168,6 +168,8 @@ fn describe(
         window_s: layout.epoch.settings.window,
         stream_time: summary.stream_time.time,
         stream_time_advanced: summary.stream_time.is_advanced,
+        waiting_calls: summary.stream_time.waiting.map(describe_waiting),
+        position_before_leap: control.position_before_leap(),
         region: None,
         present: None,
         wrong_clocks: Vec::new(),
@@ -186,6 +188,10 @@ fn roster(control: &ControlState) -> Vec<RosterEntry> {
     let members =
         control.epochs().flat_map(|epoch| epoch.members.iter().map(|it| entry(&it.name, Some(epoch.replica))));
     members.chain(control.left_out().map(|(name, _)| entry(name, None))).collect()
+}
+
+fn describe_waiting(waiting: tidewater_engine::Waiting) -> api::WaitingCalls {
+    api::WaitingCalls { count: waiting.calls, earliest: waiting.earliest, latest: waiting.latest }
 }
 
 fn describe_clock(clock: tidewater_engine::WrongClock) -> WrongClock {

@@ -27,7 +27,7 @@ use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, UnloggedChunks, Write, Writes};
+use crate::writes::{Kind, UnloggedChunks, Write, Writes, count_early, dating};
 
 /// Write a batch of updates
 ///
@@ -61,14 +61,12 @@ pub async fn updates(
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         let marks = SentMarks::of(&batch, reason.as_deref())?;
         let late = cluster.count_late(&batch);
-        Ok::<_, Refusal>((
-            Write::sketched(&Record::Batch(batch), intent, sketch_key),
-            marks,
-            late,
-            subscribers.into_doubts(),
-        ))
+        let dating = dating(&cluster, clock, import.is_some());
+        let early = count_early(&cluster, &batch, dating);
+        let write = Write::of_updates(&Record::Batch(batch), intent, dating, sketch_key);
+        Ok::<_, Refusal>((write, marks, late, early, subscribers.into_doubts()))
     };
-    let (mut write, marks, late, doubts) =
+    let (mut write, marks, late, early, doubts) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
@@ -84,7 +82,7 @@ pub async fn updates(
         security.audit().await_outcome(caller, position, marks);
     }
     writes.note_late(late);
-    Ok(Json(BatchAcknowledgement { position, late }))
+    Ok(Json(BatchAcknowledgement { position, late, early }))
 }
 
 /// The id of a chunk's first row. The other rows count up from it.
@@ -156,7 +154,8 @@ pub async fn log_chunk(
     let copy = object.clone();
     let (chunk, ends) = offload(move || describe(chunk, &object, clock, sketch_key)).await??;
     let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
-    let write = Write::sketched(&Record::Bulk(chunk.clone()), Intent::new(caller.name.as_deref(), seqs), sketch_key);
+    let intent = Intent::new(caller.name.as_deref(), seqs);
+    let write = Write::of_updates(&Record::Bulk(chunk.clone()), intent, dating(&cluster, clock, true), sketch_key);
     let mut write = write.with_ends(&ends);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;

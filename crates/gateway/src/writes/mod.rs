@@ -5,6 +5,7 @@
 //! An [order](Writes::admit_order) is spared the backlog, and pays more of the allowance.
 
 mod admission;
+mod dating;
 mod declared;
 mod grants;
 mod handovers;
@@ -25,11 +26,15 @@ use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_engine::memory::{Demand, EndCounts, are_ids_over_share};
 use tidewater_engine::{ControlState, GraphSketch, Intent, Reader, chunk_copy};
-use tidewater_model::{Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Position, Record, SourceChange};
+use tidewater_model::{
+    Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
+    TimeBasis, clock_lead_max,
+};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
 pub use self::admission::Kind;
+pub use self::dating::{count_early, dating};
 use self::declared::Declarations;
 pub use self::grants::LEADER_LIMIT;
 use self::grants::SourceGrants;
@@ -59,7 +64,11 @@ pub struct Write {
 
 impl Write {
     pub fn new(record: &Record, intent: Intent) -> Self {
-        let encoded = record.encode_for(intent.token());
+        Self::dated(record, intent, None)
+    }
+
+    fn dated(record: &Record, intent: Intent, dating: Option<Dating>) -> Self {
+        let encoded = record.encode_dated(intent.token(), dating);
         // Ids that count upwards open no gap, so each source's first run is free.
         let gaps = intent.sources().map(|(_, runs)| runs.saturating_sub(1)).sum();
         Self {
@@ -72,9 +81,9 @@ impl Write {
         }
     }
 
-    /// Part of an import, whose vertices are counted if there is a [key](Writes::sketch_key), and not taken to be all new.
-    pub fn sketched(record: &Record, intent: Intent, key: Option<u64>) -> Self {
-        Self { sketch: key.and_then(|key| GraphSketch::of_record(record, key)), ..Self::new(record, intent) }
+    /// A batch or a chunk. With a [key](Writes::sketch_key) its vertices are counted, and not taken to be all new.
+    pub fn of_updates(record: &Record, intent: Intent, dating: Option<Dating>, key: Option<u64>) -> Self {
+        Self { sketch: key.and_then(|key| GraphSketch::of_record(record, key)), ..Self::dated(record, intent, dating) }
     }
 
     /// The same for a chunk whose rows have these ends.
@@ -268,7 +277,22 @@ impl Writes {
 
     /// Logs the second record of an order that has been admitted. No budget may leave that half done.
     pub async fn complete_order(&self, record: &Record) -> Result<Position, Refusal> {
-        let record = record.encode();
+        self.append_unbudgeted(record.encode()).await
+    }
+
+    /// Logs an operator's word that the time is `present`, so that the calls which wait up to then count.
+    pub async fn confirm_time(&self, present: Time) -> Result<Option<Position>, Refusal> {
+        let Some(window) = self.window() else { return Ok(None) };
+        let time_max = present.saturating_add(clock_lead_max(window));
+        let dating = Dating { time_max, basis: TimeBasis::Present, sender: Sender::Operator };
+        self.append_unbudgeted(Record::Advance(0).encode_dated(None, Some(dating))).await.map(Some)
+    }
+
+    fn window(&self) -> Option<Time> {
+        self.cluster.connected()?.control().read(|state| state.cluster_settings()?.window)
+    }
+
+    async fn append_unbudgeted(&self, record: Bytes) -> Result<Position, Refusal> {
         Admitted {
             writes: self,
             kind: Kind::Import,
@@ -363,6 +387,7 @@ impl Writes {
         }
         let sketch_key = self.sketch_key().unwrap_or_default();
         let Some((summary, is_at_work)) = self.cluster.memory() else { return Ok(None) };
+        let demand = if summary.is_memory_full { demand.with_window(self.window(), &summary) } else { demand };
         let outcome = if !is_at_work && demand.inserts + demand.marks > 0 && self.cluster.is_out_of_memory() {
             Err(Refusal::busy("no replica is in step, and one has run out of memory (memory_limit); add workers"))
         } else {

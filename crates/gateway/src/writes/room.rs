@@ -112,7 +112,7 @@ impl Room {
                 u64::MAX
             }
         };
-        if summary.is_memory_full && demand.inserts > 0 {
+        if summary.is_memory_full && demand.inserts > 0 && !demand.makes_room {
             return Err(Refusal::busy(
                 "the workers' memory is full (memory_limit), so inserts are refused until edges expire or workers \
                  are added (batches without inserts are still taken)",

@@ -1,4 +1,5 @@
-//! `tidewater confirm-time`: an operator's word that the cluster's clocks are right.
+//! `tidewater confirm-time`: an operator's word that the cluster's clocks are right, and so are the dates of the calls
+//! that wait for stream time.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -18,5 +19,7 @@ pub struct Arguments {
 pub async fn run(Arguments { output, connection }: Arguments) -> Result<()> {
     let confirmed = connection.client()?.confirm_time().await?;
     let present = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(confirmed.present.into()));
-    output.print(&confirmed, |_| format!("The cluster takes the time to be {present}."))
+    output.print(&confirmed, |_| {
+        format!("The cluster takes the time to be {present}. No call that is dated up to then waits any longer.")
+    })
 }

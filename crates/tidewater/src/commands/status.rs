@@ -74,7 +74,10 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("superstep", format!("{superstep} (cutoff {cutoff}), which took {:.1} ms{skipped}", status.superstep_ms)),
         ("graph", graph(status)),
         ("sources", sources(status)),
-        ("window", status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status))),
+        (
+            "window",
+            status.window_s.map_or("none".into(), |seconds| window(seconds) + &stream_time(status) + &leaps(status)),
+        ),
         ("clocks", clocks(status)),
         ("programs", status.programs.iter().map(describe_program).join(", ")),
         ("workers", format!("{} in epoch {}{replica}{others}", status.worker_count, status.epoch)),
@@ -122,6 +125,26 @@ fn stream_time(status: &Status) -> String {
     }
     let time = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(status.stream_time.into()));
     format!(", up to {time}{}", if status.stream_time_advanced { " (moved on while memory was full)" } else { "" })
+}
+
+/// Says which calls the graph lacks for now, and how to get back one that a leap has ended.
+fn leaps(status: &Status) -> String {
+    let waiting = status.waiting_calls.map(|calls| {
+        let earliest = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(calls.earliest.into()));
+        format!(
+            "; WAITING: {} {}, dated {earliest} or later, too far ahead to count yet. If that is right, run \
+             `tidewater confirm-time`",
+            HumanCount(calls.count),
+            if calls.count == 1 { "call" } else { "calls" }
+        )
+    });
+    let leap = status.position_before_leap.map(|position| {
+        format!(
+            "; LEAPT, which ended most calls. If the dates were wrong, restore `tidewater backup --up-to {position}`, \
+             and otherwise run `tidewater confirm-time`, so that the log can be trimmed"
+        )
+    });
+    waiting.into_iter().chain(leap).collect()
 }
 
 fn clocks(status: &Status) -> String {

@@ -44,7 +44,7 @@ async fn a_write_that_is_logged_after_a_feed_has_announced_itself_leaves_it_its_
 
     let closing = Record::Source(SourceChange::Close { source: source("kafka:calls:1"), below: 99 });
     for record in [Record::Batch(call("kafka:calls:0", 2)), closing, Record::Batch(call("kafka:calls2:0", 3))] {
-        let late = Attributed { record, token: None, yields_to_feeds: logged.yields_to_feeds };
+        let late = Attributed { yields_to_feeds: logged.yields_to_feeds, ..record.into() };
         super::halts::log(&cluster, "updates").append(late.encode()).await.unwrap();
     }
     feed.write(&call("kafka:calls:0", 4)).await.unwrap();

@@ -158,7 +158,7 @@ async fn the_index_of_a_file_is_not_needed_once_all_its_calls_have_left_the_wind
     objects(&cluster).into_iter().try_for_each(fs::remove_file).unwrap();
     fs::write(cluster.dir().join("late"), "src,dst,time\n1,2,100\n3,4,899\n").unwrap();
     let advance = async |time: u32| {
-        apply(&cluster, &format!("clock.{time}"), &[insert(5, 6, 1, time)]).await;
+        apply(&cluster, &format!("clock.{time}"), &[insert(5, 6, 1, time); 10]).await;
         let end = cluster.client().log_end().await.unwrap().position;
         for client in cluster.client().for_each_gateway() {
             client.status(Wanted::including(end)).await.unwrap();

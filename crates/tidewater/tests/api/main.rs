@@ -21,6 +21,7 @@ mod identity;
 mod imports;
 mod indexes;
 mod inquiries;
+mod leaps;
 mod memory;
 mod models;
 mod monitoring;

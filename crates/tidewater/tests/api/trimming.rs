@@ -41,7 +41,7 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
     assert!(client.log_chunk(&unlogged).await.unwrap_err().to_string().contains("store it first"));
     // Only checkpoints still tell of the feed that this record yields to.
     let late = Batch::numbered(Source::new("kafka:calls:0").unwrap(), 0, [insert(904, 905, 1, sent as u32)]);
-    let late = Attributed { record: Record::Batch(late), token: None, yields_to_feeds: true };
+    let late = Attributed { yields_to_feeds: true, ..Record::Batch(late).into() };
     await_position(&cluster, super::halts::log(&cluster, "updates").append(late.encode()).await.unwrap()).await;
     let verdict = run(&cluster, &["verify"]).unwrap();
     assert!(verdict.contains("is exact") && verdict.contains("taken on trust"), "{verdict}");

@@ -8,25 +8,26 @@ use tidewater_client::Wanted;
 use tidewater_engine::ControlRecord;
 use tidewater_harness::{PATIENCE, Process};
 use tidewater_host::Log;
+use tidewater_model::{Batch, Change, Edge, Source, Time};
 use tidewater_storage::FolderLog;
 
 use crate::roles::Site;
 use crate::tidewater;
 
 const SHIM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/blackbox/blackbox/wrong_clock.c");
-const YEAR: u64 = 365 * 86_400;
+const YEAR: i64 = 365 * 86_400;
 
 /// Starts a node whose clock is so many seconds ahead.
-fn start(site: &Site, arguments: &[&str], ahead: u64) -> Process {
+fn start(site: &Site, arguments: &[&str], ahead: i64) -> Process {
     Process::spawn(&mut with_clock(site, arguments, ahead))
 }
 
 /// The same, but its clock is right except while the site has a file called `set`.
-fn start_settable(site: &Site, arguments: &[&str], ahead: u64) -> Process {
+fn start_settable(site: &Site, arguments: &[&str], ahead: i64) -> Process {
     Process::spawn(with_clock(site, arguments, ahead).env("CLOCK_SWITCH", "set"))
 }
 
-fn with_clock(site: &Site, arguments: &[&str], ahead: u64) -> Command {
+fn with_clock(site: &Site, arguments: &[&str], ahead: i64) -> Command {
     let library = site.folder.path().join("wrong_clock.so");
     if !library.exists() {
         assert!(Command::new("cc").args(["-shared", "-fPIC", SHIM, "-o"]).arg(&library).status().unwrap().success());
@@ -36,23 +37,26 @@ fn with_clock(site: &Site, arguments: &[&str], ahead: u64) -> Command {
     command
 }
 
-fn worker(site: &Site, machine: &str, ahead: u64) -> Process {
+fn worker(site: &Site, machine: &str, ahead: i64) -> Process {
     start(site, &["worker", "--machine", machine, "--dir", machine], ahead)
 }
 
 /// It leaves out no worker for being slow, which would make the cluster one of a single machine.
-fn coordinator(site: &Site, ahead: u64) -> Process {
+fn coordinator(site: &Site, ahead: i64) -> Process {
     start(site, &["coordinator", "--workers=2", "--window=7d", "--failure-timeout=3m"], ahead)
 }
 
-fn coordinator_and_gateway(site: &Site, ahead: u64) -> [Process; 2] {
+fn coordinator_and_gateway(site: &Site, ahead: i64) -> [Process; 2] {
     [coordinator(site, ahead), start(site, &["gateway"], ahead)]
 }
 
+fn now() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64
+}
+
 /// Sends a call until it is taken, or refused for want of a time that can be trusted. Returns whether it was taken.
-async fn is_taken(site: &Site, seq: u64, ahead: Option<u64>) -> bool {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
-    let time = ahead.map(|ahead| (now + ahead).to_string()).unwrap_or_default();
+async fn is_taken(site: &Site, seq: u64, ahead: Option<i64>) -> bool {
+    let time = ahead.map(|ahead| (now() + ahead).to_string()).unwrap_or_default();
     let body = format!("source,seq,op,src,dst,weight,time\na,{seq},insert,{seq},0,1,{time}");
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let url = format!("http://127.0.0.1:{}/v1/updates", site.ports.at(0));
@@ -175,7 +179,7 @@ async fn a_clock_that_every_node_shares_is_not_followed_when_it_is_set_far_ahead
 /// To a gateway whose machine was paused, the other machine's clock seems to have been set.
 #[tokio::test]
 async fn a_call_that_is_punctual_by_the_other_of_two_machines_is_not_refused_for_good() {
-    const PAUSE: u64 = 2 * 3600;
+    const PAUSE: i64 = 2 * 3600;
     let site = Site::new("");
     let _ash = (worker(&site, "ash", 0), coordinator(&site, 0));
     let _birch = start_settable(&site, &["worker", "--machine", "birch", "--dir", "birch"], PAUSE);
@@ -197,7 +201,7 @@ async fn await_note(site: &Site) {
 }
 
 /// Starts one machine, and its gateway only once the epoch has no other.
-async fn boot_alone(site: &Site, ahead: u64) -> [Process; 3] {
+async fn boot_alone(site: &Site, ahead: i64) -> [Process; 3] {
     let coordinator = start(site, &["coordinator", "--workers=1", "--window=7d"], ahead);
     let (ash, onlooker) = (worker(site, "ash", ahead), start(site, &["gateway"], ahead));
     until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 1).await;
@@ -241,7 +245,7 @@ async fn a_new_gateway_does_not_believe_the_last_of_two_machines_against_what_bo
 }
 
 /// Clocks that are set apart by some seconds make the machines seem to have booted apart.
-async fn boot_three(site: &Site, ahead: u64) -> Vec<Process> {
+async fn boot_three(site: &Site, ahead: i64) -> Vec<Process> {
     let coordinator = start(site, &["coordinator", "--workers=3", "--window=7d", "--failure-timeout=3m"], ahead + 5);
     let workers = [("ash", 0), ("birch", 5), ("cedar", 10)].map(|(machine, off)| worker(site, machine, ahead + off));
     let nodes = Vec::from_iter([coordinator, start(site, &["gateway"], ahead + 5)].into_iter().chain(workers));
@@ -277,4 +281,82 @@ async fn several_machines_far_from_the_last_known_time_wait_for_an_operator_and_
         until(async || site.client().confirm_time().await.is_ok()).await;
         until(async || is_taken(site, 5, None).await).await;
     }
+}
+
+/// Sends a hundred calls whose time is so many seconds ahead, and waits until the graph has them.
+async fn fill(site: &Site, ahead: i64) {
+    let call = |src| Change::Insert(Edge { src, dst: 0, weight: 1, time: (now() + ahead) as Time });
+    let batch = Batch::numbered(Source::new("switch").unwrap(), 0, (1000..1100).map(call));
+    site.client().write(&batch).await.unwrap();
+    await_calls(site, 100, 0).await;
+}
+
+/// Waits until the graph has so many edges, and so many more calls wait for stream time.
+async fn await_calls(site: &Site, edges: u64, waiting: u64) {
+    until(async || {
+        let status = site.client().status(Wanted::LATEST).await.unwrap().value;
+        (status.edges, status.waiting_calls.map_or(0, |calls| calls.count)) == (edges, waiting)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_new_cluster_whose_clocks_are_all_far_ahead_keeps_its_graph_and_goes_on_once_they_are_mended() {
+    let site = Site::new("");
+    let wrong = boot_three(&site, YEAR).await;
+    fill(&site, 0).await;
+    until(async || is_taken(&site, 1, None).await).await;
+    await_calls(&site, 100, 1).await;
+    drop(wrong);
+
+    // The operator's word is for the present, and not for the call that is a year ahead of it.
+    let _mended = boot_three(&site, 0).await;
+    until(async || site.client().confirm_time().await.is_ok()).await;
+    until(async || is_taken(&site, 2, None).await).await;
+    await_calls(&site, 101, 1).await;
+}
+
+#[tokio::test]
+async fn two_machines_outvote_the_lone_one_that_they_join_but_one_call_does_not_end_the_graph_that_it_has_dated() {
+    let site = Site::new("");
+    let alone = boot_alone(&site, -YEAR).await;
+    fill(&site, -YEAR).await;
+    await_note(&site).await;
+    drop(alone);
+
+    let _coordinator = start(&site, &["coordinator", "--workers=3", "--window=7d", "--failure-timeout=3m"], 0);
+    let _workers = [("ash", -YEAR), ("birch", 0), ("cedar", 0)].map(|(machine, ahead)| worker(&site, machine, ahead));
+    let _gateway = start(&site, &["gateway"], 0);
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 3).await;
+    until(async || is_taken(&site, 1, Some(0)).await).await;
+    await_calls(&site, 100, 1).await;
+    for seq in 2..=10 {
+        until(async || is_taken(&site, seq, None).await).await;
+    }
+    await_calls(&site, 10, 0).await;
+}
+
+/// With every clock a year later, these would be the readings of a cluster in which the calls must be refused.
+#[tokio::test]
+async fn two_clocks_that_have_never_agreed_have_calls_refused_with_the_cause_and_lose_none() {
+    let site = Site::new("");
+    let _ash = (worker(&site, "ash", 0), coordinator(&site, 0));
+    let birch = worker(&site, "birch", -YEAR);
+    let onlooker = start(&site, &["gateway"], 0);
+    await_both_workers(&site).await;
+    drop(onlooker);
+    let _gateway = start(&site, &["gateway"], 0);
+    // This is safe by either clock, and shows that both have been read.
+    fill(&site, -YEAR).await;
+    assert!(!is_taken(&site, 1, Some(0)).await && !is_taken(&site, 2, None).await);
+    let status = site.client().status(Wanted::LATEST).await.unwrap().value;
+    assert_eq!((status.present, status.edges, status.waiting_calls), (None, 100, None));
+
+    drop(birch);
+    let _mended = worker(&site, "birch", 0);
+    until(async || site.client().confirm_time().await.is_ok()).await;
+    for seq in 1..=10 {
+        until(async || is_taken(&site, seq, Some(0)).await).await;
+    }
+    await_calls(&site, 10, 0).await;
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewater_model::{Omission, Position, Record};
+use tidewater_model::{Attributed, Omission, Position, Record};
 use tidewater_programs::{Row, row};
 use tidewater_reference::{Graph, Program, Snapshot};
 
@@ -48,18 +48,19 @@ impl Oracle {
     pub(crate) fn as_of(&mut self, cutoff: Position) -> &mut Truth {
         if cutoff > self.position {
             for position in self.position + 1..=cutoff {
-                let record = if self.skips.contains(&position) {
+                let logged = if self.skips.contains(&position) {
                     Record::Omitted(Omission { reason: String::new(), may_lose_updates: true, is_accepted: true })
+                        .into()
                 } else {
-                    Record::decode(&self.log[position as usize - 1].payload).expect("clients send sound records")
+                    Attributed::decode(&self.log[position as usize - 1].payload).expect("clients send sound records")
                 };
-                let edges = match &record {
+                let edges = match &logged.record {
                     Record::Bulk(chunk) => {
                         chunk.unpack(&self.objects[&chunk.digest.to_string()]).expect("and sound chunks")
                     }
                     _ => Vec::new(),
                 };
-                self.graph.apply(&record, &edges);
+                self.graph.apply_attributed(&logged, &edges);
             }
             (self.position, self.truth) = (cutoff, Truth::of(&self.graph));
         }

@@ -20,8 +20,8 @@ use self::scripted::mended_logs;
 use self::scripted::misleading_stores;
 use self::scripted::witnesses::Distraction;
 use self::scripted::{
-    feeds, healing, health, late_losses, logs, nodes, programs, readers, replicas, sickness, stops, storage, time,
-    turns, witnesses,
+    feeds, healing, health, late_losses, leaps, logs, nodes, programs, readers, replicas, sickness, stops, storage,
+    time, turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -205,6 +205,8 @@ pub enum Scenario {
     Namesakes,
     /// A cluster whose window has emptied its graph takes inserts, however much memory its workers keep
     EmptyGraph,
+    /// History is replayed with a few calls that are far ahead, while workers crash.
+    WrongDates,
     /// Logs that went back while all was down are refused, on the word of the store or of the workers' disks
     RolledBackLogs,
     /// A cluster whose workers remember how far it had got starts without its store
@@ -402,6 +404,7 @@ impl Scenario {
             Self::LongRecovery => storage::long_recovery(load).await,
             Self::WrongClock => time::wrong_clock(load).await,
             Self::FullWindow => time::full_window(load).await,
+            Self::WrongDates => leaps::wrong_dates(load).await,
             Self::EmptyGraph => time::empty_graph(load).await,
             Self::TrimClock => time::trim_clock(load).await,
             Self::ReadOnlyStore => sickness::read_only_store(load).await,
@@ -473,6 +476,7 @@ impl Scenario {
                 (settings.limits.snapshot_records, settings.limits.control_records_kept) = (10, 20)
             }
             Self::CoordinatorsApart => setup.spares = 0,
+            Self::WrongDates => settings.window = Some(pick(rng, [20, 700, 604_800])),
             Self::EmptyGraph => settings.window = Some(pick(rng, [5, 30])),
             // A simulated log cannot go back to before a trim.
             Self::RolledBackLogs

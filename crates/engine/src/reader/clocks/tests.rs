@@ -220,6 +220,11 @@ fn machines_that_agree_on_a_time_far_from_the_last_known_are_believed_only_on_an
             let booted = |errors: &[i64]| Vec::from_iter(errors.iter().zip(1..).map(|(it, n)| (*it, it - 60 * n)));
             for errors in [&[error; 2][..], &[error; 3], &[error, error - 5, error + 5], &[error, error, 0]] {
                 let clocks = started(Some(&note), 9, &booted(errors));
+                if note.is_of_one_machine && error > 0 && errors.contains(&0) {
+                    // This is also how two right clocks look that join one which is behind.
+                    assert!(clocks.is_unproven() && clocks.due_note(Duration::ZERO).is_none());
+                    continue;
+                }
                 assert_eq!((believed(&clocks, error), clocks.due_note(Duration::ZERO)), (None, None), "{errors:?}");
                 assert!(clocks.surely_reached(TRUTH - 9, Duration::ZERO) <= TRUTH, "{errors:?}");
 
@@ -234,7 +239,7 @@ fn machines_that_agree_on_a_time_far_from_the_last_known_are_believed_only_on_an
 
 /// A cluster starts with the workers that it has, and one wrong clock must not stop it once the others have come.
 #[test]
-fn machines_that_join_a_lone_one_outvote_its_note_unless_that_could_empty_the_graph() {
+fn machines_that_join_a_lone_one_outvote_its_note_unless_calls_are_dated_beyond_their_time() {
     const NO_CALL: i64 = TRUTH as i64;
     let joined = |error: i64, idle, count| {
         let lone = (error, error - YEAR);
@@ -247,10 +252,16 @@ fn machines_that_join_a_lone_one_outvote_its_note_unless_that_could_empty_the_gr
         assert!(clocks.due_note(Duration::ZERO).is_some_and(|note| note.time == TRUTH && !note.is_of_one_machine));
     }
     assert_eq!(joined(YEAR, 7200, 2).surely_reached(TRUTH - 7200, Duration::ZERO), TRUTH);
-    // Calls have been dated by the lone machine, and the newcomers may be the ones that are wrong.
-    for error in [YEAR, -YEAR] {
-        assert_eq!(believed(&joined(error, -error, 3), error), None, "{error}");
-    }
+    // The lone machine has dated calls. Those that the newcomers dated would be dropped as late.
+    assert_eq!(believed(&joined(YEAR, -YEAR, 3), YEAR), None);
+
+    // The newcomers may be the ones that are wrong, so their time is unproven until the stream has reached it.
+    let mut clocks = joined(-YEAR, YEAR, 3);
+    assert_eq!((believed(&clocks, -YEAR), clocks.due_note(Duration::ZERO)), (Some(TRUTH), None));
+    assert!(clocks.is_unproven());
+    clocks.note_stream(WEEK, Some(TRUTH), Duration::ZERO);
+    assert!(!clocks.is_unproven() && clocks.due_note(Duration::ZERO).is_some());
+    assert_eq!(believed(&joined(-YEAR, YEAR, 2), -YEAR), None, "one newcomer is no majority");
 }
 
 /// Otherwise the loss of the last such machine, with its gateway, could leave an idle cluster in doubt.

@@ -63,6 +63,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
         let sequencer = checkpoint.sequencer(&objects[&checkpoint.sequencer_name()])?;
         let mut graph = Graph::new(window);
         graph.skip_to(checkpoint.cutoff, sequencer.stream_time(), sequencer.seen());
+        graph.note_leap_state(sequencer.leap_state());
         for (source, position, token, is_completed) in sequencer.handovers() {
             graph.note_handover(source, position, token, is_completed);
         }
@@ -86,14 +87,14 @@ async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result
     let mut updates = 0;
     while let Some(entry) = log.next_entry().await.context("cannot read the log")? {
         let chunk_edges = entry.edges().context("cannot read the log")?;
-        let LogEntry { record, token, yields_to_feeds, .. } = entry;
+        let LogEntry { record, token, yields_to_feeds, dating, .. } = entry;
         position += 1;
         if let Record::Omitted(omission) = &record {
             ensure!(omission.is_accepted, "cannot read position {position} of the log: {}", omission.reason);
             skipped.push(position);
         }
         updates += record.updates().max(1);
-        records.push((Attributed { record, token, yields_to_feeds }, chunk_edges));
+        records.push((Attributed { record, token, yields_to_feeds, dating }, chunk_edges));
         if updates >= UPDATES_PER_HANDOVER {
             sender.send(std::mem::take(&mut records)).await?;
             updates = 0;

@@ -5,6 +5,7 @@ pub(super) mod floors;
 pub(super) mod healing;
 pub(super) mod health;
 pub(super) mod late_losses;
+pub(super) mod leaps;
 pub(super) mod logs;
 pub(super) mod mended_logs;
 pub(super) mod misleading_stores;

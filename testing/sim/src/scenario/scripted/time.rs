@@ -174,7 +174,7 @@ pub(crate) async fn trim_clock(load: &Load) -> Verdict {
     progress(load, GATEWAYS[0]).await.map(drop)
 }
 
-fn window(cluster: &Cluster) -> Time {
+pub(super) fn window(cluster: &Cluster) -> Time {
     cluster.setup.lock().settings.window.expect("this scenario has a window")
 }
 
@@ -205,7 +205,7 @@ async fn call(cluster: &Cluster, gateway: usize, callee: u64, time: Option<Time>
 }
 
 /// The edges as of a cutoff or later, once every gateway has heard of it.
-async fn export(cluster: &Cluster, min_cutoff: Position) -> Vec<Edge> {
+pub(super) async fn export(cluster: &Cluster, min_cutoff: Position) -> Vec<Edge> {
     let wanted = Wanted { min_superstep: 0, min_cutoff, wait: SECOND };
     while client::read(cluster, GATEWAYS[1], Question::Summary, wanted).await.is_err() {}
     while client::read(cluster, GATEWAYS[0], Question::Export, wanted).await.is_err() {}

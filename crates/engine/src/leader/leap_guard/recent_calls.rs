@@ -1,0 +1,56 @@
+//! How many calls were made when, which tells how many a leap of stream time would end.
+
+use std::ops::RangeBounds;
+
+use tidewater_graph::Checked;
+use tidewater_model::Time;
+
+const SLICES_PER_WINDOW: Time = 70;
+/// More than a window has, so a slice gives up its place only after its calls have ended.
+const RING_SLICES: usize = 128;
+
+/// Counts of calls by slice of time, in a ring. Each place has a slice's number, and its count.
+#[derive(Clone, Debug)]
+pub(super) struct RecentCalls(Box<[Checked<[u64; 2]>; RING_SLICES]>);
+
+impl Default for RecentCalls {
+    fn default() -> Self {
+        Self(Box::new([Checked::default(); RING_SLICES]))
+    }
+}
+
+impl RecentCalls {
+    pub(super) fn slice_length(window: Time) -> Time {
+        window.div_ceil(SLICES_PER_WINDOW)
+    }
+
+    #[inline]
+    pub(super) fn add(&mut self, slice: Time, calls: u64) {
+        let place = &mut self.0[slice as usize % RING_SLICES];
+        let slice = u64::from(slice);
+        let [held, count] = place.get();
+        if held <= slice {
+            *place = Checked::new([slice, if held == slice { count.saturating_add(calls) } else { calls }]);
+        }
+    }
+
+    /// Counts calls as if they were spread evenly over the window that ends in `newest`.
+    pub(super) fn spread(&mut self, newest: Time, calls: u64) {
+        for slice in newest.saturating_sub(SLICES_PER_WINDOW - 1)..=newest {
+            self.add(slice, calls / u64::from(SLICES_PER_WINDOW));
+        }
+        self.add(newest, calls % u64::from(SLICES_PER_WINDOW));
+    }
+
+    pub(super) fn sum(&self, slices: impl RangeBounds<Time>) -> u64 {
+        self.iter().filter(|(slice, _)| slices.contains(slice)).map(|(_, calls)| calls).fold(0, u64::saturating_add)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (Time, u64)> {
+        self.0
+            .iter()
+            .map(|place| place.get())
+            .filter(|[_, calls]| *calls > 0)
+            .map(|[slice, calls]| (slice as Time, calls))
+    }
+}

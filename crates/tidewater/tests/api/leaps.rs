@@ -1,0 +1,97 @@
+//! A few calls with wrong dates never empty a windowed graph.
+
+use std::ops::Range;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tidewater_client::Status;
+use tidewater_model::BulkChunk;
+
+use super::*;
+
+const DAY: u32 = 86_400;
+const OPTIONS: [&str; 4] = ["--workers=2", "--window=7d", "--trim-after=10ms", "--checkpoint-interval=100ms"];
+
+fn now() -> u32 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as u32
+}
+
+fn calls(callers: Range<u64>, time: u32) -> Vec<Change> {
+    callers.map(|src| insert(src, src + 1, 1, time)).collect()
+}
+
+async fn status(cluster: &Cluster) -> Status {
+    cluster.client().status(Wanted::LATEST).await.unwrap().value
+}
+
+/// Waits until only checkpoints tell what has been logged so far. That is so once a later chunk has been collected.
+async fn await_trim(cluster: &Cluster, name: &str) {
+    let client = cluster.client();
+    let self_call = Edge { src: 0, dst: 0, weight: 1, time: 0 };
+    let (chunk, object) = BulkChunk::pack(Source::new(name).unwrap(), 0, &[self_call]);
+    client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap();
+    let store = cluster.dir().join("data/store");
+    let mut round = 0;
+    eventually("the log to be trimmed", async || {
+        round += 1;
+        outgrow_base(cluster, &format!("{name}-{round}")).await;
+        !restore::files(&store).iter().any(|file| file.to_str().unwrap().contains("/imports/"))
+    })
+    .await;
+}
+
+/// Changes more than a base of the graph holds, and leaves the graph as it was.
+async fn outgrow_base(cluster: &Cluster, source: &str) {
+    let marks = (10_000..14_000).flat_map(|id| [Change::Flag(id), Change::Unflag(id)]);
+    restore::await_checkpoint(cluster, apply(cluster, source, &Vec::from_iter(marks)).await).await;
+}
+
+#[tokio::test]
+async fn a_live_call_during_a_replay_waits_in_plain_sight_and_through_a_crash_until_the_time_is_confirmed() {
+    let mut cluster = start(&OPTIONS).await;
+    let then = now() - 30 * DAY;
+    apply(&cluster, "archive-1", &calls(0..1000, then)).await;
+    let live = post_rows(&cluster, "switch,1,insert,5000,5001,1,").await.json();
+    assert_eq!(live["early"], 1);
+    apply(&cluster, "archive-2", &calls(1000..2000, then + 60)).await;
+    assert!(get(&cluster, "/metrics").await.text().contains("tidewater_waiting_calls 1.0\n"));
+    assert!(run(&cluster, &["status"]).unwrap().contains("WAITING: 1 call"));
+
+    await_trim(&cluster, "trim").await;
+    cluster.crash();
+    cluster.resume(&OPTIONS);
+    assert_eq!(edges(&cluster).await.len(), 2000);
+    assert_eq!(status(&cluster).await.waiting_calls.map(|calls| calls.count), Some(1));
+
+    eventually("the clocks to be read", async || run(&cluster, &["confirm-time"]).is_ok()).await;
+    assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[0])), [5000]);
+    assert_eq!(status(&cluster).await.waiting_calls, None);
+    let verdict = run(&cluster, &["verify"]).unwrap();
+    assert!(verdict.contains("is exact") && verdict.contains("taken on trust"), "{verdict}");
+}
+
+#[tokio::test]
+async fn a_stream_that_has_been_at_the_present_needs_no_evidence() {
+    let cluster = start(&["--workers=1", "--window=7s"]).await;
+    apply(&cluster, "a", &calls(0..1000, now() - 20)).await;
+    let live = post_rows(&cluster, "b,1,insert,5000,5001,1,").await.json();
+    assert_eq!((live.get("early"), edges(&cluster).await.len()), (None, 1));
+}
+
+#[tokio::test]
+async fn the_graph_from_before_a_leap_can_be_restored_although_the_log_is_trimmed() {
+    let cluster = start(&OPTIONS).await;
+    apply(&cluster, "archive", &calls(0..1000, now() - 30 * DAY)).await;
+    await_trim(&cluster, "trim").await;
+    let before = edges(&cluster).await;
+    let leap = apply(&cluster, "wrong", &calls(5000..5200, now())).await;
+    // These make more bases than a replica keeps.
+    for round in 0..12 {
+        outgrow_base(&cluster, &format!("more-{round}")).await;
+    }
+    assert_eq!(status(&cluster).await.position_before_leap, Some(leap - 1));
+    run(&cluster, &["backup", "--out", "backup", "--up-to", &(leap - 1).to_string()]).unwrap();
+    assert_eq!(edges(&start_restored(&cluster, "backup", &["--workers=1"]).await).await, before);
+
+    run(&cluster, &["confirm-time"]).unwrap();
+    eventually("the hold to end", async || status(&cluster).await.position_before_leap.is_none()).await;
+}
