@@ -1,5 +1,6 @@
 //! From a call's time, however it is written, to Unix seconds.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::LazyLock;
@@ -66,6 +67,9 @@ impl Zone {
 
     /// From the seconds since 1970 by this zone's clock.
     fn to_utc(&self, local: i64) -> Result<Time, &'static str> {
+        if let Ok(offset) = self.0.to_fixed_offset() {
+            return seconds(local.saturating_sub(offset.seconds().into()));
+        }
         let clock = Offset::UTC.to_datetime(jiff::Timestamp::from_second(local).map_err(|_| OUT_OF_RANGE)?);
         match self.0.to_ambiguous_timestamp(clock).offset() {
             AmbiguousOffset::Unambiguous { offset } => seconds(local - i64::from(offset.seconds())),
@@ -97,12 +101,14 @@ impl FromStr for TimePattern {
 /// What databases and spreadsheets write in place of RFC 3339, the commonest first. None can be taken for another time.
 static USUAL_PATTERNS: LazyLock<Vec<TimePattern>> = LazyLock::new(|| {
     let dates = ["%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d-%b-%Y", "%d %B %Y", "%B %d, %Y"];
-    let clocks = ["T%H:%M:%S%.f", " %H:%M:%S%.f", "T%H:%M", " %H:%M", " %I:%M:%S%.f %p", " %I:%M %p", ""];
+    let clocks = [" %H:%M:%S%.f", "T%H:%M:%S%.f", "T%H:%M", " %H:%M", " %I:%M:%S%.f %p", " %I:%M %p", ""];
     let local = dates.iter().flat_map(|date| clocks.map(|clock| [date, clock].concat()));
     let local = local.chain(["%Y%m%dT%H%M%S%.f".into(), "%a %b %d %H:%M:%S %Y".into()]);
     // An offset needs a time of day, or the day of a date would pass for one.
-    let all = local.flat_map(|it| [it.contains("%M").then(|| format!("{it} %#z")), Some(it)].into_iter().rev());
-    all.flatten().map(|pattern| pattern.parse().expect("it is valid")).collect()
+    let with_offset = |pattern: &String| pattern.contains("%M").then(|| format!("{pattern} %#z"));
+    let local = Vec::from_iter(local);
+    let all = local.chunks(2).flat_map(|pair| pair.iter().cloned().chain(pair.iter().filter_map(with_offset)));
+    all.map(|pattern| pattern.parse().expect("it is valid")).collect()
 });
 
 /// A time as a pattern has read it.
@@ -158,6 +164,9 @@ impl TimeFormat {
         if let Ok(time) = DateTime::parse_from_rfc3339(text) {
             return seconds(time.timestamp());
         }
+        if text.contains(':') {
+            return self.parse_usual(text);
+        }
         if let Some(count) = whole_part(text) {
             return match self.unit {
                 Some(TimeUnit::SpreadsheetDays) => self.days(text.replace(',', ".").parse().map_err(|_| OUT_OF_RANGE)?),
@@ -167,19 +176,16 @@ impl TimeFormat {
         if is_rounded(text) {
             return Err("a whole time: it is in scientific notation, and may have been rounded, as spreadsheets do");
         }
-        // Java puts the zone's name in brackets after the offset, and ISO 8601 allows a comma before a fraction.
-        let mut usual = text.split_once('[').filter(|(time, _)| has_offset(time)).map_or(text, |it| it.0).to_owned();
-        if let Some(time) = text.strip_suffix("UTC").or(text.strip_suffix("GMT")) {
-            usual = format!("{time}Z");
-        }
-        if let Some((time, fraction)) = usual.rsplit_once(',').filter(|(time, _)| time.contains(':')) {
-            usual = format!("{time}.{fraction}");
-        }
-        self.placed(USUAL_PATTERNS.iter().find_map(|pattern| pattern.read(&usual)).or_else(|| as_in_mail(text)))
+        self.parse_usual(text)
+    }
+
+    fn parse_usual(&self, text: &str) -> Result<Time, &'static str> {
+        let usual = |text: &str| USUAL_PATTERNS.iter().find_map(|pattern| pattern.read(text));
+        self.placed(usual(&without_decoration(text)).or_else(|| as_in_mail(text)))
     }
 
     fn placed(&self, clock: Option<Clock>) -> Result<Time, &'static str> {
-        match (clock.ok_or(self.expected())?, &self.zone) {
+        match (clock.ok_or_else(|| self.expected())?, &self.zone) {
             (Clock { seconds: local, offset: Some(offset) }, _) => seconds(local - i64::from(offset)),
             (Clock { seconds: local, offset: None }, Some(zone)) => zone.to_utc(local),
             (Clock { offset: None, .. }, None) => {
@@ -272,6 +278,18 @@ pub(crate) fn whole_part(text: &str) -> Option<u64> {
         (whole, fraction) if fraction.bytes().all(|byte| byte.is_ascii_digit()) => whole_number(whole.as_bytes()),
         _ => exact_whole_number(text),
     }
+}
+
+/// A time without what the patterns have no way to say: Java's name of a zone in brackets after the offset, the letters
+/// of UTC, and a comma before a fraction.
+fn without_decoration(text: &str) -> Cow<'_, str> {
+    if !text.bytes().any(|byte| matches!(byte, b'[' | b',' | b'U' | b'G')) {
+        return text.into();
+    }
+    let text = text.split_once('[').filter(|(time, _)| has_offset(time)).map_or(text, |(time, _)| time);
+    let text = text.strip_suffix("UTC").or(text.strip_suffix("GMT")).map_or(text.into(), |time| format!("{time}Z"));
+    let fraction = text.rsplit_once(',').filter(|(time, _)| time.contains(':'));
+    fraction.map(|(time, fraction)| format!("{time}.{fraction}")).unwrap_or(text).into()
 }
 
 fn has_offset(time: &str) -> bool {

@@ -70,7 +70,7 @@ pub struct Region {
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY", help_heading = "Fields")]
     region: Option<Numbering>,
     /// How to read digits that are as good a national number as an international one without its + [default: refuse them]
-    #[arg(long, value_name = "national|international", help_heading = "Fields")]
+    #[arg(long, env = "TIDEWATER_IF_AMBIGUOUS", value_name = "national|international", help_heading = "Fields")]
     if_ambiguous: Option<Preference>,
 }
 
