@@ -40,6 +40,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |
 | [drift](drift.md) | Following communities that change, and why building under a stream is slow |
 | [files-and-imports](files-and-imports.md) | One reader of call records, knowing a file by its rows, and declaring an import |
+| [numbers-and-saved-files](numbers-and-saved-files.md) | Digits with two readings, numbers that are no Unix times, and files as people save them |
 | [exact-imports](exact-imports.md) | A key for every row, claims in the log, and taking a silent importer's turn away |
 | [placed-imports](placed-imports.md) | Partitioning an import before it is loaded, and where to do that |
 | [planning](planning.md) | A partitioner that sends a tenth of the bytes, and building under the stream by its plan |

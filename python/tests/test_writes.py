@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from conftest import BINARY, PATIENCE, Cluster
 
-from tidewater import Client, Expire, Insert, LateWarning, Refused, RepeatsWarning, Unreachable
+from tidewater import Client, EarlyWarning, Expire, Insert, LateWarning, Refused, RepeatsWarning, Unreachable
 
 LAST_ID = 2**64 - 1
 
@@ -179,3 +179,13 @@ def test_calls_that_have_already_left_the_window_are_counted(start: Callable[...
     client.status()
     with pytest.warns(LateWarning, match="1 of 2"):
         assert client.write([Insert(3, 4, time=60), Insert(5, 6)]).late == 1
+
+
+def test_a_call_that_is_far_ahead_is_counted_and_shown_to_wait(start: Callable[..., Cluster]) -> None:
+    client = Client(start("--window", "7d").urls[0], patience=PATIENCE)
+    client.write([Insert(1, callee, time=1_000_000) for callee in range(2, 50)])
+    assert client.status().waiting_calls is None
+    with pytest.warns(EarlyWarning, match="1 of 1"):
+        assert client.write([Insert(3, 4, time=9_000_000)]).early == 1
+    waiting = client.status().waiting_calls
+    assert waiting and (waiting.count, waiting.earliest) == (1, 9_000_000)

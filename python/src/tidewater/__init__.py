@@ -27,11 +27,12 @@ from .answers import (
     Subscriber,
     Suspects,
     SwitchedOff,
+    WaitingCalls,
     Written,
     WrongClock,
 )
 from .client import Client
-from .errors import LateWarning, OtherCluster, Refused, RepeatsWarning, TidewaterError, Unreachable
+from .errors import EarlyWarning, LateWarning, OtherCluster, Refused, RepeatsWarning, TidewaterError, Unreachable
 from .updates import Clear, Expire, Flag, Insert, OnlyIf, Unflag, Update
 
 __all__ = [
@@ -45,6 +46,7 @@ __all__ = [
     "Contacts",
     "Contributor",
     "Delayed",
+    "EarlyWarning",
     "Edge",
     "Event",
     "Evidence",
@@ -81,6 +83,7 @@ __all__ = [
     "Unflag",
     "Unreachable",
     "Update",
+    "WaitingCalls",
     "Written",
     "WrongClock",
 ]

@@ -56,6 +56,14 @@ class Program(Struct, frozen=True):
     switched_off: SwitchedOff | None
 
 
+class WaitingCalls(Struct, frozen=True):
+    """Acknowledged calls that do not count yet, because they are far ahead of stream time. Times are Unix seconds."""
+
+    count: int
+    earliest: int
+    latest: int
+
+
 class Status(Stamp, frozen=True):
     """The state of the cluster."""
 
@@ -86,6 +94,8 @@ class Status(Stamp, frozen=True):
     window_s: int | None
     stream_time: int
     stream_time_advanced: bool
+    waiting_calls: WaitingCalls | None
+    position_before_leap: int | None
     region: str | None
     present: int | None
     wrong_clocks: list[WrongClock]
@@ -102,6 +112,8 @@ class Written(Struct, frozen=True):
     repeats: int
     late: int = 0
     """How many of its calls were known to have left the window already, and so had no effect."""
+    early: int = 0
+    """How many were far ahead of stream time. The status has `waiting_calls` while any of those waits."""
 
 
 class Source(Struct, frozen=True):

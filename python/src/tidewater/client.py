@@ -30,7 +30,7 @@ from .answers import (
     Suspects,
     Written,
 )
-from .errors import LateWarning, RepeatsWarning, TidewaterError
+from .errors import EarlyWarning, LateWarning, RepeatsWarning, TidewaterError
 from .updates import Clear, Flag, MarkState, OnlyIf, Unflag, Update, _as_row
 
 if TYPE_CHECKING:
@@ -52,6 +52,7 @@ class _Reserved(msgspec.Struct):
 class _Acknowledgement(msgspec.Struct):
     position: int
     late: int = 0
+    early: int = 0
 
 
 class _Number(msgspec.Struct):
@@ -282,6 +283,7 @@ class Client:
             raise ValueError("give both `source` and `first_seq`, or neither to have new ids chosen for you")
         repeats_before = 0 if source is None else self._repeats(source)
         position, late, saved, sent = self._floor.cutoff, 0, 0, 0
+        early = 0
         try:
             while size := min(BATCH_UPDATES_MAX, count - saved):
                 if source is None or first_seq is None:
@@ -291,6 +293,7 @@ class Client:
                 sent = size
                 answer = self._acknowledged("/v1/updates", body, media_type, reason)
                 position, late, saved, sent = answer.position, late + answer.late, saved + size, 0
+                early += answer.early
             repeats = 0 if source is None else min(count, self._repeats(source) - repeats_before)
         except TidewaterError as error:
             error._place(saved, sent, count)
@@ -305,7 +308,10 @@ class Client:
         if late:
             words = f"{late} of {count} updates had no effect, since they are calls that have already left the window"
             warnings.warn(words, LateWarning, stacklevel=3)
-        return Written(position, repeats, late)
+        if early:
+            words = f"{early} of {count} updates are calls far ahead of stream time, and may wait before they count"
+            warnings.warn(words, EarlyWarning, stacklevel=3)
+        return Written(position, repeats, late, early)
 
     def _reserve(self, count: int) -> tuple[str, int]:
         response = self._gateways.request("/v1/sources/reserve", {}, msgspec.json.encode({"count": count}))

@@ -79,5 +79,9 @@ class RepeatsWarning(UserWarning):
     """Some updates were skipped, because their ids had been used before."""
 
 
+class EarlyWarning(UserWarning):
+    """Some calls are so far ahead of stream time that they may wait before they count."""
+
+
 class LateWarning(UserWarning):
     """Some calls had no effect, because they had already left the window."""

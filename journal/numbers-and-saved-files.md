@@ -1,0 +1,54 @@
+# One rule for phone numbers, and files as people save them
+
+## The problems
+
+With the region `DE`, a mobile that a switch wrote as 4915… became 494915…, and so did the id that Tidewater had just printed. A sample of every region's numbers showed the same in `ID`, `SE` and `XK`.
+HTTP dropped a leading zero, commands ignored the cluster's region, fillers for withheld callers became subscribers, and a spreadsheet's dates landed in 1970. Of 46 small files in the forms that
+switches, warehouses and spreadsheets write, 3 were read rightly or refused with their cause.
+
+## Digits with two readings
+
+Ids are printed as bare digits, and exports must keep that form. In a region, bare digits may also be a national number, so no rule on the text alone can read everything back.
+
+| Option | Why not, or why |
+|---|---|
+| The national reading wins, as before | It misreads printed foreign numbers, and in four regions the region's own |
+| The international reading wins | It misreads one valid ten-digit number in nine in `US` |
+| Print a `+` where it is needed | JSON numbers and Parquet cannot have one |
+| Infer a file's habit from its other rows | It would spare most users an option. But a feed has no other rows, a growing file could change its meaning, and a burst from one foreign range would be misread just when it matters |
+| **Refuse ties, with one option to settle them, and ask the graph where there is one** | Nothing valid is misread |
+
+The price is refusals. Of 2,000 random valid mobiles written as bare national digits, these were ambiguous: 227 in `US`, 247 in `IN`, 374 in `IT`, 376 in `BR`, 48 in `FR`, 19 in `ES` and none in `GB`.
+In `DE` all of eleven digits were, since without their zero they have the shape of North American numbers.
+
+The first rule let any valid reading beat one that only had a possible length. It took 33639981234 for a German fixed line, because the library does not know that French range. Now a national reading that
+supposes a lost zero does not beat a foreign number of a mobile's length. One misreading remains: the printed id of an *invalid* foreign number, in a file, if it is a valid national one, as 2025550111 is in `US`.
+Refusing those would refuse most of North America.
+
+Programs send ids, and a synthetic id may look like a national number. Converting it would make a write depend on the region's tables, and refusing it always would stop the console from flagging what it shows.
+So the gateway asks the graph about just those ids, and refuses one that is not there. That costs a parse for each id in text batches on a cluster with a region, and nothing without one.
+
+## Numbers that are no Unix times
+
+Refusing each row in the range of a spreadsheet's days would cut a hole in a graph that counts its times from 1. Judging a file by its first row failed too: a randomised test of imports, whose times are a counter, began a file in that range.
+Days have a fraction or repeat, and a counter does neither, so that is the test. Other early times get a warning, because small times are documented and in use.
+
+## Libraries
+
+`encoding_rs_io` decodes by the byte-order mark or a named encoding, with no guessing. `jiff` reads the machine's zones, which are updated without a release of ours, where `chrono-tz` would compile them in.
+Rust's `println!` panics on a closed pipe. Restoring `SIGPIPE` would kill an import in mid-flight and endanger every socket, so the binary uses `anstream`'s macros, which `clap` brings anyway.
+
+## Speed
+
+User CPU seconds of `import --dry-run` in the development profile on a busy machine, in three alternating runs.
+
+| File | 0.1.0 | Now |
+|---|---|---|
+| 2,000,000 rows of ids | 0.42 to 0.64 | 0.41 to 0.56 |
+| 1,000,000 with RFC 3339 times | 0.35 to 0.36 | 0.34 to 0.35 |
+| 500,000 with local times | 0.30 to 0.32 | 0.26 to 0.29 |
+| 200,000 of national numbers | 1.46 to 1.73 | 0.60 to 0.63 |
+| 200,000 of bare international ones | 3.88 to 5.17 | 1.01 to 1.40 |
+
+Local times were at first twice as slow as before, from copying each one and trying the patterns in a poor order.
+Lines that are no rows are looked for only after a row has failed, so clean files do not pay for them.
