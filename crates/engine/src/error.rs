@@ -23,6 +23,8 @@ pub enum EpochError {
     Superseded,
     #[error("this worker's logs are not the cluster's, since they lack this epoch's claim; correct its `log`")]
     ForeignLogs,
+    #[error("the witnesses have read other records than this leader has")]
+    Unwitnessed,
     #[error("the store has lost the import at position {0}, and this worker cannot read its copy: {1}")]
     CopyOutOfReach(Position, LogError),
     #[error("the workers disagree: {0}")]

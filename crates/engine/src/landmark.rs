@@ -8,12 +8,15 @@ use tidewater_model::hash::checksum;
 /// A record that no other log is likely to have in the same place. A meeting would not do, since all are alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Landmark {
-    pub(crate) position: Position,
-    pub(crate) checksum: u64,
+    /// Where the record is.
+    pub position: Position,
+    /// The checksum of its bytes.
+    pub checksum: u64,
 }
 
 impl Landmark {
-    pub(crate) fn new(position: Position, payload: &[u8]) -> Self {
+    /// The record that an append of `payload` has put at `position`.
+    pub fn new(position: Position, payload: &[u8]) -> Self {
         Self { position, checksum: checksum(0, payload) }
     }
 

@@ -3,7 +3,8 @@
 //! - A [`Worker`] owns one partition and computes. Start reading at `worker/superstep.rs`, then `worker/recovery.rs`.
 //!   Worker 0 is also the *leader*: it reads the update log, and declares each superstep.
 //! - A [`Coordinator`] decides which workers make up the cluster. Whenever anything goes wrong it ends the *epoch* and
-//!   claims a new one, which starts from a checkpoint and the log. It takes no part in supersteps.
+//!   claims a new one, which starts from a checkpoint and the log. It is also a *witness* of both logs:
+//!   nothing is acknowledged or shown until most witnesses have synced it (`quorum.rs`).
 //! - A [`Reader`] answers questions from completed supersteps, and never goes back. A [`Monitor`] beside it says
 //!   whether those are keeping up.
 //!
@@ -14,6 +15,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod anchor;
 mod appends;
 mod calls;
 pub mod checkpoint;
@@ -22,10 +24,8 @@ pub mod compute;
 pub mod containment;
 mod control;
 mod coordinator;
-mod entrusted;
 mod epoch;
 mod error;
-mod fenced_log;
 mod flaw;
 mod graph_sketch;
 mod health;
@@ -34,15 +34,13 @@ mod landmark;
 pub mod leader;
 pub mod memory;
 pub mod migrate;
-mod milestone;
 pub mod peers;
 pub mod planning;
 mod protocol;
 pub mod publish;
+mod quorum;
 mod reader;
-mod receipt;
 pub mod rehearsal;
-mod replaced_receipts;
 mod restored_log;
 mod semaphore;
 mod settings;
@@ -55,6 +53,7 @@ mod tasks;
 mod watched;
 mod worker;
 
+pub use anchor::{Anchors, LogRange};
 pub use compute::{Catalog, CatalogError};
 pub use control::{
     Arrival, Cause, Checkpoint, Chunks, Configuration, Control, ControlError, ControlRecord, ControlState, Declaration,
@@ -63,7 +62,6 @@ pub use control::{
     Trial, TrialError, TrustError, WorkerStatus, WorkerStatuses,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
-pub use entrusted::SPARE_NOTE;
 pub use epoch::{Epoch, Homes, Member};
 pub use error::EpochError;
 pub use flaw::{Flaw, Stretch};
@@ -71,7 +69,6 @@ pub use graph_sketch::GraphSketch;
 pub use health::{Dependency, Health, Monitor};
 pub use in_memory::example_cluster;
 pub use landmark::Landmark;
-pub use milestone::Milestone;
 pub use peers::{Route, Traffic};
 pub use publish::{
     Contact, Contacts, Crossing, Crossings, Digests, Layout, ProgramSet, Selection, Stamp, StreamTime, Summary,

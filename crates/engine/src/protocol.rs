@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_host::{Address, Host};
+use tidewater_host::Address;
 use tidewater_model::{Position, Superstep, VertexId};
 use tidewater_programs::Row;
 
+use crate::anchor::{Anchors, Motion, Objection, Vote};
 use crate::appends::LogFault;
 use crate::calls::{Request, requests};
 use crate::control::EpochAssignment;
@@ -18,8 +19,8 @@ use crate::publish::{News, PinId, PinnedQuery, Proof, Stamped, Threshold};
 use crate::shared_store::{self, Finding};
 use crate::sickness::CheckResults;
 use crate::{
-    Halt, Intent, Landmark, Member, Milestone, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Summary,
-    SwitchOff, Verdict, VertexResult,
+    Halt, Intent, Landmark, Member, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Summary, SwitchOff, Verdict,
+    VertexResult,
 };
 
 /// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
@@ -34,7 +35,7 @@ requests! {
     /// What can be asked of a coordinator.
     enum ToCoordinator in to_coordinator {
         /// Answered as soon as there is a newer epoch than the worker knows, or else after a short wait.
-        Heartbeat { heartbeat: Box<crate::protocol::Heartbeat>, milestones: Vec<Milestone> } -> HeartbeatReply;
+        Heartbeat { heartbeat: Box<crate::protocol::Heartbeat> } -> HeartbeatReply;
         /// A standby asks this of the active one, and says how many workers it hears itself.
         Standing { heard_by_asker: Option<usize> } -> crate::protocol::Standing;
         /// Whether the logs work for it just now, in the way in which they have failed the asker.
@@ -49,8 +50,12 @@ requests! {
         ForeignStore { name: String } -> ();
         /// How many workers the cluster should have, in all its replicas.
         WorkersWanted -> usize;
-        /// Whether its control log has this greeting, if one is given. `None` until it knows that log to be sound.
-        Vouch { greeting: Option<Landmark> } -> Option<Testimony>;
+        /// Its vote as a witness. It waits a while for the records to be read and synced.
+        Attest { motion: Motion } -> Result<Vote, Objection>;
+        /// Its id as a witness, and the anchors on its disk. `None` until it has read those.
+        Recall -> Option<(u64, Anchors)>;
+        /// The record that it has read at a position of the update log, if it remembers one and that log is sound.
+        LookUp { position: Position } -> Option<Landmark>;
     }
 }
 
@@ -61,28 +66,6 @@ pub(crate) struct Standing {
     pub workers_heard: usize,
     /// Only meetings and the collection of chunks need the update log, so this comes second.
     pub appends_updates: bool,
-}
-
-/// What a node that is known to have the cluster's logs tells a gateway.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    /// False if its control log has another record in the place of the gateway's greeting.
-    pub has_greeting: bool,
-    /// How far it knows the cluster to have got.
-    pub milestone: Option<Milestone>,
-}
-
-impl Testimony {
-    /// `None` if the log does not show what it has in the greeting's place.
-    pub(crate) async fn give(host: &Host, greeting: Option<Landmark>, milestone: Option<Milestone>) -> Option<Self> {
-        let has_greeting = match greeting {
-            Some(greeting) => host.runtime.within(Self::LIMIT, greeting.is_in(&*host.control)).await?.ok()?,
-            None => true,
-        };
-        Some(Self { has_greeting, milestone })
-    }
-
-    pub(crate) const LIMIT: Duration = Duration::from_secs(5);
 }
 
 /// A worker's word that it is alive.
@@ -105,6 +88,8 @@ pub(crate) struct Heartbeat {
     pub has_read_store: bool,
     /// How long its supersteps are taking just now.
     pub pace: Duration,
+    /// What its clock says, since 1970.
+    pub unix_time: Duration,
     pub checks: CheckResults,
 }
 
@@ -192,10 +177,6 @@ requests! {
         Pass { superstep: Superstep } -> ();
         /// News of a superstep that the control log has as complete, or of a later one of its epoch, with the layout.
         Completed { proof: Proof } -> Option<News>;
-        /// Whether its control log has this greeting, if one is given. `None` unless it led its last superstep.
-        Vouch { greeting: Option<Landmark> } -> Option<Testimony>;
-        /// Has that run of a worker keep a milestone on its disk, and says whether it does.
-        Keep { incarnation: u64, milestone: Milestone } -> bool;
     }
 }
 

@@ -158,7 +158,7 @@ mod tests {
         let elsewhere = Host { store: MemoryCluster::default().host().store, ..cluster.host() };
         cluster.block_on(async {
             let own = Control::connect(&cluster.host()).await.unwrap();
-            site(&["a", "b"], "/store").settle(&own).await.unwrap();
+            site(&["coordinator", "b"], "/store").settle(&own).await.unwrap();
             let other = Control::connect(&elsewhere).await.unwrap();
             for (site, control, is_let_in) in [
                 // It has to wait for the first checkpoint.
@@ -204,8 +204,8 @@ mod tests {
         let cluster = example_cluster(1);
         let elsewhere = Host { store: MemoryCluster::default().host().store, ..cluster.host() };
         cluster.block_on(async {
-            site(&["a"], "/lost").settle(&Control::connect(&cluster.host()).await.unwrap()).await.unwrap();
-            let (moved, control) = (site(&["a"], "/new"), Control::connect(&elsewhere).await.unwrap());
+            site(&["coordinator"], "/lost").settle(&Control::connect(&cluster.host()).await.unwrap()).await.unwrap();
+            let (moved, control) = (site(&["coordinator"], "/new"), Control::connect(&elsewhere).await.unwrap());
             let advice = moved.settle_if(&control, |_| false).await.unwrap_err().to_string();
             let named = advice.split(' ').skip_while(|word| *word != "named").nth(1).unwrap();
             elsewhere.store.put(named, Bytes::new()).await.unwrap();

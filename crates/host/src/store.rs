@@ -20,18 +20,6 @@ pub trait Store: Send + Sync {
     /// Returns once the object is saved. Nobody ever sees half of it.
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError>;
 
-    /// The same, and it outlasts a power cut even in a node's cache, which is otherwise never synced.
-    /// It may use the last of that disk, so it is only for objects that take next to no room.
-    async fn put_synced(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
-        self.put(key, object).await
-    }
-
-    /// Gives an object another name, and that outlasts a power cut too. In a node's cache it needs no room on the disk.
-    async fn rename_synced(&self, from: &str, to: &str) -> Result<(), StoreError> {
-        self.put_synced(to, self.get(from).await?).await?;
-        self.delete(from).await
-    }
-
     /// The whole object.
     async fn get(&self, key: &str) -> Result<Bytes, StoreError>;
 

@@ -130,12 +130,10 @@ pub fn open_store(spec: &StoreSpec, runtime: &Handle) -> Result<Arc<dyn Store>, 
     Ok(Arc::new(Objects::over(endpoints, reserve, runtime)))
 }
 
-/// Opens a node's own cache. It is synced only on request, and goes on working if its folder is deleted.
+/// Opens a node's own cache. It is never synced, and goes on working if its folder is deleted.
 pub fn open_cache(folder: &Path, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
     let cache = Objects::over(vec![local(folder, false)?], Some(Reserve::new(folder, CACHE_MARGIN)), runtime);
-    // What is synced is no mere convenience. Writes wait for it when the store, perhaps on the same disk, has no room.
-    let synced = Objects::over(vec![local(folder, true)?], None, runtime);
-    Ok(Arc::new(Objects { synced: Some(Box::new(synced)), ..cache }))
+    Ok(Arc::new(cache))
 }
 
 type Endpoint = Arc<dyn ObjectStore>;
@@ -193,8 +191,6 @@ struct Objects {
     hedger: Arc<Hedger>,
     uploader: Arc<Uploader>,
     reserve: Option<Reserve>,
-    /// The same objects with every put synced, if these are not.
-    synced: Option<Box<Self>>,
     runtime: Handle,
 }
 
@@ -202,7 +198,7 @@ impl Objects {
     fn over(endpoints: Vec<Endpoint>, reserve: Option<Reserve>, runtime: &Handle) -> Self {
         let hedger = Arc::new(Hedger { endpoints: endpoints.clone(), latency_micros: AtomicU64::new(0) });
         let (favourite, uploader) = Default::default();
-        Self { endpoints, favourite, hedger, uploader, reserve, synced: None, runtime: runtime.clone() }
+        Self { endpoints, favourite, hedger, uploader, reserve, runtime: runtime.clone() }
     }
 
     /// Tries the endpoints in turn, from the favourite. Any one's word that there is no such object will do.
@@ -281,18 +277,6 @@ impl Store for Objects {
             }
         };
         self.in_turn(key, put).await.map_err(no_such_bucket)
-    }
-
-    async fn put_synced(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
-        self.synced.as_deref().unwrap_or(self).put(key, object).await
-    }
-
-    async fn rename_synced(&self, from: &str, to: &str) -> Result<(), StoreError> {
-        let rename = |store: Endpoint, from: Key| {
-            let to = Key::from(to);
-            async move { in_time(store.rename(&from, &to)).await }
-        };
-        self.synced.as_deref().unwrap_or(self).in_turn(from, rename).await
     }
 
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {

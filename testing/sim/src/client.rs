@@ -47,7 +47,7 @@ pub(crate) async fn write_dated(
     loop {
         let gateway = cluster.node(gateways[cluster.world.rng().usize(..gateways.len())]);
         if let Some(process) = gateway.process
-            && let Some(acknowledgement) = append(&process.host(&gateway.disk), gateway.reader, write, dating).await
+            && let Some(acknowledgement) = append(&process.host(&gateway.disk, &gateway.witness_disk), gateway.reader, write, dating).await
         {
             let position = acknowledgement.position;
             cluster.history.acknowledgements.lock().push(acknowledgement);
@@ -73,7 +73,7 @@ async fn append(host: &Host, reader: Option<Reader>, write: &Write, dating: Opti
 }
 
 pub(crate) fn operator_host(cluster: &Cluster) -> Host {
-    Process::new(&cluster.world, OPERATOR).host(&Arc::default())
+    Process::new(&cluster.world, OPERATOR).host(&Arc::default(), &Arc::default())
 }
 
 /// Gives orders, as an operator does.

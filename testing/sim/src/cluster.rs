@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_engine::{
-    ControlRecord, ControlState, Coordinator, CoordinatorConfig, Epoch, Member, Reader, Worker, WorkerConfig,
+    Control, ControlRecord, ControlState, Coordinator, CoordinatorConfig, Epoch, Member, Reader, Site, Worker,
+    WorkerConfig,
 };
 use tidewater_host::{Address, Host};
 use tidewater_model::BulkChunk;
@@ -16,10 +17,11 @@ use crate::history::History;
 use crate::poll::Poll;
 use crate::setup::Setup;
 use crate::shuffler::Shuffler;
-use crate::world::{Bucket, Process, World};
+use crate::world::{Bucket, Process, SimDisk, World};
 
 pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const MEMORY_LIMIT: u64 = 1 << 30;
+/// Every cluster starts with these. Some have more.
 pub(crate) const COORDINATORS: [usize; 2] = [0, 1];
 pub(crate) const GATEWAYS: [usize; 2] = [2, 3];
 
@@ -41,6 +43,7 @@ pub(crate) struct Node {
     /// The replica that a worker is started for.
     pub replica: usize,
     pub disk: Arc<Bucket>,
+    pub witness_disk: Arc<SimDisk>,
     /// Whether a worker advertises an address other than the one at which it listens.
     pub is_misaddressed: bool,
     /// The node whose name a worker has instead of its own.
@@ -70,12 +73,12 @@ impl Cluster {
             (Role::Gateway, 2),
             (Role::Worker, setup.workers * setup.replicas),
             (Role::Spare, setup.spares),
+            (Role::Coordinator, setup.coordinators - COORDINATORS.len()),
         ];
         let (world, history) = (Arc::clone(world), History::default());
         let cluster = Arc::new(Self { world, setup: Mutex::new(setup), history, nodes: Mutex::default() });
-        for role in roles.into_iter().flat_map(|(role, count)| vec![role; count]) {
-            cluster.boot(cluster.add(role));
-        }
+        let roles = roles.into_iter().flat_map(|(role, count)| vec![role; count]);
+        Vec::from_iter(roles.map(|role| cluster.add(role))).into_iter().for_each(|node| cluster.boot(node));
         cluster
     }
 
@@ -92,6 +95,7 @@ impl Cluster {
             machine,
             replica,
             disk: Arc::default(),
+            witness_disk: Arc::default(),
             is_misaddressed: false,
             namesake: None,
             flaw: Arc::default(),
@@ -122,6 +126,11 @@ impl Cluster {
         self.nodes_where(|node| node.role == Role::Worker)
     }
 
+    /// The coordinators that nodes are told of when they start.
+    pub(crate) fn coordinators(&self) -> Vec<usize> {
+        self.nodes_where(|node| node.role == Role::Coordinator)
+    }
+
     pub(crate) fn workers_of(&self, replica: usize) -> Vec<usize> {
         self.nodes_where(|node| node.role == Role::Worker && node.replica == replica)
     }
@@ -143,9 +152,10 @@ impl Cluster {
 
     /// Starts a node, unless it is running.
     pub(crate) fn boot(self: &Arc<Self>, number: usize) {
-        let Node { role, disk, process: None, .. } = self.node(number) else { return };
+        let Node { role, disk, witness_disk, process: None, .. } = self.node(number) else { return };
         let process = Process::new(&self.world, number);
-        let host = process.host(&disk);
+        let host = process.host(&disk, &witness_disk);
+        witness_disk.at_last_start.replace_with(witness_disk.contents.clone());
         match role {
             Role::Coordinator => self.boot_coordinator(number, &process, host),
             Role::Gateway => self.boot_gateway(number, &process, host),
@@ -186,7 +196,8 @@ impl Cluster {
     }
 
     pub(crate) fn active_coordinator(&self) -> usize {
-        COORDINATORS[usize::from(self.control().coordinator != Some(address(COORDINATORS[0], 0)))]
+        let active = self.control().coordinator;
+        self.coordinators().into_iter().find(|&node| active == Some(address(node, 0))).unwrap_or(COORDINATORS[1])
     }
 
     /// Waits for the next claim to reach the control log.
@@ -213,10 +224,16 @@ impl Cluster {
             settings,
             seed,
         };
-        let coordinator = Coordinator::new(host, config.clone());
+        let coordinators = self.coordinators().into_iter().map(|node| self::address(node, 0).to_string()).collect();
+        let site = Site { coordinators, store: String::new() };
+        let coordinator = Coordinator::new(host.clone(), config.clone());
         process.listen(&config.address, coordinator.service());
         process.compute(async move {
-            let Err(error) = coordinator.run().await;
+            let coordinating = async {
+                site.impose(&Control::connect(&host).await?).await?;
+                coordinator.run().await
+            };
+            let Err(error) = coordinating.await;
             tracing::error!("a coordinator has stopped: {error}");
         });
     }
@@ -242,7 +259,7 @@ impl Cluster {
         let config = WorkerConfig {
             build: 0,
             member: member.clone(),
-            coordinators: COORDINATORS.map(|number| self::address(number, 0)).into(),
+            coordinators: self.coordinators().into_iter().map(|number| self::address(number, 0)).collect(),
             is_spare: node.role == Role::Spare,
             replica: node.replica,
             memory_limit: Some(MEMORY_LIMIT),

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use futures::future::{BoxFuture, Either, LocalBoxFuture, join, join_all, select}
 use tidewater_engine::{Epoch, Route};
 
 use crate::client;
-use crate::cluster::{COORDINATORS, Cluster, MEMORY_LIMIT, Role, name};
+use crate::cluster::{Cluster, MEMORY_LIMIT, Role, name};
 use crate::setup::{Setup, pick};
 use crate::world::{Bucket, CHECKPOINTS, Condition, Effect, Parties, Process};
 
@@ -75,8 +76,10 @@ impl Fault {
         let (side, cut) = (Parties::nodes(victims.iter().copied()), pick(rng, [Effect::Hold, Effect::Lose(100)]));
         let service =
             pick(rng, [Parties::UPDATES, Parties::CONTROL, Parties::UPDATES | Parties::CONTROL, Parties::STORE]);
-        let others =
-            pick(rng, [!side, !side, service, Parties::nodes(cluster.workers()), Parties::nodes(COORDINATORS)]);
+        let others = pick(
+            rng,
+            [!side, !side, service, Parties::nodes(cluster.workers()), Parties::nodes(cluster.coordinators())],
+        );
         let (slow, lossy) = (Effect::Delay(1 << rng.u32(2..12)), Effect::Lose(pick(rng, [2, 20, 60])));
         match rng.u8(..34) {
             0..7 => Self::Crash(victims, pick(rng, [Disk::Intact, Disk::Lost, Disk::Stale, Disk::Corrupt])),
@@ -300,6 +303,13 @@ fn crash(cluster: &Cluster, node: usize, fate: Disk) {
         Disk::Lost => disk.objects.lock().clear(),
         Disk::Stale => disk.roll_back(&mut rng),
         Disk::Corrupt => (0..rng.usize(1..10)).for_each(|_| damage_one(&disk, &mut rng)),
+    }
+    let witness_disk = cluster.node(node).witness_disk;
+    match fate {
+        Disk::Intact => {}
+        Disk::Lost => witness_disk.empty(),
+        Disk::Stale => witness_disk.contents.replace_with(witness_disk.at_last_start.clone()),
+        Disk::Corrupt => witness_disk.is_damaged.store(true, Ordering::Relaxed),
     }
 }
 

@@ -8,7 +8,7 @@ use tidewater_engine::{Control, Promotion, Route, Trial, TrialError};
 use tidewater_programs::ProgramSpec;
 
 use crate::client::operator_host;
-use crate::cluster::{COORDINATORS, Cluster, Role};
+use crate::cluster::{Cluster, Role};
 use crate::setup::{self, pick};
 
 const PROMOTION_PAUSE: Duration = Duration::from_millis(500);
@@ -81,7 +81,7 @@ pub(crate) fn change_replicas(cluster: &Arc<Cluster>, count: usize) {
 }
 
 fn restart_coordinators(cluster: &Arc<Cluster>) {
-    for node in COORDINATORS {
+    for node in cluster.coordinators() {
         cluster.crash(node);
         cluster.boot(node);
     }

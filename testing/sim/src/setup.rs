@@ -19,6 +19,8 @@ pub(crate) struct Setup {
     /// Whether the number of replicas may change, and an operator tries shadows.
     pub is_replicated: bool,
     pub spares: usize,
+    /// Two or more.
+    pub coordinators: usize,
     /// Nodes are dealt out among them in turn.
     pub machines: usize,
     pub settings: Settings,
@@ -47,6 +49,7 @@ impl Setup {
             is_replicated: false,
             workers,
             spares,
+            coordinators: 2,
             machines: rng.usize(2..=workers + 2),
             settings,
             is_shuffled,

@@ -492,8 +492,8 @@ fn supersteps_never_go_back_though_no_witness_of_the_last_is_left() {
 }
 
 #[test]
-fn the_loss_of_a_write_is_noticed_though_the_store_took_no_receipt() {
-    let reached = ["writes known to the control log", "writes known to workers", "receipts stored late"];
+fn the_loss_of_a_write_is_noticed_though_the_store_was_out_and_a_witness_forgot() {
+    let reached = ["losses with a forgetful witness"];
     passes(Scenario::LostWriteWithoutStore, 30, &reached);
 }
 
@@ -503,23 +503,23 @@ fn the_loss_of_the_last_superstep_is_noticed_without_the_store_or_the_leaders_di
 }
 
 #[test]
-fn the_loss_of_a_write_is_noticed_when_the_store_returns_with_its_receipt() {
-    passes(Scenario::LateReceipt, 10, &[]);
+fn a_start_waits_for_a_majority_of_witnesses_and_then_notices_a_lost_write() {
+    passes(Scenario::AbsentWitnesses, 20, &["losses that only the store knew of"]);
 }
 
 #[test]
-fn a_late_receipt_is_heeded_though_many_later_writes_have_been_noted() {
-    passes(Scenario::ReceiptBehindNotes, 10, &[]);
+fn a_witness_on_an_empty_disk_catches_up_before_it_votes() {
+    passes(Scenario::EmptyWitness, 10, &[]);
 }
 
 #[test]
-fn a_late_receipt_is_heeded_though_the_coordinators_have_restarted_since() {
-    passes(Scenario::ReceiptAfterRestart, 10, &[]);
+fn coordinators_can_be_added_or_moved_and_still_notice_a_lost_write() {
+    passes(Scenario::ChangedWitnesses, 10, &[]);
 }
 
 #[test]
-fn the_receipt_of_a_lost_write_is_heeded_by_coordinators_that_never_stopped() {
-    passes(Scenario::ReceiptWithoutStart, 10, &[]);
+fn a_lost_write_is_noticed_by_coordinators_that_never_stopped() {
+    passes(Scenario::LossWithoutStart, 10, &[]);
 }
 
 #[test]
@@ -533,13 +533,13 @@ fn a_later_write_does_not_hide_a_lost_one_while_the_workers_are_away() {
 }
 
 #[test]
-fn a_loss_halts_the_cluster_however_late_its_receipt_is_found() {
-    passes(Scenario::OldReceipt, 10, &["losses behind a checkpoint"]);
+fn a_loss_halts_the_cluster_however_late_its_witness_returns() {
+    passes(Scenario::LateWitness, 10, &["losses behind a checkpoint"]);
 }
 
 #[test]
-fn a_loss_halts_the_cluster_when_a_worker_returns_that_noted_the_write() {
-    passes(Scenario::LateWorker, 15, &[]);
+fn a_late_witness_halts_the_cluster_though_both_logs_went_back() {
+    passes(Scenario::LateWitnessOfBoth, 15, &[]);
 }
 
 #[test]
@@ -548,13 +548,13 @@ fn a_worker_that_can_read_neither_a_chunk_nor_its_copy_holds_nobody_up() {
 }
 
 #[test]
-fn no_write_is_taken_while_the_store_and_every_worker_are_away() {
+fn nothing_is_acknowledged_or_shown_while_most_witnesses_are_away() {
     passes(Scenario::NoWitness, 10, &[]);
 }
 
 #[test]
-fn each_gateway_leaves_only_its_last_receipt() {
-    passes(Scenario::WaitingReceipts, 10, &[]);
+fn the_store_gets_one_anchor_a_second_and_keeps_the_last() {
+    passes(Scenario::FewAnchors, 10, &[]);
 }
 
 #[test]
@@ -568,7 +568,7 @@ fn a_leader_on_other_logs_is_left_out_and_halts_nobody() {
 }
 
 #[test]
-fn a_worker_with_a_disk_from_another_history_stops_no_running_cluster() {
+fn a_coordinator_with_a_disk_from_another_history_stops_nobody() {
     passes(Scenario::ForeignDisk, 20, &[]);
 }
 

@@ -225,6 +225,7 @@ impl ControlState {
         let restored = self.restoration.as_mut().and_then(|restoration| restoration.checkpoint.take());
         let dropped = self.replicas.split_off(epoch.replicas.min(self.replicas.len()));
         self.resize(epoch.replicas);
+        self.leap_with(&epoch);
         if !epoch.is_shadow && epoch.settings.programs != self.served.programs {
             self.serve(epoch.settings.programs.clone());
         }

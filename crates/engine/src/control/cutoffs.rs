@@ -34,6 +34,11 @@ impl Cutoffs {
         begins_list || self.from(first).take(2).eq([first, second])
     }
 
+    /// Drops the cutoffs that no superstep has had, since the log may no longer reach them.
+    pub(super) fn forget_after(&mut self, declared: Position) {
+        self.0.retain(|&cutoff| cutoff <= declared);
+    }
+
     /// Of the proposals to follow one cutoff, the first wins.
     pub(crate) fn propose(&mut self, after: Position, cutoff: Position) {
         if after == self.newest() && cutoff > after {

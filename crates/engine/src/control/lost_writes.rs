@@ -1,7 +1,7 @@
-//! Acknowledged writes that the update log has been found to lack.
+//! Anchored records that a witness has found the update log to lack.
 //!
-//! A leader remembers only its last records, and its halt lasts only as long as its epoch. A loss that is logged here stops
-//! every replica however late it was found, until the log has the write again or an operator has accepted that it has not.
+//! A loss that is logged here stops every replica however late it was found, until the log has the record again or an
+//! operator has given the anchor up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,10 @@ impl LostWrites {
         self.accepted.iter().copied()
     }
 
+    pub(crate) fn accepted_count(&self) -> usize {
+        self.accepted.len()
+    }
+
     pub(crate) fn is_accepted(&self, write: Landmark) -> bool {
         self.accepted.contains(&write)
     }
@@ -48,8 +52,9 @@ impl ControlState {
         }
         let reason = format!(
             "the update log is not what it was: it has lost the write that was acknowledged at position {0}, and perhaps \
-             others just before. Put the newer log back if nothing has been served in its place. Otherwise restore a \
-             backup, or run `tidewater skip {0} --accept-loss` and have the writers send again what they sent around then",
+             others around it. Put the newer log back if nothing has been served in its place, or run `tidewater \
+             rebuild`. Otherwise restore a backup, or run `tidewater skip {0} --accept-loss` and have the writers send \
+             again what they sent around then",
             write.position
         );
         self.lost_writes.open.insert(write, Halt { reason, unreadable: None, is_shared: true });
@@ -64,10 +69,11 @@ impl ControlState {
         }
     }
 
-    /// The record that has taken the position was acknowledged too, and stays.
-    pub(super) fn accept_loss_at(&mut self, position: Position) {
+    /// Gives up the witnesses' anchors. Each may have reported the one loss by another record, so all are accepted.
+    pub(super) fn accept_losses(&mut self) {
         let LostWrites { open, accepted } = &mut self.lost_writes;
-        accepted.extend(open.extract_if(.., |write, _| write.position == position).map(|(write, _)| write));
+        accepted.extend(std::mem::take(open).into_keys());
+        self.cutoffs.forget_after(self.declared.cutoff);
         self.look_at_the_log_again();
     }
 

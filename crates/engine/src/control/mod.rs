@@ -26,7 +26,7 @@ mod state;
 mod switches;
 mod time_note;
 mod version_14;
-mod waiting_writes;
+mod witnesses;
 mod worker_status;
 
 use std::convert::Infallible;
@@ -56,9 +56,7 @@ pub use self::skips::Skips;
 pub use self::state::{ControlRecord, ControlState, Orders, SkipError};
 pub use self::switches::{Cause, SwitchError, SwitchOff};
 pub use self::time_note::TimeNote;
-pub(crate) use self::waiting_writes::WaitingWrites;
 pub use self::worker_status::{WorkerStatus, WorkerStatuses};
-use crate::fenced_log::{Fence, with_fenced_log};
 use crate::restored_log::{Prefix, with_whole_log};
 use crate::tasks::{RETRY_PAUSE, Task};
 use crate::watched::Watched;
@@ -104,6 +102,8 @@ pub struct Control {
 
 struct View {
     state: ControlState,
+    /// The last record that was read.
+    last: Landmark,
     failure: Option<ControlError>,
 }
 
@@ -127,8 +127,6 @@ impl Control {
         let mut control = Self::resume(host, find_snapshot(&*host.control, marker).await?);
         let view = Arc::clone(&control.view);
         control.host = with_whole_log(host, move || view.with(|view| Prefix::of(&view.state)));
-        let view = Arc::clone(&control.view);
-        control.host = with_fenced_log(&control.host, move || view.with(|view| Fence::of(&view.state)));
         control.read_until(marker).await?;
         Ok(control)
     }
@@ -137,12 +135,15 @@ impl Control {
     pub(crate) fn resume(host: &Host, state: ControlState) -> Self {
         let mut reader = host.control.read_after(state.position);
         let revision = Arc::new(Watched::new(state.revision));
-        let view = Arc::new(Watched::new(View { state, failure: None }));
+        let view = Arc::new(Watched::new(View { state, last: Landmark::new(0, b""), failure: None }));
         let (shared, shared_revision) = (Arc::clone(&view), Arc::clone(&revision));
         let follower = Task::spawn(&*host.runtime, async move {
             let failure = loop {
-                match reader.next().await.map(|entry| (entry.position, decode(&entry))) {
-                    Ok((position, Ok(record))) => shared.update(|view| view.state.apply(position, record)),
+                match reader.next().await.map(|entry| (Landmark::new(entry.position, &entry.payload), decode(&entry))) {
+                    Ok((last, Ok(record))) => shared.update(|view| {
+                        view.state.apply(last.position, record);
+                        view.last = last;
+                    }),
                     Ok((_, Err(error))) => break error.into(),
                     Err(error) => break error.into(),
                 }
@@ -155,7 +156,7 @@ impl Control {
     }
 
     /// The host that it connected with, whose update log now has the cluster's positions. After a restore those are
-    /// not the log's own, so nothing may use the update log except through this. It takes no append if it has gone back.
+    /// not the log's own, so nothing may use the update log except through this.
     pub fn host(&self) -> &Host {
         &self.host
     }
@@ -220,8 +221,17 @@ impl Control {
 
     /// Logs a record by which other nodes can tell whether they have the same log.
     pub(crate) async fn greet(&self) -> Result<Landmark, ControlError> {
-        let record = ControlRecord::Greeting(self.host.runtime.unix_time().as_nanos() as u64);
-        Ok(Landmark::new(self.place(&record).await?, &record.encode()))
+        self.log(&ControlRecord::Greeting(self.host.runtime.unix_time().as_nanos() as u64)).await
+    }
+
+    /// Proposes a record, and returns what witnesses know it by.
+    pub(crate) async fn log(&self, record: &ControlRecord) -> Result<Landmark, ControlError> {
+        Ok(Landmark::new(self.place(record).await?, &record.encode()))
+    }
+
+    /// The last record that has been read. Once that is anchored, so is the state.
+    pub(crate) fn last_record(&self) -> Landmark {
+        self.view.with(|view| view.last)
     }
 
     /// Proposes a record, and returns where it is.

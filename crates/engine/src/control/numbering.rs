@@ -2,18 +2,52 @@
 //!
 //! A lone replica counts. Several cannot, since none waits for another, so each works its numbers out from the cutoff:
 //! `origin + cutoff × 1000 + turn × 10 + replica`. The *turn* counts the supersteps that have the same cutoff.
+//!
+//! A new epoch that runs alone *leaps* to the present in microseconds. Numbers then rise even if the control log has gone
+//! back together with every witness.
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Superstep};
 
-use super::Declaration;
+use super::{ControlState, Dismissal};
+use crate::Epoch;
 
 /// The most replicas that a cluster can have: one for each last digit of a superstep's number.
 pub const REPLICAS_MAX: usize = 10;
 const PER_TURN: u64 = REPLICAS_MAX as u64;
 const PER_CUTOFF: u64 = 100 * PER_TURN;
-/// What a lone replica allows for supersteps that took no record, such as those that only migrate.
-const IDLE_LEAP: u64 = 1_000_000;
+/// No leap goes further, whatever the clocks say. That leaves as many numbers again below 2^53, which JavaScript can hold.
+const LEAP_MAX: Superstep = 1 << 52;
+
+/// The present in microseconds, as of an epoch's claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Leap {
+    pub(super) epoch: u64,
+    pub(super) present: Superstep,
+}
+
+impl ControlState {
+    /// The number that this epoch's supersteps are to be above, if it has leapt.
+    pub(crate) fn leap_of(&self, epoch: u64) -> Option<Superstep> {
+        self.leap.filter(|leap| leap.epoch == epoch && leap.present <= LEAP_MAX).map(|leap| leap.present)
+    }
+
+    /// Whether this epoch's first superstep may be the first after a leap.
+    pub(crate) fn follows_leap(&self, epoch: u64) -> bool {
+        self.leap.is_some_and(|leap| leap.epoch == epoch || leap.present > self.declared.superstep)
+    }
+
+    /// Among replicas a leap raises the origin, and ends the epochs that still go by the old one.
+    pub(super) fn leap_with(&mut self, claimed: &Epoch) {
+        let Some(present) = self.leap_of(claimed.number) else { return };
+        let Numbering::ByCutoff { origin } = &mut self.numbering else { return };
+        if present > self.declared.superstep.max(*origin) {
+            *origin = present.next_multiple_of(PER_CUTOFF);
+            let running = self.replicas.iter_mut().filter(|replica| replica.is_running(replica.epoch_number()));
+            running.for_each(|replica| replica.dismiss(Dismissal::Renumbered));
+        }
+    }
+}
 
 /// The rule in force. It changes only with a claim that leaves no epoch running under the old one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,21 +76,6 @@ impl Numbering {
         (start + replica as u64..start + PER_CUTOFF).step_by(REPLICAS_MAX).find(|&number| number > last)
     }
 
-    /// Whether a leader that remembers no later superstep than this one cannot tell that the control log has all that were
-    /// shown. Among replicas it is usual to have missed some, since the others go on.
-    pub(crate) fn leaves_doubt(self, remembered: Superstep, completed: Superstep) -> bool {
-        remembered < completed && (self == Self::Counted || remembered == 0)
-    }
-
-    /// A number above any that the control log may have lost after `last`, up to this cutoff.
-    pub(crate) fn leap(self, last: Declaration, cutoff: Position) -> Superstep {
-        match self {
-            Self::Counted => last.superstep + IDLE_LEAP + (cutoff - last.cutoff) * PER_CUTOFF,
-            // Only the last turn of that cutoff is left.
-            Self::ByCutoff { .. } => self.first_of(cutoff + 1) - PER_TURN - 1,
-        }
-    }
-
     /// Whether this replica may give this number to this cutoff.
     pub(crate) fn allows(self, superstep: Superstep, cutoff: Position, replica: usize) -> bool {
         superstep.checked_sub(1).and_then(|last| self.next(last, cutoff, replica)) == Some(superstep)
@@ -67,14 +86,6 @@ impl Numbering {
         (superstep - superstep % PER_CUTOFF).saturating_add(PER_CUTOFF - 1)
     }
 
-    /// The least number that this cutoff can have, or 0 if numbers do not follow from cutoffs.
-    fn first_of(self, cutoff: Position) -> Superstep {
-        match self {
-            Self::Counted => 0,
-            Self::ByCutoff { origin } => origin + cutoff * PER_CUTOFF,
-        }
-    }
-
     /// The replica whose number this is, in a cluster of so many.
     pub(crate) fn replica_of(superstep: Superstep, replicas: usize) -> usize {
         if replicas > 1 { (superstep % PER_TURN) as usize } else { 0 }
@@ -83,7 +94,24 @@ impl Numbering {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::ControlRecord;
+
+    #[test]
+    fn a_leap_raises_the_origin_and_ends_the_other_replicas_epochs_unless_the_clocks_are_behind_or_absurd() {
+        let claim = |number, replica| Epoch { number, replica, replicas: 2, ..Epoch::on_machines(["m"]) };
+        for (present, origin) in [(5_000_001, 5_001_000), (0, 0), (LEAP_MAX + 1, 0)] {
+            let mut state = ControlState::default();
+            state.apply(1, ControlRecord::Claim(Arc::new(claim(1, 0))));
+            state.apply(2, ControlRecord::Claim(Arc::new(claim(2, 1))));
+            state.apply(3, ControlRecord::Leap { epoch: 3, present });
+            state.apply(4, ControlRecord::Claim(Arc::new(claim(3, 0))));
+            assert_eq!(state.numbering, Numbering::ByCutoff { origin });
+            assert_eq!((state.replica(0).is_running(3), state.replica(1).is_running(2)), (true, origin == 0));
+        }
+    }
 
     #[test]
     fn a_number_has_one_cutoff_and_one_replica_and_follows_those_that_were_counted() {

@@ -35,6 +35,7 @@ pub enum Dismissal {
     SwitchedOff,
     WriteLost,
     MissedSkip,
+    Renumbered,
 }
 
 impl fmt::Display for Dismissal {
@@ -48,6 +49,7 @@ impl fmt::Display for Dismissal {
             Self::SwitchedOff => "a program has been switched off",
             Self::WriteLost => "the update log had lost a write",
             Self::MissedSkip => "a position of the update log was skipped while it was down",
+            Self::Renumbered => "the whole cluster has started again",
         })
     }
 }

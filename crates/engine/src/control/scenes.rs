@@ -197,6 +197,8 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Acknowledged(crate::Landmark::new(13, b"waiting")),
         ControlRecord::Lost(crate::Landmark::new(13, b"lost")),
         ControlRecord::Found(crate::Landmark::new(13, b"found")),
+        ControlRecord::Enrol("coordinator:7402".into()),
+        ControlRecord::Leap { epoch: scene.state.epoch_number() + 1, present: 17 },
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::Site { coordinators: vec![], store: "/store".into() }),
         ControlRecord::Move(crate::Site { coordinators: vec!["c:7402".into()], store: "/store".into() }),

@@ -18,9 +18,10 @@ use super::history::{EpochEvent, PastEpoch};
 use super::leap_hold::LeapHold;
 use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
+use super::numbering::Leap;
 use super::{
     Arrival, Chunks, Completion, Configuration, Cutoffs, FinishedBackup, Hold, Meetings, Numbering, Restoration,
-    Served, SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatus, WorkerStatuses, compression, version_14,
+    Served, SwitchOff, TimeNote, Trial, WorkerStatus, WorkerStatuses, compression, version_14,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Site};
 
@@ -93,7 +94,7 @@ pub enum ControlRecord {
     Greeting(u64),
     /// A new name, from whoever has the logs to itself.
     Rename(String),
-    /// A gateway has acknowledged this record of the update log, and no superstep has taken it for a while.
+    /// A gateway has acknowledged this record of the update log, which hands a source over.
     Acknowledged(Landmark),
     /// Where the cluster's coordinators and store are. The first wins.
     Settle(Site),
@@ -107,6 +108,10 @@ pub enum ControlRecord {
     Found(Landmark),
     /// When the active coordinator saw something happen to an epoch. It is for operators.
     Dated { term: u64, event: EpochEvent, unix_ms: u64 },
+    /// The coordinator at this address has anchors on its disk.
+    Enrol(Address),
+    /// Has the next epoch, if it gets this number, number its supersteps from the present.
+    Leap { epoch: u64, present: Superstep },
 }
 
 /// Why a position may not be skipped.
@@ -202,12 +207,15 @@ pub struct ControlState {
     pub declared: Declaration,
     /// The highest superstep that any serving replica has completed.
     pub(crate) completed: Option<Completion>,
-    /// What the update log is known to hold, beyond the declared cutoff.
-    pub(crate) waiting_writes: WaitingWrites,
+    /// The last record that a gateway has noted as acknowledged.
+    pub(crate) acknowledged: Option<Landmark>,
+    /// The coordinators that have served as witnesses, latest last.
+    pub(crate) enrolled_witnesses: Vec<Address>,
     pub(crate) lost_writes: LostWrites,
     pub(crate) numbering: Numbering,
     /// Where several replicas may end their supersteps.
     pub(crate) cutoffs: Cutoffs,
+    pub(crate) leap: Option<Leap>,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
     pub(crate) epochs_claimed: u64,
     /// The latest claims, oldest first.
@@ -284,6 +292,11 @@ impl ControlState {
         self.epochs_claimed
     }
 
+    /// The last position of the update log that a gateway has noted as acknowledged, or 0.
+    pub fn acknowledged(&self) -> Position {
+        self.acknowledged.map_or(0, |write| write.position)
+    }
+
     /// What holds for all replicas alike. `None` until the cluster has started.
     pub fn cluster_settings(&self) -> Option<ClusterSettings> {
         let newest = &self.newest_epoch()?.settings;
@@ -356,7 +369,7 @@ impl ControlState {
             ControlRecord::Lost(write) => self.note_lost(write),
             ControlRecord::Found(write) => self.note_found(write),
             ControlRecord::Skip { position, accepts_loss: true, .. } if self.lost_writes.is_open_at(position) => {
-                self.accept_loss_at(position)
+                self.accept_losses()
             }
             ControlRecord::Skip { position, accepts_loss, log_end } => self.skip(position, accepts_loss, log_end),
             ControlRecord::TakeOver { term, coordinator } if term == self.term + 1 => {
@@ -389,7 +402,11 @@ impl ControlState {
             }
             ControlRecord::Chunks(chunks) => self.chunks.raise(chunks),
             ControlRecord::Name(name) => _ = self.name.get_or_insert(name),
-            ControlRecord::Acknowledged(write) => self.waiting_writes.note(write, self.declared.cutoff),
+            ControlRecord::Acknowledged(write) => self.acknowledged = self.acknowledged.max(Some(write)),
+            ControlRecord::Enrol(witness) => self.enrol(witness),
+            ControlRecord::Leap { epoch, present } if epoch == self.epoch_number() + 1 => {
+                self.leap = Some(Leap { epoch, present });
+            }
             ControlRecord::Rename(name) => self.name = Some(name),
             ControlRecord::Settle(site) => _ = self.site.get_or_insert(site),
             ControlRecord::Move(site) => self.site = Some(site),

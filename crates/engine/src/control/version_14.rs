@@ -11,11 +11,10 @@ use serde::Deserialize;
 use tidewater_host::Address;
 use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
-use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
 use super::{
     Arrival, Chunks, Completion, Configuration, Cutoffs, FinishedBackup, Hold, Meetings, Numbering, Orders,
-    Restoration, Served, SwitchOff, TimeNote, Trial, WaitingWrites, WorkerStatuses,
+    Restoration, Served, SwitchOff, TimeNote, Trial, WorkerStatuses,
 };
 use crate::{Declaration, Epoch, Halt, Landmark, ReplicaState, Retention, Site};
 
@@ -96,6 +95,26 @@ pub(super) struct ControlState {
     worker_statuses: WorkerStatuses,
 }
 
+#[derive(Debug, Deserialize)]
+struct WaitingWrites(BTreeSet<Landmark>);
+
+#[derive(Debug, Deserialize)]
+#[allow(dead_code, reason = "the conversion drops some fields")]
+struct PastClaim {
+    epoch: u64,
+    nonce: u64,
+    replica: usize,
+    position: Position,
+    superstep: Superstep,
+    acknowledged: Position,
+}
+
+impl From<PastClaim> for super::lineage::PastClaim {
+    fn from(old: PastClaim) -> Self {
+        Self { epoch: old.epoch, position: old.position }
+    }
+}
+
 impl From<ControlRecord> for super::ControlRecord {
     fn from(old: ControlRecord) -> Self {
         match old {
@@ -154,12 +173,14 @@ impl From<ControlState> for super::ControlState {
             replicas: old.replicas,
             declared: old.declared,
             completed: old.completed,
-            waiting_writes: old.waiting_writes,
+            acknowledged: old.waiting_writes.0.last().copied(),
+            enrolled_witnesses: Vec::new(),
+            leap: None,
             lost_writes: old.lost_writes,
             numbering: old.numbering,
             cutoffs: Cutoffs::default(),
             epochs_claimed: old.epochs_claimed,
-            claims: old.claims,
+            claims: old.claims.into_iter().map(Into::into).collect(),
             revision: old.revision,
             configured: old.configured,
             served: old.served,

@@ -26,7 +26,7 @@ pub enum WorkerStatus {
     ForeignStore,
     /// Its binary is not that of the workers which it would join.
     OtherBuild,
-    /// It is left out, because its disk is from a history of the cluster that the logs do not have.
+    /// Only release 0.1.0 logged this, of a worker whose disk was from another history of the cluster.
     ForeignDisk,
     /// Another worker has its name, so it is listed by its address too.
     DuplicateName,

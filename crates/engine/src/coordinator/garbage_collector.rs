@@ -8,11 +8,13 @@ use futures::{StreamExt, stream};
 use tidewater_host::{Host, Log, RECORD_BYTES_MAX, StoreError};
 use tidewater_model::Position;
 
+use super::CoordinatorError;
 use super::chunk_collector::ChunkCollector;
-use super::sweeper::Sweeper;
-use super::{CoordinatorError, provenance};
+use super::witness::Witness;
+use crate::anchor::{Depth, Motion};
 use crate::checkpoint::{FOLDER, Origin, identifying_keys};
-use crate::{Control, ControlRecord, ControlState, Milestone};
+use crate::quorum::put_to_vote;
+use crate::{Control, ControlRecord, ControlState};
 
 const DELETES_AT_ONCE: usize = 16;
 /// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
@@ -28,6 +30,7 @@ const HOLD_LEASE: Duration = Duration::from_secs(300);
 pub(super) struct GarbageCollector<'a> {
     host: &'a Host,
     control: &'a Control,
+    witness: &'a Witness,
     /// The revision of the log's retention at the last run, and when that was.
     counted: Option<(u64, Duration)>,
     /// The epochs that have stopped and have no successor, and since when.
@@ -35,7 +38,6 @@ pub(super) struct GarbageCollector<'a> {
     /// Each hold's last renewal, and when that was first seen.
     renewals: BTreeMap<Position, Duration>,
     chunks: ChunkCollector,
-    sweeper: Sweeper,
     updates_trimmed: Position,
     control_trimmed: Position,
     /// The epoch and the kept bases as of the last collection, and when that was.
@@ -43,15 +45,15 @@ pub(super) struct GarbageCollector<'a> {
 }
 
 impl<'a> GarbageCollector<'a> {
-    pub(super) fn new(host: &'a Host, control: &'a Control) -> Self {
+    pub(super) fn new(host: &'a Host, control: &'a Control, witness: &'a Witness) -> Self {
         Self {
             host,
             control,
+            witness,
             counted: None,
             down: BTreeMap::new(),
             renewals: BTreeMap::new(),
             chunks: ChunkCollector::default(),
-            sweeper: Sweeper::default(),
             updates_trimmed: 0,
             control_trimmed: 0,
             collected: None,
@@ -73,6 +75,10 @@ impl<'a> GarbageCollector<'a> {
         }
         // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
         let needed = self.control.read(|state| state.snapshot_position).saturating_sub(settings.control_records_kept);
+        // Nothing is deleted on the word of control records that could yet be lost unnoticed.
+        if put_to_vote(self.control, Motion::on_control(self.control.last_record(), Depth::Disk)).await.is_err() {
+            return Ok(());
+        }
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
         self.end_abandoned_holds(&state).await?;
         if !is_store_shared || state.checkpoints().next().is_none() {
@@ -80,9 +86,10 @@ impl<'a> GarbageCollector<'a> {
         }
         // If the logs have gone back, the store may have the only copy of what they lost. It may have been another store at
         // the last look.
-        let Ok(milestones) = Milestone::list(&*self.host.store).await else { return Ok(()) };
-        provenance::ensure_reached(self.control, &milestones).await?;
-        self.sweeper.begin(self.control, &state, milestones);
+        if let Err(error) = self.witness.compare_with_store(self.control).await {
+            tracing::warn!("nothing is trimmed or collected, since the anchors in the store cannot be listed: {error}");
+            return Ok(());
+        }
         if let Some(margin) = settings.trim_after {
             self.release_replicas(&state, has_stopped, margin).await?;
             self.trim_updates(&state, margin).await?;
@@ -184,63 +191,8 @@ async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
 mod tests {
     use std::sync::Arc;
 
-    use async_trait::async_trait;
-    use bytes::Bytes;
-    use tidewater_host::{MemoryCluster, Store};
-
     use super::*;
-    use crate::receipt::Receipt;
-    use crate::{Checkpoint, Epoch, Landmark, ReplicaState, Settings};
-
-    const DELETE_TIME: Duration = Duration::from_millis(50);
-
-    struct SlowToDelete(Host);
-
-    #[async_trait]
-    impl Store for SlowToDelete {
-        async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
-            self.0.store.put(key, object).await
-        }
-
-        async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
-            self.0.store.get(key).await
-        }
-
-        async fn contains(&self, key: &str) -> Result<bool, StoreError> {
-            self.0.store.contains(key).await
-        }
-
-        async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-            self.0.store.list(folder).await
-        }
-
-        async fn delete(&self, key: &str) -> Result<(), StoreError> {
-            self.0.runtime.sleep(DELETE_TIME).await;
-            self.0.store.delete(key).await
-        }
-    }
-
-    #[test]
-    fn a_pile_of_receipts_holds_up_no_collection_and_goes_faster_than_it_came() {
-        const PILE: u32 = 1000;
-        let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
-        let host = Host { store: Arc::new(SlowToDelete(cluster.host())), ..cluster.host() };
-        let receipt = |position: u32| Receipt { cluster: epoch.cluster, write: Landmark::new(position.into(), b"") };
-        cluster.block_on(async {
-            let control = Control::connect(&host).await.unwrap();
-            control.propose(&ControlRecord::Claim(Arc::new(epoch.clone()))).await.unwrap();
-            let saved = ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: PILE.into() };
-            control.propose(&saved).await.unwrap();
-            for position in 1..=PILE + 1 {
-                host.store.put(&receipt(position).key(), Bytes::new()).await.unwrap();
-            }
-            let mut collector = GarbageCollector::new(&host, &control);
-            collector.run(true, &[false]).await.unwrap();
-            assert_eq!(host.runtime.now(), Duration::ZERO);
-            host.runtime.sleep(DELETE_TIME * PILE / 10).await;
-            assert_eq!(Receipt::list(&*host.store).await, Ok(vec![receipt(PILE + 1)]));
-        });
-    }
+    use crate::{Checkpoint, Epoch, ReplicaState, Settings};
 
     fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
         ReplicaState { checkpoints: kept.to_vec(), ..ReplicaState::default() }.trim_point()

@@ -1,7 +1,7 @@
 //! A coordinator: it hears workers' heartbeats, and claims a new epoch when the present one cannot go on.
 //!
 //! Every coordinator hears every worker, so a standby is always ready. One is *active* only so that they do not work
-//! against each other; two that both think so can waste an epoch, and nothing worse. Supersteps go on without any.
+//! against each other; two that both think so can waste an epoch, and nothing worse. Each is a `Witness` too.
 
 mod backoff;
 mod chunk_collector;
@@ -11,21 +11,20 @@ mod event_times;
 mod failure_detector;
 mod garbage_collector;
 mod halts;
-mod lost_writes;
 mod membership;
 mod outages;
 mod provenance;
 mod quarantine;
 mod roster;
 mod service;
-mod sweeper;
-mod witnesses;
+mod witness;
 mod worker_pool;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::select_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -39,6 +38,7 @@ use self::garbage_collector::GarbageCollector;
 use self::membership::{Decision, Membership};
 use self::roster::Target;
 use self::service::CoordinatorState;
+use self::witness::Witness;
 use self::worker_pool::WorkerPool;
 use crate::appends::Appends;
 use crate::calls::ask;
@@ -46,8 +46,8 @@ use crate::control::Role;
 use crate::protocol::to_coordinator;
 use crate::tasks::race;
 use crate::{
-    Configuration, Control, ControlError, ControlRecord, ControlState, Epoch, Member, Milestone, REPLICAS_MAX,
-    Settings, SharedStore,
+    Configuration, Control, ControlError, ControlRecord, ControlState, Epoch, Member, REPLICAS_MAX, Settings,
+    SharedStore,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -95,17 +95,6 @@ pub enum CoordinatorError {
          until one that `tidewater trust` has chosen has saved a checkpoint"
     )]
     LoneReplicaDisputed,
-    #[error(
-        "the store has checkpoints of epoch {stored}, but the control log ends at epoch {logged}: \
-         it was wiped or rolled back"
-    )]
-    ControlLogChanged { logged: u64, stored: u64 },
-    #[error(
-        "{witness} knows of {milestone}, which the control log lacks: it was wiped or rolled back, or `log` names an old \
-         copy. Put the newer logs back, or restore a backup. To go back to a cold copy, put back its store too, and \
-         empty every worker's `dir`"
-    )]
-    LogsWentBack { witness: String, milestone: Milestone },
     #[error(
         "the control log is blank, but the store has checkpoints of cluster {0}. If that is this cluster, its log is \
          elsewhere, or it was wiped or rolled back: correct `log`, or restore a backup. If it is another cluster, \
@@ -180,7 +169,9 @@ impl Coordinator {
         assert!((1..=REPLICAS_MAX).contains(&config.replicas), "a cluster cannot have {} replicas", config.replicas);
         assert!(config.failure_timeout >= FAILURE_TIMEOUT_MIN, "the failure timeout is too short");
         let (host, appends) = Appends::observe(host);
-        let state = CoordinatorState::new(&host, appends, &config.machine, config.replicas, config.failure_timeout);
+        let witness = Witness::new(config.seed, config.address.clone());
+        let state =
+            CoordinatorState::new(&host, appends, witness, &config.machine, config.replicas, config.failure_timeout);
         let state = Arc::new(state.wanting(config.replicas * config.expected_workers));
         let CoordinatorConfig { settings, replicas, programs_as_written, .. } = config.clone();
         let configuration = Configuration { settings, replicas, programs_as_written };
@@ -219,11 +210,7 @@ impl Coordinator {
     async fn coordinate(&self) -> Result<Infallible, CoordinatorError> {
         let control = &Control::connect(&self.host).await?;
         self.check_window(control)?;
-        // On a blank log it must leave no trace before it has seen the store, and no worker can stand in for that.
-        let is_blank = control.read(|state| state.cluster.is_none() || state.is_being_restored());
-        if is_blank {
-            self.compare_with_store(control).await?;
-        }
+        provenance::check(&self.host, control).await?;
         self.note_promoted_programs(control);
         let store = &self.state.connect(control);
         let deciding =
@@ -232,26 +219,11 @@ impl Coordinator {
         let convener = &Mutex::default();
         let deciding =
             race(deciding, race(self.call_meetings(control, convener), self.follow_meetings(control, convener)));
-        let collecting = async {
-            if !is_blank {
-                self.compare_with_store(control).await?;
-            }
-            self.collect_garbage(control, store).await
-        };
-        let collecting = race(collecting, provenance::examine_workers(control, self.state.witnesses()));
-        let looking = lost_writes::keep_looking(control, self.state.witnesses(), || self.is_active(control));
-        let reporting =
-            race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
-        let assisting = race(self.stand_by(control), race(race(collecting, looking), reporting));
+        let reporting = race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
+        let witnessing = Box::pin(self.state.witness().run(control, store)).err_into();
+        let tending = race(Box::pin(self.collect_garbage(control, store)), reporting);
+        let assisting = race(self.stand_by(control), race(witnessing, tending));
         race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
-    }
-
-    async fn compare_with_store(&self, control: &Control) -> Result<(), CoordinatorError> {
-        let was_in_time = provenance::glance(control).await?;
-        self.state.witnesses().lock().note_store_asked();
-        let receipts = provenance::check(&self.host, control).await?;
-        self.state.witnesses().lock().note_store_compared();
-        if was_in_time { Ok(()) } else { lost_writes::check_passed_receipts(control, &receipts).await.map(drop) }
     }
 
     fn is_active(&self, control: &Control) -> bool {
@@ -273,6 +245,7 @@ impl Coordinator {
         let replicas = if is_wanted { self.config.replicas } else { self.state.replicas() };
         let target = Target { replicas, workers: self.config.expected_workers };
         let mut membership = Membership::new(replica, target, self.created);
+        let at_start = control.read(|state| (state.epoch_number(), state.declared));
         loop {
             runtime.sleep(TICK).await;
             if !is_wanted && control.read(|state| replica >= state.replicas.len()) {
@@ -295,11 +268,13 @@ impl Coordinator {
             match decision {
                 Decision::Wait => {}
                 // On a log that has gone back, a new epoch would give old superstep numbers new meanings.
-                Decision::Claim { .. } if !control.read(|state| self.state.witnesses().lock().agree(state)) => {}
+                Decision::Claim { .. } if !self.state.witness().trusts_control_log() => {}
                 Decision::Claim { .. } if control.read(|state| state.lost_writes.halt().is_some()) => {}
                 Decision::Claim { members, reason } => {
                     tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
                     let claim = control.read(|state| self.claim(state, newest + 1, replica, members, reason));
+                    let is_idle = control.read(|state| (state.epoch_number(), state.declared) == at_start);
+                    self.leap(control, &claim, is_idle).await?;
                     control.propose(&ControlRecord::Claim(Arc::new(claim))).await?;
                     // A claim that lost its number to another replica's is made again at once.
                     if control
@@ -317,6 +292,19 @@ impl Coordinator {
                     control.propose(&ControlRecord::Failed { epoch, failure }).await?;
                 }
             }
+        }
+    }
+
+    /// Has an epoch that is about to be claimed number its supersteps from the present, if no other replica is running.
+    /// Among replicas that ends the others' epochs, so the cluster must have been idle since this coordinator started.
+    async fn leap(&self, control: &Control, claim: &Epoch, is_idle: bool) -> Result<(), ControlError> {
+        let has_all_stopped = || control.read(|state| self.state.stopped(state)).into_iter().all(|stopped| stopped);
+        let is_due = claim.number > 1 && (claim.replicas == 1 || (is_idle && has_all_stopped()));
+        match self.state.present(claim.replica, &claim.members).filter(|_| is_due) {
+            Some(present) => {
+                control.propose(&ControlRecord::Leap { epoch: claim.number, present: present.as_micros() as u64 }).await
+            }
+            None => Ok(()),
         }
     }
 
@@ -382,7 +370,11 @@ impl Coordinator {
         loop {
             runtime.sleep(CONVENER_TICK).await;
             let is_due = |state: &_| convener.lock().is_meeting_due(state, &self.state.stopped(state), runtime.now());
-            if self.config.replicas > 1 && self.is_active(control) && control.read(is_due) {
+            if self.config.replicas > 1
+                && self.is_active(control)
+                && self.state.witness().is_sound()
+                && control.read(is_due)
+            {
                 // After a failure the next attempt waits its turn too, since the record may have been logged.
                 let position = control.host().updates.append(Record::Meeting.encode()).await.unwrap_or(0);
                 convener.lock().note_call(position, runtime.now());
@@ -464,11 +456,11 @@ impl Coordinator {
     }
 
     async fn collect_garbage(&self, control: &Control, store: &SharedStore) -> Result<Infallible, CoordinatorError> {
-        let mut collector = GarbageCollector::new(control.host(), control);
+        let mut collector = GarbageCollector::new(control.host(), control, self.state.witness());
         loop {
             self.host.runtime.sleep(COLLECTION_INTERVAL).await;
             let is_store_shared = store.check().await.is_ok();
-            if self.is_active(control) {
+            if self.is_active(control) && self.state.witness().is_sound() {
                 collector.run(is_store_shared, &control.read(|state| self.state.stopped(state))).await?;
             }
         }

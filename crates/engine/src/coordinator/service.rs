@@ -7,32 +7,31 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Service};
 
 use super::CoordinatorVitals;
-use super::witnesses::Witnesses;
+use super::witness::Witness;
 use super::worker_pool::WorkerPool;
+use crate::anchor::Objection;
 use crate::appends::{Appends, LogName, is_free_of};
 use crate::calls::serve;
 use crate::control::EpochAssignment;
-use crate::protocol::{Heartbeat, HeartbeatReply, Standing, Testimony, ToCoordinator};
+use crate::protocol::{Heartbeat, HeartbeatReply, Standing, ToCoordinator};
 use crate::shared_store::{Vote, Voters};
-use crate::{Control, ControlState, Landmark, Milestone, REPLICAS_MAX, SharedStore, WorkerStatus, WorkerStatuses};
+use crate::{Control, ControlState, Member, REPLICAS_MAX, SharedStore, WorkerStatus, WorkerStatuses};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
 /// A worker repeats that its store is foreign after each new look at it, which may wait for a vote.
 const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
-/// How long workers that are up may take to be heard by a coordinator that has just started.
-const LISTENING: Duration = Duration::from_secs(2);
 
 /// What a coordinator's own loops share with the network's threads.
 pub(super) struct CoordinatorState {
     host: Host,
     appends: Appends,
     machine: String,
-    created: Duration,
     heartbeat_hold: Duration,
     workers_wanted: usize,
     replicas_wanted: usize,
@@ -42,7 +41,7 @@ pub(super) struct CoordinatorState {
     pools: Vec<Mutex<WorkerPool>>,
     /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
-    witnesses: Mutex<Witnesses>,
+    witness: Witness,
     /// Set while it follows the control log.
     connected: Mutex<Option<(Control, Arc<SharedStore>)>>,
     /// The assignment of the newest epoch that a worker has been told of, with its number.
@@ -53,6 +52,7 @@ impl CoordinatorState {
     pub(super) fn new(
         host: &Host,
         appends: Appends,
+        witness: Witness,
         machine: &str,
         replicas: usize,
         failure_timeout: Duration,
@@ -62,14 +62,13 @@ impl CoordinatorState {
             host: host.clone(),
             appends,
             machine: machine.into(),
-            created: host.runtime.now(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
             workers_wanted: replicas,
             replicas_wanted: replicas,
             replicas: replicas.into(),
             pools: (0..REPLICAS_MAX).map(pool).collect(),
             foreign_stores: Mutex::default(),
-            witnesses: Mutex::default(),
+            witness,
             connected: Mutex::default(),
             assignment: Mutex::default(),
         }
@@ -107,8 +106,8 @@ impl CoordinatorState {
         &self.appends
     }
 
-    pub(super) fn witnesses(&self) -> &Mutex<Witnesses> {
-        &self.witnesses
+    pub(super) fn witness(&self) -> &Witness {
+        &self.witness
     }
 
     /// Lends a replica's pool, with the time. That is read once the lock is held, or another thread might have noted a
@@ -129,6 +128,15 @@ impl CoordinatorState {
             .any(|replica| self.with_pool(replica, |pool, now| pool.is_at_work(state.replica(replica), now)))
     }
 
+    /// The median of these workers' clocks, so that no one wrong clock decides.
+    pub(super) fn present(&self, replica: usize, members: &[Member]) -> Option<Duration> {
+        self.with_pool(replica, |pool, _| {
+            let heartbeats = members.iter().filter_map(|member| pool.detector().latest(&member.name));
+            let times = Vec::from_iter(heartbeats.map(|heartbeat| heartbeat.unix_time).sorted());
+            times.get(times.len().checked_sub(1)? / 2).copied()
+        })
+    }
+
     /// What to tell operators.
     pub(super) fn statuses(&self, state: &ControlState) -> Option<WorkerStatuses> {
         let mut all = WorkerStatuses::new();
@@ -139,9 +147,6 @@ impl CoordinatorState {
         foreign_stores.retain(|_, until| self.host.runtime.now() < *until);
         let foreign = foreign_stores.keys().filter(|name| !state.orders.retired.contains(*name));
         all.extend(foreign.map(|name| (name.clone(), WorkerStatus::ForeignStore)));
-        let witnesses = self.witnesses.lock();
-        let disproved = witnesses.disproved().filter(|name| !state.orders.retired.contains(*name));
-        all.extend(disproved.map(|name| (name.clone(), WorkerStatus::ForeignDisk)));
         Some(all)
     }
 
@@ -157,6 +162,7 @@ impl CoordinatorState {
         match &*self.connected.lock() {
             None => Err("it has not yet read the control log"),
             Some((_, store)) if store.is_foreign() => Err("its store is not the cluster's"),
+            Some(_) if self.witness.has_lost_control_log() => Err("the control log lacks what has been anchored"),
             Some(_) if self.appends.has_failed(LogName::Control) => Err("it cannot append to the control log"),
             Some(_) => Ok(()),
         }
@@ -181,25 +187,11 @@ impl CoordinatorState {
         self.connected.lock().as_ref().map(|(control, _)| control.clone())
     }
 
-    /// It first waits to hear from the workers, whose disks are a little ahead of the store.
-    async fn vouch(&self, greeting: Option<Landmark>) -> Option<Testimony> {
-        let control = self.control()?;
-        let has_listened = self.host.runtime.now() >= self.created + LISTENING || self.witnesses.lock().is_under_way();
-        let milestone = control.read(|state| self.witnesses.lock().agree(state).then(|| state.milestone()));
-        Testimony::give(&self.host, greeting, milestone.filter(|_| has_listened)?).await
-    }
-
-    /// Notes what a worker remembers. Returns whether its heartbeat counts.
-    fn examine(&self, worker: &str, milestones: &[Milestone]) -> bool {
-        let hear = |state: &ControlState| self.witnesses.lock().hear(worker, milestones, state);
-        self.control().map_or_else(|| hear(&ControlState::default()), |control| control.read(hear))
-    }
-
-    async fn hear(&self, heartbeat: Heartbeat, milestones: Vec<Milestone>) -> HeartbeatReply {
+    async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
         let Heartbeat { member, own_replica, replica: last, epoch: known, .. } = &heartbeat;
         self.foreign_stores.lock().remove(&member.name);
         let own = own_replica.unwrap_or(0);
-        if own < self.replicas() && self.examine(&member.name, &milestones) {
+        if own < self.replicas() {
             for replica in (if own < self.replicas_wanted { 0 } else { self.replicas_wanted })..self.replicas() {
                 self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
             }
@@ -210,13 +202,12 @@ impl CoordinatorState {
                 Some(joined) => Some(joined.replica).filter(is_newer),
                 None => [*last, own].into_iter().find(is_newer),
             };
-            // Writes go on while no epoch does, so a coordinator that reads a little behind may always lack the last.
-            // A worker goes on remembering that one, whatever it is told.
-            let is_sound = || !milestones.iter().any(|it| state.lacks(&Milestone { acknowledged: 0, ..*it }));
-            replica.filter(|_| is_sound()).map(|replica| (replica, self.assignment(state)))
+            replica.map(|replica| (replica, self.assignment(state)))
         };
         let newer = async {
-            let Some(control) = self.control() else { return std::future::pending().await };
+            // An epoch of a control log that has gone back must not run.
+            let control = self.control().filter(|_| self.witness.trusts_control_log());
+            let Some(control) = control else { return std::future::pending().await };
             control.until_claimed(newer).await
         };
         let assignment = self.host.runtime.within(self.heartbeat_hold, newer).await;
@@ -240,10 +231,13 @@ impl Service for CoordinatorState {
     async fn answer(&self, request: Bytes) -> Bytes {
         serve(request, |request| async move {
             match request {
-                ToCoordinator::Heartbeat { heartbeat, milestones, reply } => {
-                    reply.with(self.hear(*heartbeat, milestones).await)
-                }
-                ToCoordinator::Vouch { greeting, reply } => reply.with(self.vouch(greeting).await),
+                ToCoordinator::Heartbeat { heartbeat, reply } => reply.with(self.hear(*heartbeat).await),
+                ToCoordinator::Attest { motion, reply } => reply.with(match self.control() {
+                    Some(control) => self.witness.vote(&control, motion).await,
+                    None => Err(Objection::Silent),
+                }),
+                ToCoordinator::LookUp { position, reply } => reply.with(self.witness.look_up(position)),
+                ToCoordinator::Recall { reply } => reply.with(self.witness.recall()),
                 ToCoordinator::ForeignStore { name, reply } => {
                     self.foreign_stores.lock().insert(name, self.host.runtime.now() + FOREIGN_STORE_MEMORY);
                     reply.with(())

@@ -242,6 +242,7 @@ mod tests {
             let own_replica = Some(0);
             pool.hear(
                 Heartbeat {
+                    unix_time: Duration::ZERO,
                     member,
                     build: 0,
                     own_replica,

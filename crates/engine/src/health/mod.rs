@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tidewater_host::Host;
 
 use self::probe_results::{Known, ProbeResults, Reach, WorkerProbe};
+use crate::anchor::Objection;
 use crate::appends::{LogFault, LogName};
 use crate::calls::ask_all;
 use crate::protocol::to_worker;
@@ -59,6 +60,7 @@ pub enum Dependency {
     Workers,
     UpdateLog,
     ControlLog,
+    Witnesses,
 }
 
 impl Health {
@@ -106,6 +108,9 @@ impl fmt::Display for Health {
             Self::Disputed => write!(out, "replicas' results have differed, and are withheld until two agree again"),
             Self::Starting => write!(out, "this gateway has no superstep to answer from yet"),
             Self::Recovering { epoch, reason } => write!(out, "results wait for epoch {epoch}, because {reason}"),
+            Self::LogDown(Dependency::Witnesses) => {
+                write!(out, "writes and supersteps wait, because too few coordinators answer as witnesses")
+            }
             Self::LogDown(log) => write!(out, "{log} does not answer, or takes no writes"),
             Self::WorkerDown { name, why } => write!(out, "{name} {why}, and has not been replaced"),
             Self::Stale(behind) => write!(out, "an update has waited {} s for a superstep", behind.as_secs()),
@@ -121,6 +126,7 @@ impl fmt::Display for Dependency {
             Self::Workers => "the workers",
             Self::UpdateLog => "the update log",
             Self::ControlLog => "the control log",
+            Self::Witnesses => "the coordinators",
         })
     }
 }
@@ -200,11 +206,14 @@ impl Prober {
 
     fn known(&self, replica: usize) -> Known {
         let latest = self.reader.latest_of(replica);
+        let objection = self.reader.objection_of_witnesses();
+        let found_loss = if let Some(Objection::Halted(reason)) = &objection { Some(reason.clone()) } else { None };
         self.reader.control().read(|state| Known {
             completed_epoch: latest.as_ref().map(|latest| latest.layout.epoch.number),
             cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),
             claimed: state.replica(replica).epoch.clone(),
-            halted: state.halt_of(replica).map(|halt| halt.reason.clone()),
+            halted: state.halt_of(replica).map(|halt| halt.reason.clone()).or(found_loss),
+            lacks_witnesses: objection.is_some(),
             is_disputed: state.replica(replica).dispute.is_some(),
             control_position: state.position,
         })

@@ -27,6 +27,7 @@ pub(super) struct Known {
     pub claimed: Option<Arc<Epoch>>,
     pub halted: Option<String>,
     pub is_disputed: bool,
+    pub lacks_witnesses: bool,
     pub control_position: Position,
 }
 
@@ -119,6 +120,8 @@ impl ProbeResults {
             Health::LogDown(log)
         } else if let Some((name, why)) = worker_probe.and_then(|probe| probe.first_down.clone()) {
             Health::WorkerDown { name, why }
+        } else if known.lacks_witnesses {
+            Health::LogDown(Dependency::Witnesses)
         } else if behind > LAG_MAX {
             Health::Stale(behind)
         } else if epochs >= UNSTABLE_EPOCHS {
@@ -172,6 +175,7 @@ mod tests {
             claimed: Some(epoch(1)),
             halted: None,
             is_disputed: false,
+            lacks_witnesses: false,
             control_position: 20,
         }
     }

@@ -7,17 +7,16 @@ use std::time::Duration;
 use tidewater_host::{Host, LogError};
 use tidewater_model::{Change, Position, Record, Update};
 
-use super::doubt::Doubt;
 use super::full_run::{FullRun, is_large_backlog};
+use super::log_end::LogEnd;
 use super::preview::first_imported;
 use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
 use super::shared_cutoffs::SharedCutoffs;
-use super::taken_records::TakenRecords;
 use super::{Preview, Purpose, Sequencer, Wave};
+use crate::anchor::LogRange;
 use crate::epoch::Homes;
 use crate::error::EpochError;
 use crate::peers::SendBuffers;
-use crate::receipt::Receipt;
 use crate::shard::{RoutedUpdate, read_chunk};
 use crate::tasks::RETRY_PAUSE;
 use crate::{ControlState, Epoch, Flaw, Landmark, SourceFigures, StreamTime, Stretch};
@@ -39,11 +38,13 @@ pub(super) struct LogApplier {
     inherited_landmark: Option<Landmark>,
     /// The last records that are known to be in the log, and that the next superstep must reach.
     awaited: Stretch,
-    doubt: Option<Doubt>,
+    /// Set while the superstep must go on to the log's end.
+    log_end: Option<LogEnd>,
     read_ahead: ReadAhead,
     wave_bytes_max: u64,
     sequencer: Sequencer,
-    taken: TakenRecords,
+    /// The records that have been sent since the last declaration.
+    taken: LogRange,
     phase: Phase,
     /// The records that the present superstep has taken and not sent yet.
     backlog: VecDeque<Logged>,
@@ -89,8 +90,8 @@ pub(super) struct Applied {
     pub is_meeting: bool,
     /// Whether it passes over a cutoff that another replica may show.
     pub is_leap: bool,
-    /// Whether its number has to allow for a [`Doubt`].
-    pub is_in_doubt: bool,
+    /// The records that it has taken, without those that an earlier epoch declared.
+    pub taken: LogRange,
 }
 
 impl LogApplier {
@@ -114,11 +115,11 @@ impl LogApplier {
             inherited,
             inherited_landmark: control.declared.landmark,
             awaited: inherited,
-            doubt: None,
+            log_end: None,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
             sequencer,
-            taken: TakenRecords::default(),
+            taken: LogRange::empty(control.declared.cutoff),
             phase: Phase::Idle,
             backlog: VecDeque::new(),
             full_run: None,
@@ -154,24 +155,14 @@ impl LogApplier {
         Ok(())
     }
 
-    /// Has the next superstep allow for others that the control log may have lost.
-    pub(super) fn allow_for(&mut self, doubt: Doubt) {
-        self.doubt = Some(doubt);
+    /// Has the next superstep take every record that the log has by then.
+    pub(super) fn take_whole_log(&mut self, log_end: LogEnd) {
+        self.log_end = Some(log_end);
     }
 
     /// Fails if no record can follow those that have been taken.
     pub(super) fn check(&self) -> Result<(), EpochError> {
         self.read_ahead.check()
-    }
-
-    /// Fails if a record that has been taken is not the one that a gateway has noted in its place.
-    pub(super) fn compare_with_notes(&mut self, control: &ControlState) -> Result<(), EpochError> {
-        self.taken.compare(control)
-    }
-
-    /// Has the writes with these receipts count as noted.
-    pub(super) fn expect(&mut self, receipts: &[Receipt]) {
-        self.taken.expect(receipts);
     }
 
     /// Waits until there is a record to take.
@@ -291,7 +282,9 @@ impl LogApplier {
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
         };
         while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
-            self.taken.note(&logged);
+            if logged.position > self.taken.until {
+                self.taken = self.taken.and(Landmark { position: logged.position, checksum: logged.checksum });
+            }
             self.sequencer.enter(&mut logged);
             if logged.position == self.inherited.until && self.sequencer.log_checksum() != self.inherited.checksum {
                 let how = format!("the records up to position {} differ", logged.position);
@@ -352,8 +345,8 @@ impl LogApplier {
             self.fill_backlog();
             return Ok(true);
         }
-        if let Some(doubt) = &mut self.doubt
-            && doubt.await_record(&self.read_ahead, self.sequencer.position()).await
+        if let Some(log_end) = &mut self.log_end
+            && log_end.await_record(&self.read_ahead, self.sequencer.position()).await
         {
             self.fill_backlog();
             return Ok(true);
@@ -378,6 +371,7 @@ impl LogApplier {
     }
 
     fn applied(&mut self) -> Applied {
+        self.log_end = None;
         let (sequencer, full_run) = (&self.sequencer, self.full_run.as_ref());
         Applied {
             cutoff: sequencer.position(),
@@ -390,7 +384,7 @@ impl LogApplier {
             is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),
             is_meeting: self.meeting == Some(sequencer.position()),
             is_leap: false,
-            is_in_doubt: self.doubt.take().is_some(),
+            taken: std::mem::replace(&mut self.taken, LogRange::empty(sequencer.position())),
         }
     }
 

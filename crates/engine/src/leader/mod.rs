@@ -7,10 +7,11 @@ mod applier;
 mod cadence;
 mod catch_up;
 mod company;
-mod doubt;
+mod declaring;
 mod full_run;
 mod import_wait;
 mod leap_guard;
+mod log_end;
 mod pacing;
 mod plan;
 mod preview;
@@ -19,12 +20,10 @@ mod requests;
 mod scheduler;
 mod sequencer;
 mod shared_cutoffs;
-mod taken_records;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join;
 use futures::{FutureExt, TryFutureExt};
 use tidewater_host::Host;
 use tidewater_model::Position;
@@ -33,7 +32,8 @@ use tidewater_model::hash::mix_all;
 pub(crate) use self::applier::address;
 use self::applier::{Applied, LogApplier};
 use self::cadence::Cadence;
-use self::doubt::Doubt;
+use self::declaring::Declaring;
+use self::log_end::LogEnd;
 pub use self::pacing::Placing;
 pub(crate) use self::plan::{Purpose, SuperstepPlan, Wave};
 use self::preview::Preview;
@@ -45,14 +45,11 @@ pub use self::sequencer::Sequencer;
 use self::shared_cutoffs::SharedCutoffs;
 use crate::error::EpochError;
 use crate::peers::{Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::receipt::Receipt;
 use crate::tasks::{Task, race};
-use crate::{Arrival, Control, ControlRecord, ControlState, Epoch, Milestone, Stamp, Summary};
+use crate::{Arrival, Control, ControlRecord, ControlState, Epoch, Stamp, Summary};
 
 /// How often an idle leader looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
-/// The longest that an epoch's first superstep waits for the store. Coordinators look at the receipts too, but later.
-const RECEIPTS_LIMIT: Duration = Duration::from_millis(500);
 
 /// The leader of one epoch.
 ///
@@ -94,8 +91,8 @@ pub struct Leader {
     cadence: Cadence,
     /// Set if there are other replicas.
     cutoffs: Option<SharedCutoffs>,
-    /// The tasks that are logging the last declaration, checkpoint, meeting and hold for a leap.
-    declaring: Option<Task>,
+    declaring: Option<Declaring>,
+    /// The tasks that are logging the last checkpoint, meeting and hold for a leap.
     committing: Option<Task>,
     meeting: Option<Task>,
     holding: Option<Task>,
@@ -113,14 +110,20 @@ impl Leader {
     ) -> Self {
         let (host, epoch) = (peers.host(), peers.epoch());
         requests.open_for(Some(epoch.number));
-        let control = Control::resume(host, state.clone());
+        let mut applier = LogApplier::start(host, epoch, &state, sequencer, peers.memory().buffer_bytes_max());
+        let scheduler = Scheduler::new(epoch, &state, edges, host.runtime.now());
+        let follows_leap = state.follows_leap(epoch.number);
+        let control = Control::resume(host, state);
+        if follows_leap {
+            applier.take_whole_log(LogEnd::new(&control));
+        }
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             requests: Arc::clone(requests),
-            applier: LogApplier::start(host, epoch, &state, sequencer, peers.memory().buffer_bytes_max()),
+            applier,
             preview: None,
-            scheduler: Scheduler::new(epoch, &state, edges, host.runtime.now()),
+            scheduler,
             cadence: Cadence::new(peers.size()),
             cutoffs: SharedCutoffs::new(epoch, &control),
             control,
@@ -129,15 +132,6 @@ impl Leader {
             meeting: None,
             holding: None,
             waited: Duration::ZERO,
-        }
-    }
-
-    /// Takes note of what this worker remembers, before the first superstep.
-    pub(crate) fn recall(&mut self, milestones: &[Milestone]) {
-        let own = milestones.iter().filter(|milestone| milestone.cluster == self.epoch.cluster);
-        let remembered = own.map(|milestone| milestone.superstep).max().unwrap_or(0);
-        if self.control.read(|state| state.numbering.leaves_doubt(remembered, state.highest_completed())) {
-            self.applier.allow_for(Doubt::new(&self.host, self.control.clone()));
         }
     }
 
@@ -174,18 +168,21 @@ impl Leader {
             false => (state.replica(self.epoch.replica).declared == self.scheduler.declared()).then_some(Ok(())),
         };
         let began = self.now();
-        let outcome = self.control.until(verdict).await?;
+        let failing = self.declaring().failure().map(Err);
+        let outcome = race(self.control.until(verdict).err_into(), failing).await?;
         self.waited += self.now() - began;
         outcome
     }
 
-    /// Logs that every worker has staged the confirmed superstep, and reads that back with no later claim before it.
+    /// Logs that every worker has staged the confirmed superstep, once that is anchored, and reads the record back with no
+    /// later claim before it.
     pub async fn complete(&mut self) -> Result<(), EpochError> {
         let began = self.now();
         let record =
             ControlRecord::Complete { epoch: self.epoch.number, superstep: self.scheduler.declared().superstep };
         let superseded = self.control.until(|state| state.has_superseded(&self.epoch).then_some(()));
-        race(self.control.propose(&record), superseded).await?;
+        let completing = self.declaring().anchored().and_then(|()| self.control.propose(&record).err_into());
+        race(superseded.err_into(), completing).await?;
         self.waited += self.now() - began;
         self.confirm().await
     }
@@ -261,7 +258,6 @@ impl Leader {
     async fn applied_wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         self.requests.withdraw_sources();
         let mut wave = self.applier.wave(updates)?;
-        self.control.read(|state| self.applier.compare_with_notes(state))?;
         self.requests.show_sources(self.position(), self.applier.sequencer().sources());
         wave.plan = self.applier.finish(self.cutoffs.as_mut()).await?.map(|applied| self.declare(applied));
         Ok(wave)
@@ -270,18 +266,10 @@ impl Leader {
     /// Waits for a reason to run a superstep: a record, a reader's request, or something that the scheduler has due.
     async fn await_work(&mut self) -> Result<(), EpochError> {
         if self.scheduler.is_first() {
-            // Writes may have been noted while this epoch was loading its checkpoint.
-            let reading = try_join(self.applier.await_first_calls(), self.control.catch_up().err_into());
-            // One that no leader was there to read, and whose gateway stopped before noting it, has only its receipt.
-            let listing = self.host.runtime.within(RECEIPTS_LIMIT, Receipt::list_with_milestones(&*self.host.store));
-            let (_, stored) = try_join(reading, listing.map(Ok)).await?;
-            let stored = stored.and_then(Result::ok).unwrap_or_default();
-            self.applier.expect(&self.control.read(|state| stored.vouched_by(state)));
-            return Ok(());
+            return self.applier.await_first_calls().await;
         }
         self.applier.check()?;
         while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {
-            self.control.read(|state| self.applier.compare_with_notes(state))?;
             let is_due = |superstep| self.control.read(|state| self.scheduler.is_due_to_pass(superstep, state));
             let request = race(self.requests.wait(), self.requests.await_passing(is_due));
             let news = race(self.applier.await_record().map_ok(|()| true), request.map(|()| Ok(false)));
@@ -311,16 +299,20 @@ impl Leader {
         self.cadence.note_superstep(self.now());
     }
 
-    /// Fixes the cutoff. The declaration is logged while the workers compute.
+    /// Fixes the cutoff. The declaration is logged and anchored while the workers compute.
     fn declare(&mut self, applied: Applied) -> SuperstepPlan {
-        let now = self.now();
+        let (now, taken) = (self.now(), applied.taken);
         let plan = self.control.read(|state| self.scheduler.plan(applied, state, now));
         if let Some(record) = self.control.read(|state| state.due_leap_hold(plan.cutoff, plan.stream_time.kept_leap)) {
             self.holding = Some(self.propose_in_background(record));
         }
         let record = ControlRecord::Declare { epoch: self.epoch.number, declaration: self.scheduler.declared() };
-        self.declaring = Some(self.propose_in_background(record));
+        self.declaring = Some(Declaring::start(&self.control, record, taken));
         plan
+    }
+
+    fn declaring(&self) -> &Declaring {
+        self.declaring.as_ref().expect("a superstep's last wave declares it")
     }
 
     fn propose_in_background(&self, record: ControlRecord) -> Task {

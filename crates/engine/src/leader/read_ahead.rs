@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use tidewater_host::{Entry, Host, LogError, LogReader};
+use tidewater_host::{Entry, Host, Log, LogError, LogReader};
 use tidewater_model::hash::checksum;
 use tidewater_model::{Attributed, BulkChunk, Dating, Omission, Position, Record, Update};
 
@@ -56,8 +56,9 @@ impl ReadAhead {
         let reader = host.updates.read_after(sequencer.position() - u64::from(last_checksum.is_some()));
         let is_earlier = |it: &Landmark| it.position > control.restored_cutoff() && it.position < sequencer.position();
         let checking = check_landmark(host.clone(), control.declared.landmark.filter(is_earlier));
+        let log = Arc::clone(&host.updates);
         let reader = Task::spawn(&*host.runtime, async move {
-            let Err(failure) = checking.and_then(|()| fill(&shared, reader, &decoder, resume, bytes_max)).await;
+            let Err(failure) = checking.and_then(|()| fill(&shared, &*log, reader, &decoder, resume, bytes_max)).await;
             shared.update(|queue| queue.failure = Some(failure));
         });
         Self { queue, _reader: reader }
@@ -169,6 +170,7 @@ async fn next(reader: &mut dyn LogReader, seen: Stretch) -> Result<Entry, EpochE
 /// Starts by reading the last applied record again: if the log has been replaced, that is where it shows.
 async fn fill(
     queue: &Watched<Queue>,
+    log: &dyn Log,
     mut reader: Box<dyn LogReader>,
     decoder: &Decoder,
     (mut position, last_checksum): (Position, Option<u64>),
@@ -177,10 +179,16 @@ async fn fill(
     let last = last_checksum.map(|checksum| Landmark { position, checksum });
     // From the last record with updates, since any log could have the others.
     let mut seen = last.map_or(Stretch::empty(position, 0), Stretch::of);
-    if let Some(last) = last
-        && checksum(0, &next(&mut *reader, seen).await?.payload) != last.checksum
-    {
-        return Err(not_checkpointed(last));
+    if let Some(last) = last {
+        match next(&mut *reader, seen).await {
+            Ok(entry) if checksum(0, &entry.payload) != last.checksum => return Err(not_checkpointed(last)),
+            Ok(_) => {}
+            // The checkpoint holds this record, so damage to it loses nothing. The witnesses tell whether the log is another.
+            Err(EpochError::LogChanged(..)) if log.end().await.is_ok_and(|end| end >= position) => {
+                reader = log.read_after(position);
+            }
+            Err(error) => return Err(error),
+        }
     }
     queue.update(|queue| queue.reached = Some(position));
     loop {

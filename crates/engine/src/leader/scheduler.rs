@@ -21,6 +21,8 @@ pub(super) struct Scheduler {
     epoch: u64,
     replica: usize,
     numbering: Numbering,
+    /// The number that a lone replica counts on from, if it is higher than the last.
+    leap: Superstep,
     /// The last superstep that this epoch or an earlier one declared.
     declared: Declaration,
     /// The last superstep that this epoch completed.
@@ -44,6 +46,7 @@ impl Scheduler {
             epoch: epoch.number,
             replica: epoch.replica,
             numbering: control.numbering,
+            leap: control.leap_of(epoch.number).filter(|_| control.numbering == Numbering::Counted).unwrap_or(0),
             declared: control.declared,
             previous: None,
             inherited_edges,
@@ -124,13 +127,12 @@ impl Scheduler {
             is_large,
             is_meeting,
             is_leap,
-            is_in_doubt,
+            taken: _,
         } = applied;
         let has_news = is_full_run || cutoff > self.declared.cutoff;
         // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
         let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
-        let lost = if is_in_doubt { self.numbering.leap(self.declared, cutoff) } else { 0 };
-        let floors = [lost.max(control.declared.superstep), control.declared.superstep, 0];
+        let floors = [self.leap.max(control.declared.superstep), control.declared.superstep, 0];
         let superstep = floors.into_iter().find_map(above).expect("a used-up cutoff is moved on");
         self.declared = Declaration { superstep, cutoff, log_checksum, landmark };
         if has_news {

@@ -16,10 +16,8 @@ mod pin;
 mod replica;
 mod selector;
 mod serving;
-mod store_witness;
 mod view;
-mod vouched_log;
-mod write_notes;
+mod witnessed_log;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -39,18 +37,20 @@ pub use self::feed::Feed;
 pub use self::pin::{Pages, Pin};
 use self::selector::ReplicaSelector;
 use self::view::ReplicaView;
-pub use self::vouched_log::Unvouched;
-use self::vouched_log::VouchedLog;
+pub use self::witnessed_log::Unvouched;
+use self::witnessed_log::WitnessedLog;
+use crate::anchor::{Depth, Motion, Objection};
 use crate::appends::Appends;
 use crate::calls::Request;
 use crate::leader::PinMoment;
 use crate::protocol::to_worker;
 use crate::publish::Stamped;
+use crate::quorum::await_majority;
 use crate::semaphore::Semaphore;
 use crate::tasks::Task;
 use crate::{
-    Control, ControlError, Digests, Intent, Layout, REPLICAS_MAX, SharedStore, SkippedMarks, SourceBudgets, SourcePage,
-    SourceReport, Stamp, Summary, SwitchOff, Verdict, VertexResult,
+    Control, ControlError, Digests, Intent, Landmark, Layout, REPLICAS_MAX, SharedStore, SkippedMarks, SourceBudgets,
+    SourcePage, SourceReport, Stamp, Summary, SwitchOff, Verdict, VertexResult,
 };
 
 const READ_LIMIT: Duration = Duration::from_secs(1);
@@ -153,7 +153,7 @@ struct ReaderState {
     selector: Arc<ReplicaSelector>,
     clock: Arc<ClusterClock>,
     pin_requests: [Semaphore; REPLICAS_MAX],
-    updates: Arc<VouchedLog>,
+    updates: Arc<WitnessedLog>,
     _vouching: Task,
     common_floor: Arc<CommonFloor>,
     /// They keep `selector`, `clock` and `common_floor` up to date.
@@ -179,7 +179,7 @@ impl Reader {
         ];
         let store = SharedStore::following(&host, &control);
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
-        let updates = Arc::new(VouchedLog::new(&control));
+        let updates = Arc::new(WitnessedLog::new(&control));
         let asking = Arc::clone(&updates);
         // The control log remembers a failure, and the gateway ends on it.
         let _vouching = Task::spawn(&*host.runtime, async move { drop(asking.run().await) });
@@ -202,7 +202,7 @@ impl Reader {
         &self.0.control
     }
 
-    /// The update log, for writes. What it acknowledges is in the log that the leaders read, beyond all that was served.
+    /// The update log, for writes. What it acknowledges has been anchored by a majority of the witnesses.
     pub fn updates(&self) -> &dyn Log {
         &*self.0.updates
     }
@@ -210,6 +210,22 @@ impl Reader {
     /// Whether another node has shown that this one's logs are not the cluster's.
     pub(crate) fn has_foreign_logs(&self) -> bool {
         self.0.updates.is_foreign()
+    }
+
+    /// Whether the update log has this very record, at a position that some superstep has reached.
+    pub async fn has_record(&self, record: Landmark) -> Result<bool, LogError> {
+        self.0.updates.contains(record).await
+    }
+
+    /// Waits until a majority of the witnesses has anchored all that this reader has read of the control log, as it has
+    /// any order that was given through it. Returns false if they have another log.
+    pub async fn await_anchored_orders(&self) -> bool {
+        await_majority(&self.0.control, Motion::on_control(self.0.control.last_record(), Depth::Disk)).await.is_ok()
+    }
+
+    /// Why the witnesses would not anchor a write just now, if they would not.
+    pub(crate) fn objection_of_witnesses(&self) -> Option<Objection> {
+        self.0.updates.objection()
     }
 
     /// The store, for imports. What is put there is in the store that the workers read.

@@ -23,7 +23,7 @@ pub(crate) use self::marks::{MARKS, adoption_key, mark_key};
 use self::vote::decide;
 pub(crate) use self::vote::{Finding, Search, Vote};
 use self::voters::VoterSource;
-pub(crate) use self::voters::{Voters, sample};
+pub(crate) use self::voters::Voters;
 use crate::calls::{ask, ask_all};
 use crate::protocol::{to_coordinator, to_worker};
 use crate::{Control, Member};

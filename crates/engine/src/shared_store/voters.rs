@@ -52,7 +52,7 @@ impl Voters {
 }
 
 /// Where there are few machines, several workers of each are asked, so that one with a wrong setting does not speak for it.
-pub(crate) fn sample(members: &[Member]) -> Vec<Member> {
+fn sample(members: &[Member]) -> Vec<Member> {
     let machines = Vec::from_iter(members.chunk_by(|one, next| one.machine == next.machine));
     let from_each = (WORKERS_ASKED / machines.len()).max(1);
     let asked = machines.iter().step_by(machines.len().div_ceil(WORKERS_ASKED));

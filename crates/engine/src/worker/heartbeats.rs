@@ -8,7 +8,6 @@ use tidewater_host::{Address, Host};
 
 use super::WorkerState;
 use super::checks::SelfChecks;
-use super::milestones::Milestones;
 use super::status::EpochStatus;
 use crate::SharedStore;
 use crate::calls::ask;
@@ -26,7 +25,6 @@ pub(super) struct Heartbeats {
     is_spare: bool,
     status: Arc<EpochStatus>,
     checks: Arc<SelfChecks>,
-    milestones: Arc<Milestones>,
 }
 
 impl Heartbeats {
@@ -39,7 +37,6 @@ impl Heartbeats {
             is_spare: worker.config.is_spare,
             status: Arc::clone(&worker.status),
             checks: Arc::clone(checks),
-            milestones: Arc::clone(&worker.milestones),
         }
     }
 
@@ -56,7 +53,7 @@ impl Heartbeats {
                 .await;
             }
             let heartbeat = Box::new(self.status.heartbeat(self.build, self.is_spare, self.checks.results()));
-            let request = to_coordinator::Heartbeat { heartbeat, milestones: self.milestones.remembered() };
+            let request = to_coordinator::Heartbeat { heartbeat };
             let reply = ask(&self.host, &coordinator, &request, LIMIT).await;
             if reply.is_some() {
                 self.status.note_answer();

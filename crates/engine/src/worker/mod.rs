@@ -3,7 +3,6 @@
 mod checks;
 mod heartbeats;
 mod log_watch;
-mod milestones;
 mod own_logs;
 mod recovery;
 mod report;
@@ -26,7 +25,6 @@ use tidewater_placement::Policy;
 
 use self::checks::SelfChecks;
 use self::heartbeats::Heartbeats;
-use self::milestones::Milestones;
 use self::service::WorkerService;
 use self::status::EpochStatus;
 use self::superstep::Driver;
@@ -141,9 +139,6 @@ struct WorkerState {
     versions: Arc<ResultVersions>,
     pins: Arc<Pins>,
     last_plan: LastPlan,
-    milestones: Arc<Milestones>,
-    /// The same store, with no other node asked to confirm what is put there.
-    unchecked_store: Arc<dyn Store>,
 }
 
 impl Worker {
@@ -157,8 +152,6 @@ impl Worker {
             leader_requests: Arc::default(),
             versions: Arc::default(),
             last_plan: LastPlan::default(),
-            milestones: Arc::default(),
-            unchecked_store: Arc::clone(&host.store),
             pins: Arc::new(Pins::new(&host.runtime, config.memory_limit)),
             host: Host { store: store.clone(), ..host },
             store,
@@ -192,7 +185,7 @@ impl Worker {
     /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.
     pub async fn run(self) -> Infallible {
         let WorkerState { host, store, status, leader_requests, .. } = &*self.state;
-        join(host.runtime.within(STORE_CHECK_LIMIT, store.check()), self.state.milestones.recall(host)).await;
+        host.runtime.within(STORE_CHECK_LIMIT, store.check()).await;
         let _tasks = self.spawn_tasks();
         let mut assigned = status.await_epoch_after(0).await;
         loop {
@@ -217,10 +210,6 @@ impl Worker {
         let mut tasks: Vec<Task> = state.config.coordinators.iter().map(heartbeats).collect();
         tasks.push(Task::spawn(runtime, Arc::clone(&state.pins).expire_leases()));
         tasks.push(Task::spawn(runtime, checks.run()));
-        let state = Arc::clone(state);
-        tasks.push(Task::spawn(runtime, async move {
-            match state.milestones.keep_saving(&state.host, &state.unchecked_store).await {}
-        }));
         tasks
     }
 

@@ -12,7 +12,7 @@ use super::WorkerState;
 use super::checks::call_back;
 use crate::appends::is_free_of;
 use crate::calls::serve;
-use crate::protocol::{Pulse, Testimony, ToWorker};
+use crate::protocol::{Pulse, ToWorker};
 use crate::publish::{News, Proof};
 use crate::semaphore::{Semaphore, SemaphorePermit};
 
@@ -64,12 +64,6 @@ impl WorkerService {
                 at_work: status.is_at_work(),
             }),
             ToWorker::Search { search, reply } => reply.with(search.run(&*host.store).await),
-            ToWorker::Vouch { greeting, reply } => reply.with(match self.worker.milestones.led() {
-                led @ Some(_) => Testimony::give(host, greeting, led).await,
-                None => None,
-            }),
-            ToWorker::Keep { incarnation, milestone, reply } => reply
-                .with(incarnation == config.member.incarnation && self.worker.milestones.keep(host, milestone).await),
             ToWorker::IsFreeOf { fault, reply } => reply.with(is_free_of(host, fault).await),
             ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
             ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),

@@ -166,6 +166,7 @@ impl EpochStatus {
 
     pub(super) fn heartbeat(&self, build: u64, is_spare: bool, checks: CheckResults) -> Heartbeat {
         self.state.with(|state| Heartbeat {
+            unix_time: self.runtime.unix_time(),
             member: self.member.clone(),
             build,
             own_replica: if is_spare { None } else { Some(self.replica) },

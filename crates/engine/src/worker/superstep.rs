@@ -23,7 +23,7 @@ use crate::peers::{Aggregate, Inbox, Outbox, Peers};
 use crate::publish::Publisher;
 use crate::shard::{Checksums, CompactionVotes, Shard};
 use crate::tasks::race;
-use crate::{ControlState, EpochError, Milestone, Summary};
+use crate::{ControlState, EpochError, Summary};
 
 /// How many workers have taken so long over a superstep that no migration step should follow it.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -62,10 +62,7 @@ impl<'a> Driver<'a> {
         worker.status.note_pace(Pace::begin);
         let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
         let reporter = Reporter::start(&peers);
-        let Recovered { shard, mut leader, fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
-        if let Some(leader) = &mut leader {
-            leader.recall(&worker.milestones.remembered());
-        }
+        let Recovered { shard, leader, fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
         let mut driver = Self {
             waves: Waves::new(fallback),
             programs: Programs::default(),
@@ -213,24 +210,20 @@ impl<'a> Driver<'a> {
         inbox: Inbox,
         is_full_run: bool,
     ) -> Result<(), EpochError> {
-        let milestone = Milestone::new(self.peers.epoch(), plan.superstep);
         let staged = self.publisher.stage(summary, &inbox)?;
         let replaced = if is_full_run && !plan.pins.is_empty() { self.publisher.check_replaced(&staged) } else { None };
         self.worker.pins.update(&plan.pins, &staged, self.shard.partition(), replaced);
         if let Some(leader) = &mut self.leader {
             leader.confirm().await?;
-            self.worker.milestones.lead(&self.worker.host, milestone).await;
         }
         let digest = self.publisher.await_staged(&mut self.peers, &staged).await?;
         if let Some(leader) = &mut self.leader {
             // Once it is logged as complete, any gateway may show it.
-            self.worker.milestones.await_witnessed(&self.worker.host, self.peers.epoch(), milestone).await;
             leader.complete().await?;
         }
         self.publisher.complete(&mut self.peers, staged).await?;
-        match &mut self.leader {
-            Some(leader) => leader.conclude(summary, &inbox, digest),
-            None => self.worker.milestones.follow(milestone),
+        if let Some(leader) = &mut self.leader {
+            leader.conclude(summary, &inbox, digest);
         }
         Ok(())
     }

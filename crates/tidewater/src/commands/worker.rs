@@ -87,8 +87,6 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         policy: None,
     };
     let host = node::host(settings, Some(&dir))?;
-    // A worker whose disk is full already is of use all the same.
-    drop(make_spare_note(&dir));
     crate::allocator::return_large_blocks_at_once();
     if let Some(limit) = config.memory_limit {
         crate::allocator::purge_near_limit(host.runtime.clone(), limit)?;
@@ -147,11 +145,4 @@ fn own_build() -> std::io::Result<u64> {
 /// No two workers share both a machine and a folder, and a restart changes neither.
 fn default_name(machine: &str, dir: &Path) -> String {
     format!("{machine}-{:08x}", checksum(0, dir.as_os_str().as_encoded_bytes()) >> 32)
-}
-
-/// It is not put through the cache, which leaves the last of its disk to others, or else waits for a sync.
-fn make_spare_note(dir: &Path) -> std::io::Result<()> {
-    let path = dir.join(tidewater_engine::SPARE_NOTE);
-    std::fs::create_dir_all(path.parent().unwrap_or(dir))?;
-    std::fs::write(path, [])
 }

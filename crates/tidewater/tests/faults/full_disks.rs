@@ -103,8 +103,6 @@ fn the_cache_and_then_the_store_leave_the_last_of_a_shared_disk_to_others() {
             (0..).take_while(|number| put(number).is_ok()).count()
         };
         assert_eq!([&*cache, &*store, &*cache].map(mebibytes_taken), [180, 10, 0]);
-        // Writes depend on this while the store takes no receipts.
-        runtime.block_on(cache.put_synced("milestone", Vec::new().into())).unwrap();
     });
 }
 

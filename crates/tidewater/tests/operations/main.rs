@@ -9,6 +9,7 @@ mod secured_up;
 mod security;
 mod slow_kafka;
 mod up;
+mod witnesses;
 
 use std::process::Command;
 

@@ -1,17 +1,17 @@
 //! Each role on its own, from one settings file.
 
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_client::{Client, Wanted};
-use tidewater_engine::{ControlRecord, ControlState, SPARE_NOTE};
+use tidewater_engine::{ControlRecord, ControlState};
 use tidewater_harness::{Node, PATIENCE, Ports, Process, await_page, wait_for};
 use tidewater_host::Log;
 use tidewater_model::Record;
-use tidewater_storage::{FolderLog, open_cache};
+use tidewater_storage::FolderLog;
 use tokio::runtime::Handle;
 
 use crate::{assert_refused, extend_and_check, tidewater};
@@ -251,16 +251,6 @@ async fn a_replica_that_is_to_be_dropped_still_recovers_while_those_that_stay_ar
         extend_and_check(&client, 1).await;
         await_replicas(kept).await;
     }
-}
-
-/// A disk that is wholly full may take no new file, so a note must then be the very file that was made at the start.
-#[tokio::test]
-async fn a_worker_starts_with_a_spare_file_that_can_become_the_note_of_a_write() {
-    let site = Site::new("");
-    let (_worker, dir) = (site.start(&["worker"]), site.folder.path().join("worker"));
-    let spare = wait_for("the spare file", || dir.join(SPARE_NOTE).metadata().ok());
-    open_cache(&dir, &Handle::current()).unwrap().rename_synced(SPARE_NOTE, "note").await.unwrap();
-    assert_eq!(dir.join("note").metadata().unwrap().ino(), spare.ino());
 }
 
 #[tokio::test]

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tidewater_engine::{Answer, Checkpoint, ControlState, Milestone, ReplicaState, Wanted};
-use tidewater_model::Position;
+use tidewater_engine::{Answer, Checkpoint, ReplicaState, Wanted};
 
 use super::{Verdict, Violation, folder, require};
 use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::load::Load;
+use crate::world::ANCHORS;
 
 /// In virtual time, so it bounds the engine's own timeouts and nothing else.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
@@ -84,32 +84,21 @@ pub(crate) fn litter(cluster: &Cluster) -> Option<String> {
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {
         (base..=head).map(move |cut| format!("{}{cut}.", folder(&epoch)))
     };
-    let kept: Vec<String> =
-        control.checkpoints().cloned().flat_map(prefixes).chain(["log/".into(), "clusters/".into()]).collect();
-    if let Some(receipts) = surplus_receipts(cluster) {
-        return Some(format!("{receipts:?} are left"));
+    let kept: Vec<String> = control
+        .checkpoints()
+        .cloned()
+        .flat_map(prefixes)
+        .chain(["log/".into(), "clusters/".into(), ANCHORS.into()])
+        .collect();
+    if let Some(anchors) = surplus_anchors(cluster) {
+        return Some(format!("{anchors:?} are left"));
     }
     let objects = cluster.world.store.objects.lock();
-    let (milestones, others): (Vec<_>, Vec<_>) = objects.keys().partition(|key| Milestone::from_key(key).is_some());
-    // Each leader stores its next before it deletes its last.
-    if milestones.len() > 2 * control.replicas.len() {
-        return Some(format!("{milestones:?} are left"));
-    }
-    others
-        .into_iter()
-        .find(|key| !is_unsaved_receipt(key, &control) && !kept.iter().any(|prefix| key.starts_with(prefix)))
-        .map(|key| format!("{key} is left"))
+    objects.keys().find(|key| !kept.iter().any(|prefix| key.starts_with(prefix))).map(|key| format!("{key} is left"))
 }
 
-/// The receipts that no coordinator may collect yet, if there are more than each gateway's last.
-pub(crate) fn surplus_receipts(cluster: &Cluster) -> Option<Vec<String>> {
-    let (control, objects) = (cluster.control(), cluster.world.store.objects.lock());
-    let receipts = Vec::from_iter(objects.keys().filter(|key| is_unsaved_receipt(key, &control)).cloned());
-    (receipts.len() > GATEWAYS.len()).then_some(receipts)
-}
-
-/// Whether this object is a receipt for a write that no checkpoint has.
-fn is_unsaved_receipt(key: &str, control: &ControlState) -> bool {
-    let position = || key.strip_prefix("receipts/")?.split('-').nth(1)?.parse::<Position>().ok();
-    position().is_some_and(|position| control.checkpoints().all(|kept| kept.cutoff < position))
+/// The anchors in the store, if there are more than the last and the one that is being put.
+pub(crate) fn surplus_anchors(cluster: &Cluster) -> Option<Vec<String>> {
+    let objects = cluster.world.store.objects.lock();
+    Some(Vec::from_iter(objects.keys().filter(|key| key.starts_with(ANCHORS)).cloned())).filter(|keys| keys.len() > 2)
 }

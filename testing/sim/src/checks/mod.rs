@@ -10,7 +10,7 @@ use std::fmt;
 
 use tidewater_engine::Epoch;
 
-pub(crate) use self::liveness::{PATIENCE, litter, progress, recovery, surplus_receipts};
+pub(crate) use self::liveness::{PATIENCE, litter, progress, recovery, surplus_anchors};
 pub(crate) use self::oracle::Oracle;
 use self::promises::{durable, exact, forwards, kept, numbered, once, one_owner, saved, tagged, whole};
 use self::replicas::{gated, one_definition, without_void_records};
@@ -39,8 +39,11 @@ const EXCUSES: &[(&str, &str)] = &[
     (FOREIGN_STORE, "private stores found out"),
     ("has seen that its store is empty", "new clusters that waited for the store"),
     ("have yet to be compared with the store", "comparisons with the store put off"),
+    ("waits for more witnesses", "witnesses that waited for others"),
+    ("this coordinator's disk is damaged", "witnesses' disks set aside"),
     ("too few workers are left to hold the graph", "replicas that waited for workers"),
     ("could not collect old imports", "collections of imports put off"),
+    ("nothing is trimmed or collected", "collections put off for the store"),
     ("could not trim the logs", "trims of the logs put off"),
 ];
 

@@ -180,6 +180,7 @@ fn setup() -> Setup {
         ..Settings::default()
     };
     Setup {
+        coordinators: 2,
         replicas: 1,
         is_replicated: false,
         workers: 3,

@@ -18,7 +18,6 @@ use tidewater_model::hash::mix_all;
 use self::scripted::floors;
 use self::scripted::mended_logs;
 use self::scripted::misleading_stores;
-use self::scripted::witnesses::Distraction;
 use self::scripted::{
     feeds, healing, health, late_losses, leaps, logs, nodes, programs, readers, replicas, sickness, stops, storage,
     time, turns, witnesses,
@@ -207,9 +206,9 @@ pub enum Scenario {
     EmptyGraph,
     /// History is replayed with a few calls that are far ahead, while workers crash.
     WrongDates,
-    /// Logs that went back while all was down are refused, on the word of the store or of the workers' disks
+    /// Logs that went back while all was down are refused, on the word of the store or of the coordinators' disks
     RolledBackLogs,
-    /// A cluster whose workers remember how far it had got starts without its store
+    /// A cluster whose coordinators remember how far it had got starts without its store
     RememberingStart,
     /// No write is taken into an update log that has lost records
     ShortUpdateLog,
@@ -217,7 +216,7 @@ pub enum Scenario {
     GatewayOnACopy,
     /// A leader with other logs is left out, and halts nobody
     LeaderOnOtherLogs,
-    /// A worker that remembers what never happened in a running cluster is left out, and stops nobody
+    /// A coordinator that remembers what never happened in a running cluster says so, and stops nobody
     ForeignDisk,
     /// The loss of a write that no superstep had taken is noticed
     LostWaitingWrite,
@@ -231,34 +230,34 @@ pub enum Scenario {
     ReadOnACopy,
     /// The loss of a write is noticed though every node stopped as it was acknowledged
     LostYoungWrite,
-    /// The loss of the last superstep is noticed though every worker's disk is lost with it
+    /// The loss of the last superstep is noticed though every disk but one is lost with it
     ShortRollback,
     /// A halt on a changed update log ends though the log was put back while it was out of reach
     MendedUnseen,
     /// A halt on the loss of a write that came during the epoch ends when the log is put back
     MendedBeyondCutoff,
-    /// The loss of a write is noticed though the store took no receipt for it
+    /// The loss of a write is noticed though the store was out, and a witness has forgotten it
     LostWriteWithoutStore,
     /// The loss of the last superstep is noticed though the store was out, and the leader's disk is lost
     ShortRollbackWithoutStore,
-    /// The loss of a write is noticed once the store is back, if that was down at the start
-    LateReceipt,
-    /// Each gateway leaves only its last receipt, even while no checkpoint is saved
-    WaitingReceipts,
-    /// No write is taken while the store and every worker are away
+    /// A start with only the witness that missed a lost write waits, and halts when another returns
+    AbsentWitnesses,
+    /// The store gets about one anchor a second, and keeps only the last
+    FewAnchors,
+    /// Nothing is acknowledged or shown while most witnesses are away
     NoWitness,
-    /// A late receipt is heeded though many later writes have been noted
-    ReceiptBehindNotes,
-    /// A late receipt is heeded though the coordinators have restarted since
-    ReceiptAfterRestart,
-    /// The receipt of a lost write is heeded by coordinators that never stopped
-    ReceiptWithoutStart,
+    /// A witness that has lost its disk makes no majority with one that missed a lost write
+    EmptyWitness,
+    /// Coordinators can be added or moved, and a loss at that moment is noticed
+    ChangedWitnesses,
+    /// The loss of a write is noticed by coordinators that never stopped
+    LossWithoutStart,
     /// Nothing is served in the place of a write that the log has lost under running coordinators
     StoppedGateway,
-    /// A loss halts the cluster however long after it the receipt is found
-    OldReceipt,
-    /// A loss halts the cluster when a worker returns that has noted the write
-    LateWorker,
+    /// A loss halts the cluster however long after it the only witness returns
+    LateWitness,
+    /// The same when both logs have gone back
+    LateWitnessOfBoth,
     /// A worker that can read neither a chunk nor the log's copy of it is left out
     CopyOutOfReach,
     /// A gateway's later write does not hide the loss of an earlier one while the workers are away
@@ -388,16 +387,16 @@ impl Scenario {
             Self::MendedBeyondCutoff => mended_logs::beyond_cutoff(load).await,
             Self::LostWriteWithoutStore => witnesses::lost_write_without_store(load).await,
             Self::ShortRollbackWithoutStore => witnesses::short_rollback_without_store(load).await,
-            Self::LateReceipt => witnesses::late_receipt(load).await,
-            Self::WaitingReceipts => witnesses::waiting_receipts(load).await,
+            Self::AbsentWitnesses => witnesses::absent_witnesses(load).await,
+            Self::FewAnchors => witnesses::few_anchors(load).await,
             Self::NoWitness => witnesses::no_witness(load).await,
-            Self::ReceiptBehindNotes => witnesses::overlooked_receipt(load, Distraction::Notes).await,
-            Self::ReceiptAfterRestart => witnesses::overlooked_receipt(load, Distraction::Restart).await,
-            Self::ReceiptWithoutStart => witnesses::overlooked_receipt(load, Distraction::NoStart).await,
+            Self::EmptyWitness => witnesses::empty_witness(load).await,
+            Self::ChangedWitnesses => witnesses::changed_witnesses(load).await,
+            Self::LossWithoutStart => witnesses::loss_without_start(load).await,
             Self::StoppedGateway => late_losses::stopped_gateway(load).await,
             Self::LaterWrite => late_losses::later_write(load).await,
-            Self::OldReceipt => late_losses::old_receipt(load).await,
-            Self::LateWorker => late_losses::late_worker(load).await,
+            Self::LateWitness => late_losses::late_witness(load, false).await,
+            Self::LateWitnessOfBoth => late_losses::late_witness(load, true).await,
             Self::CopyOutOfReach => logs::copy_out_of_reach(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
@@ -491,15 +490,17 @@ impl Scenario {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
             Self::MendedUnseen | Self::MendedBeyondCutoff => settings.trim_after = None,
-            Self::ReceiptBehindNotes | Self::ReceiptAfterRestart | Self::ReceiptWithoutStart => {
-                settings.trim_after = None
-            }
-            Self::LostWriteWithoutStore | Self::ShortRollbackWithoutStore | Self::LateReceipt | Self::LateWorker => {
+            Self::EmptyWitness | Self::ChangedWitnesses | Self::LossWithoutStart => settings.trim_after = None,
+            Self::LostWriteWithoutStore
+            | Self::ShortRollbackWithoutStore
+            | Self::AbsentWitnesses
+            | Self::LateWitnessOfBoth => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
-            Self::StoppedGateway | Self::OldReceipt | Self::LaterWrite => {
+            Self::StoppedGateway | Self::LateWitness | Self::LaterWrite => {
                 (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2]))
             }
+            Self::ForeignDisk => (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000),
             Self::CopyOutOfReach => (setup.workers, settings.trim_after) = (setup.workers.max(3), None),
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
             Self::LostCrossing | Self::RecoveredCrossing => (settings.limits, setup.replicas) = (Limits::default(), 2),
@@ -578,7 +579,18 @@ impl Scenario {
             setup.replicas = pick(rng, [1, 2, 2, 3]);
             setup.workers = setup.workers.min(8 / setup.replicas);
         }
+        if self.has_any_number_of_coordinators() {
+            setup.coordinators = pick(rng, [2, 3]);
+        }
         setup
+    }
+
+    fn has_any_number_of_coordinators(self) -> bool {
+        use Scenario::*;
+        let storms = [Storm, ReplicatedStorm, StormSuspicion, StormConverging, ImportStorm];
+        let losses = [RolledBackLogs, LostYoungWrite, FilledPlace, LostWriteWithoutStore, ShortRollbackWithoutStore];
+        let witnesses = [AbsentWitnesses, EmptyWitness, NoWitness, FewAnchors, LateWitness, LateWitnessOfBoth];
+        storms.iter().chain(&losses).chain(&witnesses).any(|&scenario| scenario == self)
     }
 }
 

@@ -8,6 +8,7 @@ mod observer;
 mod process;
 mod scheduler;
 mod store;
+mod witness_disk;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -31,7 +32,8 @@ pub(crate) use self::observer::Observer;
 pub use self::observer::{Coverage, is_in_node};
 pub(crate) use self::process::{BACKGROUND_JOBS, Process};
 use self::scheduler::{Scheduler, Thread};
-pub(crate) use self::store::{Bucket, CHECKPOINTS};
+pub(crate) use self::store::{ANCHORS, Bucket, CHECKPOINTS};
+pub(crate) use self::witness_disk::SimDisk;
 
 /// How long a log or a store tries before it reports that it is unavailable.
 const REQUEST_LIMIT: Duration = Duration::from_secs(3);

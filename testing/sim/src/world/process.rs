@@ -13,7 +13,8 @@ use super::network::SimNetwork;
 use super::observer::attributed;
 use super::scheduler::Thread;
 use super::store::StoreClient;
-use super::{Bucket, Parties, SimLog, World};
+use super::witness_disk::DiskClient;
+use super::{Bucket, Parties, SimDisk, SimLog, World};
 
 pub(crate) const BACKGROUND_JOBS: &str = "background jobs";
 const BLOCKING_TIMES: (Duration, Duration) = (Duration::from_micros(10), Duration::from_millis(2));
@@ -44,7 +45,7 @@ impl Process {
         })
     }
 
-    pub(crate) fn host(self: &Arc<Self>, disk: &Arc<Bucket>) -> Host {
+    pub(crate) fn host(self: &Arc<Self>, disk: &Arc<Bucket>, witness_disk: &Arc<SimDisk>) -> Host {
         let (world, party) = (&self.world, Parties::node(self.node));
         let log = |log: &Arc<SimLog>| Arc::new(LogClient { world: world.clone(), party, log: log.clone() });
         let store = |remote_for, bucket| Arc::new(StoreClient { world: world.clone(), remote_for, bucket });
@@ -57,7 +58,7 @@ impl Process {
             control: log(&control),
             store: store(Some(party), Arc::clone(&world.store)),
             cache: store(None, Arc::clone(disk)),
-            witness: Arc::new(tidewater_host::MemoryWitnessDisk::default()),
+            witness: Arc::new(DiskClient { world: world.clone(), disk: Arc::clone(witness_disk) }),
         }
     }
 

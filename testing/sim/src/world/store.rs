@@ -15,6 +15,7 @@ use super::observer::{attributing_to, copy_for_record};
 use super::{Channel, Parties, World};
 
 pub(crate) const CHECKPOINTS: &str = "checkpoints/";
+pub(crate) const ANCHORS: &str = "anchors/";
 const DISK_TIMES: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(10));
 
 /// The objects themselves.

@@ -54,6 +54,7 @@ impl Scene {
             has_regained_object: false,
             has_read_store: true,
             pace: Duration::ZERO,
+            unix_time: Duration::ZERO,
             checks: CheckResults { processor: QUICK, network: QUICK, store: QUICK, logs: QUICK, graph_percent: 0 },
         })
     }

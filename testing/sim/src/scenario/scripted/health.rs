@@ -73,7 +73,12 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
                 client::write(cluster, &[GATEWAYS[1]], &write).await;
                 expect([&is_stale, &is_stale]).await
             };
-            Fault::Freeze(COORDINATORS.into()).during(cluster, Fault::Stall(victim).during(cluster, writing)).await?;
+            // The coordinators are witnesses still, but can replace nobody.
+            let powerless = Fault::Mute(Parties::nodes(COORDINATORS), Parties::CONTROL);
+            powerless.during(cluster, Fault::Stall(victim).during(cluster, writing)).await?;
+            let says_so = is(Health::LogDown(Dependency::Witnesses));
+            recovery(load).await?;
+            Fault::Freeze(COORDINATORS.into()).during(cluster, expect([&says_so, &says_so])).await?;
         }
         _ => {
             // The new epoch cannot end its recovery while one of its workers does not compute.
@@ -92,5 +97,5 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
 
 pub(super) async fn monitor(cluster: &Cluster, gateway: usize) -> Monitor {
     let (reader, node) = (cluster.reader(gateway).await, cluster.node(gateway));
-    Monitor::start(&node.process.expect("it has connected").host(&node.disk), &reader)
+    Monitor::start(&node.process.expect("it has connected").host(&node.disk, &node.witness_disk), &reader)
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join;
-use tidewater_engine::{ControlRecord, Epoch, Wanted, WorkerStatus};
+use tidewater_engine::{ControlRecord, Epoch, Wanted};
 use tidewater_model::{BulkChunk, ChunkPiece, Edge, Record, Source};
 
+use super::witnesses::crash_all;
 use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
 use crate::client::{self, Question};
@@ -38,6 +38,26 @@ pub(super) fn put_back(logs: [&Arc<SimLog>; 2], originals: [Vec<Logged>; 2]) {
     logs.iter().zip(originals).for_each(|(log, original)| log.tamper(|records| *records = original));
 }
 
+/// Forgets what nodes have said of logs that went back. Returns how often they said so.
+pub(super) fn take_complaints(cluster: &Cluster) -> usize {
+    let observer = &cluster.world.observer;
+    observer.take_warnings("the witnesses have read other records");
+    observer.take_warnings("it was wiped or rolled back") + observer.take_warnings("the update log is not what it was")
+}
+
+/// Restarts every node on the logs as they were. A control log that lost nothing has gone on, and may stay as it is.
+pub(super) async fn restart_on_originals(cluster: &Arc<Cluster>, mut originals: [Vec<Logged>; 2], control_end: u64) {
+    let world = &cluster.world;
+    let putting_back = || {
+        if control_end >= originals[1].len() as u64 && world.rng().bool() {
+            originals[1] = world.control.records();
+        }
+        put_back([&world.updates, &world.control], originals)
+    };
+    restart_all(cluster, Disk::Intact, putting_back).await;
+    take_complaints(cluster);
+}
+
 pub(super) async fn refuses_writes(load: &Load, gateways: &[usize]) -> Verdict {
     let write = load.stream.lock().next();
     let position = load.cluster.world.within(A_WHILE * 3, client::write(&load.cluster, gateways, &write)).await;
@@ -54,7 +74,7 @@ pub(super) async fn refuses_everything(load: &Load) -> Verdict {
 }
 
 /// The control log goes back while all is down, with the update log or alone, by one superstep or by an epoch. Either the
-/// store or the workers' disks can tell, and a store that comes late is waited for. Nothing is served, taken or deleted.
+/// store or the coordinators' disks can tell, and a store that comes late is waited for. Nothing is served, taken or deleted.
 pub(crate) async fn rolled_back_logs(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     load.stream.lock().has_imports = false;
@@ -85,24 +105,33 @@ pub(crate) async fn rolled_back_logs(load: &Load) -> Verdict {
     require!("refuses", world.observer.take_warnings("it was wiped or rolled back") > 0, "nobody said why");
 
     restart_all(cluster, Disk::Intact, || put_back(logs, originals)).await;
+    take_complaints(cluster);
     recovery(load).await
 }
 
-/// Every node stops as soon as a superstep has been shown. The control log loses it, and the workers their disks.
+/// Every node stops as soon as a superstep has been shown. The control log loses it, and every node but one
+/// coordinator its disk.
 pub(crate) async fn short_rollback(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     load.stream.lock().has_imports = false;
     warm_up(load).await?;
     let (logs, ends) = ([&world.updates, &world.control], [u64::MAX, world.control.end()]);
     progress(load, GATEWAYS[0]).await?;
-    let originals = restart_all(cluster, Disk::Lost, || roll_back(logs, ends)).await;
+    crash_all(cluster);
+    let keeper = cluster.node(any(&cluster.coordinators(), &mut world.rng())).witness_disk;
+    let kept = keeper.contents.clone();
+    let going_back = || {
+        keeper.contents.replace_with(kept);
+        roll_back(logs, ends)
+    };
+    let originals = restart_all(cluster, Disk::Lost, going_back).await;
     refuses_everything(load).await?;
     require!("refuses", world.observer.take_warnings("it was wiped or rolled back") > 0, "nobody said why");
     restart_all(cluster, Disk::Intact, || put_back(logs, originals)).await;
     recovery(load).await
 }
 
-/// Everything restarts while the store is dead. The workers' disks stand in for it.
+/// Everything restarts while the store is dead. The coordinators' disks are enough.
 pub(crate) async fn remembering_start(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     load.stream.lock().has_imports = false;
@@ -165,22 +194,14 @@ async fn lost_write(load: &Load, age: Duration) -> Verdict {
     let position = client::write(cluster, &GATEWAYS, &write).await;
     world.sleep(age).await;
     let (logs, ends) = ([&world.updates, &world.control], [position - 1, pick(&mut rng, [control_end, u64::MAX])]);
-    let mut originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
+    let originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
     refuses_writes(load, &GATEWAYS).await?;
-    let put_back = || {
-        // A control log that lost nothing has gone on meanwhile, and stays as it is.
-        if ends[1] == u64::MAX || age.is_zero() {
-            originals[1] = world.control.records();
-        }
-        put_back(logs, originals)
-    };
-    restart_all(cluster, Disk::Intact, put_back).await;
-    world.observer.take_warnings("it was wiped or rolled back");
+    restart_on_originals(cluster, originals, ends[1]).await;
     recovery(load).await
 }
 
 /// A write is taken while the workers are away, and the update log loses it while the gateways run. Its place is filled by
-/// the next write, or by a record that passes no fence. Nothing is served from there on, until the log is put back.
+/// the next write, or by a record that no gateway wrote. Nothing is served from there on, until the log is put back.
 pub(crate) async fn filled_place(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     load.stream.lock().has_imports = false;
@@ -207,7 +228,7 @@ pub(crate) async fn filled_place(load: &Load) -> Verdict {
     require!("halts", control.halt_in_force().is_some(), "the control log does not say so");
     world.updates.tamper(|records| *records = original);
     progress(load, GATEWAYS[0]).await?;
-    world.observer.take_warnings("the update log is not what it was");
+    take_complaints(cluster);
     recovery(load).await
 }
 
@@ -321,19 +342,33 @@ pub(crate) async fn copy_out_of_reach(load: &Load) -> Verdict {
     verdict
 }
 
-/// A worker returns to a running cluster with a disk from a copy of it that has got further.
+/// A coordinator returns to a running cluster with a disk from a copy of it, whose control log went another way. It
+/// says what to do, and stops nobody.
 pub(crate) async fn foreign_disk(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
-    let epoch = Arc::clone(&warm_up(load).await?.layout.epoch);
-    let node = any(&cluster.workers(), &mut world.rng());
-    let key = format!("milestones/{}-{}-{:016x}-{}-0", epoch.cluster, epoch.number, epoch.nonce, 1_u64 << 40);
-    let planting = async { cluster.node(node).disk.objects.lock().insert(key, Bytes::new()) };
+    warm_up(load).await?;
+    let disks = Vec::from_iter(cluster.coordinators().into_iter().map(|node| cluster.node(node).witness_disk));
+    let node = any(&cluster.coordinators(), &mut world.rng());
+    crash_all(cluster);
+    world.sleep(A_WHILE * 2).await;
+    let (control, store) = (world.control.records(), world.store.objects.lock().clone());
+    let contents = Vec::from_iter(disks.iter().map(|disk| disk.contents.clone()));
+    cluster.coordinators().into_iter().chain(GATEWAYS).for_each(|node| cluster.boot(node));
+    world.sleep(A_WHILE).await;
+    let going_back = || {
+        let foreign = cluster.node(node).witness_disk.contents.clone();
+        world.control.tamper(|records| *records = control);
+        *world.store.objects.lock() = store;
+        disks.iter().zip(contents).for_each(|(disk, contents)| disk.contents.replace_with(contents));
+        foreign
+    };
+    let foreign = restart_all(cluster, Disk::Intact, going_back).await;
+    progress(load, GATEWAYS[0]).await?;
+    let planting = async { cluster.node(node).witness_disk.contents.replace_with(foreign) };
     Fault::Crash(vec![node], Disk::Intact).during(cluster, planting).await;
     load.during(world.sleep(A_WHILE * 4)).await;
     progress(load, GATEWAYS[0]).await?;
-    let status = cluster.control().worker_statuses.get(&name(node)).copied();
-    require!("status", status == Some(WorkerStatus::ForeignDisk), "of node {node} it says {status:?}");
     Fault::Crash(vec![node], Disk::Lost).during(cluster, async {}).await;
-    require!("left out", world.observer.take_warnings("until its `dir` is emptied") > 0, "nobody said what to do");
+    require!("left out", world.observer.take_warnings("empty every coordinator's `dir`") > 0, "nobody said what to do");
     recovery(load).await
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_model::Record;
 
+use super::logs::take_complaints;
 use super::{A_WHILE, warm_up};
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::client;
@@ -48,7 +49,7 @@ async fn stays_halted(cluster: &Cluster) -> Verdict {
 
 async fn goes_on(load: &Load) -> Verdict {
     progress(load, GATEWAYS[0]).await?;
-    load.cluster.world.observer.take_warnings("the update log is not what it was");
+    take_complaints(&load.cluster);
     recovery(load).await
 }
 
@@ -96,13 +97,12 @@ pub(crate) async fn beyond_cutoff(load: &Load) -> Verdict {
         // The leader's reader may already be fetching the next record.
         world.updates.push(world, &Record::Advance(0).encode());
         let position = client::write(cluster, &GATEWAYS[..1], &Write::flag("lost", 1)).await;
-        await_that(cluster, "the write was noted", || cluster.control().acknowledged() >= position).await?;
         let original = world.updates.records();
         world.updates.tamper(|records| records[position as usize - 1].payload = Record::Advance(0).encode());
         Ok::<_, Violation>(original)
     };
     let original = out_of_reach(cluster).during(cluster, changing).await?;
-    await_that(cluster, "the leader gave up", || world.observer.has_warned(COMPLAINT)).await?;
+    await_that(cluster, "the cluster halted", || cluster.control().halt_in_force().is_some()).await?;
     stays_halted(cluster).await?;
     world.updates.tamper(|records| *records = original);
     goes_on(load).await

@@ -17,7 +17,7 @@ use crate::faults::{Disk, Fault, PRIVATE_STORE, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
-use crate::world::{Condition, Effect, Logged, Parties, RECORDS_READ, SimLog};
+use crate::world::{ANCHORS, Condition, Effect, Logged, Parties, RECORDS_READ, SimLog};
 
 use super::{A_WHILE, undisturbed, warm_up};
 
@@ -191,7 +191,10 @@ pub(crate) async fn coordinators_on_a_copy(load: &Load) -> Verdict {
     world.set_private_store(Some((Parties::nodes(COORDINATORS), Arc::clone(&copy))));
     load.during(world.sleep(A_WHILE * 4)).await;
     world.set_private_store(None);
-    let deleted = keys.iter().find(|key| !copy.objects.lock().contains_key(*key));
+    // Anchors hold no data, and give way to later ones.
+    let is_replaced =
+        |key: &str| key.starts_with(ANCHORS) && copy.objects.lock().keys().any(|it| it.starts_with(ANCHORS));
+    let deleted = keys.iter().find(|key| !is_replaced(key) && !copy.objects.lock().contains_key(*key));
     require!("left out", deleted.is_none(), "{deleted:?} was deleted from a store that is not the cluster's");
     recovery(load).await
 }
@@ -208,7 +211,9 @@ pub(crate) async fn changed_log(load: &Load) -> Verdict {
         false => log[last].payload = Record::Advance(1).encode(),
     };
     tampered(cluster, &cluster.world.updates, change, "the update log is not what it was").await?;
-    let says_so = |logged: &Logged| matches!(ControlRecord::decode(&logged.payload), Ok(ControlRecord::Halt { .. }));
+    let says_so = |logged: &Logged| {
+        matches!(ControlRecord::decode(&logged.payload), Ok(ControlRecord::Halt { .. } | ControlRecord::Lost(_)))
+    };
     require!("halts", cluster.world.control.records().iter().any(says_so), "the control log does not say so");
     recovery(load).await
 }

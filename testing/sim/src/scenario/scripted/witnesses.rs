@@ -1,28 +1,22 @@
-//! Scenarios about the witnesses of the logs' last moment: the store, and those that stand in for it while it is out.
+//! Scenarios about the witnesses of the logs: which of them a write needs, and what any majority of them knows.
 
 use futures::TryFutureExt;
-use tidewater_engine::Epoch;
+use tidewater_engine::{Epoch, Wanted};
+use tidewater_model::{Position, Record};
 
-use super::logs::{put_back, refuses_everything, refuses_writes, restart_all, roll_back};
+use super::late_losses::{halts_with_advice, unread_write, write_to_lose};
+use super::logs::{
+    put_back, refuses_everything, refuses_writes, restart_all, restart_on_originals, roll_back, take_complaints,
+};
 use super::{A_WHILE, warm_up};
-use crate::checks::{PATIENCE, Verdict, progress, recovery, require, surplus_receipts};
+use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require, surplus_anchors};
 use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
-use crate::faults::{Disk, Fault};
+use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
-
-/// Who is left to know of a write. The workers answer when it is taken, but compute nothing.
-#[derive(Clone, Copy, PartialEq)]
-enum Witness {
-    /// The workers lose their disks, and the update log goes back alone.
-    ControlLog,
-    /// Both logs go back.
-    Workers,
-    /// The workers lose their disks and both logs go back, but the store has returned meanwhile.
-    Store,
-}
+use crate::world::ANCHORS;
 
 pub(super) fn all_workers(cluster: &Cluster) -> Vec<usize> {
     cluster.nodes_where(|it| matches!(it.role, Role::Worker | Role::Spare))
@@ -32,81 +26,60 @@ pub(super) fn crash_all(cluster: &Cluster) {
     cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.crash(node));
 }
 
-/// A write is acknowledged in an outage of the store, or as the first after one, and is lost while all is down.
+/// A write is acknowledged in an outage of the store, and is lost while all is down, from the update log or from both. So
+/// are the disks of the workers, and of one coordinator.
 pub(crate) async fn lost_write_without_store(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     load.stream.lock().has_imports = false;
     warm_up(load).await?;
     recovery(load).await?;
-    let witness = pick(&mut rng, [Witness::ControlLog, Witness::Workers, Witness::Store]);
     let writing = async {
-        let mut outage = Some(world.store.begin_outage());
-        if rng.bool() {
-            client::write(cluster, &GATEWAYS[..1], &Write::flag("earlier", 1)).await;
-            outage.take_if(|_| witness != Witness::Store && rng.bool());
-        }
         let control_end = world.control.end();
         let position = client::write(cluster, &GATEWAYS[..1], &Write::flag("lost", 2)).await;
-        if witness != Witness::Workers {
-            for node in all_workers(cluster) {
-                cluster.crash(node);
-                cluster.node(node).disk.objects.lock().clear();
-            }
-        }
-        if witness == Witness::Store {
-            // By now the gateway has given up whatever it tries only once.
-            world.sleep(A_WHILE).await;
-            outage = None;
-            world.sleep(A_WHILE).await;
-        }
         crash_all(cluster);
         world.sleep(A_WHILE).await;
-        drop(outage);
-        [position - 1, if witness == Witness::ControlLog { u64::MAX } else { control_end }]
+        [position - 1, pick(&mut rng, [control_end, u64::MAX])]
     };
-    let ends = Fault::Stall(all_workers(cluster)).during(cluster, writing).await;
-    let (logs, epoch) = ([&world.updates, &world.control], cluster.control().epoch_number());
-    let mut originals = restart_all(cluster, Disk::Intact, || roll_back(logs, ends)).await;
+    let ends = Fault::Stall(all_workers(cluster)).during(cluster, Fault::DeadStore.during(cluster, writing)).await;
+    all_workers(cluster).into_iter().for_each(|node| cluster.node(node).disk.objects.lock().clear());
+    let forgetful = cluster.node(any(&cluster.coordinators(), &mut rng)).witness_disk;
+    let (is_old, is_empty) = pick(&mut rng, [(true, false), (false, true), (false, false)]);
+    if is_old {
+        forgetful.contents.replace_with(forgetful.at_last_start.clone());
+    } else if is_empty {
+        forgetful.empty();
+    }
+    world.observer.count("losses with a forgetful witness", is_old || is_empty);
+    let originals = restart_all(cluster, Disk::Intact, || roll_back([&world.updates, &world.control], ends)).await;
     refuses_writes(load, &GATEWAYS).await?;
-    // A coordinator that learns of the write from the store notes it again, and the control log goes on from there.
-    let has_gone_on = witness != Witness::Workers || cluster.control().epoch_number() > epoch;
-    let reached = match witness {
-        Witness::ControlLog => "writes known to the control log",
-        Witness::Workers if !has_gone_on => "writes known to workers",
-        Witness::Workers | Witness::Store => "receipts stored late",
-    };
-    world.observer.count(reached, true);
-    let put_back = || {
-        if has_gone_on {
-            originals[1] = world.control.records();
-        }
-        put_back(logs, originals)
-    };
-    restart_all(cluster, Disk::Intact, put_back).await;
-    world.observer.take_warnings("it was wiped or rolled back");
+    require!("refuses", take_complaints(cluster) > 0, "nobody said why");
+    restart_on_originals(cluster, originals, ends[1]).await;
     recovery(load).await
 }
 
-/// While the store and every worker are away, no write is taken, and retries do not fill the log. Either one's return is enough.
+/// While most witnesses are away, no write is taken, nothing new is shown, and retries do not fill the log. The return of
+/// either is enough.
 pub(crate) async fn no_witness(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     load.stream.lock().has_imports = false;
     warm_up(load).await?;
     recovery(load).await?;
     let refusing = async {
+        let min_cutoff = world.updates.push(world, &Record::Advance(0).encode());
         refuses_writes(load, &GATEWAYS[..1]).await?;
         let end = world.updates.end();
         refuses_writes(load, &GATEWAYS[..1]).await?;
         require!("refuses", world.updates.end() == end, "a refused write was logged");
+        let wanted = Wanted { min_cutoff, wait: A_WHILE, ..Wanted::default() };
+        let shown = client::read(cluster, GATEWAYS[0], Question::Summary, wanted).await.map(|answer| answer.stamp);
+        require!("refuses", shown.is_err(), "{shown:?} was shown");
         Ok(())
     };
-    let takes_a_write = async {
-        let position = world.within(PATIENCE, client::write(cluster, &GATEWAYS[..1], &Write::flag("next", 1))).await;
-        require!("progress", position.is_some(), "writes are still refused");
-        Ok(())
-    };
-    let (away, dead) = (Fault::Crash(all_workers(cluster), Disk::Intact), Fault::DeadStore);
-    let (longer, shorter) = if world.rng().bool() { (away, dead) } else { (dead, away) };
+    let takes_a_write = async { progress(load, GATEWAYS[0]).await.map(drop) };
+    let coordinators = cluster.coordinators();
+    let away = |node| pick(&mut world.rng(), [|it| Fault::Crash(it, Disk::Intact), Fault::Freeze])(vec![node]);
+    let (one, other) = (away(coordinators[0]), coordinators.get(2).map_or(Fault::DeadStore, |&node| away(node)));
+    let (longer, shorter) = if world.rng().bool() { (one, other) } else { (other, one) };
     longer.during(cluster, shorter.during(cluster, refusing).and_then(|()| takes_a_write)).await?;
     recovery(load).await
 }
@@ -137,7 +110,7 @@ pub(crate) async fn short_rollback_without_store(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// Supersteps are shown in an outage of the store. The control log loses them, and every worker its disk, so nothing can
+/// Supersteps are shown in an outage of the store. The control log loses them, and every node its disk, so nothing can
 /// refuse that log. The cluster must go on above them all the same.
 pub(crate) async fn forgotten_supersteps(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
@@ -156,10 +129,9 @@ pub(crate) async fn forgotten_supersteps(load: &Load) -> Verdict {
         Ok((control_end, last))
     };
     let (control_end, last) = Fault::DeadStore.during(cluster, showing).await?;
-    all_workers(cluster).into_iter().for_each(|node| cluster.node(node).disk.objects.lock().clear());
     // The judges would look for these answers' supersteps in the control log.
     cluster.history.reads.lock().clear();
-    restart_all(cluster, Disk::Intact, || world.control.tamper(|log| log.truncate(control_end as usize))).await;
+    restart_all(cluster, Disk::Lost, || world.control.tamper(|log| log.truncate(control_end as usize))).await;
     let reading = async {
         loop {
             if let Ok(answer) = client::read_without_floor(cluster, GATEWAYS[0], Question::Summary, A_WHILE).await {
@@ -173,92 +145,128 @@ pub(crate) async fn forgotten_supersteps(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// Only the store knows of a write that the update log has lost, and the cluster starts again without the store. It goes
-/// on, as it must, but halts once the store is back.
-pub(crate) async fn late_receipt(load: &Load) -> Verdict {
+/// A write is taken while the workers and one coordinator are away, and is lost while all is down. Returns its position,
+/// the coordinator that missed it, and one that anchored it.
+async fn lose_behind_a_witness(load: &Load) -> Result<(Position, usize, usize), Violation> {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    unread_write(load).await?;
+    let mut coordinators = cluster.coordinators();
+    world.rng().shuffle(&mut coordinators);
+    cluster.crash(coordinators[0]);
+    let position = write_to_lose(cluster).await;
+    crash_all(cluster);
+    world.sleep(A_WHILE * 2).await;
+    world.updates.tamper(|log| log.truncate(position as usize - 1));
+    Ok((position, coordinators[0], coordinators[1]))
+}
+
+fn boot_all_but(load: &Load, absent: &[usize]) {
+    let nodes = load.cluster.nodes_where(|_| true).into_iter();
+    nodes.filter(|node| !absent.contains(node)).for_each(|node| load.cluster.boot(node));
+}
+
+/// The only witness at a start is the one that missed a lost write. The cluster waits, and halts when any other returns.
+pub(crate) async fn absent_witnesses(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let (position, ignorant, knowing) = lose_behind_a_witness(load).await?;
+    let outage = world.store.begin_outage();
+    boot_all_but(load, &Vec::from_iter(cluster.coordinators().into_iter().filter(|&node| node != ignorant)));
+    refuses_everything(load).await?;
+    if cluster.coordinators().len() == 2 && world.rng().bool() {
+        world.observer.count("losses that only the store knew of", 1_u64);
+        drop(outage);
+    } else {
+        cluster.boot(knowing);
+    }
+    refuses_writes(load, &GATEWAYS).await?;
+    halts_with_advice(cluster, position).await?;
+    require!("halts", take_complaints(cluster) > 0, "nobody said why");
+    Ok(())
+}
+
+/// Of the two witnesses of a lost write, one is away and the other has lost its disk. That must not make a majority with
+/// the one that missed the write.
+pub(crate) async fn empty_witness(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let outage = || world.store.begin_outage();
+    let (position, ignorant, emptied) = lose_behind_a_witness(load).await?;
+    cluster.node(emptied).witness_disk.empty();
+    let absent = Vec::from_iter(cluster.coordinators().into_iter().filter(|node| ![ignorant, emptied].contains(node)));
+    let outage = absent.is_empty().then(outage);
+    boot_all_but(load, &absent);
+    refuses_everything(load).await?;
+    drop(outage);
+    boot_all_but(load, &[]);
+    halts_with_advice(cluster, position).await?;
+    require!("halts", take_complaints(cluster) > 0, "nobody said why");
+    Ok(())
+}
+
+/// A cluster goes from two coordinators to three, or moves to others altogether, and goes on. A write that it loses at
+/// the next such change is missed all the same, even by a majority that never saw it.
+pub(crate) async fn changed_witnesses(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     load.stream.lock().has_imports = false;
     warm_up(load).await?;
-    all_workers(cluster).into_iter().for_each(|node| cluster.crash(node));
-    world.sleep(A_WHILE).await;
-    let position = client::write(cluster, &GATEWAYS, &Write::flag("lost", 1)).await;
+    let replace_all = || {
+        let old = cluster.coordinators();
+        old.iter().for_each(|&node| cluster.remove(node));
+        old.iter().for_each(|_| _ = cluster.add(Role::Coordinator));
+    };
     crash_all(cluster);
-    // The judges would find the loss too, and it is the cluster that has to.
-    cluster.history.acknowledgements.lock().retain(|it| it.position != position);
+    if world.rng().bool() {
+        replace_all();
+    } else {
+        cluster.add(Role::Coordinator);
+    }
+    boot_all_but(load, &[]);
+    recovery(load).await?;
+
+    let position = unread_write(load).await?;
+    // The store is a second behind.
+    world.sleep(A_WHILE).await;
+    crash_all(cluster);
+    replace_all();
     let starting = async {
         restart_all(cluster, Disk::Intact, || world.updates.tamper(|log| log.truncate(position as usize - 1))).await;
-        progress(load, GATEWAYS[0]).await
+        refuses_everything(load).await
     };
     Fault::DeadStore.during(cluster, starting).await?;
-    load.during(world.sleep(A_WHILE * 2)).await;
-    require!("halts", cluster.control().halt_in_force().is_some(), "the control log does not say so");
-    require!("halts", world.observer.take_warnings("the update log is not what it was") > 0, "nobody said why");
+    refuses_writes(load, &GATEWAYS).await?;
+    halts_with_advice(cluster, position).await?;
+    require!("halts", take_complaints(cluster) > 0, "nobody said why");
     Ok(())
 }
 
-/// What comes between the loss of a write and the coordinators' finding its receipt.
-#[derive(Clone, Copy)]
-pub(crate) enum Distraction {
-    /// The cluster starts without the store, and so has many later writes noted.
-    Notes,
-    /// The cluster starts without the store, and once more when that is back.
-    Restart,
-    /// The coordinators never stopped, and so have no start at which to look.
-    NoStart,
-}
-
-/// As [`late_receipt`], with more in the way.
-pub(crate) async fn overlooked_receipt(load: &Load, distraction: Distraction) -> Verdict {
+/// The update log loses a write under coordinators that never stop, and nothing is written afterwards.
+pub(crate) async fn loss_without_start(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
-    load.stream.lock().has_imports = false;
-    warm_up(load).await?;
-    all_workers(cluster).into_iter().for_each(|node| cluster.crash(node));
-    world.sleep(A_WHILE).await;
-    let position = client::write(cluster, &GATEWAYS, &Write::flag("lost", 1)).await;
+    let position = unread_write(load).await?;
     GATEWAYS.into_iter().for_each(|node| cluster.crash(node));
-    cluster.history.acknowledgements.lock().retain(|it| it.position != position);
-    let lose = || world.updates.tamper(|log| log.truncate(position as usize - 1));
-    let starting = async {
-        restart_all(cluster, Disk::Intact, lose).await;
-        progress(load, GATEWAYS[0]).await?;
-        match distraction {
-            Distraction::Notes => {
-                for _ in 0..40 {
-                    client::write(cluster, &GATEWAYS, &Write::flag("later", 2)).await;
-                }
-            }
-            _ => cluster.nodes_where(|it| it.role == Role::Coordinator).into_iter().for_each(|it| cluster.crash(it)),
-        }
-        Ok(())
-    };
-    match distraction {
-        Distraction::NoStart => lose(),
-        _ => Fault::DeadStore.during(cluster, starting).await?,
-    }
-    cluster.nodes_where(|_| true).into_iter().for_each(|node| cluster.boot(node));
-    let halting = async {
-        while cluster.control().halt_in_force().is_none() {
-            world.within(A_WHILE, client::write(cluster, &GATEWAYS, &Write::flag("later", 2))).await;
-            world.sleep(A_WHILE).await;
-        }
-    };
-    require!("halts", world.within(PATIENCE, halting).await.is_some(), "the control log does not say so");
-    require!("halts", world.observer.take_warnings("the update log is not what it was") > 0, "nobody said why");
+    world.updates.tamper(|log| log.truncate(position as usize - 1));
+    boot_all_but(load, &[]);
+    halts_with_advice(cluster, position).await?;
+    require!("halts", take_complaints(cluster) > 0, "nobody said why");
     Ok(())
 }
 
-/// Writes go on while the workers are away. No coordinator can collect their receipts, so the gateways must.
-pub(crate) async fn waiting_receipts(load: &Load) -> Verdict {
-    let cluster = &load.cluster;
+/// However many writes come, the store gets about one anchor a second, and keeps only the last.
+pub(crate) async fn few_anchors(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
     warm_up(load).await?;
+    let began = world.now();
     let writing = async {
-        for _ in 0..20 {
+        while world.now() < began + A_WHILE {
             client::write(cluster, &GATEWAYS, &Write::flag("waiting", 1)).await;
         }
-        cluster.world.sleep(A_WHILE).await;
-        surplus_receipts(cluster)
+        let is_anchor = |(at, key, _): &&(_, String, _)| *at >= began && key.starts_with(ANCHORS);
+        let puts = world.store.past().iter().filter(is_anchor).count() as u64;
+        require!("few puts", (1..=A_WHILE.as_secs() + 1).contains(&puts), "{puts} anchors were put");
+        world.sleep(A_WHILE).await;
+        let surplus = surplus_anchors(cluster);
+        require!("collected", surplus.is_none(), "{surplus:?} are left");
+        Ok(())
     };
-    let surplus = Fault::Crash(all_workers(cluster), Disk::Intact).during(cluster, writing).await;
-    require!("collected", surplus.is_none(), "{surplus:?} are left");
+    Fault::Crash(all_workers(cluster), Disk::Intact).during(cluster, writing).await?;
     recovery(load).await
 }

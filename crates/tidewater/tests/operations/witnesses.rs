@@ -1,0 +1,281 @@
+//! Logs that go back, or are left behind, under real processes: nothing acknowledged or shown is lost unnoticed.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Instant;
+
+use reqwest::StatusCode;
+use tidewater_client::Wanted;
+use tidewater_harness::{PATIENCE, Process};
+
+use crate::roles::{Site, await_output};
+use crate::{extend_and_check, write};
+
+const ROLLED_BACK: &str = "it was wiped or rolled back";
+const UPDATES_LOST: &str = "the update log is not what it was";
+
+/// A cluster whose nodes are started one by one. Its settings list coordinators 0 and 1.
+struct ByHand {
+    site: Site,
+    listed: [u16; 2],
+    /// The folder with the logs, the store and the nodes' disks.
+    home: PathBuf,
+}
+
+impl ByHand {
+    fn new() -> Self {
+        let site = Site::new("");
+        Self { home: site.folder.path().join("home"), listed: [0, 1], site }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.home.join(name)
+    }
+
+    fn coordinator_address(&self, number: u16) -> String {
+        format!("127.0.0.1:{}", self.site.ports.at(2 + number))
+    }
+
+    fn start(&self, arguments: &[&str]) -> Process {
+        let mut command = self.site.command(arguments);
+        command.arg("--coordinators").arg(self.listed.map(|number| self.coordinator_address(number)).join(","));
+        Process::spawn(command.arg("--log").arg(self.path("log")).arg("--store").arg(self.path("store")))
+    }
+
+    fn coordinator(&self, number: u16) -> Process {
+        let (address, dir) = (self.coordinator_address(number), self.path(&format!("disks/coordinator-{number}")));
+        self.start(&["coordinator", "--listen", &address, "--dir", dir.to_str().unwrap(), "--failure-timeout", "3m"])
+    }
+
+    fn gateway(&self, number: u16) -> Process {
+        let (address, audit) = (format!("127.0.0.1:{}", self.site.ports.at(number)), format!("audit-{number}"));
+        self.start(&["gateway", "--listen", &address, "--audit", &audit])
+    }
+
+    fn worker(&self) -> Process {
+        self.start(&["worker", "--name", "worker", "--dir", self.path("disks/worker").to_str().unwrap()])
+    }
+
+    fn start_all(&self) -> [Process; 4] {
+        [self.coordinator(0), self.coordinator(1), self.gateway(0), self.worker()]
+    }
+
+    /// Copies these folders aside, and returns what puts the copies in their places.
+    fn save<'a>(&'a self, names: &'a [&str]) -> impl Fn() + 'a {
+        let saved = |name: &str| self.path(&format!("saved-{}", name.replace('/', "-")));
+        names.iter().for_each(|name| copy(&self.path(name), &saved(name)));
+        move || {
+            for name in names {
+                fs::remove_dir_all(self.path(name)).unwrap();
+                copy(&saved(name), &self.path(name));
+            }
+        }
+    }
+
+    /// Has the store give errors for its anchors, as a link to itself does.
+    fn break_anchors(&self) {
+        let folder = self.path("store/anchors");
+        drop(fs::remove_dir_all(&folder));
+        symlink(&folder, &folder).unwrap();
+    }
+
+    async fn request(&self, gateway: u16, path: &str, body: Option<String>) -> (StatusCode, String) {
+        let url = format!("http://127.0.0.1:{}{path}", self.site.ports.at(gateway));
+        let (http, began) = (reqwest::Client::builder().no_proxy().build().unwrap(), Instant::now());
+        loop {
+            let post = |body| http.post(&url).header("content-type", "text/csv").body(body);
+            match body.clone().map_or_else(|| http.get(&url), post).send().await {
+                Ok(response) => return (response.status(), response.text().await.unwrap()),
+                Err(error) => assert!(began.elapsed() < PATIENCE, "{error}"),
+            }
+            tokio::time::sleep(PATIENCE / 1000).await;
+        }
+    }
+
+    async fn flag(&self, gateway: u16, number: u64) -> (StatusCode, String) {
+        let rows = format!("source,seq,op,src,dst,weight,time\nanalyst,{number},flag,{number},,,\n");
+        self.request(gateway, "/v1/updates", Some(rows)).await
+    }
+
+    /// Sends a write until it is acknowledged, and returns its position.
+    async fn must_flag(&self, gateway: u16, number: u64) -> u64 {
+        let began = Instant::now();
+        loop {
+            let (status, body) = self.flag(gateway, number).await;
+            if status == StatusCode::OK {
+                return serde_json::from_str::<serde_json::Value>(&body).unwrap()["position"].as_u64().unwrap();
+            }
+            assert!(began.elapsed() < PATIENCE, "{body}");
+            tokio::time::sleep(PATIENCE / 1000).await;
+        }
+    }
+
+    async fn assert_refuses_writes(&self, gateway: u16) {
+        let (status, body) = self.flag(gateway, 999).await;
+        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{body}");
+    }
+
+    async fn await_health(&self, words: &str) {
+        let began = Instant::now();
+        while let (_, body) = self.request(0, "/readyz", None).await
+            && !body.contains(words)
+        {
+            assert!(began.elapsed() < PATIENCE, "{body}");
+            tokio::time::sleep(PATIENCE / 1000).await;
+        }
+    }
+
+    /// Has so many supersteps run with no write, and returns the number of the last.
+    async fn superstep_after_pins(&self, count: usize) -> u64 {
+        self.site.client().status(Wanted::LATEST).await.unwrap();
+        for _ in 0..count {
+            assert_eq!(self.request(0, "/v1/export/edges", None).await.0, StatusCode::OK);
+        }
+        self.site.client().status(Wanted::LATEST).await.unwrap().superstep
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// The files that hold a log's records.
+fn segments(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { segments(&path) } else { vec![path] }).collect()
+}
+
+#[tokio::test]
+async fn a_lost_write_that_one_coordinator_and_the_store_anchored_is_missed_at_a_start_without_the_store() {
+    let cluster = ByHand::new();
+    let nodes = [cluster.coordinator(0), cluster.gateway(0), cluster.worker()];
+    extend_and_check(&cluster.site.client(), 0).await;
+    drop(nodes);
+    let go_back = cluster.save(&["log"]);
+    let nodes = [cluster.coordinator(0), cluster.gateway(0)];
+    cluster.must_flag(0, 100).await;
+    drop(nodes);
+
+    go_back();
+    cluster.break_anchors();
+    let [first, _gateway, _worker] = [cluster.coordinator(0), cluster.gateway(0), cluster.worker()];
+    cluster.assert_refuses_writes(0).await;
+    let _second = cluster.coordinator(1);
+    await_output(&first, ROLLED_BACK);
+    cluster.await_health("halted").await;
+    cluster.assert_refuses_writes(0).await;
+}
+
+#[tokio::test]
+async fn a_lost_write_is_missed_though_the_store_goes_back_too_and_the_worker_loses_its_disk() {
+    let cluster = ByHand::new();
+    let nodes = cluster.start_all();
+    extend_and_check(&cluster.site.client(), 0).await;
+    drop(nodes);
+    let go_back = cluster.save(&["log", "store"]);
+    cluster.break_anchors();
+    let nodes = cluster.start_all();
+    let position = cluster.must_flag(0, 100).await;
+    drop(nodes);
+
+    copy(&cluster.path("log"), &cluster.path("newer-log"));
+    go_back();
+    fs::remove_dir_all(cluster.path("disks/worker")).unwrap();
+    let nodes = cluster.start_all();
+    cluster.await_health(ROLLED_BACK).await;
+    cluster.assert_refuses_writes(0).await;
+    drop(nodes);
+
+    fs::remove_dir_all(cluster.path("log")).unwrap();
+    fs::rename(cluster.path("newer-log"), cluster.path("log")).unwrap();
+    let _nodes = cluster.start_all();
+    cluster.site.client().status(Wanted::including(position)).await.unwrap();
+    assert_eq!(cluster.request(0, "/v1/subscribers/100", None).await.0, StatusCode::OK);
+}
+
+#[tokio::test]
+async fn later_writes_do_not_hide_a_lost_one_from_a_frozen_leader() {
+    let cluster = ByHand::new();
+    let [_first, _second, _gateway, worker] = cluster.start_all();
+    let _other_gateway = cluster.gateway(1);
+    cluster.must_flag(1, 1).await;
+    extend_and_check(&cluster.site.client(), 0).await;
+    let signal =
+        |name: &str| assert!(Command::new("kill").args([name, &worker.pid().to_string()]).status().unwrap().success());
+    signal("-STOP");
+
+    let files = segments(&cluster.path("log/updates"));
+    let before = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
+    let lost = cluster.must_flag(0, 100).await;
+    // In place, so that no reader's open file keeps the write.
+    files.iter().zip(before).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    cluster.assert_refuses_writes(1).await;
+    cluster.assert_refuses_writes(0).await;
+    signal("-CONT");
+    cluster.await_health(UPDATES_LOST).await;
+    let (status, body) = cluster.request(0, &format!("/v1/subscribers/100?min_cutoff={lost}&wait_ms=500"), None).await;
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{body}");
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_left_with_the_old_logs_and_store_takes_no_write_after_a_move() {
+    let mut cluster = ByHand::new();
+    let [coordinator, _left_behind, worker] = [cluster.coordinator(0), cluster.gateway(0), cluster.worker()];
+    extend_and_check(&cluster.site.client(), 0).await;
+    drop([coordinator, worker]);
+
+    let new_home = cluster.site.folder.path().join("new-home");
+    copy(&cluster.home, &new_home);
+    (cluster.home, cluster.listed) = (new_home, [0, 2]);
+    let _moved = [cluster.coordinator(2), cluster.gateway(1), cluster.worker()];
+    cluster.must_flag(1, 1).await;
+    cluster.assert_refuses_writes(0).await;
+}
+
+#[tokio::test]
+async fn numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_moment_twice() {
+    let cluster = ByHand::new();
+    let nodes = cluster.start_all();
+    let mut shown = cluster.superstep_after_pins(1).await;
+    drop(nodes);
+    let go_back = cluster.save(&["log/control", "store", "disks"]);
+    for loses_disks in [false, false, true, true] {
+        go_back();
+        if loses_disks {
+            fs::remove_dir_all(cluster.path("disks")).unwrap();
+        }
+        let _nodes = cluster.start_all();
+        let first = cluster.superstep_after_pins(0).await;
+        assert!((shown + 1..1 << 53).contains(&first), "superstep {shown} was followed by {first}");
+        shown = cluster.superstep_after_pins(10).await;
+    }
+}
+
+#[tokio::test]
+async fn damage_to_the_record_at_a_checkpoints_cutoff_halts_nothing() {
+    let cluster = ByHand::new();
+    let nodes = cluster.start_all();
+    let position = write(&cluster.site.client(), 0).await;
+    cluster.site.client().status(Wanted::including(position)).await.unwrap();
+    drop(nodes);
+    // A new epoch saves a checkpoint at once.
+    let nodes = cluster.start_all();
+    symlink(cluster.path("log"), cluster.site.folder.path().join("log")).unwrap();
+    cluster.site.await_control(|state| state.checkpoints().any(|kept| kept.cutoff == position)).await;
+    drop(nodes);
+
+    let mut damaged = 0;
+    for file in segments(&cluster.path("log/updates")) {
+        let mut bytes = fs::read(&file).unwrap();
+        if let Some(place) = bytes.windows(4).position(|window| window == b"test") {
+            bytes[place] ^= 0xff;
+            fs::write(file, bytes).unwrap();
+            damaged += 1;
+        }
+    }
+    assert!(damaged > 0, "the record was not found");
+    let _nodes = cluster.start_all();
+    extend_and_check(&cluster.site.client(), 1).await;
+}

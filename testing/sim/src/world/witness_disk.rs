@@ -1,0 +1,69 @@
+//! A coordinator's disk, whose syncs take time, and which may come back old, empty or damaged.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use tidewater_host::{LogError, LogName, MemoryWitnessDisk, PerLog, WitnessDisk, WitnessSummary, WitnessedRecord};
+use tidewater_model::Position;
+
+use super::World;
+use super::observer::{attributing_to, copy_for_record};
+
+const SYNC_TIMES: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(10));
+
+/// The disk itself. Faults and scenarios change it behind its coordinator's back.
+#[derive(Default)]
+pub(crate) struct SimDisk {
+    pub contents: MemoryWitnessDisk,
+    /// What it held when its coordinator last started.
+    pub at_last_start: MemoryWitnessDisk,
+    pub is_damaged: AtomicBool,
+}
+
+impl SimDisk {
+    pub(crate) fn empty(&self) {
+        self.contents.replace_with(MemoryWitnessDisk::default());
+    }
+}
+
+/// One run's way to its disk.
+pub(super) struct DiskClient {
+    pub world: Arc<World>,
+    pub disk: Arc<SimDisk>,
+}
+
+#[async_trait]
+impl WitnessDisk for DiskClient {
+    async fn summary(&self) -> Result<WitnessSummary, LogError> {
+        if self.disk.is_damaged.load(Ordering::Relaxed) {
+            return Err(LogError::Untrustworthy("a bad sector".into()));
+        }
+        self.disk.contents.summary().await
+    }
+
+    async fn append(&self, mut records: PerLog<Vec<WitnessedRecord>>, note: Bytes) -> Result<(), LogError> {
+        self.world.sleep_between(SYNC_TIMES.0, SYNC_TIMES.1).await;
+        for record in records.updates.iter_mut().chain(&mut records.control) {
+            record.payload = copy_for_record(&record.payload);
+        }
+        let appending = || self.disk.contents.append(records.clone(), copy_for_record(&note)).now_or_never();
+        attributing_to(None, appending).expect("a disk in memory never waits")
+    }
+
+    async fn read_after(&self, log: LogName, position: Position) -> Result<Vec<WitnessedRecord>, LogError> {
+        self.disk.contents.read_after(log, position).await
+    }
+
+    async fn trim_before(&self, positions: PerLog<Position>) -> Result<(), LogError> {
+        self.disk.contents.trim_before(positions).await
+    }
+
+    async fn reset(&self) -> Result<(), LogError> {
+        self.disk.is_damaged.store(false, Ordering::Relaxed);
+        self.disk.contents.reset().await
+    }
+}
