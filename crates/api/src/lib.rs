@@ -52,6 +52,10 @@ pub const TIME_RESOLUTION_HEADER: &str = "tidewater-time-resolution";
 /// The header in which every answer names its cluster. A request that names another in it is refused with 409.
 pub const CLUSTER_HEADER: &str = "tidewater-cluster";
 
+/// The header in which a batch's acknowledgement names its record. A read that sends it back waits for that position,
+/// and is refused with 409 if the log has another record there.
+pub const WRITE_HEADER: &str = "tidewater-write";
+
 /// By which a request says that it comes from a feed of calls. No other may use the sources that a feed has claimed.
 pub const FEED_HEADER: &str = "tidewater-feed";
 

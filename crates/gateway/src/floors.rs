@@ -7,6 +7,7 @@ use axum::http::request::Parts;
 use serde::Deserialize;
 use tidewater_api::Wanted;
 
+use crate::anchored::{ensure_logged, named_write};
 use crate::cluster::Cluster;
 use crate::http::Query;
 use crate::refusal::Refusal;
@@ -44,7 +45,12 @@ impl FromRequestParts<GatewayState> for Asked {
         }
         let Query(wanted) = Query::from_request_parts(parts, state).await?;
         let Query(Floor { min_superstep }) = Query::from_request_parts(parts, state).await?;
-        Ok(Self { cluster: FromRef::from_ref(state), wanted, has_floor: min_superstep.is_some() })
+        let cluster: Arc<Cluster> = FromRef::from_ref(state);
+        let wanted = match named_write(&parts.headers)? {
+            Some(write) => ensure_logged(&cluster, write, wanted).await?,
+            None => wanted,
+        };
+        Ok(Self { cluster, wanted, has_floor: min_superstep.is_some() })
     }
 }
 

@@ -3,6 +3,7 @@
 //! A gateway keeps nothing that matters. A write is acknowledged when the log has it, and a read is answered by
 //! workers, so any number of gateways can serve one cluster and any of them can die.
 
+mod anchored;
 mod arrivals;
 mod background;
 mod budget;

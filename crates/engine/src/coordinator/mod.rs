@@ -219,7 +219,8 @@ impl Coordinator {
         let convener = &Mutex::default();
         let deciding =
             race(deciding, race(self.call_meetings(control, convener), self.follow_meetings(control, convener)));
-        let reporting = race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
+        let reporting =
+            race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
         let witnessing = Box::pin(self.state.witness().run(control, store)).err_into();
         let tending = race(Box::pin(self.collect_garbage(control, store)), reporting);
         let assisting = race(self.stand_by(control), race(witnessing, tending));

@@ -33,13 +33,14 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::admin::ORDER_LIMIT;
 use crate::parameters;
 use crate::refusal::Refusal;
 use crate::security::browsers::Hosts;
 use crate::security::require;
 use crate::security::tokens::Role;
 use crate::state::GatewayState;
-use crate::{background, front};
+use crate::{anchored, background, front};
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
@@ -93,25 +94,28 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(indexes::store, indexes::segment))
         .routes(routes!(sources::close))
         .route_layer(needs(Role::Writer));
+    let orders = OpenApiRouter::new()
+        .routes(routes!(admin::skip))
+        .routes(routes!(admin::retire))
+        .routes(routes!(admin::migration))
+        .routes(routes!(admin::confirm_time))
+        .routes(routes!(admin::program))
+        .routes(routes!(shadows::start))
+        .routes(routes!(shadows::stop))
+        .routes(routes!(shadows::promote))
+        .routes(routes!(shadows::trust))
+        .route_layer(from_fn_with_state(state.clone(), anchored::await_order));
     let admins = OpenApiRouter::new()
+        .merge(orders)
         .routes(routes!(log::log))
         .routes(routes!(log::end))
         .routes(routes!(backups::hold))
         .routes(routes!(backups::end_hold))
         .routes(routes!(backups::object))
         .routes(routes!(indexes::list))
-        .routes(routes!(admin::skip))
         .routes(routes!(sources::hand_over))
-        .routes(routes!(admin::retire))
-        .routes(routes!(admin::migration))
-        .routes(routes!(admin::confirm_time))
-        .routes(routes!(admin::program))
         .routes(routes!(admin::recompute))
         .routes(routes!(shadows::show))
-        .routes(routes!(shadows::start))
-        .routes(routes!(shadows::stop))
-        .routes(routes!(shadows::promote))
-        .routes(routes!(shadows::trust))
         .merge(OpenApiRouter::new().routes(routes!(shadows::compare)).route_layer(from_fn(background::route)))
         .route_layer(needs(Role::Admin));
     let anyone = OpenApiRouter::new().routes(routes!(health::alive)).routes(routes!(health::ready));

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
 use tidewater_engine::memory::EndCounts;
-use tidewater_engine::{GraphSketch, Intent, Reader};
+use tidewater_engine::{GraphSketch, Intent, Landmark, Reader};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{BulkChunk, ClusterId, Record, Source};
@@ -17,6 +18,7 @@ use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
 use super::admin::in_time;
+use crate::anchored;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::{Query, Upload, media_type, offload};
 use crate::limits::{BATCH_BODY, CHUNK_BODY, INLINE_PARSE_BYTES_MAX};
@@ -49,7 +51,7 @@ pub async fn updates(
     (Query(PartOfImport { import }), Query(MarkReason { reason })): (Query<PartOfImport>, Query<MarkReason>),
     headers: HeaderMap,
     body: Upload,
-) -> Result<Json<BatchAcknowledgement>, Refusal> {
+) -> Result<impl IntoResponse, Refusal> {
     let body = body.receive(BATCH_BODY).await?;
     let (parse, clock, bytes) =
         (parser_for(&media_type(&headers))?, cluster.clock_for_batch().await?, body.bytes.clone());
@@ -77,12 +79,12 @@ pub async fn updates(
         security.audit().record(&caller, marks.actions()).await?;
     }
     security.audit().count_expiries(&caller, demand.expiries);
-    let position = admitted.append().await?;
+    let record @ Landmark { position, .. } = admitted.append_named().await?;
     if let Some(marks) = marks {
         security.audit().await_outcome(caller, position, marks);
     }
     writes.note_late(late);
-    Ok(Json(BatchAcknowledgement { position, late, early }))
+    Ok((anchored::header_of(record), Json(BatchAcknowledgement { position, late, early })))
 }
 
 /// The id of a chunk's first row. The other rows count up from it.

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_engine::memory::{Demand, EndCounts, are_ids_over_share};
-use tidewater_engine::{ControlState, GraphSketch, Intent, Reader, chunk_copy};
+use tidewater_engine::{ControlState, GraphSketch, Intent, Landmark, Reader, chunk_copy};
 use tidewater_model::{
     Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
     TimeBasis, clock_lead_max,
@@ -114,6 +114,12 @@ impl Admitted<'_> {
     pub fn with_piece(self, piece: &ChunkPiece) -> Self {
         let record = Attributed::decode(&self.record).expect("this gateway has encoded it");
         Self { record: piece.encode_after(record), ..self }
+    }
+
+    /// The same as [`append`](Self::append), for a writer that is told what its record is known by.
+    pub async fn append_named(self) -> Result<Landmark, Refusal> {
+        let record = self.record.clone();
+        Ok(Landmark::new(self.append().await?, &record))
     }
 
     /// Logs it. It is durable when this returns, and neither a handover nor a feed has shut its writer out before it.

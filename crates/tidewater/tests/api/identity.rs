@@ -23,6 +23,23 @@ async fn a_request_for_another_cluster_is_refused_at_once() {
     assert_eq!(stranger.for_cluster(id).anew().write(&flag).await.unwrap(), 1, "the refused write was logged");
 }
 
+/// The other cluster stands for one whose logs went back together with every witness.
+#[tokio::test]
+async fn a_read_that_names_a_write_is_refused_if_the_log_has_another_in_its_place() {
+    let (ours, theirs) = (start(&["--workers", "1"]).await, start(&["--workers", "1"]).await);
+    let flag = async |cluster, number| {
+        let rows = format!("source,seq,op,src,dst,weight,time\na,0,flag,{number},,,\n");
+        post(cluster, "/v1/updates", "text/csv", rows).await.headers["tidewater-write"].to_str().unwrap().to_owned()
+    };
+    let (write, _) = (flag(&ours, 1).await, flag(&theirs, 2).await);
+    let read = |cluster, write: &str| {
+        Reply::to(request(cluster, Method::GET, "/v1/subscribers/1?wait_ms=180000").header("tidewater-write", write))
+    };
+    assert_eq!(read(&ours, &write).await.status, 200);
+    read(&theirs, &write).await.assert_refused(409, "that write was lost");
+    read(&ours, "1").await.assert_refused(400, "Tidewater-Write");
+}
+
 #[tokio::test]
 async fn a_cluster_of_another_name_is_refused_a_local_log() {
     let mut cluster = start(&["--workers", "1"]).await;

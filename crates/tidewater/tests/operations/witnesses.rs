@@ -235,6 +235,23 @@ async fn a_gateway_that_is_left_with_the_old_logs_and_store_takes_no_write_after
 }
 
 #[tokio::test]
+async fn an_order_is_acknowledged_only_once_it_is_anchored() {
+    let cluster = ByHand::new();
+    let [first, second, _gateway, _worker] = cluster.start_all();
+    extend_and_check(&cluster.site.client(), 0).await;
+    let url = format!("http://127.0.0.1:{}/v1/admin/migration", cluster.site.ports.at(0));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let order = async |rate: u64| {
+        let request = http.post(&url).header("content-type", "application/json");
+        request.body(format!(r#"{{"bytes_per_s": {rate}}}"#)).send().await.unwrap().status()
+    };
+    assert_eq!(order(1).await, StatusCode::OK);
+    drop([first, second]);
+    assert_eq!(order(2).await, StatusCode::SERVICE_UNAVAILABLE);
+    cluster.await_health("too few coordinators").await;
+}
+
+#[tokio::test]
 async fn numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_moment_twice() {
     let cluster = ByHand::new();
     let nodes = cluster.start_all();

@@ -1,0 +1,64 @@
+//! What the API tells of the witnesses' work: that an order is anchored, and that an acknowledged write is still logged.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderName, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
+use tidewater_api::{WRITE_HEADER, Wanted};
+use tidewater_engine::Landmark;
+use tidewater_host::LogError;
+
+use crate::cluster::Cluster;
+use crate::refusal::Refusal;
+use crate::routes::ORDER_LIMIT;
+
+/// The header by which an acknowledgement names its record.
+pub fn header_of(record: Landmark) -> [(HeaderName, String); 1] {
+    [(HeaderName::from_static(WRITE_HEADER), format!("{}-{:016x}", record.position, record.checksum))]
+}
+
+/// The write that a read has named in that header, if it has.
+pub fn named_write(headers: &HeaderMap) -> Result<Option<Landmark>, Refusal> {
+    let parse = |text: &str| {
+        let (position, checksum) = text.split_once('-')?;
+        let position = position.parse().ok().filter(|&position| position > 0)?;
+        Some(Landmark { position, checksum: u64::from_str_radix(checksum, 16).ok()? })
+    };
+    let wrong = || Refusal::malformed("the header Tidewater-Write must be as an acknowledgement gave it");
+    headers.get(WRITE_HEADER).map(|value| value.to_str().ok().and_then(parse).ok_or_else(wrong)).transpose()
+}
+
+/// Waits for a superstep that has reached this write, and refuses the read if the log has another record in its place.
+pub async fn ensure_logged(cluster: &Cluster, write: Landmark, wanted: Wanted) -> Result<Wanted, Refusal> {
+    let wanted = Wanted { min_cutoff: wanted.min_cutoff.max(write.position), ..wanted };
+    cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
+    match cluster.reader(wanted.wait()).await?.has_record(write).await {
+        Ok(true) => Ok(wanted),
+        Ok(false) => Err(Refusal::new(
+            StatusCode::CONFLICT,
+            format!("the log has another record at position {}, so that write was lost; send it again", write.position),
+        )),
+        Err(error @ LogError::Trimmed(_)) => {
+            Err(Refusal::new(StatusCode::GONE, format!("{error}, so that write can no longer be checked")))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Holds the answer to an operator's order back until a majority of the witnesses has anchored the order.
+pub async fn await_order(
+    State(cluster): State<Arc<Cluster>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let response = next.run(request).await;
+    if response.status().is_success() {
+        let anchoring = cluster.reader(ORDER_LIMIT).await?.await_anchored_orders();
+        if tokio::time::timeout(ORDER_LIMIT, anchoring).await != Ok(true) {
+            return Err(Refusal::unavailable("the order is logged, but too few coordinators confirm it; try again"));
+        }
+    }
+    Ok(response)
+}
