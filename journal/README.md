@@ -11,6 +11,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 |---|---|
 | [supersteps](supersteps.md) | Results that depend only on the graph, computed incrementally, and moves between supersteps |
 | [scoring](scoring.md) | The fraud score against PageRank and Leiden, and where it fails |
+| [anchors](anchors.md) | Why coordinators witness both logs in the place of receipts in the store, what that costs, and what pauses now |
 | [durability](durability.md) | Why Kafka keeps the copies, in one partition, and Tidewater has no consensus of its own |
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
 | [storage](storage.md) | A partition in memory, and four guesses about its speed |

@@ -10,9 +10,6 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [In a Kafka that Tidewater does not run, one broker's old disk can erase the others](foreign-kafka-elects-an-old-disk.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
 - [A bulk import that was acknowledged into a copy of the store was missing when the original was back](import-lost-with-a-copy-of-the-store.md)
-- [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
-- [A lost write whose witness spoke late did not always halt the cluster](late-loss-halts-nothing.md)
-- [A gateway's later write hid the loss of an earlier one](later-write-hides-a-lost-one.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
 - [A feed's memory has no hard limit](one-batch-fills-a-feed.md)
 - [With workers on two machines, a clock that is behind can stop inserts](one-of-two-clocks-stops-inserts.md)
@@ -21,14 +18,17 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
 - [A bit that changed in a worker's graph or values was computed with, and several bits still can be](spoilt-memory-is-computed-with.md)
 - [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
-- [Supersteps went back when the control log had lost them and no witness was left](supersteps-that-nobody-remembers.md)
 - [Of two machines, one with a copy of the store is not left out](two-machines-differ-on-the-store.md)
 - [A first import that cannot be placed is acknowledged, and may not fit](unplaceable-import-does-not-fit.md)
-- [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
 - [A writer with a feed's token, or with none, could use up the feed's ids](writer-with-a-feeds-token-closes-its-ids.md)
 
 ## Mended or refuted
 
+- [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
+- [A lost write whose witness spoke late did not always halt the cluster](late-loss-halts-nothing.md)
+- [A gateway's later write hid the loss of an earlier one](later-write-hides-a-lost-one.md)
+- [Supersteps went back when the control log had lost them and no witness was left](supersteps-that-nobody-remembers.md)
+- [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [The index of an imported file is kept after its calls have left the window](indexes-outlast-the-window.md)
 - [Rows from the middle of an imported file count twice if another has them too](rows-from-the-middle-count-twice.md)

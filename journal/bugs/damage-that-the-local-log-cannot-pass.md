@@ -34,3 +34,7 @@ Three tests of damage that must be refused flipped one bit, and now flip two: `a
 ## Cost
 
 Four bytes a record, and one more pass over a payload when it is written. The time was not measured. Segments have format version 3, and earlier ones are refused.
+
+## The record at a checkpoint's cutoff
+
+A recovery now steps over that record if it is damaged, since [anchors](../anchors.md) tell whether the log is another. The script became `damage_to_the_record_at_a_checkpoints_cutoff_halts_nothing`.

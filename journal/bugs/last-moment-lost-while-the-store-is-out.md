@@ -39,3 +39,7 @@ Every seed of each failed without the fix. No test cuts the power, so none shows
 
 There is none while the store works. While it is out, a write waits for an append to the control log and for workers' disks, and a superstep for those disks. Workers that are frozen add a quarter of a second if only one machine answers, or twice that for a write that just misses its turn.
 If the store and the control log are both down, writes get a 503, where they were taken before. Requests and responses between nodes have version 12.
+
+## How the rest was closed
+
+[Anchors](../anchors.md) replaced the mechanisms above. The script became `a_lost_write_that_one_coordinator_and_the_store_anchored_is_missed_at_a_start_without_the_store`, in `crates/tidewater/tests/operations/witnesses.rs`.

@@ -43,3 +43,7 @@ The first version asked for the log's end before it read a record, and took an e
 An epoch's first superstep waits for two listings of the store, beside its wait for the control log, and for at most half a second. While the logs are sound, a coordinator reads one record for each worker that has an old note.
 A halt on a lost write now needs an operator, where a restart could end it. A disk from a copy of the cluster, with the note of a write that only the copy took, halts it too.
 Control records have version 14, and requests and responses 13.
+
+## How the rest was closed
+
+[Anchors](../anchors.md) replaced the mechanisms above. The script became `a_lost_write_is_missed_though_the_store_goes_back_too_and_the_worker_loses_its_disk`, in `crates/tidewater/tests/operations/witnesses.rs`.

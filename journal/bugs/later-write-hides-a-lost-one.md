@@ -32,3 +32,7 @@ A cure is possible, and was not built: to read back every write, or to give each
 
 While a leader is at work, a receipt is deleted up to a superstep later, and nothing is read. A starting coordinator may find more of them, and so logs its notes all at once. With no leader at work, a gateway that takes writes opens one reader a second, and reads that second's records. Its receipts of that second wait in the store. No write waits.
 Each lost write whose receipt is held needs its own `skip --accept-loss`, so one rollback can need hundreds.
+
+## How the rest was closed
+
+[Anchors](../anchors.md) replaced the mechanisms above. The script became `later_writes_do_not_hide_a_lost_one_from_a_frozen_leader`, in `crates/tidewater/tests/operations/witnesses.rs`.

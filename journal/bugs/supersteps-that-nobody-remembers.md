@@ -41,3 +41,7 @@ By reading, the leap is also too short if more supersteps than it leaves out wer
 A lone replica's superstep numbers leap by a million or more whenever a spare, or a worker with an empty or stale disk, becomes the leader. Such a leader appends one empty record to a Kafka log, and shows nothing until it has read that far.
 Among replicas it uses up its cutoff's numbers, so every replica's next superstep, even one for an export or a checkpoint, waits until the update log takes a record.
 No format changed.
+
+## How the rest was closed
+
+[Anchors](../anchors.md) replaced the mechanisms above. The script became `numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_moment_twice`, in `crates/tidewater/tests/operations/witnesses.rs`.

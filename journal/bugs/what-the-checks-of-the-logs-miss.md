@@ -26,3 +26,7 @@ That costs a call to each standby every few seconds, and nothing while the activ
   A lease would do so, and would turn the loss of a machine that has the coordinators and the leader into a halt of writes.
 - The moved cluster cannot tell it, even where it could reach the gateway or the old store. It has just what a copy that is started for a trial would have, and that must not stop the original.
 - Whatever the gateway acknowledges between the copying and the first start of the copy is lost in any case, since until then nothing has happened that any node could notice.
+
+## How the rest was closed
+
+[Anchors](../anchors.md) replaced the mechanisms above. The script became `a_gateway_that_is_left_with_the_old_logs_and_store_takes_no_write_after_a_move`, in `crates/tidewater/tests/operations/witnesses.rs`.

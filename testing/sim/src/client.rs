@@ -47,7 +47,8 @@ pub(crate) async fn write_dated(
     loop {
         let gateway = cluster.node(gateways[cluster.world.rng().usize(..gateways.len())]);
         if let Some(process) = gateway.process
-            && let Some(acknowledgement) = append(&process.host(&gateway.disk, &gateway.witness_disk), gateway.reader, write, dating).await
+            && let Some(acknowledgement) =
+                append(&process.host(&gateway.disk, &gateway.witness_disk), gateway.reader, write, dating).await
         {
             let position = acknowledgement.position;
             cluster.history.acknowledgements.lock().push(acknowledgement);
