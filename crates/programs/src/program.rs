@@ -181,9 +181,15 @@ pub trait Program: Send + Sync + 'static {
         Vote::default()
     }
 
-    /// Whether a [tallied](Hubs::Tallied) hub reads its votes in this round. Saying no saves sending them.
-    fn reads_votes(&self, _round: usize) -> bool {
+    /// Whether a [tallied](Hubs::Tallied) hub reads its votes at all. Saying no saves sending them.
+    fn reads_votes(&self) -> bool {
         true
+    }
+
+    /// Whether two values of a vertex differ only in what no neighbour reads. Neighbours are not told of such a change,
+    /// and may be shown either value. So a hub can keep something from round to round without having them all scanned.
+    fn looks_alike(&self, _one: Self::Value, _other: Self::Value) -> bool {
+        false
     }
 
     /// What a vertex with this value adds to the totals that everyone sees in the next round.

@@ -90,7 +90,7 @@ impl Seen {
             common: common.min(31),
             degree,
             flagged,
-            level: last.level(),
+            level: if degree > 1024 { 0 } else { last.level() },
             community: last.community,
         }
     }
@@ -140,8 +140,12 @@ impl<'a> Round<'a> {
         Self { is_first, trees, names, places }
     }
 
-    /// The result of a subscriber that is neither cleared nor a hub, given its own result in the round before and all its contacts.
+    /// The result of a subscriber that is not cleared, given its own result in the round before and all its contacts.
     pub(crate) fn step(&self, id: VertexId, flagged: bool, last: Suspect, mut seen: Vec<Seen>) -> Suspect {
+        let is_hub = seen.len() > 1024;
+        if is_hub {
+            seen = stand_in(last.level(), &seen);
+        }
         if seen.iter().filter(|it| it.degree > 64).count() > 128 {
             for contact in seen.iter_mut().filter(|it| it.degree > 64) {
                 *contact = Seen { degree: 65, flagged: false, level: 0, ..*contact };
@@ -159,7 +163,7 @@ impl<'a> Round<'a> {
             let sum = 500 + points.sum::<i64>();
             next.score = if sum > 800 { 800 + (sum - 800) / 4 } else { sum }.clamp(0, 1000) as u64;
         }
-        if next.level() >= 6 {
+        if next.level() >= 6 && !is_hub {
             let close = seen.iter().filter(|it| it.is_suspect() && (it.common > 0 || it.is("warm")));
             let labels = close.map(|it| it.community).chain([last.community]);
             next.community = labels.min_by_key(|&label| mix(label)).expect("it has a label of its own");
@@ -168,52 +172,41 @@ impl<'a> Round<'a> {
     }
 }
 
-/// The result of a hub that is not cleared, given what it sees of all its contacts before the last round.
-pub(crate) fn hub(rounds: &[Round], id: VertexId, flagged: bool, seen: &[Seen]) -> Suspect {
+/// The contacts by which a hub at this level is scored.
+fn stand_in(level: u64, seen: &[Seen]) -> Vec<Seen> {
     let mut classes = BTreeMap::<_, (Seen, u64)>::new();
     for it in seen {
         let ties = (it.made, it.received, it.is("warm"), it.digits());
         let standing = (it.degree > 64, it.degree > 1024, it.flagged, it.level);
         classes.entry((ties, standing)).or_insert((*it, 0)).1 += 1;
     }
-    let (all, close) = (seen.len() as u64, seen.iter().filter(|it| it.calls >= 4).count() as u64);
-    let mut stand_in = Vec::new();
+    let all = seen.len() as u64;
+    let close = seen.iter().filter(|it| it.calls >= 4).count() as u64;
+    let mut kept = Vec::new();
     for (contact, count) in classes.into_values() {
         let share = |part: u64, whole: u64| (2 * count * part + whole) / (2 * whole);
         let least = if contact.calls >= 4 { share(close.min(64), close) } else { 0 };
-        stand_in.extend(vec![contact; share(1024, all).max(least) as usize]);
+        kept.extend(vec![contact; share(1024, all).max(least) as usize]);
     }
-    let mut last = Suspect::unscored(id, 0);
-    for round in rounds {
-        let level = |it: &Seen| if it.degree > 1024 && it.calls >= 4 { last.level() } else { it.level };
-        let see = |it: &Seen| Seen { level: if round.is_first { 0 } else { level(it) }, ..*it };
-        last = round.step(id, flagged, last, stand_in.iter().map(see).collect());
-    }
-    Suspect { score: last.score, ..Suspect::unscored(id, 0) }
+    kept.iter_mut().filter(|it| it.degree > 1024 && it.calls >= 4).for_each(|it| it.level = level);
+    kept
 }
 
 /// Each vertex's community and score.
 pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
     let common = common_neighbours(graph);
-    let rounds = Vec::from_iter(trees.each_round());
     let mut last = graph.for_each_vertex(|v| Suspect::unscored(graph.vertices()[v], 0));
-    for (round, number) in rounds.iter().zip(1..) {
+    for round in trees.each_round() {
         last = graph.for_each_vertex(|v| {
-            let id = graph.vertices()[v];
-            let is_hub = graph.contacts(v).len() > 1024;
-            if graph.cleared()[v] || is_hub && (number < rounds.len() || !trees.scores_hubs()) {
-                return Suspect::unscored(id, 0);
+            if graph.cleared()[v] || graph.contacts(v).len() > 1024 && !trees.scores_hubs() {
+                return Suspect::unscored(graph.vertices()[v], 0);
             }
             let see = |(contact, &common): (&crate::snapshot::Contact, &u8)| {
                 let (calls, other) = ([contact.weight_out, contact.weight_in].map(u64::from), contact.other());
                 Seen::new(calls, common.into(), graph.contacts(other).len(), graph.flagged()[other], last[other])
             };
-            let seen = Vec::from_iter(graph.contacts(v).iter().zip(common.of(v)).map(see));
-            if is_hub {
-                hub(&rounds, id, graph.flagged()[v], &seen)
-            } else {
-                round.step(id, graph.flagged()[v], last[v], seen)
-            }
+            let seen = graph.contacts(v).iter().zip(common.of(v)).map(see).collect();
+            round.step(graph.vertices()[v], graph.flagged()[v], last[v], seen)
         });
     }
     last

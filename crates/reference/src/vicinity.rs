@@ -3,7 +3,7 @@
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
 
-use crate::suspicion::{Round, Seen, hub};
+use crate::suspicion::{Round, Seen};
 use crate::{Suspect, Trees};
 
 const SMALL_CONTACTS_MAX: usize = 64;
@@ -128,19 +128,23 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
         result
     }
 
+    /// A hub shows its contacts nothing, so their results do not depend on its own.
+    fn shown(&mut self, id: VertexId, round: usize) -> Option<Suspect> {
+        if round > 0 && self.degree(id)? > HUB_CONTACTS {
+            Some(Suspect::unscored(id, 0))
+        } else {
+            self.result(id, round)
+        }
+    }
+
     fn work_out(&mut self, id: VertexId, round: usize) -> Option<Suspect> {
         let degree = self.degree(id)?;
-        if degree > HUB_CONTACTS {
-            if round < self.rounds.len() || !self.scores_hubs {
-                return Some(Suspect::unscored(id, 0));
-            }
-            let contacts = self.contacts_of(id)?.to_vec();
-            let seen = all(contacts.iter().map(|contact| self.see(contact, &contacts, round - 1)))?;
-            return Some(hub(&self.rounds, id, (self.is_flagged)(id), &seen));
+        if degree > HUB_CONTACTS && !self.scores_hubs {
+            return Some(Suspect::unscored(id, 0));
         }
         let (contacts, own) = (self.contacts_of(id)?.to_vec(), self.result(id, round - 1));
         let repeated = contacts.iter().filter(|it| it.made + it.received >= 2);
-        let repeated = all(repeated.map(|it| self.result(it.other, round - 1)))?;
+        let repeated = all(repeated.map(|it| self.shown(it.other, round - 1)))?;
         let own = own?;
         if round > 1 && own.level() == 0 && repeated.iter().all(|it| it.level() < 5) {
             return Some(Suspect::unscored(id, 0));
@@ -151,7 +155,7 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
 
     /// What a subscriber with these `contacts` sees of one of them, after a round.
     fn see(&mut self, contact: &Calls, contacts: &[Calls], round: usize) -> Option<Seen> {
-        let (result, degree) = (self.result(contact.other, round), self.degree(contact.other)?);
+        let (result, degree) = (self.shown(contact.other, round), self.degree(contact.other)?);
         let mut common = 0;
         if degree.max(contacts.len()) <= SMALL_CONTACTS_MAX {
             let is_shared = |id: &VertexId| contacts.binary_search_by_key(id, |it| it.other).is_ok();

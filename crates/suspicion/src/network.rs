@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
 use tidewater_model::{Edge, VertexId, Weights};
-use tidewater_programs::{TRIANGLE_DEGREE_MAX, Vote};
+use tidewater_programs::TRIANGLE_DEGREE_MAX;
 
 use crate::features::{self, CALLS_MAX, Contact, Features};
 use crate::forest::{self, Tree};
@@ -29,7 +29,7 @@ pub struct Network {
 pub(crate) struct Rule {
     /// A repeated contact at this level has a subscriber at level 0 scored again.
     pub notable: u8,
-    /// Whether hubs take the round with everyone else.
+    /// Whether hubs are scored.
     pub scores_hubs: bool,
 }
 
@@ -125,15 +125,10 @@ impl Network {
 
     /// The same, had the marks been those of `standings`.
     pub(crate) fn scores_from(&self, model: &Model, mut standings: Vec<Standing>) -> Vec<u16> {
-        let rule = Rule { notable: NOTABLE_LEVEL, scores_hubs: false };
-        for round in 1..model.rounds() {
-            self.advance(round, rule, model.trees(round), &mut standings);
-        }
-        let mut scores = self.scores_in(model.rounds(), rule, model.trees(model.rounds()), &standings);
-        if model.scores_hubs() {
-            for (hub, &own) in standings.iter().enumerate().filter(|(_, own)| own.is_hub()) {
-                scores[hub] = Subject::of_hub(model, own, self.votes(hub, &standings)).score(model);
-            }
+        let rule = Rule { notable: NOTABLE_LEVEL, scores_hubs: model.scores_hubs() };
+        let mut scores = Vec::new();
+        for round in 1..=model.rounds() {
+            scores = self.advance(round, rule, model.trees(round), &mut standings);
         }
         scores
     }
@@ -153,7 +148,7 @@ impl Network {
         standings.map(|(s, own)| if own.is_flagged() && hides_flag(s) { own.unflagged() } else { own }).collect()
     }
 
-    /// A subscriber's features, if the round scores it. A hub's are those of its stand-in, with this round's levels.
+    /// A subscriber's features, if the round scores it. A hub's are those of its stand-in.
     pub(crate) fn features(
         &self,
         round: usize,
@@ -163,7 +158,8 @@ impl Network {
     ) -> Option<Features> {
         let (own, links) = (standings[subscriber], self.links(subscriber));
         if own.is_hub() && rule.scores_hubs {
-            let subject = Subject::stand_in(own, self.votes(subscriber, standings));
+            let votes = links.iter().map(|link| stand_in::vote(link.weights(), standings[link.other()]));
+            let subject = Subject::stand_in(own, votes);
             return subject.is_scored_near(rule.notable, round).then(|| subject.features(round));
         }
         let is_crowded = own.is_crowded(links.iter().map(|link| standings[link.other()]));
@@ -177,19 +173,12 @@ impl Network {
         is_scored.then(|| features::count(own, contacts))
     }
 
-    /// Runs one round.
-    pub(crate) fn advance(&self, round: usize, rule: Rule, trees: &[Tree], standings: &mut [Standing]) {
-        let scores = self.scores_in(round, rule, trees, standings);
-        standings.iter_mut().zip(scores).for_each(|(standing, score)| *standing = standing.after(score));
-    }
-
-    fn scores_in(&self, round: usize, rule: Rule, trees: &[Tree], standings: &[Standing]) -> Vec<u16> {
+    /// Runs one round, and gives its scores.
+    pub(crate) fn advance(&self, round: usize, rule: Rule, trees: &[Tree], standings: &mut [Standing]) -> Vec<u16> {
         let score = |s| self.features(round, rule, s, standings).map_or(0, |features| forest::score(trees, &features));
-        (0..self.ids.len()).into_par_iter().with_min_len(TASK_MIN).map(score).collect()
-    }
-
-    fn votes(&self, hub: usize, standings: &[Standing]) -> impl Iterator<Item = Vote> {
-        self.links(hub).iter().map(|link| stand_in::vote(link.weights(), standings[link.other()].shown()))
+        let scores: Vec<_> = (0..self.ids.len()).into_par_iter().with_min_len(TASK_MIN).map(score).collect();
+        standings.iter_mut().zip(&scores).for_each(|(standing, &score)| *standing = standing.after(score));
+        scores
     }
 }
 

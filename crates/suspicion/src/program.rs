@@ -39,16 +39,24 @@ pub struct Value {
 }
 
 impl Value {
-    /// Only a suspect keeps a label. Anyone else's is its own id, which would take room, and time to look up.
+    /// Only a suspect keeps a label. Anyone else's is its own id, which would take room, and time to look up. A
+    /// hub has no label, and keeps its level in that place, where no contact looks.
     #[inline]
     fn new(standing: Standing, label: Option<VertexId>) -> Self {
-        let label = label.unwrap_or(0);
-        Self { low: label << 8 | u64::from(bytemuck::cast::<_, u8>(standing)), high: (label >> 56) as u8 }
+        let label = if standing.is_hub() { standing.level().into() } else { label.unwrap_or(0) };
+        Self { low: label << 8 | u64::from(bytemuck::cast::<_, u8>(standing.shown())), high: (label >> 56) as u8 }
     }
 
+    /// As contacts see it.
     #[inline]
     fn standing(self) -> Standing {
         bytemuck::cast(self.low as u8)
+    }
+
+    #[inline]
+    fn own_standing(self) -> Standing {
+        let shown = self.standing();
+        if shown.is_hub() { shown.at_level((self.low >> 8) as u8) } else { shown }
     }
 
     #[inline]
@@ -83,10 +91,10 @@ impl Suspicion {
         Self { model }
     }
 
-    /// A hub takes all its rounds at once, since it shows its contacts nothing of them. It has no margin.
+    /// A hub has no margin.
     #[cold]
-    fn score_of_hub(&self, vertex: &impl VertexContext<Value>) -> u16 {
-        Subject::of_hub(&self.model, vertex.value().standing(), vertex.votes()).score(&self.model)
+    fn score_of_hub(&self, round: usize, vertex: &impl VertexContext<Value>) -> u16 {
+        Subject::stand_in(vertex.value().own_standing(), vertex.votes()).score(round, &self.model)
     }
 
     /// The score, and a suspect's label: the one with the smallest hash among it and the suspects that it is close to.
@@ -94,6 +102,9 @@ impl Suspicion {
     fn round(&self, round: usize, vertex: &impl VertexContext<Value>) -> (u16, Option<VertexId>) {
         let own = vertex.value().standing();
         if own.is_exempt() {
+            if self.model.scores_hubs() && !own.is_cleared() {
+                return (self.score_of_hub(round, vertex), None);
+            }
             vertex.set_margin(UNSCORED);
             return (0, None);
         }
@@ -157,13 +168,8 @@ impl Program for Suspicion {
     }
 
     fn finish(&self, vertex: &impl VertexContext<Value>) -> Outcome {
-        let before = vertex.value().standing();
-        let (score, label) = if before.is_hub() && self.model.scores_hubs() {
-            (self.score_of_hub(vertex), None)
-        } else {
-            self.round(self.model.rounds(), vertex)
-        };
-        Outcome { label: label.unwrap_or_else(|| vertex.id()), before, score }
+        let (score, label) = self.round(self.model.rounds(), vertex);
+        Outcome { label: label.unwrap_or_else(|| vertex.id()), before: vertex.value().own_standing(), score }
     }
 
     #[inline]
@@ -180,8 +186,13 @@ impl Program for Suspicion {
     }
 
     #[inline]
-    fn reads_votes(&self, round: usize) -> bool {
-        round == self.model.rounds() && self.model.scores_hubs()
+    fn reads_votes(&self) -> bool {
+        self.model.scores_hubs()
+    }
+
+    #[inline]
+    fn looks_alike(&self, one: Value, other: Value) -> bool {
+        one.standing().is_hub() && one.standing() == other.standing()
     }
 
     /// Only suspects are gathered, so the honest cost nothing here.

@@ -47,7 +47,7 @@ pub(crate) struct Case<'a> {
 impl<'a> Case<'a> {
     pub fn new(model: &'a Model, own: Standing, contacts: Vec<(VertexId, Contact)>) -> Self {
         let subject = if own.is_hub() {
-            Subject::of_hub(model, own, contacts.iter().map(|(_, it)| stand_in::vote(it.weights, it.standing)))
+            Subject::stand_in(own, contacts.iter().map(|(_, it)| stand_in::vote(it.weights, it.standing)))
         } else {
             Subject::new(own, contacts.iter().map(|&(_, contact)| contact).collect())
         };
@@ -56,7 +56,7 @@ impl<'a> Case<'a> {
 
     /// The score that the last round gives.
     pub fn score(&self) -> u16 {
-        self.subject.score(self.model)
+        self.subject.score(self.model.rounds(), self.model)
     }
 
     /// What counted most, for or against, each with at most `limit` of the contacts that it came through. A last
@@ -73,7 +73,8 @@ impl<'a> Case<'a> {
             if theme == Theme::SuspectContacts && self.subject.has_suspect_peers() {
                 let (more, peers) = facts.describe_peers();
                 text = format!("{text} {more}");
-                contacts = peers.into_iter().chain(contacts).collect();
+                contacts.retain(|id| !peers.contains(id));
+                contacts.splice(..0, peers);
             }
             contacts.truncate(limit);
             Reason { text, points: points.into(), contacts }
@@ -85,7 +86,7 @@ impl<'a> Case<'a> {
             format!(
                 "It scores 0, since the earlier rounds left it at level 0, and it has had no repeated calls with \
                  anyone at level {NOTABLE_LEVEL} or more{}.",
-                if self.own.is_hub() || self.subject.is_crowded() {
+                if self.contacts.iter().any(|(_, it)| it.standing.is_notable(it.weights.total())) {
                     " among the contacts that its score looks at"
                 } else {
                     ""

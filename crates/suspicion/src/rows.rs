@@ -13,7 +13,7 @@ pub(crate) struct SubscriberRow {
     pub score: u64,
     pub flagged: bool,
     pub cleared: bool,
-    /// The level that its contacts saw in the last round. With it, that round can be worked out again, to explain a score.
+    /// The level with which it went into the last round. With it, that round can be worked out again, to explain a score.
     pub level: u64,
     /// False for a hub under a model that does not score hubs. Only such a model has the column.
     #[serde(skip_serializing_if = "Clone::clone")]

@@ -24,7 +24,7 @@ pub(crate) fn vote(weights: Weights, standing: Standing) -> Vote {
     let least = 1 << weights.total().clamp(1, CALLS_MAX).ilog2();
     let calls = if least == 2 && !is_mutual && is_warm(weights) { 3 } else { least };
     let received = if weights.made == 0 { calls } else { u8::from(is_mutual) };
-    let key = [calls - received, received, bytemuck::cast(standing.uncleared()), 0];
+    let key = [calls - received, received, bytemuck::cast(standing.uncleared().shown()), 0];
     Vote { key: u32::from_le_bytes(key).into(), amount: 1 }
 }
 

@@ -1,4 +1,4 @@
-//! One subscriber's rounds, worked out from its contacts as they were before the last.
+//! One round of one subscriber, worked out from a list of its contacts.
 
 use tidewater_programs::Vote;
 
@@ -17,7 +17,7 @@ pub(crate) struct Subject {
 impl Subject {
     pub fn new(own: Standing, mut contacts: Vec<Contact>) -> Self {
         let is_crowded = own.is_crowded(contacts.iter().map(|it| it.standing));
-        contacts.iter_mut().for_each(|it| it.standing = it.standing.seen(is_crowded));
+        contacts.iter_mut().for_each(|it| it.standing = it.standing.shown().seen(is_crowded));
         Self { own, contacts, is_crowded, is_stand_in: false }
     }
 
@@ -26,26 +26,12 @@ impl Subject {
         Self { is_stand_in: true, ..Self::new(own.of_stand_in(), stand_in::contacts(votes)) }
     }
 
-    /// The same, when it has taken every round but the last.
-    pub fn of_hub(model: &Model, own: Standing, votes: impl Iterator<Item = Vote>) -> Self {
-        let mut subject = Self::stand_in(own, votes);
-        for round in 1..model.rounds() {
-            subject.own = subject.own.after(subject.score_in(round, model));
-        }
-        subject
-    }
-
     /// Whether all its large contacts look alike to it.
     pub fn is_crowded(&self) -> bool {
         self.is_crowded
     }
 
-    /// The score that the last round gives.
-    pub fn score(&self, model: &Model) -> u16 {
-        self.score_in(model.rounds(), model)
-    }
-
-    fn score_in(&self, round: usize, model: &Model) -> u16 {
+    pub fn score(&self, round: usize, model: &Model) -> u16 {
         if self.is_scored(round) { forest::score(model.trees(round), &self.features(round)) } else { 0 }
     }
 

@@ -41,7 +41,8 @@ impl<P: Program> Program for Blamed<P> {
         fn finish(&self, vertex: &impl VertexContext<P::Value>) -> P::Outcome;
         fn row(&self, outcome: P::Outcome, summary: &Row) -> Row;
         fn vote(&self, weights: Weights, neighbour: P::Value) -> Vote;
-        fn reads_votes(&self, round: usize) -> bool;
+        fn reads_votes(&self) -> bool;
+        fn looks_alike(&self, one: P::Value, other: P::Value) -> bool;
         fn totals(&self, value: P::Value) -> Totals;
         fn group(&self, outcome: P::Outcome) -> Option<u64>;
         fn summarise(&self, key: u64, members: impl Iterator<Item = P::Outcome>) -> Row;

@@ -128,8 +128,8 @@ impl<P: Program> Context<'_, P> {
     }
 
     fn tally(&self) -> Option<&Tally> {
-        if !self.inputs.program.reads_votes(self.inputs.round + 1) {
-            broken_rule("a program that reads a hub's votes in a round must say so in `reads_votes`");
+        if !self.inputs.program.reads_votes() {
+            broken_rule("a program that reads a hub's votes must say so in `reads_votes`");
         }
         self.inputs.tallies.get(self.slot, self.inputs.round)
     }

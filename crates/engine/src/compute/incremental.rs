@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_graph::{Checked, Partition, Renumbering, Slot};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
-use tidewater_programs::{Hubs, Program, Schema, Totals};
+use tidewater_programs::{Program, Schema, Totals};
 
 use super::active::ActiveSet;
 use super::gather::{Changed, Gather};
@@ -318,12 +318,11 @@ impl<P: Program> Computation for Incremental<P> {
     fn reclassify(&mut self, vertex: Slot, partition: &Partition) {
         self.tallies.remove(vertex);
         self.margins.forget(vertex);
-        if P::HUBS == Hubs::Tallied && partition.place(vertex).is_hub() {
+        if is_tallied(&self.program) && partition.place(vertex).is_hub() {
             let (program, values) = (&self.program, &self.values);
             self.tallies.count(vertex, |round| {
                 let values = values.round(round);
-                let voters = is_tallied(program, round).then(|| partition.neighbours(vertex)).into_iter().flatten();
-                voters.map(move |(other, weights)| program.vote(weights, values.get(other)))
+                partition.neighbours(vertex).map(move |(other, weights)| program.vote(weights, values.get(other)))
             });
         }
     }

@@ -21,8 +21,8 @@
 //! These invariants hold between supersteps:
 //!
 //! - Every owned vertex has the right values and outcome.
-//! - So has every mirror that an owned vertex reads. Only a hub that is not scanned reads none.
-//! - A tallied hub's tallies are the sums of its neighbours' votes, for the rounds that read them.
+//! - So has every mirror that an owned vertex reads, or values that look alike. Only a hub that is not scanned reads none.
+//! - A tallied hub's tallies are the sums of its neighbours' votes, if its program reads them.
 
 mod active;
 mod blamed;

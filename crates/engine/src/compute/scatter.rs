@@ -29,10 +29,10 @@ pub(super) fn assumes_repeats(round: usize, partition: &Partition) -> bool {
     round > 1 && partition.changes().is_everything()
 }
 
-/// Whether hubs keep tallies of a round's values, which the next round reads.
+/// Whether hubs keep tallies for a program.
 #[inline]
-pub(super) fn is_tallied<P: Program>(program: &P, round: usize) -> bool {
-    P::HUBS == Hubs::Tallied && program.reads_votes(round + 1)
+pub(super) fn is_tallied<P: Program>(program: &P) -> bool {
+    P::HUBS == Hubs::Tallied && program.reads_votes()
 }
 
 /// What a vertex's mirrors have to be told.
@@ -71,7 +71,7 @@ impl<'a, P: Program> Scatter<'a, P> {
         for &slot in vanished {
             totals = replace(totals, program.totals(old.get(slot)), [0; 2]);
         }
-        if is_tallied(program, round) {
+        if is_tallied(program) {
             for change in &changes.weights {
                 if partition.place(change.other).is_hub() && !changes.created.contains(change.slot) {
                     let value = old.get(change.slot);
@@ -91,7 +91,9 @@ impl<'a, P: Program> Scatter<'a, P> {
     pub(super) fn dense(&mut self, changed: &[Changed<P::Value>], routes: &RoutingTable) {
         for change in changed {
             let news = self.store(change);
-            routes.recipients(change.slot).for_each(|recipient| self.send(recipient, change, news));
+            if self.shows(change) {
+                routes.recipients(change.slot).for_each(|recipient| self.send(recipient, change, news));
+            }
         }
     }
 
@@ -106,6 +108,9 @@ impl<'a, P: Program> Scatter<'a, P> {
         let (partition, slots) = (self.partition, changed.iter().map(|change| change.slot).collect::<Vec<_>>());
         for (slot, change) in partition.prefetching(&slots, |slot| partition.prefetch_place(slot)).zip(changed) {
             let news = self.store(change);
+            if !self.shows(change) {
+                continue;
+            }
             let local = |neighbour, weights| match change.old {
                 Some(old) => neighbour_changes.push(neighbour, weights, old, change.new),
                 None => active.insert(neighbour),
@@ -121,6 +126,12 @@ impl<'a, P: Program> Scatter<'a, P> {
         outbox.post(Channel::Repeats(number), self.repeats);
         outbox.post(Channel::Votes(number), self.votes.combined(self.partition));
         outbox.add_for(number, TotalsChange(self.totals));
+    }
+
+    /// Whether neighbours can see a change.
+    #[inline(always)]
+    fn shows(&self, change: &Changed<P::Value>) -> bool {
+        change.old.is_none_or(|old| !self.program.looks_alike(old, change.new))
     }
 
     #[inline(always)]
@@ -148,7 +159,7 @@ impl<'a, P: Program> Scatter<'a, P> {
                     News::Value => self.to_mirrors.write_plain(rank.into(), &Keyed { id: id(), data: change.new }),
                 }
             }
-            Recipient::Hub(..) if !is_tallied(self.program, self.round) => {}
+            Recipient::Hub(..) if !is_tallied(self.program) => {}
             Recipient::Hub(hub, weights) => {
                 let vote = |value| self.program.vote(weights, value);
                 self.votes.replace(hub, change.old.map(vote), Some(vote(change.new)));
@@ -164,7 +175,7 @@ fn replace(totals: Totals, old: Totals, new: Totals) -> Totals {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_programs::{Cdlp, PageRank};
+    use tidewater_programs::{Cdlp, PageRank, Row, Schema, Vertex, VertexContext, row};
 
     use super::*;
     use crate::compute::fixture::Fixture;
@@ -191,6 +202,49 @@ mod tests {
         scatter.dense(&[1, 2].map(|id| Changed { slot: graph.slot(id), old: Some(9), new: 1 }), &routes);
         assert_eq!(scatter.repeats.to(1), bytemuck::bytes_of(&1_u64));
         assert_eq!(scatter.to_mirrors.to(1), bytemuck::bytes_of(&[2_u64, 1]));
+    }
+
+    /// Neighbours read only the lowest bit of its values.
+    struct Parity;
+
+    impl Program for Parity {
+        type Value = u64;
+        type Outcome = u64;
+
+        fn schema(&self) -> Schema {
+            Cdlp { rounds: 2 }.schema()
+        }
+
+        fn start(&self, vertex: &impl Vertex) -> u64 {
+            vertex.id()
+        }
+
+        fn step(&self, _round: usize, vertex: &impl VertexContext<u64>) -> u64 {
+            self.finish(vertex)
+        }
+
+        fn finish(&self, vertex: &impl VertexContext<u64>) -> u64 {
+            vertex.neighbours().map(|(_, value)| value % 2).sum()
+        }
+
+        fn row(&self, outcome: u64, _summary: &Row) -> Row {
+            row([outcome])
+        }
+
+        fn looks_alike(&self, one: u64, other: u64) -> bool {
+            one % 2 == other % 2
+        }
+    }
+
+    #[test]
+    fn a_change_that_no_neighbour_can_see_is_kept_and_not_sent() {
+        let graph = Fixture::settled([(1, 100), (2, 100)]);
+        let (mut values, mut active) = (graph.ids_as_values(2), ActiveSet::default());
+        let mut scatter = Scatter::new(&Parity, 1, &mut values, &[], &graph);
+        let changed = [1, 2].map(|id| Changed { slot: graph.slot(id), old: Some(id), new: 7 });
+        scatter.sparse(&changed, Router::new(2), &mut NeighbourChanges::new(), &mut active);
+        assert_eq!(scatter.to_mirrors.to(1), bytemuck::bytes_of(&[2_u64, 7]));
+        assert_eq!((values.round(1).get(graph.slot(1)), graph.ids(active.take(&graph))), (7, vec![1, 2]));
     }
 
     #[test]

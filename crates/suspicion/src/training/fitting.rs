@@ -52,7 +52,7 @@ pub(super) fn fit(
             }
         }
         if round < base.rounds() {
-            views.par_iter_mut().for_each(|view| view.network.advance(round, rule, &trees, &mut view.standings));
+            views.par_iter_mut().for_each(|view| drop(view.network.advance(round, rule, &trees, &mut view.standings)));
         }
         rounds.push(trees);
         progress();

@@ -188,7 +188,7 @@ fn sentences(data: &Data, id: u64) -> Vec<Due> {
                    at level 5 or more";
     let is_alone = data.levels[&id] == 0 && count(&|it| it.level >= 5 && it.calls() >= 2) == 0;
     suspicion(&format!("{dropped}."), is_alone, &[], Vec::new());
-    let overlooks_some = all > 1024 || count(&|it| it.degree > 64) > 128;
+    let overlooks_some = data.levels[&id] == 0 && (all > 1024 || count(&|it| it.degree > 64) > 0);
     suspicion(&format!("{dropped} among the contacts that its score looks at."), overlooks_some, &[], Vec::new());
     suspicion(
         "Smaller factors, the rounds in between and the limits of the scale make up the rest.",
