@@ -69,7 +69,8 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [suspicion](suspicion.md) | A learned score: its quality against its cost, and where it fails |
 | [score-cost](score-cost.md) | Why the learned score was late, who it need not score, and the shapes of calls that cost it most |
 | [training](training.md) | A learned score that travels: its generator, learning from flags, real labels, and dense rings |
-| [reasons](reasons.md) | Where a cluster keeps its model, and how a learned score is explained |
+| [reasons](reasons.md) | Where a cluster keeps its model, how a learned score is explained, and sentences that can be counted |
+| [scoring-hubs](scoring-hubs.md) | A score that does not jump at 1,025 contacts, and the steps that remain |
 | [failing-programs](failing-programs.md) | Switching off a program that panics, and telling its panic from the engine's |
 | [testing-programs](testing-programs.md) | A plain run of any program, and a randomised test that shows its author a small failing history |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |

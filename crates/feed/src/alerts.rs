@@ -58,6 +58,18 @@ struct Crossing<'a> {
     alert: &'a Alert,
 }
 
+/// The records of one superstep.
+fn crossings<'a>(
+    superstep: Superstep,
+    cutoff: Position,
+    alerts: &'a [Alert],
+    unscored: &'a [Alert],
+) -> impl Iterator<Item = Crossing<'a>> {
+    let of =
+        move |r#type, list: &'a [Alert]| list.iter().map(move |alert| Crossing { r#type, superstep, cutoff, alert });
+    of("alert", alerts).chain(of("unscored", unscored))
+}
+
 /// Superstep numbers repeat after a restore, so every record says whose they are.
 #[derive(Serialize)]
 struct OfCluster<T> {
@@ -153,12 +165,10 @@ impl AlertFeed {
                 Vec::new()
             }
             AlertEvent::Alerts { superstep, cutoff, ref alerts, ref unscored } => {
-                let record = |r#type, alert: &Alert| {
-                    let crossing = OfCluster { record: Crossing { r#type, superstep, cutoff, alert }, cluster };
-                    (None, json(&alert.get("id")), json(&crossing))
+                let record = |crossing: Crossing| {
+                    (None, json(&crossing.alert.get("id")), json(&OfCluster { record: crossing, cluster }))
                 };
-                let unscored = unscored.iter().map(|alert| record("unscored", alert));
-                alerts.iter().map(|alert| record("alert", alert)).chain(unscored).collect()
+                crossings(superstep, cutoff, alerts, unscored).map(record).collect()
             }
             AlertEvent::Gap { .. } => {
                 let metadata = insist(|| producer.client().fetch_metadata(Some(&self.topic), QUESTION_LIMIT)).await?;
@@ -193,4 +203,21 @@ impl AlertFeed {
 
 fn json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("plain data always serialises")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hub_that_is_not_scored_has_a_record_of_its_own_type() {
+        let [alerts, unscored] = [1, 2].map(|id| [Alert::from([("id".into(), id.into())])]);
+        assert_eq!(
+            Vec::from_iter(crossings(9, 4, &alerts, &unscored).map(|record| json(&record))),
+            [
+                r#"{"type":"alert","superstep":9,"cutoff":4,"id":1}"#,
+                r#"{"type":"unscored","superstep":9,"cutoff":4,"id":2}"#
+            ]
+        );
+    }
 }

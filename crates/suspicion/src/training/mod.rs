@@ -100,6 +100,11 @@ impl Evidence {
         [count(&|_| true), count(&|it| self.network.is_flagged(it)), count(&|it| self.network.is_cleared(it))]
     }
 
+    /// Whether it is a [sample](Evidence::sample). Its weighted counts then give shares, and no network's totals.
+    pub fn is_sample(&self) -> bool {
+        self.weights.is_some()
+    }
+
     /// How the alerts of two models differ.
     pub fn alert_changes(&self, before: &Model, trained: &Model) -> AlertChanges {
         let [scores_before, scores] = [before, trained].map(|model| self.network.scores(model));

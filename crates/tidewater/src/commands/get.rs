@@ -31,7 +31,9 @@ pub async fn run(Arguments { number, region, program, output, connection }: Argu
         return Err(super::explain::missing(&client, id, answer.superstep).await);
     }
     output.print(&answer, |answer| {
-        let results = answer.value.iter().flatten().filter(|(name, _)| *name != "id");
+        let is_scored = answer.value.iter().all(|fields| fields.get("scored") != Some(&false.into()));
+        let results =
+            answer.value.iter().flatten().filter(|(name, _)| *name != "id" && (is_scored || *name != "score"));
         let results = results.map(|(name, value)| (name.as_str(), value.to_string()));
         format!("Subscriber {id} in superstep {}\n{}", answer.superstep, listing(results))
     })

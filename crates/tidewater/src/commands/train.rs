@@ -65,7 +65,15 @@ pub fn run(Arguments { graph, outcomes, passes, sample, out, review }: Arguments
 fn read(graph: &GraphFiles, sample: Option<i64>) -> Result<(Evidence, BadRows)> {
     let Some(people) = sample else {
         let (MarkedGraph { edges, flagged, cleared }, bad_rows) = graph.read()?;
-        return Ok((Evidence::new(edges, &flagged, &cleared), bad_rows));
+        let evidence = Evidence::new(edges, &flagged, &cleared);
+        let standing = &HashSet::<_>::from_iter(flagged) - &HashSet::from_iter(cleared);
+        if let without_calls @ 1.. = standing.len() - evidence.counts()[1] {
+            eprintln!(
+                "{without_calls} of the {} flagged numbers have no calls here, and are left out.",
+                standing.len()
+            );
+        }
+        return Ok((evidence, bad_rows));
     };
     let [flagged, cleared] = graph.read_marks()?;
     let mut left_out = LeftOut::default();
@@ -83,7 +91,7 @@ fn from_outcomes(labelled: &Labelled) -> Result<Model> {
     let qualities = [labelled.quality(&built_in), labelled.trial(&built_in, &|| progress.inc(1))?];
     let model = labelled.tune(&built_in, &|| progress.inc(1))?;
     progress.finish_and_clear();
-    println!("{}", outcomes_report(qualities));
+    println!("{}", outcomes_report(qualities, labelled.evidence().is_sample()));
     Ok(model)
 }
 
@@ -95,7 +103,7 @@ fn from_flags(evidence: &Evidence, wanted: Option<Passes>) -> Result<Model> {
     let chosen = Signs::choose(&signs);
     let model = evidence.tune(&built_in, wanted.unwrap_or(chosen), &|| progress.inc(1))?;
     progress.finish_and_clear();
-    println!("{}\n{}", flags_report(&signs), verdict(&signs, wanted.unwrap_or(chosen)));
+    println!("{}\n{}", flags_report(&signs, evidence.is_sample()), verdict(&signs, wanted.unwrap_or(chosen)));
     Ok(model)
 }
 
@@ -109,7 +117,7 @@ fn write(evidence: &Evidence, model: &Model, out: &Path, review: &Path) -> Resul
     write(out, model.encode())?;
     println!("Wrote the model {} to {}.", model.digest(), out.display());
 
-    println!("{}", changes_report(evidence.alert_changes(&Model::built_in(), model)));
+    println!("{}", changes_report(evidence.alert_changes(&Model::built_in(), model), evidence.is_sample()));
     let alerts = evidence.new_alerts(&Model::built_in(), model);
     let mut text = String::from("subscriber,score,built_in_score,group_size\n");
     for alert in alerts.iter().take(REVIEW_ROWS_MAX) {
@@ -122,27 +130,48 @@ fn write(evidence: &Evidence, model: &Model, out: &Path, review: &Path) -> Resul
     }
     write(review, text)?;
     let (groups, listed) = (HumanCount(alerts.len() as u64), alerts.len().min(REVIEW_ROWS_MAX));
-    println!(
-        "It has new alerts in {groups} groups. {} names one in each of the {listed} least sure.",
-        review.display()
-    );
+    let among = if evidence.is_sample() { " in the sample" } else { "" };
+    match listed {
+        0 => println!("It has no new alerts{among}."),
+        _ => println!(
+            "It has new alerts in {groups} groups{among}. {} names one in each of the {listed} least sure.",
+            review.display()
+        ),
+    }
     if !dropped.is_empty() {
         println!(
-            "After those, it names one in each of {} groups that lost alerts.",
+            "{} ends with one in each of {} groups that lost alerts.",
+            review.display(),
             dropped.len().min(DROPPED_ROWS_MAX)
         );
     }
     if listed + dropped.len() > 0 {
+        if evidence.is_sample() {
+            println!("Its scores are those within the sample, and those of the whole network may differ.");
+        }
         println!("Have an analyst flag or clear those, clear any flags in the honest groups too, and train again.");
     }
     Ok(())
 }
 
-fn changes_report(changes: AlertChanges) -> String {
+fn changes_report(changes: AlertChanges, is_sample: bool) -> String {
     let AlertChanges { kept, dropped, added } = changes;
-    let counts = format!(
-        "Of the built-in model's alerts on unflagged numbers, it keeps {kept:.0} and drops {dropped:.0}. It adds {added:.0}."
-    );
+    let percent = |count: f64| 100.0 * count / (kept + dropped);
+    let counts = if !is_sample {
+        format!(
+            "Of the built-in model's alerts on unflagged numbers, it keeps {kept:.0} and drops {dropped:.0}. It adds \
+             {added:.0}."
+        )
+    } else if kept + dropped > 0.0 {
+        format!(
+            "By the sample, it drops about {:.0}% of the built-in model's alerts on unflagged numbers, and adds about \
+             {:.0}% as many. `tidewater shadow compare` has the whole network's figures.",
+            percent(dropped),
+            percent(added)
+        )
+    } else {
+        "The built-in model has no alerts on the sample's unflagged numbers, so there are none to compare with.".into()
+    };
     if !changes.are_many() {
         return counts;
     }
@@ -156,10 +185,13 @@ fn figure(share: Option<f64>, digits: usize) -> String {
     share.map_or("-".into(), |share| format!("{share:.digits$}"))
 }
 
-fn outcomes_report([built_in, trained]: [Quality; 2]) -> String {
+fn outcomes_report([built_in, trained]: [Quality; 2], is_sample: bool) -> String {
     let line =
         |name: String, of: fn(&Quality) -> Option<f64>| [name, figure(of(&built_in), 2), figure(of(&trained), 2)];
-    let recall = |members: f64, rings| format!("Recall at precision 0.9 of the {members:.0} in rings {rings}");
+    let recall = |members: f64, rings| {
+        let count = if is_sample { String::new() } else { format!(" of the {members:.0}") };
+        format!("Recall at precision 0.9{count} in rings {rings}")
+    };
     let lines = [
         line(recall(built_in.with_flag.members, "with a flag"), |it| it.with_flag.found),
         line(recall(built_in.without_flag.members, "without"), |it| it.without_flag.found),
@@ -172,19 +204,26 @@ fn outcomes_report([built_in, trained]: [Quality; 2]) -> String {
     table(["Unflagged subscribers, in groups that were held out", "Built in", "Trained"], lines) + warning
 }
 
-fn flags_report(signs: &[Signs; 3]) -> String {
-    let line = |name: &str, digits, of: fn(&Signs) -> Option<f64>| {
+fn flags_report(signs: &[Signs; 3], is_sample: bool) -> String {
+    let line = |name: &str, digits, of: &dyn Fn(&Signs) -> Option<f64>| {
         let [built_in, first, both] = signs.each_ref().map(|it| figure(of(it), digits));
         [name.to_owned(), built_in, first, both]
     };
+    let alerts = if is_sample {
+        line("Alerts for each of the built-in model's", 2, &|it| {
+            Some(it.alerts / signs[0].alerts).filter(|it| it.is_finite())
+        })
+    } else {
+        line(&format!("Alerts, at a score of {ALERT_SCORE}"), 0, &|it| Some(it.alerts))
+    };
     let lines = [
-        line("Average precision in finding hidden flags", 3, |it| it.finds_flags),
-        line("The same by guessing", 3, |it| it.chance),
-        line("The same among contacts of flags", 3, |it| it.finds_flags_near_flags),
-        line("The same with no flag in sight", 3, |it| it.finds_flags_by_shape),
-        line(&format!("Alerts, at a score of {ALERT_SCORE}"), 0, |it| Some(it.alerts)),
-        line("Share of alerts that had a flag", 3, |it| it.flagged_alerts),
-        line("Share of cleared numbers that are alerts", 3, |it| it.cleared_alerts),
+        line("Average precision in finding hidden flags", 3, &|it| it.finds_flags),
+        line("The same by guessing", 3, &|it| it.chance),
+        line("The same among contacts of flags", 3, &|it| it.finds_flags_near_flags),
+        line("The same with no flag in sight", 3, &|it| it.finds_flags_by_shape),
+        alerts,
+        line("Share of alerts that had a flag", 3, &|it| it.flagged_alerts),
+        line("Share of cleared numbers that are alerts", 3, &|it| it.cleared_alerts),
     ];
     table(["In groups that were held out", "Built in", "One pass", "Two passes"], lines)
 }

@@ -199,6 +199,7 @@ fn a_model_is_trained_and_used_without_a_cluster() {
     assert!(refusal.contains("overwritten") && read("next.review.csv") == verdicts, "{refusal}");
     let refusal = tidewater("train --edges base.csv --flags next.review.csv --out none").unwrap_err();
     assert!(refusal.contains("no flagged number is among these calls"), "{refusal}");
+    assert!(refusal.contains("1 of the 1 flagged numbers have no calls here"), "{refusal}");
 
     tidewater(&format!("run {graph} --out built-in.csv")).unwrap();
     tidewater(&format!("run {graph} --model model --out trained.csv")).unwrap();

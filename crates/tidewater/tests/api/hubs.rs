@@ -87,6 +87,8 @@ async fn a_model_of_version_3_says_that_a_hub_is_not_scored_and_never_that_it_ha
     }
     let explained = run(&cluster, &["explain", &MEMBER.to_string()]).unwrap();
     assert!(explained.contains("is not scored in") && explained.contains("it has 1025 contacts"), "{explained}");
+    let got = run(&cluster, &["get", &MEMBER.to_string()]).unwrap();
+    assert!(got.contains("scored") && !got.contains("score "), "{got}");
     run(&cluster, &["verify"]).unwrap();
 
     apply(&cluster, "expiry", &expiries(1_024..1_025)).await;

@@ -107,6 +107,10 @@ async fn a_model_is_trained_on_a_sample_of_a_running_cluster_and_takes_over() {
     let report =
         run("train --edges edges.csv --flags flags.csv --cleared cleared.csv --sample 4000 --passes 2 --out m.json");
     assert!(report.contains("finding hidden flags") && cluster.dir().join("m.review.csv").exists(), "{report}");
+    assert!(
+        report.contains("By the sample") && !report.contains("Alerts, at"),
+        "weights were told as counts: {report}"
+    );
 
     run("shadow start --programs suspicion --model m.json");
     super::shadows::status_once(&cluster, |status| status.replicas.iter().all(|replica| replica.in_step)).await;

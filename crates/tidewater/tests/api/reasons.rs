@@ -242,10 +242,13 @@ fn scene(seed: u64) -> (Vec<Change>, Vec<u64>) {
             for nth in 0..strangers {
                 let stranger = member + ((1 + nth) << 20);
                 let (src, dst) = if is_calling { (member, stranger) } else { (stranger, member) };
-                changes.push(insert(src, dst, if draw(nth).is_multiple_of(8) { 5 } else { 1 }, 70));
+                changes.push(insert(src, dst, if nth == 1 || draw(nth).is_multiple_of(8) { 5 } else { 1 }, 70));
             }
         }
         subjects.extend(members.clone().take(2).filter(|_| size + strangers > 1));
+        if strangers > 1 {
+            subjects.push(members.start + (2 << 20));
+        }
         if size > 100 {
             // A crowded subscriber sees the flags and levels of small contacts only, such as the last ring's.
             changes.extend(
