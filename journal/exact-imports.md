@@ -14,7 +14,7 @@ A row's key is its time and 96 bits of a hash of its ends. A plain 128-bit hash 
 | In the order of the rows, as before | A file that is sorted by caller has the whole week in every object |
 | Sorted as a whole | A first import would wait for an external sort of 120 GB |
 | One object for each hour of each batch | 168 small objects for each batch of a week's file |
-| **Runs of 2M rows, each sorted in memory and cut into 64 leaves** | An hour meets one or two leaves of each run, about 2% of the index. The leader keeps about 100 bytes a run |
+| **Runs of 2M rows, each sorted in memory and cut into 64 leaves** | An hour meets one or two leaves of each run, about 2% of the index |
 
 A file that grows makes its last run again, so the number of runs follows its rows and not its versions. Ids have a tree of their own. They are not ordered by time, since a record that comes again with a corrected time is
 still the same record. An id that is a number is its own key, so counters meet few leaves. Other ids meet all, and we know no way round that.
@@ -47,6 +47,19 @@ And an acknowledgement no longer shows that a row applied, so the importer reads
 
 ## Cost
 
-An index takes 20 bytes a row, where it took four.
+Three files went into two workers with `--bulk`, three times with each binary in turn: 10M rows in random order over a week, 10M others over the same week, and 60,000 of one hour.
+This build had the development profile, and both ran on three cores of a machine with a load of about 100, so the seconds are only a guide.
+
+| | 0.1.0, seconds | Now | 0.1.0, importer's CPU | Now | 0.1.0, peak MB | Now |
+|---|--:|--:|--:|--:|--:|--:|
+| The first file | 22.6, 8.9, 9.1 | 18.8, 13.0, 19.6 | 6.6 to 8.1 | 7.1 to 8.4 | 221 | 536 |
+| The second | 24.1, 20.5, 17.9 | 42.7, 34.3, 27.4 | 10.9 to 12.3 | 12.4 to 13.3 | 272 | 631 |
+| The hour | 3.4, 4.0, 1.9 | 0.5, 0.6, 0.5 | 1.6 to 2.0 | 0.1 to 0.2 | 117 | 75 |
+
+Without `--bulk`, in one run each, they took 18.5, 27.3 and 2.9 s before, and 20.1, 21.4 and 0.3 now. The indexes took 386 MB, where they took 77.
+So large bulk imports end later. Five times the index is stored, and each claim waits until the leader has read the rows before it, which the command used not to wait for. We did not measure the two apart.
+Nothing larger was run. Files of one command whose times meet are still sorted through temporary files before the first row is sent, unless `--anyway` is given.
+
+The leader keeps a file's runs after they have left the window, at about 200 bytes each, and a token may have 250,000.
 
 The gateway does not hash the rows itself. That would have put a put on the path of every batch, and it would stop only a writer who lies about its own rows, and who can expire any edge anyway.
