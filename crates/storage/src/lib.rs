@@ -66,6 +66,8 @@ impl FromStr for LogSpec {
 /// Opens the log called `name`, which is `updates` or `control`.
 pub fn open_log(spec: &LogSpec, name: &str, runtime: &Handle) -> Result<Arc<dyn Log>, OpenError> {
     match spec {
+        // Every node needs each control record since the last snapshot, while a checkpoint soon stands in for an update.
+        LogSpec::Folder(folder) if name == "control" => Ok(Arc::new(FolderLog::mirrored(&folder.join(name), runtime)?)),
         LogSpec::Folder(folder) => Ok(Arc::new(FolderLog::open(&folder.join(name), runtime)?)),
         LogSpec::Kafka(kafka) => Ok(Arc::new(kafka::KafkaLog::open(kafka, name, runtime)?)),
     }

@@ -31,7 +31,7 @@ use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail};
 use reader::FolderCursor;
-use segments::Segments;
+use segments::{Layout, Segments};
 use watch::FolderWatch;
 pub use witness::FolderWitnessDisk;
 use writer::Writer;
@@ -68,7 +68,16 @@ impl FolderLog {
 
     /// [`FolderLog::open`], choosing the size at which the segments that this process starts are full.
     pub fn with_segment_bytes(folder: &Path, segment_bytes: u64, runtime: &Handle) -> Result<Self, OpenError> {
-        let segments = Segments::open(folder, segment_bytes)
+        Self::with_layout(folder, Layout { segment_bytes, is_mirrored: false }, runtime)
+    }
+
+    /// [`FolderLog::open`], with a second file for each new segment, which is read where the first is damaged.
+    pub fn mirrored(folder: &Path, runtime: &Handle) -> Result<Self, OpenError> {
+        Self::with_layout(folder, Layout { segment_bytes: SEGMENT_BYTES, is_mirrored: true }, runtime)
+    }
+
+    fn with_layout(folder: &Path, layout: Layout, runtime: &Handle) -> Result<Self, OpenError> {
+        let segments = Segments::open(folder, layout)
             .map_err(|error| OpenError::new(format!("the log in {}", folder.display()), error))?;
         Ok(Self { segments, runtime: runtime.clone(), writer: OnceLock::new(), watch: OnceLock::new() })
     }

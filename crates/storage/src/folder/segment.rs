@@ -7,6 +7,9 @@
 //! Its [records](super::frame) follow. Numbers are little-endian. The header lies within one sector, so a power cut leaves the old one or the new one. A
 //! segment whose records reach its *full at* offset takes no more. Sealing changes the last byte of the magic, which
 //! nothing else writes and the checksum does not cover.
+//!
+//! A segment may have a *mirror*: a second file that gets every write, and is read where the first is damaged. Durability
+//! rests on the first alone, so the system syncs the mirror in its own time and no append waits for it.
 
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
@@ -66,6 +69,7 @@ pub(super) struct Header {
 /// Each has its own descriptor, so its lock excludes other threads as it does other processes.
 pub(super) struct Segment {
     file: File,
+    mirror: Option<File>,
     path: PathBuf,
     number: u64,
     before: Position,
@@ -78,9 +82,14 @@ pub(super) struct Segment {
 
 impl Segment {
     pub fn open(path: PathBuf, number: u64) -> Result<Self, LogError> {
-        let file = File::options().read(true).write(true).open(&path).map_err(|error| unavailable(&path, &error))?;
+        let open = |path: &Path| File::options().read(true).write(true).open(path);
+        let file = open(&path).map_err(|error| unavailable(&path, &error))?;
+        let mirror = match open(&mirror_path(&path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            mirror => Some(mirror.map_err(|error| unavailable(&mirror_path(&path), &error))?),
+        };
         let (has_synced, sync_data) = (AtomicBool::new(false), File::sync_data);
-        let segment = Self { file, path, number, before: 0, full_at: 0, has_synced, sync_data };
+        let segment = Self { file, mirror, path, number, before: 0, full_at: 0, has_synced, sync_data };
         let Header { before, full_at, .. } = segment.header()?;
         Ok(Self { before, full_at, ..segment })
     }
@@ -114,24 +123,24 @@ impl Segment {
     /// A read without the lock can catch the header half-written. One that fails under the lock is damaged, and so is
     /// one that fails while the holder is frozen, since a process freezes only between its writes.
     pub fn header(&self) -> Result<Header, LogError> {
-        self.header_now().or_else(|_| self.locked(|| self.header_now())?.map_or_else(|| self.header_now(), Ok))
+        self.header_in(&self.file).or_else(|_| self.locked(|| self.header_now())?.map_or_else(|| self.header_now(), Ok))
     }
 
     /// Some of the durable records between `from` and the offset `limit`, at least one, and the place after them.
     pub fn read_durable(&self, from: Place, limit: u64) -> Result<(Vec<Entry>, Place), LogError> {
-        match self.read(from, limit)? {
+        self.in_either_file(|file| match self.read(file, from, limit)? {
             (_, end) if end == from => {
                 Err(self.untrustworthy(&format!("record {} is damaged or cut short", from.position + 1)))
             }
             records => Ok(records),
-        }
+        })
     }
 
     /// The place after the record at `position`, somewhere between damage at `from` and `end`. The damage may have
     /// struck lengths, so every offset is tried. The next record is known by its checksum, which holds its position.
     pub fn find(&self, from: Place, position: Position, end: Place) -> Result<Option<Place>, LogError> {
         let bytes = end.offset.min(self.length()?).saturating_sub(from.offset);
-        let rest = Bytes::from(self.read_at(from.offset, bytes as usize)?);
+        let rest = Bytes::from(self.read_at(&self.file, from.offset, bytes as usize)?);
         let after_frame = |at: usize| {
             let length = u32::from_le_bytes(*rest.get(at..)?.first_chunk()?) as usize;
             Some(at + FRAME_BYTES + length).filter(|&next| length <= RECORD_BYTES_MAX && next <= rest.len())
@@ -196,9 +205,13 @@ impl Segment {
     /// must be held, so nothing that anyone else has written is ever touched, however long this takes.
     fn write(&self, payloads: &[Bytes]) -> Result<(Place, Place), LogError> {
         let (before, length) = self.whole_records(self.header_now()?.mark)?;
+        let cut = |file: &File| file.set_len(before.offset).map_err(|error| self.unavailable(&error));
         if before.offset < length {
             // A writer died in the middle of a record.
-            self.file.set_len(before.offset).map_err(|error| self.unavailable(&error))?;
+            self.files().try_for_each(cut)?;
+        } else if !self.has_synced.load(Ordering::Relaxed) {
+            // A power cut may have left the mirror a record that the segment lost.
+            self.mirror.iter().try_for_each(cut)?;
         }
         if self.is_full_at(before) {
             return Ok((before, before));
@@ -212,7 +225,8 @@ impl Segment {
     /// The end of the whole records, which the next sync will make durable, and the length of the file.
     ///
     /// After a failed sync the kernel may keep the pages, never write them, and call the next sync a success. So a
-    /// descriptor that has had a failure, or was opened too late to hear of one, writes these records again.
+    /// descriptor that has had a failure, or was opened too late to hear of one, writes these records again. So does one
+    /// with a mirror, which their writer may not have lived to reach.
     fn whole_records(&self, mark: Place) -> Result<(Place, u64), LogError> {
         let mut end = mark;
         let length = self.length()?;
@@ -220,11 +234,11 @@ impl Segment {
             return Err(self.untrustworthy(&format!("it has been cut short of record {}", end.position)));
         }
         while end.offset < length {
-            let (entries, next) = self.read(end, length)?;
+            let (entries, next) = self.read(&self.file, end, length)?;
             if next == end {
                 break;
             }
-            if !self.has_synced.load(Ordering::Relaxed) {
+            if !self.has_synced.load(Ordering::Relaxed) || self.mirror.is_some() {
                 let payloads = Vec::from_iter(entries.into_iter().map(|entry| entry.payload));
                 self.write_at(&encode_records(end.position, &payloads), end.offset)?;
             }
@@ -235,8 +249,8 @@ impl Segment {
 
     /// The whole records that one read finds between `from` and `limit`, and the place after them. Only the first is
     /// mended, since a later one may just have been cut off by the end of the read.
-    fn read(&self, from: Place, limit: u64) -> Result<(Vec<Entry>, Place), LogError> {
-        let read_up_to = |bytes: u64| self.read_at(from.offset, (limit - from.offset).min(bytes) as usize);
+    fn read(&self, file: &File, from: Place, limit: u64) -> Result<(Vec<Entry>, Place), LogError> {
+        let read_up_to = |bytes: u64| self.read_at(file, from.offset, (limit - from.offset).min(bytes) as usize);
         let mut buffer = read_up_to(READ_BYTES_MAX)?;
         let first_bytes = buffer.first_chunk().map_or(0, |&it| FRAME_BYTES as u64 + u64::from(u32::from_le_bytes(it)));
         if first_bytes > READ_BYTES_MAX {
@@ -256,7 +270,11 @@ impl Segment {
     }
 
     fn header_now(&self) -> Result<Header, LogError> {
-        let mut header = self.read_at(0, HEADER_BYTES)?;
+        self.in_either_file(|file| self.header_in(file))
+    }
+
+    fn header_in(&self, file: &File) -> Result<Header, LogError> {
+        let mut header = self.read_at(file, 0, HEADER_BYTES)?;
         if header.len() < HEADER_BYTES {
             return Err(self.untrustworthy("it has been cut short"));
         }
@@ -277,24 +295,38 @@ impl Segment {
         Ok(Header { before, full_at, mark: Place { offset, position }, is_sealed: magic == SEALED_MAGIC })
     }
 
-    /// The file is left as it is, since a reader holds no lock and someone may be putting a copy back. So the bit is
-    /// met again and again, and a process tells of each file once.
+    /// What `read` finds in the segment, or else in its mirror.
+    fn in_either_file<T>(&self, read: impl Fn(&File) -> Result<T, LogError>) -> Result<T, LogError> {
+        read(&self.file).or_else(|error| {
+            let found = self.mirror.as_ref().and_then(|mirror| read(mirror).ok()).ok_or_else(|| error.clone())?;
+            self.warn_of_damage(&format!("its mirror is read where it fails ({error})"));
+            Ok(found)
+        })
+    }
+
     fn warn_of_flipped_bit(&self, part: &str) {
+        self.warn_of_damage(&format!("{part} has a flipped bit, which is put right as it is read"));
+    }
+
+    /// The file is left as it is, since a reader holds no lock and someone may be putting a copy back. So the damage is
+    /// met again and again, and a process tells of each file once.
+    fn warn_of_damage(&self, what: &str) {
         static TOLD_OF: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
         if TOLD_OF.lock().insert(self.path.clone()) {
-            let path = self.path.display();
-            tracing::warn!(
-                "{path}: {part} has a flipped bit, which is put right as it is read; the disk may be failing"
-            );
+            tracing::warn!("{}: {what}; the disk may be failing", self.path.display());
         }
     }
 
+    fn files(&self) -> impl Iterator<Item = &File> {
+        std::iter::once(&self.file).chain(&self.mirror)
+    }
+
     /// So many bytes, or as many as the file has.
-    fn read_at(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, LogError> {
+    fn read_at(&self, file: &File, offset: u64, bytes: usize) -> Result<Vec<u8>, LogError> {
         let mut buffer = vec![0; bytes];
         let mut filled = 0;
         while filled < bytes {
-            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
+            match file.read_at(&mut buffer[filled..], offset + filled as u64) {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -306,12 +338,14 @@ impl Segment {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> Result<(), LogError> {
-        self.file.write_all_at(bytes, offset).map_err(|error| self.unavailable(&error))
+        self.files().try_for_each(|file| file.write_all_at(bytes, offset)).map_err(|error| self.unavailable(&error))
     }
 
     /// A failure loses only what lies above the mark, and none of that has been acknowledged.
     fn sync(&self) -> Result<(), LogError> {
-        let outcome = (self.sync_data)(&self.file);
+        // What the first write has cut off the mirror must not come back with the next power cut.
+        let mirror = self.mirror.as_ref().filter(|_| !self.has_synced.load(Ordering::Relaxed));
+        let outcome = (self.sync_data)(&self.file).and_then(|()| mirror.map_or(Ok(()), File::sync_data));
         self.has_synced.store(outcome.is_ok(), Ordering::Relaxed);
         outcome.map_err(|error| self.unavailable(&error))
     }
@@ -342,6 +376,10 @@ impl Segment {
     fn unavailable(&self, error: &io::Error) -> LogError {
         unavailable(&self.path, error)
     }
+}
+
+pub(super) fn mirror_path(segment: &Path) -> PathBuf {
+    segment.with_extension("mirror")
 }
 
 pub(super) fn unavailable(path: &Path, error: &io::Error) -> LogError {

@@ -9,12 +9,19 @@ use std::path::{Path, PathBuf};
 use tidewater_host::LogError;
 use tidewater_model::Position;
 
-use super::segment::{Commit, Segment, new_header, unavailable};
+use super::segment::{Commit, Segment, mirror_path, new_header, unavailable};
 
 #[derive(Clone)]
 pub(super) struct Segments {
     folder: PathBuf,
-    segment_bytes: u64,
+    layout: Layout,
+}
+
+/// What the segments that this process starts are like.
+#[derive(Clone, Copy)]
+pub(super) struct Layout {
+    pub segment_bytes: u64,
+    pub is_mirrored: bool,
 }
 
 /// What a search for a position came to.
@@ -27,10 +34,10 @@ struct Search {
 }
 
 impl Segments {
-    pub fn open(folder: &Path, segment_bytes: u64) -> io::Result<Self> {
+    pub fn open(folder: &Path, layout: Layout) -> io::Result<Self> {
         let folder = std::path::absolute(folder)?;
         fs::create_dir_all(&folder)?;
-        let segments = Self { folder, segment_bytes };
+        let segments = Self { folder, layout };
         if segments.numbers().map_err(io::Error::other)?.is_empty() {
             // Any of these folders may be new. One that we may not read is not ours to sync.
             segments.folder.ancestors().flat_map(File::open).try_for_each(|folder| folder.sync_all())?;
@@ -134,8 +141,9 @@ impl Segments {
         // One that cannot be opened goes once a later one shows that it has ended.
         let readable = numbers.iter().filter_map(|&number| self.segment(number).ok());
         let Some(first_kept) = readable.take_while(|it| it.start().position < position).last() else { return Ok(()) };
-        for &number in numbers.iter().take_while(|&&number| number < first_kept.number()) {
-            match fs::remove_file(self.path(number)) {
+        let trimmed = numbers.iter().take_while(|&&number| number < first_kept.number());
+        for path in trimmed.flat_map(|&number| [mirror_path(&self.path(number)), self.path(number)]) {
+            match fs::remove_file(path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(unavailable(&self.folder, &error)),
                 _ => {}
             }
@@ -170,18 +178,26 @@ impl Segments {
         Ok(self.numbers()?.last().is_some_and(|&newest| newest <= segment.number()))
     }
 
-    /// Makes a segment appear whole, and never over one that another process made first.
+    /// The mirror comes first, so that whoever opens the segment finds it.
     fn create(&self, number: u64, after: Position) -> io::Result<()> {
+        if self.layout.is_mirrored {
+            self.create_file(&mirror_path(&self.path(number)), after)?;
+        }
+        self.create_file(&self.path(number), after)
+    }
+
+    /// Makes a file appear whole, and never over one that another process made first.
+    fn create_file(&self, path: &Path, after: Position) -> io::Result<()> {
         let mut draft = tempfile::Builder::new().make_in(&self.folder, |path| File::create_new(path))?;
-        draft.write_all(&new_header(after, self.segment_bytes))?;
+        draft.write_all(&new_header(after, self.layout.segment_bytes))?;
         draft.as_file().sync_all()?;
-        match draft.persist_noclobber(self.path(number)) {
+        match draft.persist_noclobber(path) {
             Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
             _ => Ok(()),
         }
     }
 
-    fn sync(&self) -> Result<(), LogError> {
+    pub fn sync(&self) -> Result<(), LogError> {
         File::open(&self.folder).and_then(|folder| folder.sync_all()).map_err(|error| unavailable(&self.folder, &error))
     }
 

@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 
 use super::SEGMENT_BYTES;
 use super::segment::{Place, Segment, unavailable};
-use super::segments::Segments;
+use super::segments::{Layout, Segments};
 use super::writer::commit;
 use crate::OpenError;
 
@@ -51,11 +51,18 @@ type Records = PerLog<Vec<WitnessedRecord>>;
 struct OpenCopy {
     dir: PathBuf,
     segments: Segments,
-    segment_bytes: u64,
+    layout: Layout,
     writing: Option<Segment>,
     /// The last batch's. It is read again after a failed append, which may yet have reached the disk.
     heading: Option<Heading>,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for OpenCopy {
+    /// Closing the file would not do: a child that is being started shares the lock until it runs its program.
+    fn drop(&mut self) {
+        drop(self.lock.unlock());
+    }
 }
 
 impl FolderWitnessDisk {
@@ -73,11 +80,24 @@ impl FolderWitnessDisk {
                 Err(TryLockError::WouldBlock) => return Ok(None),
                 outcome => outcome?,
             }
-            let segments = Segments::open(&dir.join(RECORDS_FOLDER), segment_bytes)?;
-            Ok(Some(OpenCopy { dir: dir.into(), segments, segment_bytes, writing: None, heading: None, _lock: lock }))
+            let layout = Layout { segment_bytes, is_mirrored: false };
+            let segments = Segments::open(&dir.join(RECORDS_FOLDER), layout)?;
+            Ok(Some(OpenCopy { dir: dir.into(), segments, layout, writing: None, heading: None, lock }))
         };
         let copy = open().map_err(|error| OpenError::new(format!("the folder {}", dir.display()), error))?;
         Ok(copy.map(|copy| Self { copy: Arc::new(Mutex::new(copy)), runtime: runtime.clone() }))
+    }
+
+    /// Takes no more records until it is reset, through any restart, and returns what it has. Once a majority of the
+    /// witnesses are sealed, their logs acknowledge nothing, and other logs can safely take their place.
+    pub async fn seal(&self) -> Result<WitnessSummary, LogError> {
+        self.in_turn(|copy| {
+            let path = copy.seal_path();
+            File::create(&path).and_then(|file| file.sync_all()).map_err(|error| unavailable(&path, &error))?;
+            copy.segments.sync()?;
+            Ok(copy.heading()?.summary)
+        })
+        .await
     }
 
     async fn on_thread<T: Send + 'static>(
@@ -148,6 +168,13 @@ impl OpenCopy {
     }
 
     fn append(&mut self, records: &Records, note: Bytes) -> Result<(), LogError> {
+        if self.seal_path().exists() {
+            return Err(LogError::Unavailable(format!(
+                "`tidewater rebuild` has replaced these logs. Give every node the new `log`, or to go on with the old \
+                 logs after all, delete {}",
+                self.seal_path().display()
+            )));
+        }
         let mut heading = self.heading()?;
         for log in LogName::BOTH {
             let (Some(first), Some(last)) = (records[log].first(), records[log].last()) else { continue };
@@ -162,6 +189,11 @@ impl OpenCopy {
         Ok(())
     }
 
+    /// It lies among the records, so a reset sets it aside with them.
+    fn seal_path(&self) -> PathBuf {
+        self.segments.folder().join("sealed")
+    }
+
     fn reset(&mut self) -> io::Result<()> {
         self.writing = None;
         self.heading = None;
@@ -172,7 +204,7 @@ impl OpenCopy {
             fs::rename(&records, &aside)?;
             tracing::warn!("this witness begins again; what it had is in {}, which may be deleted", aside.display());
         }
-        self.segments = Segments::open(&records, self.segment_bytes)?;
+        self.segments = Segments::open(&records, self.layout)?;
         Ok(())
     }
 }

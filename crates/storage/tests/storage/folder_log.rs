@@ -408,3 +408,32 @@ async fn damage_stops_only_the_readers_that_want_the_damaged_record() {
         assert_eq!(at_the_end.next().await.unwrap().payload, "one more");
     }
 }
+
+#[tokio::test]
+async fn a_mirrored_log_is_read_and_written_through_damage_to_either_file_but_not_to_both() {
+    let records = ["first", "second", "third"].map(|text| Bytes::from(text.repeat(20)));
+    for (damaged, is_readable) in [(&["log"][..], true), (&["mirror"], true), (&["log", "mirror"], false)] {
+        for bytes in [8..24, 60..80, 100..300] {
+            let folder = tempfile::tempdir().unwrap();
+            let open = || FolderLog::mirrored(folder.path(), &Handle::current()).unwrap();
+            for record in &records {
+                open().append(record.clone()).await.unwrap();
+            }
+            for extension in damaged {
+                let path = folder.path().join(format!("{:020}.{extension}", 1));
+                let mut contents = fs::read(&path).unwrap();
+                contents[bytes.clone()].fill(0xA5);
+                fs::write(path, contents).unwrap();
+            }
+            if !is_readable {
+                assert!(matches!(open().read_after(0).next().await, Err(LogError::Untrustworthy(_))));
+                continue;
+            }
+            assert_eq!(open().append("fourth".into()).await, Ok(4));
+            let mut reader = open().read_after(0);
+            for record in records.iter().chain([&"fourth".into()]) {
+                assert_eq!(reader.next().await.unwrap().payload, record, "{damaged:?} at {bytes:?}");
+            }
+        }
+    }
+}
