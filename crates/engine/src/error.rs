@@ -31,7 +31,10 @@ pub enum EpochError {
     Inconsistent(&'static str),
     #[error("its graph has changed in memory; this machine may be faulty")]
     SpoiltGraph,
-    #[error("no checkpoint can be read, and the log no longer holds position {0}")]
+    #[error(
+        "no checkpoint can be read, and the log no longer holds position {0}. The store has lost objects, or has gone \
+         back to an older copy: put the newest one back and restart a worker, or restore a backup"
+    )]
     Trimmed(Position),
     #[error("loading the newest checkpoint is now the better way to recover, since {0}")]
     FallbackEnded(&'static str),

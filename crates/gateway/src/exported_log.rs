@@ -16,6 +16,7 @@ pub struct ExportedLog {
 }
 
 impl ExportedLog {
+    /// The host's update log is read for chunks that the store has lost.
     pub fn new(host: &Host, cluster: ClusterId, control: &ControlState) -> Self {
         Self { host: host.clone(), cluster, skips: Skips::of(control), declared: control.declared.cutoff }
     }

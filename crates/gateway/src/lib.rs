@@ -52,6 +52,7 @@ use tidewater_records::Numbering;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
+pub use crate::exported_log::ExportedLog;
 use crate::security::Security;
 use crate::security::browsers::Hosts;
 pub use crate::security::tls::TlsFiles;

@@ -139,7 +139,11 @@ impl Control {
         let (shared, shared_revision) = (Arc::clone(&view), Arc::clone(&revision));
         let follower = Task::spawn(&*host.runtime, async move {
             let failure = loop {
-                match reader.next().await.map(|entry| (Landmark::new(entry.position, &entry.payload), decode(&entry))) {
+                match reader
+                    .next()
+                    .await
+                    .map(|entry| (Landmark::new(entry.position, &entry.payload), ControlRecord::of_entry(&entry)))
+                {
                     Ok((last, Ok(record))) => shared.update(|view| {
                         view.state.apply(last.position, record);
                         view.last = last;
@@ -383,16 +387,18 @@ impl Control {
     }
 }
 
-/// A log checks that it gives back what it was given. So bytes that are not ours, or fail our checksum, were logged
-/// like that: no reader ever accepted them, and all can pass over them alike. A sound record that this build cannot
-/// read is another matter, since another build may have acted on it.
-fn decode(entry: &Entry) -> Result<ControlRecord, FormatError> {
-    match ControlRecord::decode(&entry.payload) {
-        Err(error @ (FormatError::Foreign(_) | FormatError::Checksum(_))) => {
-            tracing::warn!(entry.position, "passing over a stray record in the control log: {error}");
-            Ok(ControlRecord::Marker)
+impl ControlRecord {
+    /// A log checks that it gives back what it was given. So bytes that are not ours, or fail our checksum, were logged
+    /// like that: no reader ever accepted them, and all can pass over them alike. A sound record that this build cannot
+    /// read is another matter, since another build may have acted on it.
+    pub fn of_entry(entry: &Entry) -> Result<Self, FormatError> {
+        match Self::decode(&entry.payload) {
+            Err(error @ (FormatError::Foreign(_) | FormatError::Checksum(_))) => {
+                tracing::warn!(entry.position, "passing over a stray record in the control log: {error}");
+                Ok(Self::Marker)
+            }
+            outcome => outcome,
         }
-        outcome => outcome,
     }
 }
 
@@ -429,7 +435,7 @@ async fn find_snapshot(log: &dyn Log, mut end: Position) -> Result<ControlState,
 async fn last_snapshot(log: &dyn Log, after: Position, end: Position) -> Result<Option<ControlState>, ControlError> {
     let (mut reader, mut last) = (log.read_after(after), None);
     for _ in after..end {
-        if let ControlRecord::Snapshot(state) = decode(&reader.next().await?)? {
+        if let ControlRecord::Snapshot(state) = ControlRecord::of_entry(&reader.next().await?)? {
             last = Some(*state);
         }
     }

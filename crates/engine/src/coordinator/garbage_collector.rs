@@ -1,11 +1,11 @@
 //! Deleting old checkpoints, and keeping both logs short. No superstep waits for either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tidewater_host::{Host, Log, RECORD_BYTES_MAX, StoreError};
+use tidewater_host::{Host, Log, RECORD_BYTES_MAX, Store, StoreError};
 use tidewater_model::Position;
 
 use super::CoordinatorError;
@@ -14,7 +14,7 @@ use super::witness::Witness;
 use crate::anchor::{Depth, Motion};
 use crate::checkpoint::{FOLDER, Origin, identifying_keys};
 use crate::quorum::put_to_vote;
-use crate::{Control, ControlRecord, ControlState};
+use crate::{Checkpoint, Control, ControlRecord, ControlState};
 
 const DELETES_AT_ONCE: usize = 16;
 /// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
@@ -172,9 +172,27 @@ impl<'a> GarbageCollector<'a> {
         let (revision, due) = self.control.read(|state| (state.retention.revision(), state.retention.due()));
         self.counted = Some((revision, self.host.runtime.now()));
         let needed = due.min(point).min(state.held_position().unwrap_or(point));
-        trim(&*self.host.updates, needed, &mut self.updates_trimmed).await;
+        if needed > self.updates_trimmed && can_recover(&*self.host.store, state).await {
+            trim(&*self.host.updates, needed, &mut self.updates_trimmed).await;
+        }
         Ok(())
     }
+}
+
+/// Whether the store lists every base and delta of some checkpoint of each replica. A copy that was made in part, or a
+/// store that has been exchanged and put back, may have a checkpoint's first and last objects and lack those between.
+async fn can_recover(store: &dyn Store, state: &ControlState) -> bool {
+    let listing = store.list(FOLDER).await;
+    let listed = BTreeSet::from_iter(listing.iter().flatten());
+    let is_whole = |kept: &Checkpoint| kept.first_names().iter().all(|name| listed.contains(&kept.key_of(name)));
+    let mut replicas = state.replicas.iter().filter(|replica| replica.holds_log());
+    let can_recover = replicas.all(|replica| replica.checkpoints.iter().any(is_whole));
+    match &listing {
+        Err(error) => tracing::warn!("the log is not trimmed, since the checkpoints cannot be listed: {error}"),
+        Ok(_) if !can_recover => tracing::warn!("the log is not trimmed until the store has a whole checkpoint"),
+        Ok(_) => {}
+    }
+    can_recover
 }
 
 /// A failure is left to the next run.
@@ -191,8 +209,10 @@ async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
 mod tests {
     use std::sync::Arc;
 
+    use tidewater_host::MemoryCluster;
+
     use super::*;
-    use crate::{Checkpoint, Epoch, ReplicaState, Settings};
+    use crate::{Epoch, ReplicaState, Settings};
 
     fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
         ReplicaState { checkpoints: kept.to_vec(), ..ReplicaState::default() }.trim_point()
@@ -202,6 +222,29 @@ mod tests {
         let settings = Settings { trim_after: Some(Duration::ZERO), ..Settings::default() };
         let epoch = Arc::new(Epoch { number, settings, ..Epoch::on_machines(["m"]) });
         Checkpoint { epoch, base, head, cutoff: number * 100 + head }
+    }
+
+    #[test]
+    fn the_log_is_not_trimmed_into_a_store_that_lacks_a_delta_of_every_checkpoint() {
+        let cluster = MemoryCluster::default();
+        let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
+        let kept = vec![checkpoint(1, 4, 7), checkpoint(1, 1, 4)];
+        let keys = Vec::from_iter(kept.iter().flat_map(|it| it.first_names().into_iter().map(|name| it.key_of(&name))));
+        let (lost, present): (Vec<_>, _) = keys.iter().partition(|key| key.contains("/2.") || key.contains("/5."));
+        let replica =
+            ReplicaState { epoch: Some(Arc::clone(&kept[0].epoch)), checkpoints: kept, ..ReplicaState::default() };
+        let state = ControlState { replicas: vec![replica], ..ControlState::default() };
+        cluster.block_on(async {
+            let control = Control::connect(&host).await.unwrap();
+            let mut collector = GarbageCollector::new(&host, &control, &witness);
+            for (arrivals, trimmed) in [(&present[..], 0), (&lost[..1], 104)] {
+                for key in arrivals {
+                    host.store.put(key, "".into()).await.unwrap();
+                }
+                collector.trim_updates(&state, Duration::ZERO).await.unwrap();
+                assert_eq!(collector.updates_trimmed, trimmed);
+            }
+        });
     }
 
     #[test]

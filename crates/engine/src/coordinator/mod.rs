@@ -97,8 +97,8 @@ pub enum CoordinatorError {
     LoneReplicaDisputed,
     #[error(
         "the control log is blank, but the store has checkpoints of cluster {0}. If that is this cluster, its log is \
-         elsewhere, or it was wiped or rolled back: correct `log`, or restore a backup. If it is another cluster, \
-         give this one a store or a prefix of its own"
+         elsewhere, or it was wiped or rolled back: correct `log`, run `tidewater rebuild`, or restore a backup. If \
+         it is another cluster, give this one a store or a prefix of its own"
     )]
     StoreInUse(ClusterId),
     #[error("a restore into this cluster has not finished; run it again, and start the nodes when it says so")]

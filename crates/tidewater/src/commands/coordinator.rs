@@ -15,6 +15,7 @@ use tidewater_storage::FolderWitnessDisk;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
+use super::rebuild::disks::DiskService;
 use crate::fatal::fatal;
 use crate::monitoring::{self, gauge};
 use crate::node;
@@ -37,7 +38,7 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: &Catalog) -> Result<()> {
-    let mut stop = std::pin::pin!(stop_requested()?);
+    let stop = stop_requested()?;
     let settings = common.resolve(Settings { coordinator, engine, ..Settings::default() })?;
     node::refuse_bypass(&settings)?;
     let own = &settings.coordinator;
@@ -69,15 +70,14 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         seed: getrandom::u64()?,
     };
     settings.announce_trimming();
-    tokio::select! {
-        outcome = node::await_log(&settings) => outcome?,
-        () = &mut stop => return Ok(()),
-    }
-    let host = Host { witness: Arc::new(open_disk(&dir).await?), ..node::host(&settings, None)? };
+    let disk = Arc::new(open_disk(&dir).await?);
+    let host = Host { witness: disk.clone(), ..node::host(&settings, None)? };
     let coordinator = Coordinator::new(host.clone(), config);
-    let service = coordinator.service();
+    let service = Arc::new(DiskService::new(disk, Some(coordinator.service()))?);
     let vitals = coordinator.vitals();
     let coordinating = async {
+        // It answers meanwhile, since its disk may be needed to rebuild logs that will never be back.
+        node::await_log(&settings).await?;
         let control = Control::connect(&host).await?;
         node::ensure_own_topics(&settings, &control).await?;
         node::site(&settings)?.settle(&control).await.map_err(node::site_failure)?;

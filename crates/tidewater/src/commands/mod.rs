@@ -18,6 +18,7 @@ mod import;
 mod kafka;
 mod migration;
 mod program;
+mod rebuild;
 mod restore;
 mod retire;
 mod rings;
@@ -75,6 +76,8 @@ pub enum Command {
     Backup(backup::Arguments),
     /// Make a new cluster from a backup, before its nodes start. On one machine, use `up --restore`
     Restore(Box<restore::Arguments>),
+    /// Give a cluster new logs when its own have lost updates, from a checkpoint and the coordinators' copies
+    Rebuild(Box<rebuild::Arguments>),
     /// Have a halted cluster go on without the record that it cannot read
     ///
     /// That position of the log then counts as empty for ever: in every recovery, in backups and in `verify`. So first
@@ -147,6 +150,7 @@ impl Command {
             Self::Verify(arguments) => block_on(verify::run(arguments, &catalog)),
             Self::Backup(arguments) => block_on(backup::run(arguments)),
             Self::Restore(arguments) => block_on_this_thread(restore::run(*arguments)),
+            Self::Rebuild(arguments) => block_on_this_thread(rebuild::run(*arguments)),
             Self::Skip(arguments) => block_on(skip::run(arguments)),
             Self::Sources(arguments) => block_on(sources::run(arguments)),
             Self::Retire(arguments) => block_on(retire::run(arguments)),

@@ -30,6 +30,7 @@ mod overlaps;
 mod pressure;
 mod reads;
 mod reasons;
+mod rebuild;
 mod released;
 mod replicas;
 mod reports;

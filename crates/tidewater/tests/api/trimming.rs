@@ -4,7 +4,7 @@ use std::fs;
 
 use tidewater_model::{Attributed, BulkChunk, Record};
 
-use super::restore::files;
+use super::restore::{await_checkpoint, files};
 use super::*;
 
 /// Calls are spread over the window, so that parts of a checkpoint's edges end after it. Each batch is half repeats.
@@ -52,5 +52,45 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
     cluster.crash();
     fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
     cluster.resume(&options);
+    assert_eq!(edges(&cluster).await, expected);
+}
+
+/// Until the original is back, a copy of the store is a store that has been moved for good. So the log is trimmed into it.
+#[tokio::test]
+async fn a_store_that_goes_back_after_a_trim_halts_the_cluster_and_the_newer_one_brings_everything_back() {
+    let options = ["--workers=2", "--placement=hash", "--trim-after=10ms", "--checkpoint-interval=100ms"];
+    let mut cluster = start(&options).await;
+    let [store, original, copy] = ["data/store", "original", "copy"].map(|name| cluster.dir().join(name));
+    await_checkpoint(&cluster, apply(&cluster, "first", &[insert(1, 2, 1, 1)]).await).await;
+    cluster.crash();
+    assert!(Command::new("cp").arg("-r").args([&store, &original]).status().unwrap().success());
+    cluster.resume(&options);
+    let position = apply(&cluster, "second", &[insert(3, 4, 1, 1)]).await;
+
+    // The local log is trimmed a file at a time, and these repeats fill one.
+    let expire = Change::Expire { src: 1 << 63, dst: (1 << 63) + 1 };
+    let filler = Batch::numbered(Source::new("filler").unwrap(), 1 << 63, vec![expire; BATCH_UPDATES_MAX]);
+    let mut calls = 10;
+    eventually("the log to be trimmed", async || {
+        for _ in 0..8 {
+            cluster.client().write(&filler).await.unwrap();
+        }
+        calls += 1;
+        apply(&cluster, &format!("call-{calls}"), &[insert(calls, calls + 1, 1, 1)]).await;
+        get(&cluster, &format!("/v1/log?after={}&cutoff={position}", position - 1)).await.status == 410
+    })
+    .await;
+    let expected = edges(&cluster).await;
+    cluster.crash();
+    fs::rename(&store, &copy).and_then(|()| fs::rename(&original, &store)).unwrap();
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+
+    cluster.resume(&options);
+    eventually("the cluster to halt", async || get(&cluster, "/readyz").await.text().contains("halted")).await;
+    get(&cluster, "/v1/subscribers/1?wait_ms=0").await.assert_refused(503, "gone back to an older copy");
+    cluster.crash();
+    fs::rename(&store, &original).and_then(|()| fs::rename(&copy, &store)).unwrap();
+    cluster.resume(&options);
+    eventually("the cluster to run", async || get(&cluster, "/v1/subscribers/1").await.status == 200).await;
     assert_eq!(edges(&cluster).await, expected);
 }

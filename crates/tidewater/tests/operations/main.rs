@@ -3,6 +3,7 @@
 
 #[cfg(target_os = "linux")]
 mod clocks;
+mod rebuild;
 mod roles;
 mod secrets;
 mod secured_up;

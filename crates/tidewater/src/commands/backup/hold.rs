@@ -9,6 +9,8 @@ use tidewater_client::{Client, Hold, HoldEnd};
 use tidewater_engine::{Checkpoint, Held};
 use tidewater_model::Position;
 
+use super::origin::Origin;
+
 /// Far shorter than the time after which a coordinator ends a hold.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const DOWNLOADS_AT_ONCE: usize = 8;
@@ -49,19 +51,14 @@ pub struct Unusable {
 
 /// Gives `keep` every object of a checkpoint with its name, once it has been checked.
 pub async fn download(
-    client: &Client,
+    origin: &impl Origin,
     checkpoint: &Checkpoint,
     keep: impl AsyncFn(&str, Bytes) -> Result<()>,
 ) -> Result<()> {
     let fetch = async |name: String| {
         let key = checkpoint.key_of(&name);
         let unusable = |reason: String| Unusable { key: key.clone(), reason };
-        let stored = match client.object(&key).await {
-            Err(tidewater_client::Error::Refused(problem)) if problem.status == 404 => {
-                return Err(unusable("it is missing".into()).into());
-            }
-            stored => stored?,
-        };
+        let stored = origin.object(&key).await?.ok_or_else(|| unusable("it is missing".into()))?;
         let (object, further) = checkpoint.take_out(&name, &stored).map_err(|error| unusable(error.to_string()))?;
         keep(&name, object).await.map(|()| further)
     };

@@ -2,6 +2,7 @@
 
 pub mod archive;
 pub mod hold;
+pub mod origin;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -9,19 +10,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
-use tidewater_client::Client;
+use futures::TryStreamExt;
 use tidewater_engine::{Held, Segment};
-use tidewater_model::export::LogEntry;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
 use tidewater_storage::StoreSpec;
 
 use self::archive::{
-    Archive, MODEL, Manifest, OBJECTS_AT_ONCE, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, index_name,
-    segment_name,
+    Archive, MODEL, Manifest, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, index_name, segment_name,
 };
 use self::hold::{Unusable, download, holding};
+use self::origin::{Exported, Origin};
 use crate::connection::Connection;
 use crate::settings::{self, Written};
 
@@ -61,21 +60,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         "there is a backup in {out} already; choose another --out, or --overwrite"
     );
 
-    let run = format!("backup-{:016x}", getrandom::u64()?);
     let copying = async |held: Held| {
         let cutoff = up_to.unwrap_or(held.log_end.max(min_cutoff));
-        replaced.iter().try_for_each(|stored| archive.ensure_superseded(stored, &held, cutoff))?;
-        let client = client.with_patience(PATIENCE);
-        let draft = Draft { client, archive: &archive, run: &run, objects: RefCell::default() };
-        let manifest = draft.write(held, cutoff, accept_loss).await?;
-        archive.check(&manifest).await.context("what was written does not read back")?;
-        archive.commit(&manifest, replaced).await.map(|()| manifest)
+        write(&client.with_patience(PATIENCE), &archive, replaced, held, cutoff, accept_loss).await
     };
-    let outcome = holding(&client, Some(|manifest: &Manifest| manifest.cutoff), copying).await;
-    if outcome.is_err() {
-        archive.discard(&run).await;
-    }
-    let manifest = outcome?;
+    let manifest = holding(&client, Some(|manifest: &Manifest| manifest.cutoff), copying).await?;
     let (Manifest { cluster, cutoff, .. }, saved) = (&manifest, manifest.saved_cutoff());
     let records = cutoff - saved;
     println!(
@@ -84,22 +73,46 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// Writes a backup up to `cutoff`, reads it back, and puts it in place of the one that `replaced` describes.
+pub async fn write(
+    origin: &impl Origin,
+    archive: &Archive,
+    replaced: Option<Bytes>,
+    held: Held,
+    cutoff: Position,
+    accepts_loss: bool,
+) -> Result<Manifest> {
+    replaced.iter().try_for_each(|stored| archive.ensure_superseded(stored, &held, cutoff))?;
+    let run = format!("backup-{:016x}", getrandom::u64()?);
+    let writing = async {
+        let draft = Draft { origin, archive, run: &run, objects: RefCell::default() };
+        let manifest = draft.write(held, cutoff, accepts_loss).await?;
+        archive.check(&manifest).await.context("what was written does not read back")?;
+        archive.commit(&manifest, replaced).await.map(|()| manifest)
+    };
+    let outcome = writing.await;
+    if outcome.is_err() {
+        archive.discard(&run).await;
+    }
+    outcome
+}
+
 /// A backup that has no manifest yet.
-struct Draft<'a> {
-    client: Client,
+struct Draft<'a, O> {
+    origin: &'a O,
     archive: &'a Archive,
     run: &'a str,
     objects: RefCell<BTreeMap<String, Digest>>,
 }
 
-impl Draft<'_> {
+impl<O: Origin> Draft<'_, O> {
     async fn write(self, held: Held, cutoff: Position, accepts_loss: bool) -> Result<Manifest> {
         let saved = self.copy_checkpoint(&held, cutoff).await?;
         let Held { cluster, settings, superstep, mut skipped, switched_off, time_note, .. } = held;
         skipped.retain(|position, _| *position <= cutoff);
         let after = saved.as_ref().map_or(0, |saved| saved.cutoff);
         self.copy_log(after, cutoff, accepts_loss, &mut skipped).await?;
-        self.copy_indexes().await?;
+        self.origin.copy_indexes(async |name, object| self.put(&index_name(name), object).await).await?;
 
         self.put(SETTINGS, settings::Engine::of(&settings)?.to_file()?.into()).await?;
         if let Some(model) = settings.programs.iter().find_map(|program| program.model.as_ref()) {
@@ -117,7 +130,7 @@ impl Draft<'_> {
     async fn copy_checkpoint(&self, held: &Held, cutoff: Position) -> Result<Option<Saved>> {
         for checkpoint in held.checkpoints.iter().filter(|checkpoint| checkpoint.cutoff <= cutoff) {
             let keep = async |name: &str, object| self.put(&checkpoint_name(name), object).await;
-            match download(&self.client, checkpoint, keep).await {
+            match download(self.origin, checkpoint, keep).await {
                 Ok(()) => return Ok(Some(Saved::of(checkpoint))),
                 Err(error) if error.is::<Unusable>() => eprintln!("Going back to an older checkpoint: {error}"),
                 Err(error) => return Err(error),
@@ -135,14 +148,13 @@ impl Draft<'_> {
         accepts_loss: bool,
         skipped: &mut BTreeMap<Position, Omission>,
     ) -> Result<()> {
-        let mut log = self.client.log_after(after, cutoff).await.context("cannot read the log")?;
+        let mut log = self.origin.log_after(after, cutoff).await?;
         let mut segment = Segment { first: after + 1, records: Vec::new() };
         let mut segment_bytes = 0;
         for position in after + 1..=cutoff {
-            let broken =
-                "cannot read the log; if `tidewater status` names a damaged record, --up-to saves those before it";
-            let LogEntry { record, mut bytes, object, .. } = log.next_entry().await.context(broken)?.context(broken)?;
-            match (record, object) {
+            let exported = log.try_next().await?.with_context(|| format!("the log ends before position {position}"))?;
+            let Exported { record: mut bytes, object } = exported;
+            match (Record::decode(&bytes)?, object) {
                 (Record::Omitted(omission), _) => {
                     let Omission { reason, may_lose_updates, is_accepted } = &omission;
                     ensure!(
@@ -166,32 +178,6 @@ impl Draft<'_> {
                 self.put(&segment_name(segment.first), segment.encode()).await?;
                 segment = Segment { first: position + 1, records: Vec::new() };
                 segment_bytes = 0;
-            }
-        }
-        Ok(())
-    }
-
-    /// They hold no update, and an importer notices one that is missing, damaged or of another version. So the backup is
-    /// made without those that the cluster cannot give.
-    async fn copy_indexes(&self) -> Result<()> {
-        let warn = |error| {
-            eprintln!(
-                "Not all indexes of imported files are in this backup: {error}. A cluster that is restored from it may \
-                 ask for those files again."
-            );
-        };
-        let names = self.client.index_names().await.map_err(warn).unwrap_or_default();
-        let fetch = async |name: String| (self.client.index_segment(&name).await, name);
-        let mut segments = std::pin::pin!(stream::iter(names).map(fetch).buffer_unordered(OBJECTS_AT_ONCE));
-        while let Some((object, name)) = segments.next().await {
-            match object {
-                Ok(object) => self.put(&index_name(&name), object).await?,
-                // Each of the others would use up the patience again.
-                Err(error) if error.is_temporary() => {
-                    warn(error);
-                    break;
-                }
-                Err(error) => warn(error),
             }
         }
         Ok(())

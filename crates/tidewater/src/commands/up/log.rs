@@ -9,6 +9,7 @@ use tidewater_storage::LogSpec;
 use tokio::task::spawn_blocking;
 
 use super::folder::Folder;
+use super::rebuilt::Rebuilds;
 use super::{kafka, security};
 use crate::node;
 use crate::settings::Written;
@@ -48,6 +49,7 @@ impl LogChoice {
         folder: &Folder,
         port: u16,
         has_tokens: bool,
+        rebuilds: &Rebuilds,
         started: &mut Option<LocalKafka>,
     ) -> Result<Written<LogSpec>> {
         let log: Written<LogSpec> = match self {
@@ -70,6 +72,7 @@ impl LogChoice {
             }
             Self::External(log) => folder.insist_on_log("kafka://...").map(|()| log)?,
         };
+        let log = rebuilds.current(log)?;
         let patience = if started.is_some() { OWN_KAFKA_PATIENCE } else { node::KAFKA_PATIENCE };
         spawn_blocking(move || node::prepare(&log, patience).map(|()| log)).await?
     }

@@ -4,6 +4,7 @@ mod folder;
 mod kafka;
 mod log;
 mod nodes;
+pub mod rebuilt;
 mod restored;
 pub mod scratch;
 mod security;
@@ -29,6 +30,7 @@ use tokio::time::sleep;
 use self::folder::Folder;
 use self::log::LogChoice;
 use self::nodes::{Addresses, Planner};
+use self::rebuilt::Rebuilds;
 use super::backup::archive::{Archive, Backup};
 use super::coordinator::FAILURE_TIMEOUT;
 use super::restore::ensure_window;
@@ -136,7 +138,8 @@ async fn operate(
         node::refuse_bypass(&settings)?;
     }
     let addresses = Addresses::from_port(port).await?;
-    settings.cluster.log = Some(log.provide(folder, port, settings.gateway.tokens.is_some(), kafka).await?);
+    let rebuilds = Rebuilds::read(folder)?;
+    settings.cluster.log = Some(log.provide(folder, port, settings.gateway.tokens.is_some(), &rebuilds, kafka).await?);
     complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
     let host = node::host(&settings, None)?;
     let control = Control::connect(&host).await?;
@@ -158,6 +161,7 @@ async fn operate(
     if let Some(backup) = backup {
         restored::restore_into(folder, &control, &backup).await?;
     }
+    rebuilds.finish(folder, &control).await?;
     let settings = restored::over_restored(settings, folder, catalog)?;
     settings.announce_trimming();
     let heading =

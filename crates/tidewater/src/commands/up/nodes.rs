@@ -17,13 +17,14 @@ use crate::CommandLine;
 use crate::settings::Settings;
 use crate::supervisor::{Node, OwnBinary};
 
+const COORDINATORS: usize = 3;
 /// A dying node of the last run may let go of the folder's lock a moment before its port.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The addresses that must be known in advance. Workers listen wherever the system lets them.
 pub struct Addresses {
     pub gateways: [SocketAddr; 2],
-    pub coordinators: [SocketAddr; 3],
+    pub coordinators: [SocketAddr; COORDINATORS],
 }
 
 impl Addresses {
@@ -66,10 +67,9 @@ impl<'a> Planner<'a> {
         (0..count).map(|number| self.worker(format!("spare-{number}"), None))
     }
 
-    fn coordinator(&self, number: u32, address: SocketAddr) -> Node {
+    fn coordinator(&self, number: usize, address: SocketAddr) -> Node {
         let name = format!("coordinator-{number}");
-        // A cold copy of `data` must take the witnesses along, or they would refuse its logs as having gone back.
-        let dir = self.folder.join("data").join(&name);
+        let dir = coordinator_dirs(self.folder)[number].clone();
         // Workers only pose as machines here. They have this one's folders, and the same settings.
         let flags = [format!("--listen={address}"), format!("--machine={EVERY_MACHINE}")];
         Node { dir: dir.clone(), ..self.node("coordinator", name, flags.into_iter().chain([dir_flag(&dir)]).collect()) }
@@ -108,6 +108,11 @@ impl<'a> Planner<'a> {
         let (dir, output) = (self.dir(&name), self.folder.join(format!("logs/{name}.log")));
         Node { name, role, replica: None, dir, output: Some(output), launch: Box::new(launch) }
     }
+}
+
+/// A cold copy of `data` must take these along, or their witnesses would refuse its logs as having gone back.
+pub fn coordinator_dirs(folder: &Folder) -> [PathBuf; COORDINATORS] {
+    std::array::from_fn(|number| folder.join(format!("data/coordinator-{number}")))
 }
 
 fn dir_flag(dir: &Path) -> String {

@@ -1,0 +1,148 @@
+//! Reading a witness's disk, in a folder or through the coordinator that has it.
+//!
+//! A coordinator answers for its disk whatever state its logs are in, so these requests do not pass through the engine.
+
+use std::fmt::{self, Display};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_host::{Address, LogError, LogName, Network, Service, WitnessDisk, WitnessSummary, WitnessedRecord};
+use tidewater_model::Position;
+use tidewater_model::format::Format;
+use tidewater_storage::FolderWitnessDisk;
+
+const REQUEST: Format = Format { name: "request for a witness's disk", tag: *b"TWdq", version: 1 };
+const RESPONSE: Format = Format { name: "answer from a witness's disk", tag: *b"TWda", version: 1 };
+const SUMMARY_LIMIT: Duration = Duration::from_secs(10);
+const READ_LIMIT: Duration = Duration::from_secs(120);
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Summary,
+    Read { log: LogName, after: Position },
+    Seal,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Response {
+    /// The id tells one coordinator that is listed under two addresses.
+    Summary {
+        id: u64,
+        summary: WitnessSummary,
+    },
+    Records(Vec<WitnessedRecord>),
+    Damaged(String),
+    Failed(String),
+}
+
+/// Answers for a disk, and leaves everything else to a coordinator.
+pub struct DiskService {
+    disk: Arc<FolderWitnessDisk>,
+    id: u64,
+    coordinator: Option<Arc<dyn Service>>,
+}
+
+impl DiskService {
+    pub fn new(disk: Arc<FolderWitnessDisk>, coordinator: Option<Arc<dyn Service>>) -> Result<Self> {
+        Ok(Self { disk, id: getrandom::u64()?, coordinator })
+    }
+
+    async fn respond(&self, request: Request) -> Response {
+        let summarised = |summary| Response::Summary { id: self.id, summary };
+        let outcome = match request {
+            Request::Summary => self.disk.summary().await.map(summarised),
+            Request::Read { log, after } => self.disk.read_after(log, after).await.map(Response::Records),
+            Request::Seal => self.disk.seal().await.map(summarised),
+        };
+        outcome.unwrap_or_else(|error| match error {
+            LogError::Untrustworthy(why) => Response::Damaged(why),
+            _ => Response::Failed(error.to_string()),
+        })
+    }
+}
+
+#[async_trait]
+impl Service for DiskService {
+    fn receive(&self, message: Bytes) {
+        if let Some(coordinator) = &self.coordinator {
+            coordinator.receive(message);
+        }
+    }
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        match &self.coordinator {
+            Some(coordinator) if !REQUEST.labels(&request) => coordinator.answer(request).await,
+            _ => RESPONSE.encode(&match REQUEST.decode(&request) {
+                Ok(request) => self.respond(request).await,
+                Err(error) => Response::Failed(error.to_string()),
+            }),
+        }
+    }
+}
+
+/// Where a witness's disk is.
+pub enum Disk {
+    Folder { path: String, service: DiskService },
+    Coordinator { address: Address, network: Arc<dyn Network> },
+}
+
+impl Disk {
+    /// Its summary, and an id that no other disk gives.
+    pub async fn summary(&self) -> Result<(u64, WitnessSummary)> {
+        self.summarise(Request::Summary).await
+    }
+
+    /// Has it take no more records of this cluster, and returns what it has.
+    pub async fn seal(&self) -> Result<WitnessSummary> {
+        Ok(self.summarise(Request::Seal).await.with_context(|| format!("cannot seal {self}"))?.1)
+    }
+
+    /// `None` if the disk is damaged there.
+    pub async fn read_after(&self, log: LogName, after: Position) -> Result<Option<Vec<WitnessedRecord>>> {
+        let response = self.ask(Request::Read { log, after }, READ_LIMIT).await;
+        match response.with_context(|| format!("cannot read {self}; run this again"))? {
+            Response::Records(records) => Ok(Some(records)),
+            Response::Damaged(why) => {
+                eprintln!("Going on without {self}, which is damaged: {why}");
+                Ok(None)
+            }
+            _ => bail!("{self} has answered another question"),
+        }
+    }
+
+    async fn summarise(&self, request: Request) -> Result<(u64, WitnessSummary)> {
+        match self.ask(request, SUMMARY_LIMIT).await? {
+            Response::Summary { id, summary } => Ok((id, summary)),
+            Response::Damaged(why) => bail!("it is damaged: {why}"),
+            _ => bail!("it has answered another question"),
+        }
+    }
+
+    async fn ask(&self, request: Request, limit: Duration) -> Result<Response> {
+        let response = match self {
+            Self::Folder { service, .. } => service.respond(request).await,
+            Self::Coordinator { address, network } => {
+                let answer = tokio::time::timeout(limit, network.call(address, REQUEST.encode(&request))).await;
+                let answer = answer.map_err(|_| anyhow!("it has not answered in {limit:?}"))??;
+                RESPONSE.decode(&answer).context("it runs another version of Tidewater")?
+            }
+        };
+        match response {
+            Response::Failed(why) => bail!(why),
+            response => Ok(response),
+        }
+    }
+}
+
+impl Display for Disk {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder { path, .. } => write!(formatter, "the folder {path}"),
+            Self::Coordinator { address, .. } => write!(formatter, "the coordinator {address}"),
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! What the witnesses and the store hold of a cluster, as the makings of a backup.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::{self, LocalBoxStream};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use tidewater_engine::{Anchors, ControlRecord, ControlState, Held, LogRange, Segment};
+use tidewater_gateway::ExportedLog;
+use tidewater_host::{Entry, Host, LogName, PerLog, StoreError};
+use tidewater_model::hash::checksum;
+use tidewater_model::{ClusterId, FileIndex, Position};
+
+use super::disks::Disk;
+use super::merge::{Merge, MergedUpdates, Witness, Witnesses};
+use crate::commands::backup::archive::persist;
+use crate::commands::backup::origin::{Exported, Origin};
+
+/// A cluster as far as its witnesses have seen it.
+pub struct History {
+    witnesses: Arc<Witnesses>,
+    /// Its update log is the witnesses' history.
+    host: Host,
+    state: ControlState,
+    pub held: Held,
+}
+
+impl History {
+    /// Asks these disks of `listed` witnesses, and fails unless they are sure to have every acknowledged update.
+    pub async fn gather(host: &Host, disks: Vec<Disk>, listed: usize, accepts_loss: bool) -> Result<Self> {
+        let (newest, mut heard) = hear(disks, listed, accepts_loss).await?;
+        let stored = persist(async || Anchors::list(&*host.store).await).await.context("cannot read the store")?;
+        let stored = stored.into_iter().filter(|it| is_of_same_history(it, &newest)).collect_vec();
+        if listed.is_multiple_of(2) {
+            for witness in &mut heard {
+                witness.seconded = seconded(&witness.disk, &stored).await?;
+            }
+        }
+        let witnesses = Arc::new(Witnesses { heard, listed, accepts_loss });
+
+        let state = fold_control_log(&witnesses).await?;
+        ensure!(
+            state.witnesses().len() <= listed || accepts_loss,
+            "the cluster had the coordinators [{}]; list them all in `coordinators`",
+            state.witnesses().join(", ")
+        );
+        let held = state.held(0, 0).context("the cluster had not begun its first epoch, so it has no updates")?;
+        let saved = held.checkpoints.first().map_or(0, |newest| newest.cutoff);
+        let end = end_of_updates(&witnesses, saved.max(*restored(&state).end())).await?;
+        // The store's anchors are one witness's, so they need not have been acknowledged. But that one must be heard.
+        let reached = witnesses.heard.iter().map(|witness| witness.ends.updates).max().unwrap_or(0).max(end);
+        if let Some(beyond) = stored.iter().map(|it| it.ranges.updates.until).filter(|&until| until > reached).max() {
+            ensure!(
+                accepts_loss,
+                "the store shows that a witness had position {beyond}, and these end at {reached}, so one of their disks \
+                 may be old. Start every coordinator with its newest disk, or give --accept-loss"
+            );
+        }
+        let host = Host { updates: Arc::new(MergedUpdates(Arc::clone(&witnesses), end)), ..host.clone() };
+        Ok(Self { witnesses, host, held: Held { log_end: end, ..held }, state })
+    }
+
+    /// Keeps the old logs from ever acknowledging again. Returns false if the witnesses have taken updates meanwhile.
+    pub async fn seal(&self) -> Result<bool> {
+        let mut is_unchanged = true;
+        for Witness { disk, ends, .. } in &self.witnesses.heard {
+            is_unchanged &= disk.seal().await?.anchors.updates.position == ends.updates;
+        }
+        Ok(is_unchanged)
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.held.cluster
+    }
+
+    /// The records after `after` that came with a backup, which witnesses never read.
+    fn restored_records(&self, after: Position) -> impl stream::Stream<Item = Result<Entry>> {
+        let (first, last) = restored(&self.state).into_inner();
+        let segments = stream::try_unfold(first, move |first| async move {
+            if first > last || after >= last {
+                return Ok(None);
+            }
+            let key = Segment::key(self.cluster(), first);
+            let object = self.object(&key).await?.with_context(|| format!("the store has lost {key}"))?;
+            let records = Segment::decode(first, &object)?.records;
+            let next = first + records.len() as Position;
+            let entries = records.into_iter().zip(first..).map(|(payload, position)| Entry { position, payload });
+            anyhow::Ok(Some((stream::iter(entries.filter(move |entry| entry.position > after).map(Ok)), next)))
+        });
+        segments.try_flatten()
+    }
+}
+
+impl Origin for History {
+    async fn object(&self, key: &str) -> Result<Option<Bytes>> {
+        match persist(async || self.host.store.get(key).await).await {
+            Err(StoreError::Missing(_)) => Ok(None),
+            object => Ok(Some(object?)),
+        }
+    }
+
+    async fn log_after(&self, after: Position, _cutoff: Position) -> Result<LocalBoxStream<'_, Result<Exported>>> {
+        let merge = Merge::after(&self.witnesses, LogName::Updates, after.max(*restored(&self.state).end()));
+        let witnessed =
+            stream::try_unfold(merge, async |mut merge| Ok(merge.next().await?.map(|entry| (entry, merge))));
+        let exported = Arc::new(ExportedLog::new(&self.host, self.cluster(), &self.state));
+        let export = move |entry| {
+            let exported = Arc::clone(&exported);
+            async move {
+                let frames = exported.frames(entry, &*self.host.store).await;
+                let (record, object) = frames.map_err(|refusal| anyhow!(refusal.detail))?;
+                Ok(Exported { record, object })
+            }
+        };
+        Ok(self.restored_records(after).chain(witnessed).and_then(export).boxed_local())
+    }
+
+    async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<()> {
+        let folder = FileIndex::folder(self.cluster());
+        for key in persist(async || self.host.store.list(&folder).await).await? {
+            if let Some(object) = self.object(&key).await? {
+                keep(&key[folder.len() + 1..], object).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The disks that hold the cluster's newest history, with the anchors of one. A majority must have it.
+async fn hear(disks: Vec<Disk>, listed: usize, accepts_loss: bool) -> Result<(Anchors, Vec<Witness>)> {
+    let mut found = Vec::new();
+    let mut absences = Vec::new();
+    let summaries = join_all(disks.iter().map(Disk::summary)).await;
+    for (disk, summary) in disks.into_iter().zip(summaries) {
+        match summary.map(|(id, summary)| (id, Anchors::of_note(&summary.note), summary.anchors)) {
+            Ok((id, Some(anchors), last)) if anchors.cluster.is_some() => {
+                let ends = PerLog { updates: last.updates.position, control: last.control.position };
+                found.push((id, anchors, Witness { disk, ends, seconded: PerLog::default() }));
+            }
+            Ok(_) => absences.push(format!("{disk}: it has no records")),
+            Err(error) => absences.push(format!("{disk}: {error:#}")),
+        }
+    }
+    let mut found = found.into_iter().unique_by(|(id, ..)| *id).collect_vec();
+    let shares = |anchors: &Anchors| found.iter().filter(|(_, other, _)| other.cluster == anchors.cluster).count();
+    let newest = found.iter().map(|(_, anchors, _)| *anchors).max_by_key(|it| (shares(it), it.losses_accepted));
+    for (.., witness) in found.extract_if(.., |(_, own, _)| newest.is_none_or(|it| !is_of_same_history(own, &it))) {
+        absences.push(format!("{}: its records are of an earlier cluster, or have been given up", witness.disk));
+    }
+    let needed = if accepts_loss { 1 } else { listed / 2 + 1 };
+    let Some(newest) = newest.filter(|_| found.len() >= needed) else {
+        bail!(
+            "it takes the disks of {needed} of the {listed} coordinators to be sure of every acknowledged update, and {} \
+             can be read. Nothing has been changed. Start the others, or give their folders with --witness, or if they \
+             are gone for good, give --accept-loss or restore a backup{}",
+            found.len(),
+            absences.iter().map(|absence| format!("\n  {absence}")).join("")
+        );
+    };
+    absences.iter().for_each(|absence| eprintln!("Going on without {absence}"));
+    Ok((newest, found.into_iter().map(|(.., witness)| witness).collect()))
+}
+
+fn is_of_same_history(one: &Anchors, other: &Anchors) -> bool {
+    (one.cluster, one.losses_accepted) == (other.cluster, other.losses_accepted)
+}
+
+/// How far the store's anchors end in records that this disk has.
+async fn seconded(disk: &Disk, stored: &[Anchors]) -> Result<PerLog<Position>> {
+    let mut seconded = PerLog::<Position>::default();
+    for (anchors, log) in stored.iter().cartesian_product(LogName::BOTH) {
+        let LogRange { until, last, .. } = anchors.ranges[log];
+        let records = disk.read_after(log, until.saturating_sub(1)).await?.unwrap_or_default();
+        if records.first().is_some_and(|it| it.anchor.position == until && checksum(0, &it.payload) == last) {
+            seconded[log] = seconded[log].max(until);
+        }
+    }
+    Ok(seconded)
+}
+
+/// The state at the end of the witnesses' control log, from its beginning or from its last snapshot.
+async fn fold_control_log(witnesses: &Arc<Witnesses>) -> Result<ControlState> {
+    let mut merge = Merge::after(witnesses, LogName::Control, 0);
+    let mut state = ControlState::default();
+    // A snapshot is of a state some records before its own place.
+    let mut unfolded = Vec::new();
+    while let Some(entry) = merge.next_held().await? {
+        let record = ControlRecord::of_entry(&entry)?;
+        if let ControlRecord::Snapshot(snapshot) = &record
+            && snapshot.position > state.position
+        {
+            state = ControlState::clone(snapshot);
+            unfolded.retain(|(position, _)| *position > state.position);
+        }
+        unfolded.push((entry.position, record));
+    }
+    for (position, record) in unfolded {
+        ensure!(position == state.position + 1, "no witness has position {} of the control log", state.position + 1);
+        state.apply(position, record);
+    }
+    Ok(state)
+}
+
+async fn end_of_updates(witnesses: &Arc<Witnesses>, mut end: Position) -> Result<Position> {
+    let mut merge = Merge::after(witnesses, LogName::Updates, end);
+    while let Some(entry) = merge.next().await? {
+        end = entry.position;
+    }
+    Ok(end)
+}
+
+/// The positions that the cluster has from a backup, and keeps in the store.
+fn restored(state: &ControlState) -> std::ops::RangeInclusive<Position> {
+    let (saved, cutoff) = state.restoration.as_ref().map_or((0, 0), |it| (it.saved, it.declared.cutoff));
+    saved + 1..=cutoff
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::merge::tests::witness;
+    use super::*;
+
+    #[tokio::test]
+    async fn the_control_log_is_folded_from_its_last_snapshot_with_the_records_that_came_before_that_was_logged() {
+        let take_over = |term| ControlRecord::TakeOver { term, coordinator: "a".into() };
+        let mut earlier = ControlState::default();
+        earlier.apply(10, take_over(1));
+        let records = [ControlRecord::Marker, take_over(2), ControlRecord::Snapshot(Box::new(earlier)), take_over(3)];
+        for (first, outcome) in [(0, Ok(3)), (1, Ok(3)), (2, Err("no witness has position 11 of the control log"))] {
+            let folder = tempfile::tempdir().unwrap();
+            let kept = records.iter().map(ControlRecord::encode).zip(10..).skip(first);
+            let heard = vec![witness(folder.path(), LogName::Control, kept).await];
+            let state = fold_control_log(&Arc::new(Witnesses { heard, listed: 1, accepts_loss: false })).await;
+            assert_eq!(state.map(|state| state.term).map_err(|error| error.to_string()), outcome.map_err(String::from));
+        }
+    }
+}
