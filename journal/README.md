@@ -36,6 +36,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [sick-workers](sick-workers.md) | Replacing a worker that is slow or partly cut off, and nobody else |
 | [shared-store](shared-store.md) | Finding out a node whose store is not the cluster's |
 | [identity](identity.md) | Telling clusters apart, a lost control log, and one vote for each machine |
+| [rebuild](rebuild.md) | The witnesses' copies of the logs, and what proves that a rebuild from them lacks nothing |
 | [backups](backups.md) | A checkpoint and the log since, restoring before anything runs, and collecting imports without a race |
 | [placement](placement.md), [its runs](placement-runs.md) | Moving groups, against xDGP, Spinner and KaMinPar |
 | [building](building.md) | Building a placement quickly, renumbering without a stall, and the lead's share |

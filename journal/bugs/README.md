@@ -5,9 +5,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Open, wholly or in part
 
-- [In the local log, one flipped bit stopped the cluster until an operator mended it, and heavier damage still can](damage-that-the-local-log-cannot-pass.md)
+- [What is trimmed while a copy of the store is in use is only in that copy](store-goes-back-after-a-trim.md)
 - [A token that reserves ids takes one more source in each epoch](each-epoch-adds-a-source.md)
-- [In a Kafka that Tidewater does not run, one broker's old disk can erase the others](foreign-kafka-elects-an-old-disk.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
 - [A bulk import that was acknowledged into a copy of the store was missing when the original was back](import-lost-with-a-copy-of-the-store.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
@@ -24,6 +23,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Mended or refuted
 
+- [In the local log, damage stopped the cluster until an operator mended it](damage-that-the-local-log-cannot-pass.md)
+- [In a Kafka that Tidewater does not run, one broker's old disk could erase acknowledged updates](foreign-kafka-elects-an-old-disk.md)
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
 - [A lost write whose witness spoke late did not always halt the cluster](late-loss-halts-nothing.md)
 - [A gateway's later write hid the loss of an earlier one](later-write-hides-a-lost-one.md)

@@ -1,4 +1,4 @@
-# In the local log, one flipped bit stopped the cluster until an operator mended it, and heavier damage still can
+# In the local log, damage stopped the cluster until an operator mended it
 
 ## How it showed
 
@@ -38,3 +38,14 @@ Four bytes a record, and one more pass over a payload when it is written. The ti
 ## The record at a checkpoint's cutoff
 
 A recovery now steps over that record if it is damaged, since [anchors](../anchors.md) tell whether the log is another. The script became `damage_to_the_record_at_a_checkpoints_cutoff_halts_nothing`.
+
+## Heavier damage to the control log
+
+Each new segment of the control log has a mirror, a second file that gets every write and is read where a record or the header fails its checksum. The format is unchanged, and a segment that 0.1.0 began has none.
+
+- **Syncing both files** would put a second sync on each superstep's path twice. Durability needs only one, and a disk rots long after the system has written the mirror. So it is synced only by a writer's first commit,
+  which also cuts off any record that a power cut left in the mirror alone.
+- **Mirroring the update log too, and dropping the locator,** was the plan. It doubles the bytes of the one large log, whose damage a checkpoint soon makes harmless, and which [the witnesses can rebuild](../rebuild.md) until then.
+  Segments of 0.1.0 would also have lost their only protection. So the locator stays.
+
+`a_mirrored_log_is_read_and_written_through_damage_to_either_file_but_not_to_both`, and `damage_to_the_control_log_stops_nothing_unless_its_mirror_has_it_too_and_then_it_is_rebuilt` in `api`, which took the script's place.

@@ -1,4 +1,4 @@
-# In a Kafka that Tidewater does not run, one broker's old disk can erase the others
+# In a Kafka that Tidewater does not run, one broker's old disk could erase acknowledged updates
 
 ## How it showed
 
