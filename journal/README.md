@@ -55,6 +55,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [exchanges](exchanges.md) | A least interval between supersteps, exchanges through the leader, and packed messages |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
+| [truthful-console](truthful-console.md) | Marks that cannot undo a colleague's, a history that outlives gateways, the cluster's rate of arrivals, and whom an address names |
 | [console](console.md) | Drawing a ring of 500, whose rules read a phone number, reasons for flags, evidence, and files that we did not design for |
 | [health](health.md), [halting](halting.md) | Why every report looked well, what `/readyz` should say in a recovery, and getting past a record that cannot be read |
 | [access](access.md) | Revoking tokens, what the audit trail holds, browsers, and private files |

@@ -2,7 +2,7 @@
 
 import { EventSourceParserStream } from "eventsource-parser/stream";
 import { isLosslessNumber, parse, stringify } from "lossless-json";
-import { toId } from "./numbers";
+import { exactly } from "./numbers";
 import type { AlertEvent, Evidence, Id, Stamp } from "./shapes";
 import { Signal } from "./signal";
 
@@ -31,15 +31,30 @@ export class Refusal extends Error {
   constructor(
     readonly status: number,
     detail: string,
+    /** A number without calls is no subscriber, but the refusal says if it has been cleared. */
+    readonly problem: { cleared?: boolean } = {},
   ) {
     super(detail);
   }
 }
 
+export const isMissing = (error: unknown): error is Refusal => error instanceof Refusal && error.status === 404;
+
+export const subscriberPath = (id: Id, part: string) => `subscribers/${exactly(id)}/${part}`;
+
 /** The token is kept for this tab alone. */
 export function signIn(token: string) {
   sessionStorage.setItem(TOKEN_KEY, token);
   access.set("granted");
+}
+
+export const isSignedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
+
+/** The page is loaded again, so that nothing that was read stays in it. */
+export function signOut() {
+  sessionStorage.removeItem(TOKEN_KEY);
+  history.replaceState(null, "", "#/");
+  location.reload();
 }
 
 function decode<T>(text: string): T {
@@ -78,7 +93,7 @@ async function send(path: string, query: Query, body?: object, signal = AbortSig
   if (response.ok) return response;
   if (response.status === 401 && token === sessionStorage.getItem(TOKEN_KEY)) access.set(token ? "refused" : "wanted");
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
-  throw new Refusal(response.status, problem.detail);
+  throw new Refusal(response.status, problem.detail, problem);
 }
 
 /** Gets something that does not come from a superstep. */
@@ -95,28 +110,30 @@ export async function read<T>(path: string, query: Query = {}, body?: object): P
 /** The evidence on a subscriber's community, and the very text in which the gateway gave it. */
 export async function evidenceOf(id: Id) {
   const limit = AbortSignal.timeout(EVIDENCE_LIMIT_MS);
-  const text = await (await send(`subscribers/${id}/evidence`, wanted(), undefined, limit)).text();
+  const text = await (await send(subscriberPath(id, "evidence"), wanted(), undefined, limit)).text();
   return { text, evidence: decode<Evidence & Stamp>(text) };
 }
 
-/** The id that someone means by a number, or by an id that is no phone number. */
+/** The id that someone means by a number. The gateway alone reads numbers, so a search cannot disagree with an import. */
 export async function findNumber(text: string): Promise<Id> {
-  try {
-    return (await get<{ id: Id }>("numbers", { text })).id;
-  } catch (error) {
-    const id = toId(text.trim());
-    if (id === null || !(error instanceof Refusal && error.status === 422)) throw error;
-    return id;
-  }
+  return (await get<{ id: Id }>("numbers", { text })).id;
 }
 
-export type Mark = "flag" | "clear" | "unflag";
+/** What makes an update apply once, however often it is sent. */
+export interface UpdateId {
+  source: unknown;
+  seq: unknown;
+}
 
-/** Flags, clears or unflags a subscriber, and returns once that is durable. */
-export async function mark(op: Mark, id: Id, reason: string) {
+export async function reserveUpdateId(): Promise<UpdateId> {
   const reserved = await send("sources/reserve", {}, { count: 1 });
   const { source, first_seq: seq } = parse(await reserved.text()) as Record<string, unknown>;
-  const response = await send("updates", { reason }, { updates: [{ source, seq, op, src: BigInt(id) }] });
+  return { source, seq };
+}
+
+/** Returns once the mark is durable. */
+export async function sendMark(updateId: UpdateId, op: string, id: Id, reason: string) {
+  const response = await send("updates", { reason }, { updates: [{ ...updateId, op, src: exactly(id) }] });
   written.set(Math.max(written.value, (await response.json()).position));
 }
 

@@ -10,6 +10,13 @@ export const compact = (value: number) => brief.format(value);
 export const percent = (share: number) => `${(100 * share).toFixed(1)}%`;
 export const clock = (ms: number) => new Date(ms).toLocaleTimeString("en-GB");
 
+/** A time, with its date unless that is today. */
+export function moment(ms: number): string {
+  const date = new Date(ms);
+  if (date.toDateString() === new Date().toDateString()) return clock(ms);
+  return `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${clock(ms)}`;
+}
+
 export function duration(ms: number): string {
   return ms < 1000 ? `${Number(ms.toFixed(ms < 10 ? 1 : 0))} ms` : `${(ms / 1000).toFixed(1)} s`;
 }

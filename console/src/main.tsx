@@ -2,62 +2,82 @@
 
 import { render } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { access, findNumber, read, signIn } from "./api";
+import { access, findNumber, isSignedIn, read, signIn, signOut } from "./api";
 import { Cluster } from "./cluster/page";
 import { count } from "./format";
+import { OutcomesElsewhere } from "./investigate/marks";
 import { Investigate } from "./investigate/page";
 import { type Live, useLive } from "./live";
 import { setRegion } from "./region";
-import { linkTo, route } from "./route";
+import { go, linkTo, type Route, route } from "./route";
 import type { Stamp, Status } from "./shapes";
 import { useSignal } from "./signal";
+import { warningsOf } from "./warnings";
 
 function Console() {
   const state = useSignal(access);
-  return state === "granted" ? <Pages /> : <SignIn isRefused={state === "refused"} />;
+  return (
+    <>
+      {state === "granted" ? <Pages /> : <SignIn isRefused={state === "refused"} />}
+      <OutcomesElsewhere />
+    </>
+  );
 }
 
 function Pages() {
   const at = useSignal(route);
-  const workers = String(at.page === "cluster");
-  const status = useLive(`status ${workers}`, () => read<Status>("status", { workers }));
+  const isCluster = at.kind === "cluster";
+  // The investigation goes on behind the cluster's page, so that it keeps its alerts and its case.
+  const investigation = useRef<Route>(undefined);
+  if (!isCluster) investigation.current = at;
+  const live = useLive(`status ${isCluster}`, () => read<Status>("status", { workers: String(isCluster) }), {
+    isCheap: true,
+  });
+  // A change of page asks another question, and the warnings stay until that is answered.
+  const latest = useRef(live);
+  if (live.value ?? live.error) latest.current = { value: live.value ?? latest.current.value, error: live.error };
+  const status = latest.current;
   useEffect(() => status.value && setRegion(status.value.region), [status.value]);
-  const health = status.value?.health;
-  const trouble = status.error?.message ?? (health?.state === "running" ? undefined : health?.detail);
+  const warnings = warningsOf(status);
   return (
     <>
       <header class="masthead">
+        {!isCluster && (
+          <button
+            class="skip"
+            onClick={() => document.querySelector<HTMLElement>(".marks :is(input, button)")?.focus()}
+          >
+            Skip to marking this subscriber
+          </button>
+        )}
         <Brand />
         <nav>
-          <a href="#/" aria-current={at.page === "investigate"}>
+          <a href={(isCluster && investigation.current?.hash) || "#/"} aria-current={!isCluster}>
             Investigate
           </a>
-          <a href="#/cluster" aria-current={at.page === "cluster"}>
+          <a href="#/cluster" aria-current={isCluster}>
             Cluster
           </a>
         </nav>
         <Search />
-        <HealthBadge status={status} />
+        <HealthBadge status={status} isWell={warnings.length === 0} />
+        {isSignedIn() && (
+          <button class="link" onClick={signOut}>
+            Sign out
+          </button>
+        )}
       </header>
-      {trouble && (
-        <p class="notice" role="alert">
-          Results may be out of date: {trouble}.
-        </p>
+      {warnings.length > 0 && (
+        <div role="alert">
+          {warnings.map(({ text, isGrave }) => (
+            <p class={isGrave ? "notice grave" : "notice"}>{text}</p>
+          ))}
+        </div>
       )}
-      {status.value?.replicas_warning && (
-        <p class={`notice ${status.value.replicas.some(({ disputed }) => disputed) ? "grave" : ""}`} role="alert">
-          {status.value.replicas_warning}.
-        </p>
-      )}
-      {status.value?.programs.map(
-        ({ name, switched_off }) =>
-          switched_off && (
-            <p key={name} class="notice grave" role="alert">
-              The program {name} is switched off, since it {switched_off.reason}.
-            </p>
-          ),
-      )}
-      {at.page === "cluster" ? <Cluster status={status} /> : <Investigate subscriber={at.subscriber} />}
+      <div class={status.error ? "pages outdated" : "pages"}>
+        {investigation.current && <Investigate at={investigation.current} isHidden={isCluster} />}
+        {isCluster && <Cluster status={status} />}
+      </div>
     </>
   );
 }
@@ -77,7 +97,7 @@ function Search() {
   const submit = async (event: Event) => {
     event.preventDefault();
     try {
-      location.hash = linkTo(await findNumber(field.current!.value));
+      go(linkTo(await findNumber(field.current!.value)));
     } catch (error) {
       setTrouble((error as Error).message);
     }
@@ -97,13 +117,10 @@ function Search() {
   );
 }
 
-function HealthBadge({ status: { value, error } }: { status: Live<Status & Stamp> }) {
+function HealthBadge({ status: { value, error }, isWell }: { status: Live<Status & Stamp>; isWell: boolean }) {
   const text = error ? "Reconnecting" : value ? `Superstep ${count(value.superstep)}` : "Connecting";
   return (
-    <span
-      class={`health-badge ${value?.health.state === "running" && !value.replicas_warning && !error ? "good" : "raised"}`}
-      title={error?.message}
-    >
+    <span class={`health-badge ${value && isWell ? "good" : "raised"}`} title={error?.message}>
       {text}
     </span>
   );

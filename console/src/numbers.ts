@@ -1,24 +1,29 @@
 // Subscribers' numbers as people write them. Only the gateway reads them, so a search cannot disagree with an import.
 
-import { isSupportedCountry, parsePhoneNumberFromString } from "libphonenumber-js/min";
+import { isSupportedCountry, parsePhoneNumberFromString } from "libphonenumber-js/max";
 import type { Id } from "./shapes";
 
-const ID_MAX = 2n ** 64n - 1n;
+/** Libraries disagree on which shorter numbers are whole, and such digits are more likely to be a plain id. */
+const PHONE_DIGITS_MIN = 9;
 
-/** The id that these very digits are. */
-export function toId(text: string): Id | null {
-  return /^(0|[1-9]\d*)$/.test(text) && BigInt(text) <= ID_MAX ? text : null;
-}
+/** An id in the form that the gateway never reads as a phone number. */
+export const exactly = (id: Id) => `id:${id}`;
 
-/** Writes an id as it would be dialled in a region. One that is no phone number stays as it is. */
+/** Writes an id as it would be dialled in a region, in a form that the gateway reads back as that id. */
 export function writeNumber(id: Id, region: string | null): string {
-  const number = region === "none" ? undefined : parsePhoneNumberFromString(`+${id}`);
+  if (region === "none") return id;
+  const number = parsePhoneNumberFromString(`+${id}`);
   // The library mends what it can, and would give a mended id the same text as another subscriber's.
-  if (!number?.isPossible() || number.number !== `+${id}`) return id;
-  if (region !== null && isSupportedCountry(region)) {
-    // Only a number that shares the region's calling code comes back from its national form.
-    const national = number.formatNational();
-    if (parsePhoneNumberFromString(national, region)?.number === number.number) return national;
+  if (number?.number !== `+${id}` || !number.isPossible() || id.length < PHONE_DIGITS_MIN) {
+    // In a region, bare digits might be taken for a national number.
+    return region === null ? id : exactly(id);
   }
-  return number.formatInternational();
+  if (region !== null && isSupportedCountry(region)) {
+    const national = number.formatNational();
+    // Without its leading zero a national number may pass for an international one, unless it is valid and grouped.
+    // And only a number that shares the region's calling code comes back from its national form.
+    const isPlainlyNational = /^\(?0[1-9]/.test(national) || (number.isValid() && /\D/.test(national));
+    if (isPlainlyNational && parsePhoneNumberFromString(national, region)?.number === number.number) return national;
+  }
+  return region === null || number.isValid() ? number.formatInternational() : exactly(id);
 }

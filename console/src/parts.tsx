@@ -63,7 +63,8 @@ export const SCORE_RAISED = 200;
 /** The class that gives a score its colour. */
 export const toneOf = (score: number) => (score >= SCORE_HIGH ? "high" : score >= SCORE_RAISED ? "raised" : "low");
 
-export function Score({ score }: { score: number }) {
+export function Score({ score, scored }: Pick<Profile, "score" | "scored">) {
+  if (scored === false) return <span class="faint">not scored</span>;
   return (
     <span class="score">
       <Bar share={score / 1000} tone={toneOf(score)} />
@@ -77,13 +78,18 @@ export function Written({ id }: { id: Id }) {
   return <>{useWriter()(id)}</>;
 }
 
-export function Subscriber({ id, flagged }: Pick<Profile, "id" | "flagged">) {
+export function MarkBadge({ flagged, cleared }: Partial<Profile>) {
+  if (flagged) return <span class="badge">flagged</span>;
+  return cleared ? <span class="badge cleared">cleared</span> : null;
+}
+
+export function Subscriber({ id, flagged, cleared }: Partial<Profile> & { id: Id }) {
   return (
     <span class="subscriber">
       <a class="id" href={linkTo(id)}>
         <Written id={id} />
       </a>
-      {flagged && <span class="badge">flagged</span>}
+      <MarkBadge flagged={flagged} cleared={cleared} />
     </span>
   );
 }
@@ -98,7 +104,7 @@ export function Trouble({ live: { value, error } }: { live: Live<unknown> }) {
   return error ? <p class="notice">Not up to date: {error.message}</p> : null;
 }
 
-export function Profiles({ profiles, selected }: { profiles: Profile[]; selected: Id | null }) {
+export function Profiles({ profiles, selected }: { profiles: Profile[]; selected?: Id }) {
   const hasRisk = profiles[0]?.risk !== undefined;
   return (
     <table>
@@ -117,7 +123,7 @@ export function Profiles({ profiles, selected }: { profiles: Profile[]; selected
             </td>
             {hasRisk && <td class="number">{profile.risk}</td>}
             <td class="number">
-              <Score score={profile.score} />
+              <Score {...profile} />
             </td>
           </tr>
         ))}

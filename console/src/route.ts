@@ -1,23 +1,48 @@
 // Where in the console we are. It is all in the URL's fragment, so that no number reaches a proxy's log with the page.
 
-import { toId } from "./numbers";
+import { exactly } from "./numbers";
 import type { Id } from "./shapes";
 import { Signal } from "./signal";
 
-export type Route = { page: "cluster" } | { page: "investigate"; subscriber: Id | null };
+export type Address =
+  | { kind: "cluster" | "start" | "unknown" }
+  /** `beside` is a member of the ring that stays on the screen. */
+  | { kind: "subscriber"; id: Id; beside?: Id }
+  /** A number as anyone may have written it. */
+  | { kind: "number"; text: string }
+  | { kind: "ring"; label: Id };
 
-function current(): Route {
-  const [, page, id = ""] = location.hash.split("/");
-  return page === "cluster" ? { page } : { page: "investigate", subscriber: toId(id) };
+/** `arrival` counts the navigations, including a second search for the same number. */
+export type Route = Address & { hash: string; arrival: number };
+
+function parse(hash: string): Address {
+  if (["", "#", "#/"].includes(hash)) return { kind: "start" };
+  if (hash === "#/cluster") return { kind: "cluster" };
+  const [, label] = hash.match(/^#\/ring\/(\d+)$/) ?? [];
+  if (label) return { kind: "ring", label };
+  const [, id, beside] = hash.match(/^#\/subscriber\/id:(\d+)(?:\/beside\/(\d+))?$/) ?? [];
+  if (id) return { kind: "subscriber", id, beside };
+  const [, text] = hash.match(/^#\/subscriber\/(.+)$/) ?? [];
+  try {
+    return text ? { kind: "number", text: decodeURIComponent(text) } : { kind: "unknown" };
+  } catch {
+    return { kind: "unknown" };
+  }
 }
 
-export const route = new Signal(current());
-addEventListener("hashchange", () => route.set(current()));
+const current = (arrival: number): Route => ({ ...parse(location.hash), hash: location.hash, arrival });
+const arrive = () => route.set(current(route.value.arrival + 1));
 
-export const linkTo = (id: Id) => `#/subscriber/${id}`;
+export const route = new Signal(current(0));
+addEventListener("hashchange", arrive);
+
+export function go(link: string) {
+  if (location.hash === link) arrive();
+  else location.hash = link;
+}
+
+export const linkTo = (id: Id, beside?: Id) => `#/subscriber/${exactly(id)}${beside ? `/beside/${beside}` : ""}`;
+export const linkToRing = (label: Id) => `#/ring/${label}`;
 
 /** Whether nothing has been chosen. It asks the URL, since `route` hears of a search only a moment later. */
-export function isUndecided(): boolean {
-  const at = current();
-  return at.page === "investigate" && at.subscriber === null;
-}
+export const isUndecided = () => parse(location.hash).kind === "start";

@@ -13,8 +13,9 @@ export interface Profile {
   community: Id;
   /** Only `fraud` has it. */
   risk?: number;
-  /** Only `suspicion` says. */
   cleared?: boolean;
+  /** False for a hub under a model that scores none. Its `score` then means nothing. */
+  scored?: boolean;
   score: number;
   flagged: boolean;
 }
@@ -55,6 +56,9 @@ export interface Evidence extends Community {
   program: string;
   model: string | null;
   window_s: number | null;
+  /** An edge's latest call was at its `time`, or less than this much later. */
+  time_resolution_s: number;
+  time_note: string;
   exported_at: number;
   exported_by: string | null;
   members: (Profile & { explanation: { reasons: Reason[] } | null })[];
@@ -99,7 +103,7 @@ export interface Alert extends Profile {
 }
 
 export type AlertEvent =
-  | { type: "alerts"; superstep: number; alerts: Alert[] }
+  | { type: "alerts"; superstep: number; alerts: Alert[]; unscored?: Alert[] }
   | { type: "gap"; superstep: number; after: number }
   | { type: "progress"; superstep: number }
   | ({ type: "delayed"; superstep: number } & Health);
@@ -118,32 +122,8 @@ export interface Health {
   detail: string;
 }
 
-export interface Replica {
-  replica: number;
-  in_step: boolean;
-  shadow: boolean;
-  disputed: boolean;
-  agreed_cutoff: number | null;
-  health: Health;
-  epoch: number;
-  worker_count: number;
-  cutoff: number;
-  cut: number;
-  resident_bytes: number;
-  workers?: Worker[];
-}
-
-export interface Program {
-  name: string;
-  switched_off: { cause: string; reason: string } | null;
-}
-
-export interface Status {
-  programs: Program[];
-  region: string | null;
-  replicas: Replica[];
-  replicas_warning: string | null;
-  health: Health;
+/** What the status says of whichever replica is ahead, and of each replica. */
+interface ReplicaFigures {
   vertices: number;
   edges: number;
   cut: number;
@@ -154,6 +134,45 @@ export interface Status {
   workers?: Worker[];
 }
 
+export interface RosterEntry {
+  name: string;
+  replica: number | null;
+  state: string;
+}
+
+export interface Replica extends ReplicaFigures {
+  replica: number;
+  in_step: boolean;
+  out_of_step: string | null;
+  shadow: boolean;
+  disputed: boolean;
+  agreed_cutoff: number | null;
+  health: Health;
+  epoch: number;
+  cutoff: number;
+}
+
+export interface Program {
+  name: string;
+  switched_off: { cause: string; reason: string } | null;
+}
+
+export interface Status extends ReplicaFigures {
+  programs: Program[];
+  region: string | null;
+  replicas: Replica[];
+  replicas_warning: string | null;
+  health: Health;
+  behind_ms: number;
+  loading: boolean;
+  memory_full: boolean;
+  checkpoints_failing: boolean;
+  left_out: Record<string, string>;
+  sick_at_work: Record<string, string>;
+  orders: { migration_bytes_per_s: number | null };
+  roster?: RosterEntry[];
+}
+
 export interface Sample {
   time_ms: number;
   superstep: number;
@@ -162,7 +181,10 @@ export interface Sample {
   edges: number;
   cut: number;
   moves: number;
-  updates: number;
+  replica: number;
+  acknowledged: number;
+  arrivals_per_s: number | null;
+  behind_ms: number;
   freshness: { p50_ms: number; p99_ms: number } | null;
 }
 
@@ -173,6 +195,8 @@ export interface Epoch {
   worker_count: number;
   claimed_ms: number;
   ready_ms: number | null;
+  /** If not, a time says only when the gateway learned of the event. */
+  dated: boolean;
 }
 
 export interface Timeline {

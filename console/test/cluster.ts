@@ -28,9 +28,12 @@ function isFree(port: number): Promise<boolean> {
   });
 }
 
+/** Runs are taken in turn, since clusters that start together would find the same one free. */
+let run = Math.floor(100 * Math.random());
+
 /** The start of a free run, below the ports of the Rust tests. */
 async function freePort(): Promise<number> {
-  const first = 8100 + PORTS_NEEDED * Math.floor(100 * Math.random());
+  const first = 8100 + PORTS_NEEDED * (run++ % 100);
   const free = await Promise.all(Array.from({ length: PORTS_NEEDED }, (_, offset) => isFree(first + offset)));
   return free.every(Boolean) ? first : freePort();
 }
@@ -70,20 +73,39 @@ export class Cluster {
 
   /** Applies updates, each given as `op,src,dst,weight`, and waits until reads show them. */
   async apply(updates: string[]) {
-    const rows = updates.map((update) => `test,${this.updatesSent++},${update},\n`);
-    const body = `source,seq,op,src,dst,weight,time\n${rows.join("")}`;
-    const { position } = JSON.parse(await this.request("updates", { method: "POST", body }));
-    await this.request(`status?min_cutoff=${position}`);
+    await this.request(`status?min_cutoff=${await this.write(updates)}`);
+  }
+
+  /** Makes updates durable through one of the two gateways, and gives their position. */
+  async write(updates: string[], gateway = 0): Promise<number> {
+    return JSON.parse(await this.request("updates", this.batchOf(updates), gateway)).position;
+  }
+
+  /** Sends updates once, for a cluster that may refuse them. */
+  async offer(updates: string[]) {
+    await (await this.send("updates", this.batchOf(updates), 0)).text();
   }
 
   /** The text of the answer, as soon as there is one. */
-  async request(path: string, details: RequestInit = {}): Promise<string> {
-    const headers = { authorization: `Bearer ${this.tokens.writer}`, "content-type": "text/csv" };
+  async request(path: string, details: RequestInit = {}, gateway = 0): Promise<string> {
     return until(path, async () => {
-      const response = await fetch(`${this.url}/v1/${path}`, { ...details, headers });
-      if (!response.ok && response.status !== 503) throw new Error(await response.text());
-      return response.ok ? response.text() : null;
+      // A gateway that is restarting refuses connections.
+      const response = await this.send(path, details, gateway).catch(() => null);
+      if (response && !response.ok && response.status !== 503) throw new Error(await response.text());
+      return response?.ok ? response.text() : null;
     });
+  }
+
+  private batchOf(updates: string[]): RequestInit {
+    const rows = updates.map((update) => `test,${this.updatesSent++},${update},\n`);
+    return { method: "POST", body: `source,seq,op,src,dst,weight,time\n${rows.join("")}` };
+  }
+
+  private send(path: string, details: RequestInit, gateway: number): Promise<Response> {
+    const url = new URL(`/v1/${path}`, this.url);
+    url.port = String(Number(url.port) + gateway);
+    const headers = { authorization: `Bearer ${this.tokens.writer}`, "content-type": "text/csv" };
+    return fetch(url, { ...details, headers });
   }
 
   /** The lines of the audit log of the gateway at `url`. */
@@ -100,6 +122,18 @@ export class Cluster {
     await meanwhile();
     rmSync(folder);
     renameSync(aside, folder);
+  }
+
+  /** Nothing can be stored under a file. */
+  breakStore() {
+    const store = join(this.folder, "cluster/data/store");
+    renameSync(store, join(this.folder, "store"));
+    writeFileSync(store, "");
+  }
+
+  async whileFrozen(name: string, meanwhile: () => Promise<void>) {
+    this.kill(name, "SIGSTOP");
+    await meanwhile().finally(() => this.kill(name, "SIGCONT"));
   }
 
   /** Runs one of an operator's commands. */

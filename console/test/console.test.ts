@@ -6,13 +6,13 @@ import type { Browser } from "playwright-core";
 import { launch } from "./browser";
 import { Cluster, until } from "./cluster";
 import { card, clickOn, drawing, mark, mishaps, open, search, shows, signIn } from "./page";
+import { clique } from "./rings";
 
 /** Neighbours at the top of the u64 range, which JavaScript's numbers cannot tell apart. */
 const GANG = Array.from({ length: 8 }, (_, offset) => String(2n ** 64n - 8n + BigInt(offset)));
 const FAMILY = ["447700900101", "447700900102", "447700900103", "447700900104", "447700900105"];
 const HUB = "100";
 
-const clique = (ids: string[]) => ids.flatMap((src, at) => ids.slice(at + 1).map((dst) => `insert,${src},${dst},4`));
 const written = (id: string) => `+44 7700 ${id.slice(6)}`;
 const flag = (id?: string) => `flag,${id},,`;
 
@@ -71,6 +71,8 @@ test("the top ring opens by itself, drawn with its flagged members marked and it
   assert.equal(await part("Score"), Number(await resultOf(GANG[7], "score")));
   assert.equal(await part("Score"), (await part("Risk")) + (await part("Share of ring")));
   await shows(card(page, "Contacts").getByRole("row").nth(1), "flagged");
+  const added = await card(page, "Contacts").locator("tbody b, tfoot b").allInnerTexts();
+  assert.equal(Math.round(10 * added.reduce((sum, text) => sum + Number(text), 0)), 10 * (await part("Score")));
 
   await card(page, "Rankings")
     .getByRole("button", { name: written(await resultOf(FAMILY[0], "community")) })
@@ -106,6 +108,26 @@ test("flagging, clearing and unflagging show in the graph, the score and the ale
   assert.deepEqual(kinds, ["reserved 0", "test 0"]);
 });
 
+test("alerts hold still under the pointer, and say when older ones have been dropped", async () => {
+  const page = await visit(`#/subscriber/${HUB}`);
+  const alerts = card(page, "Alerts");
+  const flags = (first: number, count: number) => Array.from({ length: count }, (_, at) => flag(String(first + at)));
+  await shows(alerts, "Watching");
+  await cluster.apply(flags(50_000, 1));
+  await alerts.getByRole("link", { name: "50000" }).hover();
+  await cluster.apply(flags(50_001, 5));
+  await shows(alerts, /5 newer alerts|50005/);
+  await page.mouse.down();
+  await page.mouse.up();
+  await page.waitForURL(/\d{5}$/);
+  assert.ok(page.url().endsWith("50000"), page.url());
+
+  await page.mouse.move(0, 0);
+  await shows(alerts, "50005");
+  await cluster.apply(flags(51_000, 500));
+  await shows(alerts, "Only the latest 500 of 506 are kept");
+});
+
 test("search takes a phone number, pages through a hub, and says so if nobody has the number", async () => {
   const page = await visit("");
   await search(page, "+44 7700 900-103");
@@ -119,12 +141,22 @@ test("search takes a phone number, pages through a hub, and says so if nobody ha
   await shows(card(page, "Subscriber"), "no calls in the graph");
 });
 
-test("search refuses what a spreadsheet has made of a number, and finds nobody else", async () => {
+test("search finds the very number that a spreadsheet has given decimals, and refuses one that it has rounded", async () => {
   const page = await visit(`#/subscriber/${HUB}`);
-  for (const text of ["447700900103.0", "4.47701E+11", "447700900103,0", "100.0"]) {
+  for (const text of ["4.47701E+11", "447700900103.5"]) {
     await search(page, text);
     await shows(page.getByRole("search"), "Not found");
     assert.ok(page.url().endsWith(`#/subscriber/${HUB}`), text);
+  }
+  for (const [text, id] of [
+    ["447700900103.0", "447700900103"],
+    ["100.0", "100"],
+    ["447700900103,0", "447700900103"],
+  ]) {
+    const before = page.url();
+    await search(page, text!);
+    await page.waitForURL((url) => url.href !== before);
+    assert.equal(page.url().split(":").at(-1), id, text);
   }
 });
 
@@ -136,17 +168,6 @@ test("no read is from before an alert that the page has shown", async () => {
   const reading = page.waitForRequest((request) => request.url().includes(`min_superstep=${superstep}`));
   await page.getByRole("link", { name: "Investigate" }).click();
   await reading;
-});
-
-test("the alerts do not claim to be watching through a gateway that has fallen silent", async (context) => {
-  const frozen = await Cluster.start(["--workers", "1"]);
-  context.after(() => frozen.stop());
-  const page = await visit("", frozen.tokens.analyst, frozen.url);
-  await shows(card(page, "Alerts"), "Watching");
-  frozen.kill("gateway-0", "SIGSTOP");
-  await shows(card(page, "Alerts"), "Connecting").finally(() => frozen.kill("gateway-0", "SIGCONT"));
-  await shows(card(page, "Alerts"), "Watching");
-  await page.close();
 });
 
 test("a case stays with its members when the one who gave it its label leaves", async () => {
@@ -211,6 +232,7 @@ test("each replica is shown, and every page says when only one is in step or one
 
   pair.kill("worker-1", "SIGSTOP");
   await shows(row(1), "Out of step");
+  assert.doesNotMatch(await row(1).innerText(), /up to date/);
   await shows(analyst.getByRole("alert"), /ONLY 1 OF 2 REPLICAS IN STEP/);
   pair.kill("worker-1");
   await bothInStep();

@@ -1,5 +1,6 @@
 // Doing on a page what an analyst does, and seeing what they see.
 
+import { readFileSync } from "node:fs";
 import type { Core } from "cytoscape";
 import type { Browser, Locator, Page } from "playwright-core";
 import { VIEWPORT } from "./browser";
@@ -38,6 +39,18 @@ export async function mark(page: Page, name: string, reason = "a test") {
   await press(page, name);
   await page.getByLabel("Reason", { exact: true }).fill(reason);
   await press(page, name);
+}
+
+export async function exported(page: Page, format: string): Promise<string> {
+  const [download] = await Promise.all([page.waitForEvent("download"), press(page, format)]);
+  return readFileSync(await download.path(), "utf8");
+}
+
+/** Downloads the open case's report, and opens it. */
+export async function reportOf(page: Page): Promise<Page> {
+  const report = await page.context().browser()!.newPage();
+  await report.setContent(await exported(page, "Report"));
+  return report;
 }
 
 const canvas = (page: Page) => page.getByRole("img", { name: "Calls among the members" });

@@ -1,16 +1,29 @@
 // Investigating a small ring and a large one, in a real browser, on a real cluster whose region is Great Britain.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import { getCountries, getExampleNumber } from "libphonenumber-js/min";
 import examples from "libphonenumber-js/mobile/examples";
-import type { Browser, Page } from "playwright-core";
+import type { Browser } from "playwright-core";
 import { writeNumber } from "../src/numbers";
 import { launch } from "./browser";
 import { Cluster } from "./cluster";
-import { card, clickOn, type Drawing, drawing, mark, mishaps, open, pointAt, press, search, shows } from "./page";
-import { largeRing, smallRing } from "./rings";
+import {
+  card,
+  clickOn,
+  type Drawing,
+  drawing,
+  exported,
+  mark,
+  mishaps,
+  open,
+  pointAt,
+  press,
+  reportOf,
+  search,
+  shows,
+} from "./page";
+import { clique, largeRing, mobiles, national, smallRing } from "./rings";
 
 const SMALL = smallRing();
 const LARGE = largeRing();
@@ -36,12 +49,6 @@ after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
 const visit = (id?: string) => open(browser, cluster.url, `#/subscriber/${id}`, cluster.tokens.analyst);
 const nodeOf = ({ nodes }: Drawing, id?: string) => nodes.find((node) => node.id === id)!;
-const national = (id?: string) => `0${id!.slice(2, 6)} ${id!.slice(6)}`;
-
-async function exported(page: Page, format: string): Promise<string> {
-  const [download] = await Promise.all([page.waitForEvent("download"), press(page, format)]);
-  return readFileSync(await download.path(), "utf8");
-}
 
 test("a line shows who called whom and how often, and numbers are written as they are dialled", async () => {
   const page = await visit(ANN);
@@ -76,8 +83,20 @@ test("in every region, the gateway reads a number as the console writes it", asy
       assert.equal(await cluster.request(`numbers?${query}`), `{"id":${id}}`, String(query));
     }
   }
+  // These have a possible length, and their national forms would be read as other ids.
+  const unassigned = {
+    GB: "446067057881",
+    DE: "4914287748979",
+    US: "13283055839",
+    BR: "5540761822749",
+    PL: "48497772671",
+  };
+  for (const [region, id] of Object.entries(unassigned)) {
+    const query = new URLSearchParams({ text: writeNumber(id, region), region });
+    assert.equal(await cluster.request(`numbers?${query}`), `{"id":${id}}`, String(query));
+  }
   // This would be another subscriber's number, were its zero dropped.
-  assert.equal(writeNumber("4407400900001", "GB"), "4407400900001");
+  assert.equal(writeNumber("4407400900001", "GB"), "id:4407400900001");
   assert.equal(writeNumber(ANN, "none"), ANN);
 });
 
@@ -90,11 +109,46 @@ test("a member's contacts join the drawing, where nobody else moves, and lead to
   assert.equal(strangers.length, 6);
   for (const { id, place } of before.nodes) assert.deepEqual(nodeOf(opened, id).place, place);
 
+  await press(page, "Zoom in");
+  const { zoom } = await drawing(page, ({ zoom }) => zoom > opened.zoom);
+  await cluster.apply([`insert,${SMALL.members[0]},${ANN},1`]);
+  assert.equal((await drawing(page, ({ nodes }) => nodes.some(({ id }) => id === ANN))).zoom, zoom);
+  await cluster.apply([`expire,${SMALL.members[0]},${ANN},`]);
+  await drawing(page, ({ nodes }) => nodes.length === opened.nodes.length);
+  await press(page, "Fit");
+
   await clickOn(page, strangers[0]!.id);
   await shows(card(page, "Case"), `${national(strangers[0]!.id)} is not a member`);
   await shows(card(page, "Members"), national(SMALL.members[0]));
   await press(page, "Open its own community");
   await drawing(page, ({ nodes }) => nodes.length === 12 && nodes.every(({ id }) => id.startsWith("447911")));
+});
+
+test("a former member of a ring is shown, and reported on, with its own community", async () => {
+  const crew = mobiles(1_400_000, 8);
+  const [stayers, leavers] = [crew.slice(0, 5), crew.slice(5)];
+  await cluster.apply(clique(crew));
+  const page = await visit(stayers[0]);
+  await shows(card(page, "Members"), national(leavers[0]));
+  await cluster.apply(stayers.flatMap((src) => leavers.map((dst) => `expire,${src},${dst},`)));
+  await search(page, national(leavers[0]));
+  await shows(card(page, "Subscriber").getByRole("heading"), national(leavers[0]));
+  await drawing(page, ({ nodes }) => nodes.length === 3 && nodes.every(({ id }) => leavers.includes(id)));
+  const text = await (await reportOf(page)).locator("body").innerText();
+  assert.deepEqual(
+    crew.filter((id) => text.includes(national(id))),
+    leavers,
+  );
+});
+
+test("a case that falls apart gives way to the community of the subscriber on the screen", async () => {
+  const crew = mobiles(1_410_000, 6);
+  await cluster.apply(clique(crew));
+  const page = await visit(crew[5]);
+  await drawing(page, ({ nodes }) => nodes.length === 6);
+  const apart = crew.flatMap((src, at) => crew.slice(2 * Math.floor(at / 2) + 2).map((dst) => `expire,${src},${dst},`));
+  await cluster.apply(apart);
+  await drawing(page, ({ nodes }) => nodes.length === 2 && nodes.every(({ id }) => crew.slice(4).includes(id)));
 });
 
 test("500 members fit the frame apart, and zooming and dragging bring each to where it can be read", async () => {
@@ -150,8 +204,7 @@ test("a mark needs a reason, which the audit log keeps, and the evidence holds t
 
   await search(page, national(ANN));
   await shows(card(page, "Members"), national(BEN));
-  const report = await browser.newPage();
-  await report.setContent(await exported(page, "Report"));
+  const report = await reportOf(page);
   assert.match(
     await report.locator("body").innerText(),
     /superstep \d+[^]*by analyst[^]*\+1 202 555 0143\s+07400 900001\s+30\s/,

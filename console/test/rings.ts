@@ -5,6 +5,13 @@ function dice(seed: number) {
   return (bound: number) => Math.floor(((seed = (seed * 48_271) % 2_147_483_647) / 2_147_483_647) * bound);
 }
 
+export const mobiles = (first: number, count: number) =>
+  Array.from({ length: count }, (_, offset) => String(447_400_000_000 + first + offset));
+export const national = (id?: string) => `0${id!.slice(2, 6)} ${id!.slice(6)}`;
+
+export const clique = (ids: string[]) =>
+  ids.flatMap((src, at) => ids.slice(at + 1).map((dst) => `insert,${src},${dst},4`));
+
 export interface Ring {
   members: string[];
   updates: string[];

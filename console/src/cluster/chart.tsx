@@ -56,10 +56,13 @@ function options({ lines, format, isLogarithmic }: Props, marks: () => number[])
   }));
   const drawMarks = (plot: uPlot) => {
     const { left, top, width, height } = plot.bbox;
+    // uPlot remembers the colour that it set last, and would write its labels in this one.
+    plot.ctx.save();
     plot.ctx.fillStyle = themed("flagged");
     for (const x of marks().map((time) => plot.valToPos(time, "x", true))) {
       if (x >= left && x <= left + width) plot.ctx.fillRect(x, top, devicePixelRatio, height);
     }
+    plot.ctx.restore();
   };
   return {
     width: 0,
@@ -107,7 +110,7 @@ export function Chart(props: Props) {
   }, []);
   useEffect(() => {
     const { samples, epochs } = timeline;
-    marks.current = epochs.map(({ claimed_ms }) => claimed_ms);
+    marks.current = epochs.filter(({ dated }) => dated).map(({ claimed_ms }) => claimed_ms);
     const values = lines.map((line) => samples.map((sample, at) => line.of(sample, samples[at - 1])));
     plot.current?.setData([samples.map(({ time_ms }) => time_ms), ...values]);
   }, [timeline]);

@@ -10,7 +10,7 @@ function standing({ disputed, shadow, in_step }: Replica): [words: string, tone:
   return in_step ? ["In step", "good"] : ["Out of step", "high"];
 }
 
-export function Replicas({ replicas }: { replicas: Replica[] }) {
+export function Replicas({ replicas, isKnown }: { replicas: Replica[]; isKnown: boolean }) {
   return (
     <Card name="Replicas" aside="reads come from whichever is ahead, and never from a shadow">
       <table>
@@ -29,14 +29,14 @@ export function Replicas({ replicas }: { replicas: Replica[] }) {
         </thead>
         <tbody>
           {replicas.map((replica) => {
-            const [words, tone] = standing(replica);
+            const [words, tone] = isKnown ? standing(replica) : ["Not known", "low"];
             return (
               <tr key={replica.replica}>
                 <td>{replica.replica}</td>
                 <td>
                   <b class={`toned ${tone}`}>{words}</b>
                 </td>
-                <td class="wide">{replica.health.detail}</td>
+                <td class="wide">{isKnown && (replica.out_of_step ?? replica.health.detail)}</td>
                 <td class="number">{replica.epoch}</td>
                 <td class="number">{count(replica.worker_count)}</td>
                 <td class="number">{count(replica.cutoff)}</td>

@@ -1,13 +1,13 @@
 // Scores that cross a threshold, as they do.
 
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { alerts } from "../api";
-import { clock, count } from "../format";
+import { clock, count, counted } from "../format";
 import { pause } from "../live";
-import { Card, Empty, Subscriber, toneOf } from "../parts";
+import { Card, Subscriber, toneOf } from "../parts";
 import type { Alert, AlertEvent } from "../shapes";
 
-const KEPT = 100;
+const KEPT = 500;
 const RETRY_MS = 1000;
 
 type Entry = { key: string; time: number } & ({ alert: Alert } | { after: number; through: number });
@@ -15,12 +15,14 @@ type Entry = { key: string; time: number } & ({ alert: Alert } | { after: number
 function entriesOf(event: AlertEvent & { place: string }): Entry[] {
   const [key, time] = [event.place, Date.now()];
   if (event.type === "gap") return [{ key, time, after: event.after, through: event.superstep }];
-  return event.type === "alerts" ? event.alerts.map((alert) => ({ key: `${key} ${alert.id}`, time, alert })) : [];
+  if (event.type !== "alerts") return [];
+  const unscored = (event.unscored ?? []).map((alert) => ({ ...alert, scored: false }));
+  return [...event.alerts, ...unscored].map((alert) => ({ key: `${key} ${alert.id}`, time, alert }));
 }
 
 /** The latest entries, newest first. A broken connection is resumed where it left off. */
 function useFeed(threshold: number) {
-  const [entries, setEntries] = useState<Entry[]>([]);
+  const [list, setList] = useState({ entries: [] as Entry[], total: 0 });
   const [isConnected, setConnected] = useState(false);
   const [delay, setDelay] = useState<string>();
   useEffect(() => {
@@ -32,7 +34,12 @@ function useFeed(threshold: number) {
             after = event.place;
             setConnected(true);
             setDelay(event.type === "delayed" ? event.detail : undefined);
-            setEntries((older) => [...entriesOf(event), ...older].slice(0, KEPT));
+            const news = entriesOf(event);
+            if (news.length === 0) continue;
+            setList(({ entries, total }) => ({
+              entries: [...news, ...entries].slice(0, KEPT),
+              total: total + news.length,
+            }));
           }
         } catch {
           setConnected(false);
@@ -41,7 +48,7 @@ function useFeed(threshold: number) {
     })();
     return () => stop.abort();
   }, [threshold]);
-  return { entries, isConnected, delay };
+  return { list, isConnected, delay };
 }
 
 export function Alerts() {
@@ -67,19 +74,40 @@ export function Alerts() {
 }
 
 function Feed({ threshold }: { threshold: number }) {
-  const { entries, isConnected, delay } = useFeed(threshold);
+  const { list, isConnected, delay } = useFeed(threshold);
+  // Rows must not move under the pointer or the keyboard's focus, or a click would open another subscriber.
+  const [isPointedAt, setPointedAt] = useState(false);
+  const [isFocused, setFocused] = useState(false);
+  const shown = useRef(list);
+  if (!(isPointedAt || isFocused) || shown.current.total === 0) shown.current = list;
+  const { entries, total } = shown.current;
+  // The words are below the rows, where they push none aside.
   return (
-    <div class="scroll">
-      {!isConnected && <Empty>Connecting…</Empty>}
+    <div class="feed" onPointerEnter={() => setPointedAt(true)} onPointerLeave={() => setPointedAt(false)}>
+      <div
+        class="scroll"
+        onFocusIn={({ target }) => setFocused((target as Element).matches(":focus-visible"))}
+        onFocusOut={() => setFocused(false)}
+      >
+        <table>
+          <tbody>
+            {entries.map((entry) => (
+              <Row key={entry.key} entry={entry} />
+            ))}
+          </tbody>
+        </table>
+      </div>
+      {!isConnected && <p class="notice">Connecting…</p>}
       {isConnected && delay && <p class="notice">Alerts may be late: {delay}.</p>}
-      {isConnected && !delay && entries.length === 0 && <Empty>Watching. No score has crossed {threshold} yet.</Empty>}
-      <table>
-        <tbody>
-          {entries.map((entry) => (
-            <Row key={entry.key} entry={entry} />
-          ))}
-        </tbody>
-      </table>
+      {isConnected && !delay && total === 0 && <p class="remark">Watching. No score has crossed {threshold} yet.</p>}
+      {list.total > total && (
+        <p class="remark">{counted(list.total - total, "newer alert")} will show when you leave this list.</p>
+      )}
+      {total > entries.length && (
+        <p class="remark">
+          Only the latest {KEPT} of {count(total)} are kept.
+        </p>
+      )}
     </div>
   );
 }
@@ -94,17 +122,17 @@ function Row({ entry }: { entry: Entry }) {
       </tr>
     );
   }
-  const { id, score, previous_score } = entry.alert;
+  const { id, score, scored, previous_score } = entry.alert;
   const hasRisen = score > previous_score;
   return (
     <tr>
       <td class="faint">{clock(entry.time)}</td>
       <td>
-        <Subscriber id={id} flagged={false} />
+        <Subscriber id={id} />
       </td>
       <td class="number">
         <span class="faint">{previous_score} → </span>
-        <b class={`toned ${hasRisen ? toneOf(score) : "good"}`}>{score}</b>
+        {scored === false ? <b>not scored</b> : <b class={`toned ${hasRisen ? toneOf(score) : "good"}`}>{score}</b>}
       </td>
     </tr>
   );

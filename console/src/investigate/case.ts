@@ -1,9 +1,8 @@
 // A case is a set of people, not a label: a ring's label can change while the ring lives on.
 
-import { useRef, useState } from "preact/hooks";
-import { read } from "../api";
+import { useRef } from "preact/hooks";
+import { isMissing, read, subscriberPath } from "../api";
 import { type Live, useLive } from "../live";
-import { linkTo } from "../route";
 import type { Community, Id, Profile, Stamp } from "../shapes";
 
 /** The most that a gateway lists. */
@@ -11,59 +10,42 @@ const MEMBERS_MAX = 1024;
 
 export interface Case {
   /** The community as it was when the case was opened. */
-  opened: Community;
+  opened: Community & Stamp;
   /** The community that holds most of those members now. */
   now: Community & Stamp;
 }
 
-const ringOf = (id: Id) => read<Community>(`subscribers/${id}/ring`, { limit: MEMBERS_MAX });
+export const hasMember = ({ members }: Community, id: Id) => members.some((member) => member.id === id);
 
-export interface OpenCase extends Live<Case | undefined> {
-  /** Who it was opened for. It changes only when another case is opened. */
-  first: Id | null;
-  /** Looks at someone in the drawing, who need not be a member, without leaving the case. */
-  visit(id: Id): void;
-  /** Leaves the case for that of the one who is being visited. It is there only if that one is no member. */
-  leave?(): void;
-}
+const ringOf = (id: Id) => read<Community>(subscriberPath(id, "ring"), { limit: MEMBERS_MAX });
 
-/** Follows the case that `subscriber` is part of. Looking at another of its members does not open a new one. */
-export function useCase(subscriber: Id | null): OpenCase {
-  const origin = useRef({ subscriber, members: new Set<Id | null>() });
-  const guests = useRef<(Id | null)[]>([]);
-  const [, redraw] = useState({});
-  const isGuest = !origin.current.members.has(subscriber) && guests.current.includes(subscriber);
-  if (!origin.current.members.has(subscriber) && !isGuest) {
-    origin.current = { subscriber, members: new Set([subscriber]) };
-    guests.current = [];
-  }
-  const { subscriber: first, members } = origin.current;
-  const live = useLive<Case | undefined>(first ?? "", async (last) => {
-    if (first !== null) return last ? follow(last.opened, first) : open(first);
+/** Follows the case of a subscriber. Each arrival at one asks for its own community, whatever it was a member of. */
+export function useCase(subscriber: Id | undefined, arrival: number): Live<Case | undefined> {
+  const shown = useRef<Case>(undefined);
+  const live = useLive<Case | undefined>(`${arrival} ${subscriber}`, async (last) => {
+    if (subscriber) return last ? follow(last, subscriber) : open(subscriber, shown.current);
   });
-  live.value?.now.members.forEach(({ id }) => members.add(id));
-  const visit = (id: Id) => {
-    // The last one stays a guest too, since the route hears of the next only a moment later.
-    guests.current = [...guests.current.slice(-1), id];
-    location.hash = linkTo(id);
-  };
-  const leave = () => {
-    guests.current = [];
-    redraw({});
-  };
-  return { ...live, first, visit, leave: isGuest ? leave : undefined };
+  // Going from one member to another does not blank the drawing.
+  const isStillApt = subscriber && shown.current && hasMember(shown.current.now, subscriber) && !isMissing(live.error);
+  shown.current = live.value ?? (isStillApt ? shown.current : undefined);
+  return { ...live, value: shown.current };
 }
 
-async function open(subscriber: Id): Promise<Case> {
+/** It stays the same case if most of its members are in this subscriber's community. */
+async function open(subscriber: Id, shown?: Case): Promise<Case> {
   const now = await ringOf(subscriber);
-  return { opened: now, now };
+  const present = new Set(now.members.map(({ id }) => id));
+  const members = shown?.opened.members ?? [];
+  const isSame = members.filter(({ id }) => present.has(id)).length > members.length / 2;
+  return { opened: isSame ? shown!.opened : now, now };
 }
 
-async function follow(opened: Community, first: Id): Promise<Case> {
+/** A case ends once no community has most of its members, and the subscriber's own takes its place. */
+async function follow({ opened }: Case, subscriber: Id): Promise<Case> {
   const ids = opened.members.map(({ id }) => BigInt(id));
   const { subscribers } = await read<{ subscribers: Profile[] }>("lookup", {}, { ids });
   const sizes = new Map<Id, number>();
   for (const { community } of subscribers) sizes.set(community, (sizes.get(community) ?? 0) + 1);
-  const [typical] = subscribers.toSorted((one, other) => sizes.get(other.community)! - sizes.get(one.community)!);
-  return { opened, now: await ringOf(typical?.id ?? first) };
+  const typical = subscribers.find(({ community }) => sizes.get(community)! > ids.length / 2);
+  return typical ? { opened, now: await ringOf(typical.id) } : open(subscriber);
 }

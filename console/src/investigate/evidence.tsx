@@ -15,7 +15,7 @@ const REPORT_STYLE = `
   td:first-child { white-space: nowrap }
   ul { margin: 0; padding-left: 1em }`;
 
-const utc = (seconds: number) => `${new Date(1000 * seconds).toISOString().slice(0, 16).replace("T", " ")} UTC`;
+const utc = (seconds: number) => `${new Date(1000 * seconds).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 export function ExportEvidence({ member, report }: { member: Id; report(outcome: string): void }) {
   const write = useWriter();
@@ -75,10 +75,11 @@ function Report({ evidence, write }: { evidence: Evidence & Stamp; write: Writer
       <Table headings={[]} rows={Object.entries(facts)} />
       <h2>Members</h2>
       <Table
-        headings={["Number", "Score", "Reasons, with the points of each"]}
-        rows={members.map(({ id, score, flagged, explanation }) => [
+        headings={["Number", "Score", "Mark", "Reasons, with the points of each"]}
+        rows={members.map(({ id, score, scored, flagged, cleared, explanation }) => [
           write(id),
-          flagged ? "flagged" : score,
+          scored === false ? "not scored" : score,
+          flagged ? "flagged" : cleared ? "cleared" : "",
           <ul>
             {explanation?.reasons.map(({ text, points, contacts }) => (
               <li>
@@ -90,9 +91,16 @@ function Report({ evidence, write }: { evidence: Evidence & Stamp; write: Writer
         ])}
       />
       <h2>Calls among the members</h2>
+      <p>{evidence.time_note}</p>
       <Table
-        headings={["Caller", "Callee", "Calls", "Latest, rounded down"]}
-        rows={edges.map(({ src, dst, weight, time }) => [write(src), write(dst), weight, utc(time)])}
+        headings={["Caller", "Callee", "Calls", "Latest call, from", "and before"]}
+        rows={edges.map(({ src, dst, weight, time }) => [
+          write(src),
+          write(dst),
+          weight,
+          utc(time),
+          utc(time + evidence.time_resolution_s),
+        ])}
       />
     </>
   );

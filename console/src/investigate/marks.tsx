@@ -1,88 +1,159 @@
 // Flagging a subscriber, clearing it, and taking either back. Each asks why, and the audit log keeps the answer.
 
-import { useEffect, useRef, useState } from "preact/hooks";
-import { mark, type Mark, read } from "../api";
-import { duration } from "../format";
+import { useEffect, useRef } from "preact/hooks";
+import { Subscriber } from "../parts";
+import { useRemembered } from "../remembered";
 import type { Id } from "../shapes";
+import { Signal, useSignal } from "../signal";
+import {
+  type Choice,
+  decide,
+  type Decision,
+  decisions,
+  describeChange,
+  dismiss,
+  isTrouble,
+  type MarkState,
+} from "./decisions";
 
 /** The gateway's limit. */
 const REASON_BYTES_MAX = 500;
 
-interface Choice {
-  op: Mark;
-  name: string;
+/** The subscriber whose own card is on the screen, and tells its outcomes. */
+const toldOnCard = new Signal<Id | null>(null);
+
+interface Draft {
+  choice: Choice;
+  reason: string;
 }
 
-export function Marks({ id, flagged, cleared }: { id: Id; flagged: boolean; cleared: boolean | undefined }) {
-  const [chosen, choose] = useState<Choice>();
-  const [outcome, setOutcome] = useState("");
-  const [isBusy, setBusy] = useState(false);
-  // Where the results do not say who is cleared, only a clearance that was made here can be offered for removal.
-  const [wasClearedHere, setClearedHere] = useState(false);
-  const isCleared = cleared ?? (wasClearedHere && !flagged);
-  const choices: Choice[] = [
-    flagged ? { op: "unflag", name: "Remove flag" } : { op: "flag", name: "Flag as fraud" },
-    isCleared ? { op: "unflag", name: "Remove clearance" } : { op: "clear", name: "Clear as honest" },
+function choicesFor(from: MarkState): Choice[] {
+  return [
+    from === "flagged" ? { from, to: "unmarked", name: "Remove flag" } : { from, to: "flagged", name: "Flag as fraud" },
+    from === "cleared"
+      ? { from, to: "unmarked", name: "Remove clearance" }
+      : { from, to: "cleared", name: "Clear as honest" },
   ];
-  const act = async (op: Mark, reason: string) => {
-    const began = performance.now();
-    setBusy(true);
-    try {
-      await mark(op, id, reason);
-      setClearedHere(op === "clear");
-      choose(undefined);
-      const shown = await read("status").catch(() => null);
-      const delay = duration(performance.now() - began);
-      setOutcome(shown ? `In every score ${delay} later.` : "Saved. Scores will follow.");
-    } catch (error) {
-      setOutcome(`Not confirmed: ${(error as Error).message}`);
-    }
-    setBusy(false);
+}
+
+export function Marks({ id, state, isHidden }: { id: Id; state: MarkState; isHidden: boolean }) {
+  const [draft, setDraft] = useRemembered<Draft | undefined>(`draft ${id}`, undefined);
+  const own = useSignal(decisions).filter((decision) => decision.id === id);
+  const isSaving = own.some(({ stage }) => stage === "saving");
+  const footer = useRef<HTMLElement>(null);
+  useEffect(() => {
+    toldOnCard.set(isHidden ? null : id);
+    return () => void (toldOnCard.value === id && toldOnCard.set(null));
+  }, [id, isHidden]);
+  const close = () => {
+    setDraft(undefined);
+    footer.current!.focus();
+  };
+  const confirm = ({ choice, reason }: Draft) => {
+    close();
+    // A pasted tab would be refused as a control character.
+    decide(id, choice, reason.replace(/\s+/g, " "));
   };
   return (
-    <footer class="marks">
-      {chosen ? (
-        <Why choice={chosen} isBusy={isBusy} confirm={(why) => act(chosen.op, why)} cancel={() => choose(undefined)} />
+    <footer class="marks" ref={footer} tabIndex={-1}>
+      {draft ? (
+        <Why draft={draft} edit={setDraft} confirm={() => confirm(draft)} cancel={close} />
       ) : (
-        choices.map((choice) => (
-          <button class={toneOf(choice)} disabled={isBusy} onClick={() => (setOutcome(""), choose(choice))}>
+        choicesFor(state).map((choice) => (
+          <button
+            class={choice.to === "flagged" ? "primary danger" : "plain"}
+            disabled={isSaving}
+            onClick={() => setDraft({ choice, reason: "" })}
+          >
             {choice.name}
           </button>
         ))
       )}
-      <span class="faint" role="status">
-        {outcome}
-      </span>
+      <div role="status">
+        {draft && draft.choice.from !== state && (
+          <p class="notice">Since you opened this form, {describeChange(state)}. Confirming will not undo that.</p>
+        )}
+        {own.map((decision) => (
+          <Outcome decision={decision} />
+        ))}
+      </div>
     </footer>
   );
 }
 
-const toneOf = ({ op }: Choice) => (op === "flag" ? "primary danger" : "plain");
+/** The outcomes for subscribers that the analyst has left. */
+export function OutcomesElsewhere() {
+  const shown = useSignal(toldOnCard);
+  const others = useSignal(decisions).filter(({ id }) => id !== shown);
+  if (others.length === 0) return null;
+  return (
+    <div class="outcomes" role={others.some(isTrouble) ? "alert" : "status"} aria-label="Your marks">
+      {others.map((decision) => (
+        <Outcome decision={decision} isNamed />
+      ))}
+    </div>
+  );
+}
 
-function Why(props: { choice: Choice; isBusy: boolean; confirm(reason: string): void; cancel(): void }) {
+function Outcome({ decision, isNamed }: { decision: Decision; isNamed?: boolean }) {
+  const { id, choice, reason, stage, outcome, updateId } = decision;
+  return (
+    <p class={isTrouble(decision) ? "notice" : "faint"}>
+      {isNamed && (
+        <>
+          <Subscriber id={id} />,{" "}
+        </>
+      )}
+      “{choice.name}”: {outcome}{" "}
+      {stage === "failed" && (
+        <button class="link" onClick={() => decide(id, choice, reason, updateId)}>
+          Try again
+        </button>
+      )}{" "}
+      {isTrouble(decision) && (
+        <button class="link" onClick={() => dismiss(decision)}>
+          Dismiss
+        </button>
+      )}
+    </p>
+  );
+}
+
+function Why({
+  draft,
+  edit,
+  confirm,
+  cancel,
+}: {
+  draft: Draft;
+  edit(draft: Draft): void;
+  confirm(): void;
+  cancel(): void;
+}) {
   const field = useRef<HTMLInputElement>(null);
   useEffect(() => field.current!.focus(), []);
+  useEffect(() => {
+    field.current!.setCustomValidity(
+      new Blob([draft.reason]).size > REASON_BYTES_MAX ? "This is too long to be kept." : "",
+    );
+  }, [draft.reason]);
   const submit = (event: Event) => {
     event.preventDefault();
-    // A pasted tab would be refused as a control character.
-    props.confirm(field.current!.value.replace(/\s+/g, " "));
+    confirm();
   };
-  const checkLength = ({ currentTarget: input }: { currentTarget: HTMLInputElement }) =>
-    input.setCustomValidity(new Blob([input.value]).size > REASON_BYTES_MAX ? "This is too long to be kept." : "");
   return (
-    <form onSubmit={submit}>
+    <form onSubmit={submit} onKeyDown={({ key }) => key === "Escape" && cancel()}>
       <input
         ref={field}
         aria-label="Reason"
         placeholder="Why? The audit log keeps this"
         required
         pattern=".*\S.*"
-        onInput={checkLength}
+        value={draft.reason}
+        onInput={(event) => edit({ ...draft, reason: event.currentTarget.value })}
       />
-      <button class={props.choice.op === "flag" ? "primary danger" : "primary"} disabled={props.isBusy}>
-        {props.choice.name}
-      </button>
-      <button type="button" class="plain" onClick={props.cancel}>
+      <button class={draft.choice.to === "flagged" ? "primary danger" : "primary"}>{draft.choice.name}</button>
+      <button type="button" class="plain" onClick={cancel}>
         Cancel
       </button>
     </form>

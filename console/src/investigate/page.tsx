@@ -2,34 +2,41 @@
 
 import { useState } from "preact/hooks";
 import { Card, Empty } from "../parts";
-import type { Id } from "../shapes";
+import type { Route } from "../route";
 import { Alerts } from "./alerts";
 import { useCase } from "./case";
-import { SubscriberView } from "./subscriber";
 import { Rankings } from "./rankings";
 import { Members, RingCard } from "./ring";
+import { useSubject } from "./subject";
+import { SubscriberView } from "./subscriber";
 
-export function Investigate({ subscriber }: { subscriber: Id | null }) {
-  const live = useCase(subscriber);
-  const members = live.value?.now.members;
+export function Investigate({ at, isHidden }: { at: Route; isHidden: boolean }) {
+  const { subscriber, message } = useSubject(at);
+  const live = useCase(subscriber && ((at.kind === "subscriber" && at.beside) || subscriber), at.arrival);
+  const { opened, now } = live.value ?? {};
   const [isEnlarged, setEnlarged] = useState(false);
   return (
-    <main class={isEnlarged && members ? "investigate enlarged" : "investigate"}>
+    <main class={isEnlarged && now ? "investigate enlarged" : "investigate"} aria-hidden={isHidden}>
       <div class="column lists">
-        <Rankings label={live.value?.now.label} subscriber={subscriber} />
+        <Rankings label={now?.label} subscriber={subscriber} isIdle={at.kind === "start"} />
         <Alerts />
       </div>
-      {subscriber === null ? (
+      {subscriber === undefined ? (
         <Card name="Case">
-          <Empty>Choose a ring or a suspect, or search for a number.</Empty>
+          <Empty>{message}</Empty>
         </Card>
       ) : (
         <>
           <div class="column case">
-            <RingCard key={live.first} live={live} selected={subscriber} {...{ isEnlarged, setEnlarged }} />
-            {members && <Members members={members} selected={subscriber} />}
+            <RingCard
+              key={`${opened?.label} ${opened?.superstep}`}
+              live={live}
+              selected={subscriber}
+              {...{ isEnlarged, setEnlarged }}
+            />
+            {now && <Members community={now} selected={subscriber} />}
           </div>
-          <SubscriberView key={subscriber} id={subscriber} />
+          <SubscriberView key={subscriber} id={subscriber} isHidden={isHidden} />
         </>
       )}
     </main>

@@ -4,12 +4,13 @@ import { useEffect, useState } from "preact/hooks";
 import { read } from "../api";
 import { useLive } from "../live";
 import { Card, Empty, Profiles, Score, Tabs, Trouble, Written } from "../parts";
-import { isUndecided, linkTo } from "../route";
-import type { Community, Id, Profile, Ring } from "../shapes";
+import { go, isUndecided } from "../route";
+import type { Id, Profile, Ring } from "../shapes";
+import { wayInto } from "./subject";
 
 const LISTED = 50;
 
-export function Rankings({ label, subscriber }: { label?: Id; subscriber: Id | null }) {
+export function Rankings({ label, subscriber, isIdle }: { label?: Id; subscriber?: Id; isIdle: boolean }) {
   const [tab, setTab] = useState<"Rings" | "Suspects">("Rings");
   return (
     <Card
@@ -17,15 +18,9 @@ export function Rankings({ label, subscriber }: { label?: Id; subscriber: Id | n
       title={<Tabs names={["Rings", "Suspects"]} chosen={tab} choose={setTab} />}
       aside={tab === "Rings" ? "highest score first" : "not yet flagged"}
     >
-      {tab === "Rings" ? <Rings shown={label} isIdle={subscriber === null} /> : <Suspects selected={subscriber} />}
+      {tab === "Rings" ? <Rings shown={label} isIdle={isIdle} /> : <Suspects selected={subscriber} />}
     </Card>
   );
-}
-
-/** A link to the member who most deserves a look: the unflagged one with the highest score. */
-async function wayInto(label: Id): Promise<string> {
-  const { members } = await read<Community>(`rings/${label}`);
-  return linkTo((members.find(({ flagged }) => !flagged) ?? members[0]!).id);
 }
 
 function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
@@ -36,7 +31,7 @@ function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
     wayInto(label).then(
       (link) => {
         setRefusal(undefined);
-        location.hash = link;
+        go(link);
       },
       (error) => setRefusal(error.message),
     );
@@ -92,7 +87,7 @@ function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
   );
 }
 
-function Suspects({ selected }: { selected: Id | null }) {
+function Suspects({ selected }: { selected?: Id }) {
   const live = useLive("suspects", () => read<{ suspects: Profile[] }>("suspects", { limit: LISTED }));
   const suspects = live.value?.suspects;
   return (

@@ -2,14 +2,16 @@
 
 import { useState } from "preact/hooks";
 import { count } from "../format";
+import type { Live } from "../live";
 import { Card, Figure, Profiles, Trouble, Written } from "../parts";
-import type { Id, Profile } from "../shapes";
-import type { OpenCase } from "./case";
+import { go, linkTo, linkToRing } from "../route";
+import type { Community, Id, Stamp } from "../shapes";
+import { type Case, hasMember } from "./case";
 import { Graph } from "./drawing/graph";
 import { ExportEvidence } from "./evidence";
 
 interface Props {
-  live: OpenCase;
+  live: Live<Case | undefined>;
   selected: Id;
   isEnlarged: boolean;
   setEnlarged(is: boolean): void;
@@ -27,13 +29,16 @@ export function RingCard({ live, selected, ...size }: Props) {
   const { label, ring, members, truncated } = now;
   const present = new Set(members.map(({ id }) => id));
   const stayed = opened.members.filter(({ id }) => present.has(id)).length;
+  const isMember = present.has(selected);
+  const member = isMember ? selected : members[0]!.id;
+  const select = (id: Id) => go(hasMember(now, id) ? linkTo(id) : linkTo(id, member));
   const title = (
-    <>
-      {ring ? "Ring" : "Community"} <Written id={label} /> <small class="faint">superstep {count(now.superstep)}</small>
-    </>
+    <a href={linkToRing(label)} title="Copy this link for the address of this community">
+      {ring ? "Ring" : "Community"} <Written id={label} />
+    </a>
   );
   return (
-    <Card name="Case" title={title} aside={<ExportEvidence member={members[0]!.id} report={setExportTrouble} />}>
+    <Card name="Case" title={title} aside={<ExportEvidence member={member} report={setExportTrouble} />}>
       <Trouble live={live} />
       {exportTrouble && <p class="notice">{exportTrouble}</p>}
       <div class="figures">
@@ -68,11 +73,12 @@ export function RingCard({ live, selected, ...size }: Props) {
           {stayed} are still here.
         </p>
       )}
-      <Graph community={now} selected={selected} select={live.visit} {...size} />
-      {live.leave && (
+      <Graph community={now} selected={selected} select={select} {...size} />
+      {!isMember && (
         <p class="notice">
-          <Written id={selected} /> is not a member.{" "}
-          <button class="link" onClick={live.leave}>
+          <Written id={selected} /> {truncated ? "is not among the members shown" : "is not a member"}, so this evidence
+          leaves it out.{" "}
+          <button class="link" onClick={() => go(linkTo(selected))}>
             Open its own community
           </button>
         </p>
@@ -81,11 +87,11 @@ export function RingCard({ live, selected, ...size }: Props) {
   );
 }
 
-export function Members({ members, selected }: { members: Profile[]; selected: Id }) {
+export function Members({ community, selected }: { community: Community & Stamp; selected: Id }) {
   return (
-    <Card name="Members">
+    <Card name="Members" aside={`as of superstep ${count(community.superstep)}`}>
       <div class="scroll">
-        <Profiles profiles={members} selected={selected} />
+        <Profiles profiles={community.members} selected={selected} />
       </div>
     </Card>
   );

@@ -1,11 +1,14 @@
 // One subscriber: the score, why it is what it is, who they talk to, and the flag.
 
-import { useState } from "preact/hooks";
-import { read, Refusal } from "../api";
+import { isMissing, read, subscriberPath } from "../api";
 import { count, signed } from "../format";
 import { useLive } from "../live";
-import { Bar, Card, Empty, Score, Subscriber, Tabs, toneOf, Trouble, Written } from "../parts";
+import { Bar, Card, Empty, MarkBadge, Score, Subscriber, Tabs, toneOf, Trouble, Written } from "../parts";
+import { useWriter } from "../region";
+import { useRemembered } from "../remembered";
 import type { Contacts, Explanation, FraudExplanation, Id } from "../shapes";
+import { useTitle } from "../title";
+import { stateOf } from "./decisions";
 import { Marks } from "./marks";
 
 const CONTRIBUTORS = 25;
@@ -14,18 +17,20 @@ const PAGE = 50;
 
 const isOfFraud = (explanation: Explanation): explanation is FraudExplanation => "contributors" in explanation;
 
-export function SubscriberView({ id }: { id: Id }) {
-  const live = useLive(id, () => read<Explanation>(`subscribers/${id}/explanation`, { limit: CONTRIBUTORS }));
-  const [tab, setTab] = useState<"Contributors" | "Contacts">("Contributors");
+export function SubscriberView({ id, isHidden }: { id: Id; isHidden: boolean }) {
+  const live = useLive(id, () => read<Explanation>(subscriberPath(id, "explanation"), { limit: CONTRIBUTORS }));
+  const [tab, setTab] = useRemembered<"Contributors" | "Contacts">(`tab ${id}`, "Contributors");
   const parts = live.value;
-  // Known fraud can be flagged before its first call.
-  const isUnknown = live.error instanceof Refusal && live.error.status === 404;
+  // A number can be marked before its first call.
+  const marked = parts ?? (isMissing(live.error) ? live.error.problem : undefined);
+  const write = useWriter();
+  useTitle(isHidden ? undefined : write(id));
   return (
     <div class="column subscriber-view">
-      <Card name="Subscriber" title={<Written id={id} />} aside={parts?.flagged && <span class="badge">flagged</span>}>
+      <Card name="Subscriber" title={<Written id={id} />} aside={<MarkBadge {...marked} />}>
         <Trouble live={live} />
         {parts && (isOfFraud(parts) ? <Parts {...parts} /> : <Reasons {...parts} />)}
-        {(parts || isUnknown) && <Marks id={id} flagged={parts?.flagged ?? false} cleared={parts?.cleared} />}
+        {marked && <Marks id={id} state={stateOf(marked)} isHidden={isHidden} />}
       </Card>
       {parts && !isOfFraud(parts) && (
         <Card name="Contacts" aside={`${count(parts.degree)} in all`}>
@@ -45,15 +50,29 @@ export function SubscriberView({ id }: { id: Id }) {
   );
 }
 
-function Reasons({ score, reasons }: Explanation) {
+function Headline({ score, scored, isCapped }: Explanation & { isCapped?: boolean }) {
+  if (scored === false) {
+    return (
+      <p class="headline">
+        <b aria-label="Score">Not scored</b>
+      </p>
+    );
+  }
+  return (
+    <p class="headline">
+      <b class={`toned ${toneOf(score)}`} aria-label="Score">
+        {score}
+      </b>{" "}
+      of 1000{isCapped && ", capped"}
+    </p>
+  );
+}
+
+function Reasons(explanation: Explanation) {
+  const { reasons } = explanation;
   return (
     <div class="parts">
-      <p class="headline">
-        <b class={`toned ${toneOf(score)}`} aria-label="Score">
-          {score}
-        </b>{" "}
-        of 1000
-      </p>
+      <Headline {...explanation} />
       <ul class="reasons" aria-label="Reasons">
         {reasons.map(({ text, points, contacts }) => (
           <li key={text}>
@@ -62,8 +81,9 @@ function Reasons({ score, reasons }: Explanation) {
               {text}
               {contacts.length > 0 && <br />}
               {contacts.slice(0, CONTACTS_NAMED).map((contact) => (
-                <Subscriber key={contact} id={contact} flagged={false} />
+                <Subscriber key={contact} id={contact} />
               ))}
+              {contacts.length > CONTACTS_NAMED && <span class="faint">and others</span>}
             </span>
           </li>
         ))}
@@ -72,7 +92,8 @@ function Reasons({ score, reasons }: Explanation) {
   );
 }
 
-function Parts({ score, risk, ring_share, ring, flagged, exposure, inside, total }: FraudExplanation) {
+function Parts(explanation: FraudExplanation) {
+  const { score, risk, ring_share, ring, flagged, exposure, inside, total } = explanation;
   const whyRisk = flagged
     ? "A flag is believed."
     : `Nearness to flagged subscribers: exposure ${count(exposure)} ÷ ${Math.max(total, 32)}, rounded down, × 4.`;
@@ -81,12 +102,7 @@ function Parts({ score, risk, ring_share, ring, flagged, exposure, inside, total
     : "Their community is not on the ring list.";
   return (
     <div class="parts">
-      <p class="headline">
-        <b class={`toned ${toneOf(score)}`} aria-label="Score">
-          {score}
-        </b>{" "}
-        of 1000{risk + ring_share > score && ", capped"}
-      </p>
+      <Headline {...explanation} isCapped={risk + ring_share > score} />
       <span class="bar stacked">
         <span class="risk" style={{ width: `${risk / 10}%` }} />
         <span class="accent" style={{ width: `${(score - risk) / 10}%` }} />
@@ -107,10 +123,11 @@ function Parts({ score, risk, ring_share, ring, flagged, exposure, inside, total
   );
 }
 
-function Contributors({ contributors }: FraudExplanation) {
+function Contributors({ contributors, score }: FraudExplanation) {
   const helpful = contributors.filter(({ points }) => points > 0);
   if (!helpful[0]) return <Empty>No contact adds to this score.</Empty>;
   const most = helpful[0].points;
+  const rest = helpful.reduce((left, { points }) => left - Number(points.toFixed(1)), score);
   return (
     <div class="scroll">
       <table>
@@ -137,15 +154,27 @@ function Contributors({ contributors }: FraudExplanation) {
             </tr>
           ))}
         </tbody>
+        {Math.abs(rest) >= 0.05 && (
+          <tfoot>
+            <tr>
+              <td colSpan={2} class="faint wide">
+                Its own flag, contacts not listed, rounding and the cap
+              </td>
+              <td class="number">
+                <b>{rest.toFixed(1)}</b>
+              </td>
+            </tr>
+          </tfoot>
+        )}
       </table>
     </div>
   );
 }
 
 function ContactPages({ id }: { id: Id }) {
-  const [starts, setStarts] = useState<Id[]>(["0"]);
+  const [starts, setStarts] = useRemembered<Id[]>(`pages ${id}`, ["0"]);
   const from = starts.at(-1)!;
-  const live = useLive(from, () => read<Contacts>(`subscribers/${id}/contacts`, { from, limit: PAGE }));
+  const live = useLive(from, () => read<Contacts>(subscriberPath(id, "contacts"), { from, limit: PAGE }));
   const next = live.value?.next;
   return (
     <>
@@ -170,7 +199,7 @@ function ContactPages({ id }: { id: Id }) {
                     {count(contact.calls_made)} / {count(contact.calls_received)}
                   </td>
                   <td class="number">
-                    <Score score={contact.score} />
+                    <Score {...contact} />
                   </td>
                 </tr>
               ))}

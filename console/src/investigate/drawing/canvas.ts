@@ -61,7 +61,7 @@ export class Canvas {
     const isNew =
       staying.filter(({ isMember }) => isMember).length <= scene.people.filter((it) => it.isMember).length / 2;
     const kept = new Map(isNew ? [] : staying.map(({ id }) => [id, view.$id(id).position()]));
-    const places = layOut(scene, kept, view.width() / Math.max(1, view.height()));
+    const places = layOut(scene, kept, view.width(), view.height());
     const own = scene.pairs.filter(({ source, target }) => source === selected || target === selected);
     const pairs = [...new Set([...scene.backbone, ...own])];
     const previous = view.nodes(".selected").map((node) => node.id());
@@ -76,7 +76,7 @@ export class Canvas {
         node.toggleClass("selected", node.id() === selected).toggleClass("contact", contacts.has(node.id()));
       });
     });
-    if (isNew || scene.people.some(({ id, isMember }) => !isMember && !kept.has(id))) this.fit();
+    if (isNew) this.fit();
     else if (!previous.includes(selected)) this.reveal(selected);
     this.suitZoom();
   }
@@ -137,10 +137,20 @@ export class Canvas {
   }
 }
 
-function nodeData({ id, score, flagged, isMember, prominence }: Person, write: Writer) {
+function nodeData({ id, score, scored = true, flagged, cleared = false, isMember, prominence }: Person, write: Writer) {
   // An element has one label. The empty lines put the score in the disc, and the number under it.
-  const label = [BLANK, BLANK, flagged ? "⚑" : score, BLANK, write(id)].join("\n");
-  return { id, score, flagged, isMember, prominence, label, tone: flagged ? "flagged" : toneOf(score) };
+  const label = [BLANK, BLANK, flagged ? "⚑" : scored ? score : "?", BLANK, write(id)].join("\n");
+  return {
+    id,
+    score,
+    scored,
+    flagged,
+    cleared,
+    isMember,
+    prominence,
+    label,
+    tone: flagged ? "flagged" : toneOf(score),
+  };
 }
 
 function edgeData(pair: Pair, selected: Id, ownPairs: number) {

@@ -1,7 +1,7 @@
 // A community, drawn, with the controls and the key around it. The table of members says the same to a screen reader.
 
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import { read, Refusal } from "../../api";
+import { isMissing, read, subscriberPath } from "../../api";
 import { count, counted } from "../../format";
 import { useLive } from "../../live";
 import { SCORE_HIGH, SCORE_RAISED } from "../../parts";
@@ -27,9 +27,9 @@ async function contactsOf(ids: Id[]): Promise<Map<Id, Contacts>> {
   const found = new Map<Id, Contacts>();
   for (const id of ids) {
     try {
-      found.set(id, await read<Contacts>(`subscribers/${id}/contacts`, { limit: CONTACTS_MAX }));
+      found.set(id, await read<Contacts>(subscriberPath(id, "contacts"), { limit: CONTACTS_MAX }));
     } catch (error) {
-      if (!(error instanceof Refusal && error.status === 404)) throw error;
+      if (!isMissing(error)) throw error;
     }
   }
   return found;
@@ -49,12 +49,20 @@ export function Graph({ community, selected, select, isEnlarged, setEnlarged }: 
 
   const frame = useRef<HTMLDivElement>(null);
   const canvas = useRef<Canvas>(null);
+  const latestSelect = useRef(select);
+  latestSelect.current = select;
   useEffect(() => {
-    canvas.current = new Canvas(frame.current!, { select, open: toggle, hover });
+    canvas.current = new Canvas(frame.current!, { select: (id) => latestSelect.current(id), open: toggle, hover });
     return () => canvas.current!.destroy();
   }, []);
   useEffect(() => canvas.current!.show(scene, selected, write), [scene, selected, write]);
   useEffect(() => canvas.current!.fit(), [isEnlarged]);
+  // The view makes room when contacts are asked for, and then holds still however they change.
+  const openedCount = useRef(0);
+  useEffect(() => {
+    if (opened.current.size > openedCount.current) canvas.current!.fit();
+    openedCount.current = opened.current.size;
+  }, [scene]);
 
   const isDrawn = scene.people.some(({ id }) => id === selected);
   const own = opened.current.get(selected);
@@ -115,7 +123,8 @@ function Tip({ subject, write }: { subject: Person | Pair; write: Writer }) {
   if (!("key" in subject)) {
     return (
       <p>
-        <b>{write(subject.id)}</b> {subject.flagged ? "is flagged" : `scores ${subject.score}`}
+        <b>{write(subject.id)}</b> {subject.scored === false ? "is not scored" : `scores ${subject.score}`}
+        {subject.flagged ? ", and is flagged" : subject.cleared && ", and is cleared"}
       </p>
     );
   }

@@ -7,8 +7,10 @@ import { degreesIn, type Pair, type Person, type Scene } from "./scene";
 
 /** Half the room that a subscriber needs, with the number written under it. */
 const CLEARANCE = 52;
-/** So few can be spread out and still be read when all are in the frame. */
-const ROOMY_PEOPLE_MAX = 30;
+/** So few can all be read in the frame at once. */
+const READABLE_PEOPLE_MAX = 30;
+/** With this many square pixels each, they can be spread out too. With fewer they are packed, so as to stay readable. */
+const ROOMY_AREA = 9000;
 const TICKS = 120;
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 
@@ -19,9 +21,19 @@ export interface Place {
 
 type Node = SimulationNodeDatum & Pick<Person, "id" | "prominence" | "isMember">;
 
-/** Places those who are not in `kept`, for a frame that is `aspect` times as wide as it is tall. */
-export function layOut({ people, backbone }: Scene, kept: Map<Id, Place>, aspect: number): Map<Id, Place> {
+/** Places those who are not in `kept`, for a frame of this size. */
+export function layOut(
+  { people, backbone }: Scene,
+  kept: Map<Id, Place>,
+  width: number,
+  height: number,
+): Map<Id, Place> {
   if (people.every(({ id }) => kept.has(id))) return kept;
+  const isFew = people.length <= READABLE_PEOPLE_MAX;
+  const isRoomy = isFew && people.length * ROOMY_AREA <= width * height;
+  const isPacked = isFew && !isRoomy;
+  // Discs that touch resist being flattened, so they are pressed harder.
+  const aspect = ((isPacked ? 1.5 : 1) * width) / Math.max(1, height);
   const starts = startsOutside(backbone, kept);
   const nodes: Node[] = people.map(({ id, prominence, isMember }) => ({
     id,
@@ -36,12 +48,13 @@ export function layOut({ people, backbone }: Scene, kept: Map<Id, Place>, aspect
   const degrees = degreesIn(backbone);
   const pulls = backbone.map(({ source, target }) => 2 / (degrees.get(source)! + degrees.get(target)!));
   // Newcomers only need not overlap. Pushed as hard as members are, a hundred of them would dwarf the ring.
-  const { gravity, push } = kept.size === 0 ? { gravity: 0.06, push: -500 } : { gravity: 0.01, push: -80 };
+  const { gravity, push } =
+    kept.size === 0 ? { gravity: isPacked ? 0.3 : 0.06, push: -500 } : { gravity: 0.01, push: -80 };
   forceSimulation(nodes)
     .alphaDecay(1 - 0.005 ** (1 / TICKS))
     .force(
       "pairs",
-      links.distance(CLEARANCE * (people.length <= ROOMY_PEOPLE_MAX ? 3.8 : 2.5)).strength((_, at) => pulls[at]!),
+      links.distance(CLEARANCE * (isRoomy ? 3.8 : 2.5)).strength((_, at) => pulls[at]!),
     )
     .force("apart", forceManyBody().strength(push).theta(1.2))
     .force(

@@ -1,0 +1,95 @@
+// Marks on their way to the cluster. They live outside any component, so an outcome is told wherever the analyst has gone.
+
+import { isMissing, read, Refusal, reserveUpdateId, sendMark, subscriberPath, type UpdateId } from "../api";
+import { duration } from "../format";
+import { pause } from "../live";
+import type { Id, Profile } from "../shapes";
+import { Signal } from "../signal";
+
+const RECHECK_MS = 1000;
+const SUCCESS_SHOWN_MS = 15_000;
+
+export type MarkState = "unmarked" | "flagged" | "cleared";
+
+export interface Choice {
+  name: string;
+  /** The state that the analyst saw. The cluster changes nothing if the subscriber is in another by then. */
+  from: MarkState;
+  to: MarkState;
+}
+
+export interface Decision {
+  id: Id;
+  choice: Choice;
+  reason: string;
+  /** `saved` is durable but not in the results yet. `doubtful` is durable too, and not seen to be in effect. */
+  stage: "saving" | "saved" | "done" | "failed" | "doubtful";
+  outcome: string;
+  /** Kept for another try, so that the mark applies once even if the first try did arrive. */
+  updateId?: UpdateId;
+}
+
+const OPS = { unmarked: "unflag", flagged: "flag", cleared: "clear" };
+
+export const decisions = new Signal<Decision[]>([]);
+
+export const stateOf = ({ flagged, cleared }: Partial<Profile>): MarkState =>
+  flagged ? "flagged" : cleared ? "cleared" : "unmarked";
+
+export const isTrouble = ({ stage }: Decision) => stage === "failed" || stage === "doubtful";
+
+export const describeChange = (state: MarkState) =>
+  state === "unmarked" ? "somebody else has removed its mark" : `somebody else has ${state} this number`;
+
+export function dismiss(decision: Decision) {
+  decisions.set(decisions.value.filter((other) => other !== decision));
+}
+
+addEventListener("beforeunload", (event) => {
+  if (decisions.value.some(({ stage }) => stage === "saving")) event.preventDefault();
+});
+
+/** Sends a mark, and follows it until the results show what became of it. */
+export async function decide(id: Id, choice: Choice, reason: string, updateId?: UpdateId) {
+  const began = performance.now();
+  let decision: Decision = { id, choice, reason, stage: "saving", outcome: "Saving…", updateId };
+  const isSuperseded = (other: Decision) => other.id === id && other.stage !== "saving" && other.stage !== "saved";
+  decisions.set([...decisions.value.filter((other) => !isSuperseded(other)), decision]);
+  const tell = (stage: Decision["stage"], outcome: string) => {
+    const told = decision;
+    decision = { ...decision, stage, outcome, updateId };
+    decisions.set(decisions.value.map((other) => (other === told ? decision : other)));
+  };
+  const mayHaveArrived = updateId !== undefined;
+  try {
+    updateId ??= await reserveUpdateId();
+    await sendMark(updateId, `${OPS[choice.to]}_if_${choice.from}`, id, reason);
+  } catch (error) {
+    const isRefused = error instanceof Refusal && error.status >= 400 && error.status < 500;
+    if (isRefused && !mayHaveArrived) updateId = undefined;
+    const cause = (error as Error).message;
+    return tell(
+      "failed",
+      updateId ? `Not confirmed: ${cause}. It may have been saved or not.` : `Not saved: ${cause}.`,
+    );
+  }
+  tell("saved", "Saved. Waiting for the results to show it…");
+  const state = await stateAfterWrites(id);
+  if (state instanceof Refusal) return tell("doubtful", `Saved, but its effect cannot be shown: ${state.message}.`);
+  if (state !== choice.to) return tell("doubtful", `Not in effect: ${describeChange(state)} meanwhile.`);
+  tell("done", `Saved. In every score ${duration(performance.now() - began)} later.`);
+  setTimeout(() => dismiss(decision), SUCCESS_SHOWN_MS);
+}
+
+/** It waits through any outage, and gives up only on a refusal that would be repeated. */
+async function stateAfterWrites(id: Id): Promise<MarkState | Refusal> {
+  for (;;) {
+    try {
+      return stateOf(await read<Profile>(subscriberPath(id, "explanation"), { limit: 1 }));
+    } catch (error) {
+      if (isMissing(error)) return stateOf(error.problem);
+      if (error instanceof Refusal && [409, 422].includes(error.status)) return error;
+      await pause(RECHECK_MS);
+    }
+  }
+}

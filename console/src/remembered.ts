@@ -1,0 +1,19 @@
+// State that outlives its component, so that Back finds a subscriber as the analyst left it.
+
+import { useState } from "preact/hooks";
+
+const REMEMBERED_MAX = 1000;
+
+const values = new Map<string, unknown>();
+
+/** Like `useState`, for a component whose `key` never changes. */
+export function useRemembered<T>(key: string, initial: T): [T, (value: T) => void] {
+  const [value, setValue] = useState(values.has(key) ? (values.get(key) as T) : initial);
+  const set = (next: T) => {
+    values.delete(key);
+    values.set(key, next);
+    if (values.size > REMEMBERED_MAX) values.delete(values.keys().next().value!);
+    setValue(next);
+  };
+  return [value, set];
+}
