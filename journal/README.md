@@ -28,6 +28,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
 | [replicas](replicas.md) | Whole sets of workers on one log, and superstep numbers that need no agreement |
 | [meetings-and-shadows](meetings-and-shadows.md) | Being in step without a clock, replicas that differ, changing programs at one number, and upgrades |
+| [served-programs](served-programs.md) | When the served programs and model change, and how a past cutoff keeps its own |
 | [feeds-across-replicas](feeds-across-replicas.md) | How a feed of alerts changes replica with no gap, and why replicas share their cutoffs |
 | [outages-and-imports](outages-and-imports.md) | A store that blinks during a recovery, and getting an import into a checkpoint |
 | [keyed-tables](keyed-tables.md) | Keeping chosen numbers from colliding, in a table or on one worker |

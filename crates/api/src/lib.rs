@@ -28,7 +28,8 @@ pub use inquiries::{
 pub use problem::Problem;
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
 pub use shadows::{
-    ColumnDifference, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Shift, Trust, ValueChange,
+    BUILT_IN_MODEL, ColumnDifference, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Shift, Trust,
+    ValueChange,
 };
 pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus};
 pub use status::{

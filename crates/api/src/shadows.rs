@@ -9,11 +9,17 @@ use utoipa::ToSchema;
 pub struct ShadowOrder {
     /// The replica that is to be the shadow. By default it is the last.
     pub replica: Option<usize>,
-    /// As in the setting `programs`. By default they are the served ones.
+    /// As in the setting `programs`. Served programs that are not named go on running, after these.
     pub programs: Option<Vec<String>>,
-    /// The text of a model, for the one program that takes one.
+    /// The names of served programs to leave out. A promotion ends them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<String>,
+    /// The text of a model, for the one program that takes one, or `built-in` for the release's own.
     pub model: Option<String>,
 }
+
+/// What to give in the place of a model, to ask for the one that the release comes with.
+pub const BUILT_IN_MODEL: &str = "built-in";
 
 /// The programs that readers are answered from, and the shadow if there is one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -57,9 +57,9 @@ pub use anchor::{Anchors, LogRange};
 pub use compute::{Catalog, CatalogError};
 pub use control::{
     Arrival, Cause, Checkpoint, Chunks, Configuration, Control, ControlError, ControlRecord, ControlState, Declaration,
-    Dismissal, Dispute, EpochEvent, FinishedBackup, Halt, Held, Hold, Meeting, Meetings, Orders, PastEpoch, Promotion,
-    REPLICAS_MAX, ReplicaState, Restoration, Retention, Served, SkipError, Skips, SwitchError, SwitchOff, TimeNote,
-    Trial, TrialError, TrustError, WorkerStatus, WorkerStatuses,
+    Dismissal, Dispute, EpochEvent, FinishedBackup, Halt, Held, Hold, Meeting, Meetings, Orders, PastEpoch, PastError,
+    PastPrograms, Promotion, REPLICAS_MAX, ReplicaState, Restoration, Retention, Served, SkipError, Skips, SwitchError,
+    SwitchOff, TimeNote, Trial, TrialError, TrustError, WorkerStatus, WorkerStatuses,
 };
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
 pub use epoch::{Epoch, Homes, Member};

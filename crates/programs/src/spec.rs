@@ -87,6 +87,11 @@ impl ModelFile {
         self.digest
     }
 
+    /// What it takes in a control record.
+    pub fn packed_bytes(&self) -> usize {
+        self.packed.len()
+    }
+
     /// The text.
     pub fn text(&self) -> Result<String, ParameterError> {
         let bytes = zstd::decode_all(&*self.packed).ok().filter(|bytes| Digest::of(bytes) == self.digest);

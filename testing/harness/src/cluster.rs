@@ -144,7 +144,9 @@ fn choose_programs(options: &[&str]) -> bool {
 fn up(binary: &Path, dir: &Path, ports: &Ports, options: &[&str]) -> Process {
     // Most tests expect `fraud`'s results, which can be worked out by hand and do not change with a model.
     let is_restored = dir.join("data/restored-settings.toml").exists();
-    let programs = if is_restored || choose_programs(options) { None } else { Some("--programs=fraud") };
+    let had_others =
+        fs::read_to_string(dir.join("tidewater.toml")).is_ok_and(|text| !text.contains(r#"programs = ["fraud"]"#));
+    let programs = if is_restored || had_others || choose_programs(options) { None } else { Some("--programs=fraud") };
     let port = ports.at(0).to_string();
     Process::spawn(
         Command::new(binary)

@@ -7,10 +7,10 @@ use tidewater_model::format::{Format, FormatError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{ClusterId, Omission, Position, Superstep, Time};
 
-use super::{Checkpoint, ControlState, Declaration, SwitchOff, TimeNote};
+use super::{Checkpoint, ControlState, Declaration, PastPrograms, SwitchOff, TimeNote};
 use crate::Settings;
 
-const HELD: Format = Format { name: "description of a hold", tag: *b"TWho", version: 4 };
+const HELD: Format = Format { name: "description of a hold", tag: *b"TWho", version: 5 };
 /// Each hold makes every snapshot of the control log larger.
 const HOLDS_MAX: usize = 4;
 /// If the newest checkpoint turns out to be damaged, a backup takes an older one.
@@ -54,6 +54,8 @@ pub struct Held {
     pub switched_off: Vec<SwitchOff>,
     /// What a restored cluster is to hold its clocks against.
     pub time_note: Option<TimeNote>,
+    /// What was served at each cutoff.
+    pub past_programs: PastPrograms,
 }
 
 /// The start of a cluster from a backup. It is logged twice: before the first object is stored, and after the last.
@@ -107,6 +109,7 @@ impl ControlState {
             skipped: self.skipped.clone(),
             switched_off: self.switched_off().collect(),
             time_note: self.time_note.clone(),
+            past_programs: self.past_programs(),
         })
     }
 
@@ -153,6 +156,7 @@ impl ControlState {
             self.cluster = Some(restoration.cluster);
             self.chunks.generation = restoration.generation;
             self.declared = restoration.declared;
+            self.past_programs = PastPrograms::unknown_through(restoration.declared);
             self.skipped = restoration.skipped.clone();
             self.restore_switches(&restoration.switched_off);
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
+use tidewater_programs::ProgramSpec;
 
 use super::{Checkpoint, ControlState, Dismissal, REPLICAS_MAX, ReplicaState, Trial, WorkerStatus};
 use crate::{Epoch, Member, Settings};
@@ -18,7 +19,8 @@ pub struct Configuration {
     pub settings: Settings,
     /// How many replicas there should be.
     pub replicas: usize,
-    /// The programs and the model as the operator wrote them, without the defaults that a release fills in.
+    /// The programs and the model as the operator wrote them, without the defaults that a release fills in: the
+    /// programs and then the model's digest, with commas between.
     pub programs_as_written: String,
 }
 
@@ -118,28 +120,20 @@ impl ControlState {
         }
     }
 
-    /// Takes in the active coordinator's configuration. Programs that an operator has promoted stay until the settings
-    /// name others, so neither a coordinator's restart nor a release with a new built-in model undoes a promotion.
-    pub(super) fn configure(&mut self, new: Configuration) {
+    /// Takes in the active coordinator's configuration, and the programs that it asks for, if any.
+    pub(super) fn configure(&mut self, asked: Option<Vec<ProgramSpec>>, new: Configuration) {
         let is_window_kept = self.cluster_settings().is_none_or(|cluster| cluster.window == new.settings.window);
         if !is_window_kept || !(1..=REPLICAS_MAX).contains(&new.replicas) {
             return;
         }
         let programs = self.with_switches_kept(new.settings.programs.clone());
-        let are_programs_asked_for = self.configured.as_ref().is_none_or(|old| {
-            let old_programs = self.with_switches_kept(old.settings.programs.clone());
-            let is_following = match &self.served.trial {
-                Some(trial) => trial.is_automatic,
-                None => self.served.programs == old_programs,
-            };
-            old.programs_as_written != new.programs_as_written || (is_following && old_programs != programs)
-        });
+        let asked = asked.map(|programs| self.with_switches_kept(programs));
         let replica = self.replicas.len().min(new.replicas).saturating_sub(1);
         self.configured = Some(new);
         self.resize_if_safe();
         if self.replicas.is_empty() {
             self.served.programs = programs;
-        } else if are_programs_asked_for {
+        } else if let Some(programs) = asked {
             let is_new = programs != self.served.programs;
             self.replace_trial(is_new.then_some(Trial { replica, programs, is_automatic: true }));
         }

@@ -1,5 +1,6 @@
 //! Following the control log, and writing to it.
 
+mod asked_programs;
 mod assignment;
 mod backups;
 mod chunks;
@@ -14,6 +15,7 @@ mod lineage;
 mod lost_writes;
 mod meetings;
 mod numbering;
+mod past_programs;
 mod replica;
 mod retention;
 #[cfg(test)]
@@ -49,6 +51,7 @@ pub use self::history::{EpochEvent, PastEpoch};
 pub use self::meetings::{Arrival, Meeting, Meetings};
 pub(crate) use self::numbering::Numbering;
 pub use self::numbering::REPLICAS_MAX;
+pub use self::past_programs::{PastError, PastPrograms};
 pub use self::replica::{Checkpoint, Declaration, Dismissal, Halt, ReplicaState};
 pub use self::retention::Retention;
 pub use self::shadows::{Promotion, Served, Trial, TrialError};

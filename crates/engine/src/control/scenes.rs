@@ -416,7 +416,7 @@ fn a_shadow_with_the_served_programs_is_promoted_only_if_it_agrees_and_ends_no_e
 #[test]
 fn programs_from_the_settings_go_through_a_shadow_unless_no_replica_is_at_work() {
     let mut scene = Scene::new(2);
-    scene.configure_as("old", "new", 2);
+    scene.configure("new", 2);
     let roles = [(0, false), (1, false), (0, true)].map(|(replica, is_alone)| scene.state.next_role(replica, is_alone));
     let roles = roles.map(|role| role.map(|role| (role.settings.programs[0].name.clone(), role.is_shadow)).unwrap());
     assert_eq!(roles, [("old".into(), false), ("new".into(), true), ("new".into(), false)]);

@@ -178,6 +178,7 @@ impl ControlState {
                 replica.dismiss(dismissal);
             }
         }
+        self.past_programs.close(&self.served.programs, self.declared);
         self.served.programs = programs;
         self.served.boundary = self.declared.superstep;
         self.meetings.forget_arrivals();

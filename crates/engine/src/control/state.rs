@@ -20,8 +20,8 @@ use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
 use super::numbering::Leap;
 use super::{
-    Arrival, Chunks, Completion, Configuration, Cutoffs, FinishedBackup, Hold, Meetings, Numbering, Restoration,
-    Served, SwitchOff, TimeNote, Trial, WorkerStatus, WorkerStatuses, compression, version_14,
+    Arrival, Chunks, Completion, Configuration, Cutoffs, FinishedBackup, Hold, Meetings, Numbering, PastPrograms,
+    Restoration, Served, SwitchOff, TimeNote, Trial, WorkerStatus, WorkerStatuses, compression, version_14,
 };
 use crate::{Checkpoint, ClusterSettings, Declaration, Epoch, Halt, Landmark, Member, ReplicaState, Retention, Site};
 
@@ -60,6 +60,8 @@ pub enum ControlRecord {
     Time(TimeNote),
     /// The active coordinator's configuration.
     Configure { term: u64, configuration: Box<Configuration> },
+    /// The same from release 0.1.0, whose settings asked for programs by another rule. It is only read.
+    ReleasedConfigure { term: u64, configuration: Box<Configuration> },
     /// A leader has completed a superstep at the meeting with this cutoff.
     Met { cutoff: Position, arrival: Arrival },
     /// The active coordinator has found this epoch late for that meeting, or stopped since.
@@ -226,6 +228,8 @@ pub struct ControlState {
     pub(crate) configured: Option<Configuration>,
     /// The programs that readers are answered from, and any that are on trial.
     pub served: Served,
+    /// Those that were served before.
+    pub(crate) past_programs: PastPrograms,
     /// The last few cutoffs at which the replicas were compared.
     pub meetings: Meetings,
     /// Every epoch whose results have differed from another replica's. No reader is answered from these.
@@ -390,7 +394,10 @@ impl ControlState {
             }
             ControlRecord::Snapshot(state) => self.snapshot_position = self.snapshot_position.max(state.position),
             ControlRecord::Configure { term, configuration } if term == self.term => {
-                self.configure(*configuration);
+                self.configure(self.programs_asked_by(&configuration), *configuration);
+            }
+            ControlRecord::ReleasedConfigure { term, configuration } if term == self.term => {
+                self.configure(self.programs_asked_by_released_rule(&configuration), *configuration);
             }
             ControlRecord::Met { cutoff, arrival } => {
                 self.note_arrival(cutoff, arrival);

@@ -14,7 +14,7 @@ use tidewater_model::{ClusterId, Omission, Position, Superstep};
 use super::lost_writes::LostWrites;
 use super::{
     Arrival, Chunks, Completion, Configuration, Cutoffs, FinishedBackup, Hold, Meetings, Numbering, Orders,
-    Restoration, Served, SwitchOff, TimeNote, Trial, WorkerStatuses,
+    PastPrograms, Restoration, Served, SwitchOff, TimeNote, Trial, WorkerStatuses,
 };
 use crate::{Declaration, Epoch, Halt, Landmark, ReplicaState, Retention, Site};
 
@@ -130,7 +130,7 @@ impl From<ControlRecord> for super::ControlRecord {
             ControlRecord::Retention(value) => Self::Retention(value),
             ControlRecord::WorkerStatuses { term, worker_statuses } => Self::WorkerStatuses { term, worker_statuses },
             ControlRecord::Time(value) => Self::Time(value),
-            ControlRecord::Configure { term, configuration } => Self::Configure { term, configuration },
+            ControlRecord::Configure { term, configuration } => Self::ReleasedConfigure { term, configuration },
             ControlRecord::Met { cutoff, arrival } => Self::Met { cutoff, arrival },
             ControlRecord::Absent { epoch, cutoff } => Self::Absent { epoch, cutoff },
             ControlRecord::Chunks(value) => Self::Chunks(value),
@@ -159,6 +159,14 @@ impl From<ControlRecord> for super::ControlRecord {
 
 impl From<ControlState> for super::ControlState {
     fn from(old: ControlState) -> Self {
+        // That release noted only the last change of programs, and not its cutoff.
+        let past_programs = match &old.restoration {
+            _ if old.served.boundary > 0 => {
+                PastPrograms::unknown_through(Declaration { superstep: old.served.boundary, ..old.declared })
+            }
+            Some(restoration) if restoration.is_complete => PastPrograms::unknown_through(restoration.declared),
+            _ => PastPrograms::default(),
+        };
         Self {
             position: old.position,
             cluster: old.cluster,
@@ -184,6 +192,7 @@ impl From<ControlState> for super::ControlState {
             revision: old.revision,
             configured: old.configured,
             served: old.served,
+            past_programs,
             meetings: old.meetings,
             refused_epochs: old.refused_epochs,
             refused_through: old.refused_through,

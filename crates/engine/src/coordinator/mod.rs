@@ -336,7 +336,9 @@ impl Coordinator {
             let configured = state.with_switches_kept(self.config.settings.programs.clone());
             if is_known && state.served.trial.is_none() && state.served.programs != configured {
                 let served = state.served.programs.iter().format(", ");
-                tracing::info!("a promoted shadow's programs are served, and not those in the settings: {served}");
+                tracing::info!(
+                    "the settings ask for nothing new, so the programs and the model that were served stay: {served}"
+                );
             }
         });
     }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use futures::TryStreamExt;
-use tidewater_api::{Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Trust};
+use tidewater_api::{BUILT_IN_MODEL, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Trust};
 use tidewater_engine::{Catalog, Control, ControlState, Trial, TrialError};
 use tidewater_programs::{ModelFile, ProgramSpec};
 
@@ -44,29 +44,48 @@ pub async fn start(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Serving>, Refusal> {
-    let ShadowOrder { replica, programs, model } = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let order: ShadowOrder = body.receive(BATCH_BODY).await?.json(&headers)?;
     let control = control(&cluster).await?;
     in_time(control.catch_up()).await?;
     let served = control.read(|state| state.served.programs.clone());
-    let resolve = move || {
-        let model = model.as_deref().map(ModelFile::new);
-        let Some(names) = programs else {
-            // A new model may be what mends a program that is off.
-            let mut served = served;
-            served.iter_mut().for_each(|spec| spec.is_off &= model.is_none() || spec.model.is_none());
-            return catalog.resolve(&served, model);
-        };
-        // A program that is served already keeps its model, unless it is given another.
-        let with_model = |name: &String| {
-            let spec = ProgramSpec::from(name.as_str());
-            ProgramSpec { model: served.iter().find(|it| it.name == spec.name).and_then(|it| it.model.clone()), ..spec }
-        };
-        catalog.resolve(&Vec::from_iter(names.iter().map(with_model)), model)
-    };
-    let programs = offload(resolve).await?.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
-    let replica = replica.unwrap_or_else(|| control.read(|state| state.replica_numbers().end - 1));
+    let replica = order.replica.unwrap_or_else(|| control.read(|state| state.replica_numbers().end - 1));
+    let programs = offload(move || programs_to_try(order, served, &catalog)).await??;
     in_time(control.order_trial(Some(Trial { replica, programs, is_automatic: false }))).await??;
     Ok(Json(control.read(describe)))
+}
+
+/// The programs that an order names, and then the served ones that it does not drop.
+fn programs_to_try(
+    order: ShadowOrder,
+    mut served: Vec<ProgramSpec>,
+    catalog: &Catalog,
+) -> Result<Vec<ProgramSpec>, Refusal> {
+    let refuse = |why: String| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why);
+    let resolve =
+        |programs: &[ProgramSpec], model| catalog.resolve(programs, model).map_err(|why| refuse(why.to_string()));
+    let mut named = Vec::from_iter(order.programs.iter().flatten().map(|name| ProgramSpec::from(name.as_str())));
+    let has = |programs: &[ProgramSpec], name: &str| programs.iter().any(|spec| spec.name == name);
+    if let Some(name) = order.drop.iter().find(|name| !has(&served, name) || has(&named, name)) {
+        return Err(refuse(format!(
+            "only a served program that is not named can be dropped, and \"{name}\" is not one"
+        )));
+    }
+    served.retain(|spec| !order.drop.contains(&spec.name));
+    for spec in &mut named {
+        // A program that is served already keeps its model, unless it is given another.
+        spec.model = served.extract_if(.., |it| it.name == spec.name).next().and_then(|it| it.model);
+    }
+    let Some(model) = order.model else { return resolve(&[named, served].concat(), None) };
+
+    // The model is for one of the programs that are named, if any of those takes one.
+    let is_for_named = !named.is_empty() && resolve(&named, None)?.iter().any(|spec| spec.model.is_some());
+    let (mut takers, others) = if is_for_named { (named, served) } else { ([named, served].concat(), Vec::new()) };
+    for spec in takers.iter_mut().filter(|spec| spec.model.is_some()) {
+        // A new model may be what mends a program that is off.
+        (spec.model, spec.is_off) = (None, false);
+    }
+    let model = (model != BUILT_IN_MODEL).then(|| ModelFile::new(&model));
+    resolve(&[resolve(&takers, model)?, others].concat(), None)
 }
 
 /// Have the shadow serve the present programs again

@@ -101,12 +101,16 @@ pub async fn timeline(
 )]
 pub async fn model(State(cluster): State<Arc<Cluster>>, Path(digest): Path<String>) -> Result<String, Refusal> {
     let found = cluster.reader(Wanted::LATEST.wait()).await?.control().read(|state| {
-        let mut models = state.epochs().flat_map(|epoch| &epoch.settings.programs).flat_map(|spec| &spec.model);
-        models.find(|model| model.digest().to_string() == digest).cloned()
+        let models = state.epochs().flat_map(|epoch| &epoch.settings.programs).flat_map(|spec| &spec.model);
+        let past = state.past_programs();
+        models.chain(past.models()).find(|model| model.digest().to_string() == digest).cloned()
     });
     let text = found.and_then(|model| model.text().ok());
     text.ok_or_else(|| {
-        Refusal::new(StatusCode::NOT_FOUND, "no replica runs this model; /v1/status names those that run")
+        Refusal::new(
+            StatusCode::NOT_FOUND,
+            "no replica runs this model, and it is not kept from before; /v1/status names those that run",
+        )
     })
 }
 

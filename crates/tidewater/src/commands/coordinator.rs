@@ -56,17 +56,15 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     let listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7402)));
     let (server, address) = node::listen(&settings, listen, own.advertise.as_deref())?;
     let dir = own.dir.clone().unwrap_or_else(|| default_dir(&settings, &address));
+    let engine = settings.engine.resolve(catalog).map_err(fatal)?;
     let config = CoordinatorConfig {
         address,
         machine: own.machine.clone().unwrap_or_else(node::host_name),
         replicas: own.replicas.map_or(1, usize::from),
         expected_workers: own.workers.map_or(1, NonZero::get),
         failure_timeout,
-        settings: tidewater_engine::Settings {
-            trim_after: settings.trim_after(),
-            ..settings.engine.resolve(catalog).map_err(fatal)?
-        },
-        programs_as_written: settings.engine.programs_as_written().map_err(fatal)?,
+        programs_as_written: settings.engine.programs_as_written(&engine.programs),
+        settings: tidewater_engine::Settings { trim_after: settings.trim_after(), ..engine },
         seed: getrandom::u64()?,
     };
     settings.announce_trimming();

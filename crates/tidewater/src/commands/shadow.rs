@@ -1,15 +1,15 @@
 //! `tidewater shadow`: trying programs, a model or a release on one replica, before anybody is answered from them.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
-use tidewater_client::{Client, ColumnDifference, Comparison, Serving, ShadowOrder};
+use tidewater_client::{BUILT_IN_MODEL, Client, ColumnDifference, Comparison, Serving, ShadowOrder};
 
 use crate::connection::Connection;
-use crate::files::read_model_file;
 use crate::output::{Output, table};
+use crate::settings::read_model_option;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CATCHING_UP_LIMIT: Duration = Duration::from_secs(1800);
@@ -21,10 +21,13 @@ pub enum Arguments {
     /// With neither --programs nor --model it runs what is served. That is how to try a release: start a shadow, and
     /// then upgrade its workers.
     Start {
-        /// What it is to compute [default: the served programs]
+        /// Programs to add, or to run with other parameters. The other served programs go on running
         #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
         programs: Option<Vec<String>>,
-        /// A model from `tidewater train`, for the one program that takes a model
+        /// Served programs to leave out, so that a promotion ends them
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+        drop: Vec<String>,
+        /// A model from `tidewater train`, or `built-in`, for the one program that takes a model
         #[arg(long, value_name = "FILE")]
         model: Option<PathBuf>,
         /// Which replica [default: the last]
@@ -59,10 +62,10 @@ pub struct Common {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     match arguments {
-        Arguments::Start { programs, model, replica, common: Common { output, connection } } => {
-            let model = model.map(|path| anyhow::Ok(read_model_file(&path)?.text()?)).transpose()?;
+        Arguments::Start { programs, drop, model, replica, common: Common { output, connection } } => {
+            let model = model.as_deref().map(model_to_order).transpose()?;
             let client = connection.client()?;
-            client.start_shadow(&ShadowOrder { replica, programs, model }).await?;
+            client.start_shadow(&ShadowOrder { replica, programs, drop, model }).await?;
             let waiting = tokio::time::timeout(CATCHING_UP_LIMIT, caught_up(&client)).await;
             output.print(&waiting.context("the order stands, but the shadow has not caught up yet")??, describe)
         }
@@ -79,6 +82,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             output.print(&connection.client()?.stop_shadow().await?, describe)
         }
     }
+}
+
+fn model_to_order(path: &Path) -> Result<String> {
+    Ok(read_model_option(path)?.map(|model| model.text()).transpose()?.unwrap_or_else(|| BUILT_IN_MODEL.into()))
 }
 
 async fn caught_up(client: &Client) -> Result<Serving> {
@@ -105,7 +112,14 @@ fn describe(Serving { programs, boundary, shadow }: &Serving) -> String {
         (_, _, Some(false)) => "is in step, and its results differ".into(),
         (_, _, None) => "is in step".into(),
     };
-    format!("{served}\nReplica {} is a shadow with {}. It {state}.", shadow.replica, shadow.programs.join(", "))
+    let name = |listed: &String| listed.split([':', ' ']).next().unwrap_or_default().to_owned();
+    let dropped = programs.iter().map(name).filter(|served| shadow.programs.iter().all(|it| name(it) != *served));
+    let dropped = String::from_iter(dropped.map(|name| format!(" A promotion ends {name}.")));
+    format!(
+        "{served}\nReplica {} is a shadow with {}. It {state}.{dropped}",
+        shadow.replica,
+        shadow.programs.join(", ")
+    )
 }
 
 fn describe_comparison(comparison: &Comparison) -> String {

@@ -11,7 +11,7 @@ mod written;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
-pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker};
+pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker, read_model_option};
 use serde::{Deserialize, Serialize};
 use tidewater_engine::memory::LIMIT_BYTES_MIN;
 use toml::{Table, Value};

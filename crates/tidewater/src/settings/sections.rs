@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use tidewater_client::BUILT_IN_MODEL;
 use tidewater_engine::{Catalog, Route, Settings, SourceBudgets};
 use tidewater_placement::Strategy;
-use tidewater_programs::ProgramSpec;
+use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_records::Numbering;
 use tidewater_storage::{LogSpec, StoreSpec};
 
@@ -41,10 +42,10 @@ pub struct Cluster {
 #[serde(deny_unknown_fields)]
 #[command(next_help_heading = "Engine")]
 pub struct Engine {
-    /// What to compute: suspicion, fraud, cdlp[:ROUNDS], pagerank[:ROUNDS] [default: suspicion]
+    /// What to compute: suspicion, fraud, cdlp[:ROUNDS], pagerank[:ROUNDS] [default: what was served, or suspicion]
     #[arg(long, env = "TIDEWATER_PROGRAMS", value_name = "NAME,...", value_delimiter = ',')]
     pub programs: Option<Vec<String>>,
-    /// A model that `train` made, in place of the built-in one. Only coordinators read the file
+    /// A model that `train` made, or `built-in`. Only coordinators read the file [default: what was served, or built-in]
     #[arg(long, env = "TIDEWATER_MODEL", value_name = "FILE")]
     pub model: Option<PathBuf>,
     /// Forget calls older than this, as in 7d or 600s. It is fixed for the life of a cluster
@@ -123,15 +124,20 @@ impl Engine {
             Some(names) => names.iter().map(|name| name.as_str().into()).collect(),
             None => vec![tidewater_builtin::DEFAULT_PROGRAM.into()],
         };
-        Ok(catalog.resolve(&named, self.model.as_deref().map(read_model_file).transpose()?)?)
+        Ok(catalog.resolve(&named, self.model.as_deref().map(read_model_option).transpose()?.flatten())?)
     }
 
-    /// The programs and the model that were named, without any of this release's defaults.
-    pub fn programs_as_written(&self) -> anyhow::Result<String> {
-        let model = self.model.as_deref().map(read_model_file).transpose()?;
+    /// The programs and the model that were named, without any of this release's defaults. `resolved` is what they became.
+    pub fn programs_as_written(&self, resolved: &[ProgramSpec]) -> String {
+        let model = resolved.iter().find_map(|spec| spec.model.as_ref()).filter(|_| self.model.is_some());
         let names = self.programs.iter().flatten().cloned();
-        Ok(Vec::from_iter(names.chain(model.map(|model| model.digest().to_string()))).join(","))
+        Vec::from_iter(names.chain(model.map(|model| model.digest().to_string()))).join(",")
     }
+}
+
+/// The file that a `--model` names, or `None` if it asks for the built-in model.
+pub fn read_model_option(path: &Path) -> anyhow::Result<Option<ModelFile>> {
+    (path.as_os_str() != BUILT_IN_MODEL).then(|| read_model_file(path)).transpose()
 }
 
 /// `[security]`: mutual TLS between nodes.

@@ -36,6 +36,7 @@ mod replicas;
 mod reports;
 mod restore;
 mod security;
+mod served;
 mod shadows;
 mod sources;
 mod spoilt_memory;

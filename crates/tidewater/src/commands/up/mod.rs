@@ -162,7 +162,7 @@ async fn operate(
         restored::restore_into(folder, &control, &backup).await?;
     }
     rebuilds.finish(folder, &control).await?;
-    let settings = restored::over_restored(settings, folder, catalog)?;
+    let settings = restored::over_restored(settings, folder, catalog, &control)?;
     settings.announce_trimming();
     let heading =
         "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";

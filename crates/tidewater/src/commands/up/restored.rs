@@ -1,4 +1,5 @@
 //! A local cluster that comes from a backup. It keeps the backup's settings, as the defaults of every later start.
+//! The backup's programs and model are only for the first, since the cluster then knows what it serves.
 
 use std::fs;
 
@@ -29,10 +30,14 @@ pub async fn restore_into(folder: &Folder, control: &Control, backup: &Backup) -
 }
 
 /// These settings, with the gaps filled from the backup's, if the cluster came from one.
-pub fn over_restored(given: Settings, folder: &Folder, catalog: &Catalog) -> Result<Settings> {
+pub fn over_restored(given: Settings, folder: &Folder, catalog: &Catalog, control: &Control) -> Result<Settings> {
     let (file, model) = (folder.join(SETTINGS_FILE), folder.join(MODEL_FILE));
     let programs = given.engine.programs.clone();
     let mut settings = given.over_file(file.exists().then_some(&*file))?;
+    if control.read(|state| state.epoch_number() > 0) {
+        settings.engine.programs = programs;
+        return Ok(settings);
+    }
     if settings.engine.model.is_some() && !model.exists() {
         // The backup's programs take no model, so one that is given brings its own, as in any other cluster.
         settings.engine.programs = programs;

@@ -2,15 +2,12 @@
 
 mod compare;
 mod observed;
+mod past;
 mod replay;
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use indicatif::HumanCount;
 use tidewater_client::{Client, Error, ProgramInfo, Recomputation, Status, Wanted};
 use tidewater_engine::Catalog;
 use tidewater_model::Position;
@@ -35,15 +32,11 @@ pub struct Arguments {
     /// Wait for a superstep that includes this position of the log
     #[arg(long, default_value_t = 0, value_name = "POSITION", conflicts_with = "cutoff")]
     min_cutoff: Position,
-    /// Compare nothing, but recompute the results of the past superstep that had this cutoff
+    /// Compare nothing, but recompute the results of the past superstep that had this cutoff, with the programs and model of then
     #[arg(long, requires = "out", value_name = "POSITION")]
     cutoff: Option<Position>,
-    /// Where to write those results, as CSV
-    #[arg(long, requires = "cutoff", value_name = "FILE")]
-    out: Option<PathBuf>,
-    /// Whose results to write. By default those of the cluster's first program
-    #[arg(long, requires = "cutoff")]
-    program: Option<String>,
+    #[command(flatten)]
+    past: past::Options,
     /// For a graph too large for this machine: have the cluster itself compute from scratch, and compare digests
     #[arg(long, conflicts_with_all = ["cutoff", "min_cutoff"])]
     full_run: bool,
@@ -55,8 +48,8 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     let client = arguments.connection.client()?;
-    if let Some((cutoff, out)) = arguments.cutoff.zip(arguments.out) {
-        return recompute(&client, catalog, cutoff, arguments.program.as_deref(), &out).await;
+    if let Some(cutoff) = arguments.cutoff {
+        return past::recompute(&client, catalog, cutoff, arguments.past).await;
     }
     if arguments.full_run {
         let both = client.recompute().await?;
@@ -163,30 +156,4 @@ async fn reference_for(client: &Client, catalog: &Catalog, program: &ProgramInfo
             Some(ModelFile::new(&client.model_text(digest).await.context("cannot fetch the cluster's model")?));
     }
     OneMachine::new(catalog, spec).map(Some)
-}
-
-async fn recompute(client: &Client, catalog: &Catalog, cutoff: Position, name: Option<&str>, out: &Path) -> Result<()> {
-    let status = client.status(Wanted::LATEST).await?.value;
-    let found = status.programs.iter().find(|program| name.is_none_or(|name| program.name == name));
-    let program = reference_for(client, catalog, found.context("name a program that this cluster runs")?).await?;
-    let program = program.context("this binary lacks the program; use the cluster's own")?;
-    let Replayed { graph, trusted, skipped } =
-        holding(client, None, async |held| replay(client, &held, cutoff).await).await?;
-    trusted.inspect(|saved| println!("The log is trimmed, so the checkpoint at position {saved} is taken on trust."));
-    skipped.iter().for_each(|position| println!("Position {position} of the log was skipped, and is left out."));
-    let columns = program.columns().join(",");
-    let results = spawn_blocking(move || program.run(&graph)).await??;
-    let write = || {
-        let mut file = BufWriter::new(File::create(out)?);
-        writeln!(file, "id,{columns}")?;
-        for (id, row) in results.rows() {
-            write!(file, "{id}")?;
-            row.iter().try_for_each(|value| write!(file, ",{value}"))?;
-            writeln!(file)?;
-        }
-        file.flush()
-    };
-    write().with_context(|| format!("cannot write {}", out.display()))?;
-    println!("Wrote {} rows as of cutoff {cutoff} to {}.", HumanCount(results.rows().len() as u64), out.display());
-    Ok(())
 }
