@@ -22,6 +22,7 @@ use crate::{Control, ControlState};
 const CALL_LIMIT: Duration = Duration::from_secs(3);
 /// How long the last coordinator that a majority needs may take, before the store is asked in its place.
 const STORE_DELAY: Duration = Duration::from_millis(100);
+const WATCH_PAUSE: Duration = Duration::from_millis(500);
 
 /// Asks each witness once. If a majority votes for the motion, it returns how far they have read the control log.
 pub(crate) async fn put_to_vote(control: &Control, motion: Motion) -> Result<Position, Objection> {
@@ -72,6 +73,18 @@ pub(crate) async fn await_majority(control: &Control, motion: Motion) -> Result<
         match put_to_vote(control, motion).await {
             Err(Objection::Silent | Objection::Halted(_)) => control.host().runtime.sleep(RETRY_PAUSE).await,
             outcome => return outcome.map(drop),
+        }
+    }
+}
+
+impl Control {
+    /// Waits until the witnesses refuse the control log for having gone back, which is normally never. Returns their words.
+    pub async fn refusal_by_witnesses(&self) -> String {
+        loop {
+            match put_to_vote(self, Motion::on_control(self.last_record(), Depth::Read)).await {
+                Err(Objection::Halted(reason)) => return reason,
+                _ => self.host().runtime.sleep(WATCH_PAUSE).await,
+            }
         }
     }
 }

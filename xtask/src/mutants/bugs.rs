@@ -383,10 +383,22 @@ pub const BUGS: &[Bug] = &[
         replace: "self.require_stored(control, &stored[..0]);",
     },
     Bug {
-        name: "A lone replica does not leap",
+        name: "A leader declares records that no witness has read",
+        file: "crates/engine/src/leader/declaring.rs",
+        find: "if !taken.is_empty() {",
+        replace: "if !taken.is_empty() && taken.is_empty() {",
+    },
+    Bug {
+        name: "A superstep is shown before it is anchored",
+        file: "crates/engine/src/leader/declaring.rs",
+        find: "depth: Depth::Disk",
+        replace: "depth: Depth::Read",
+    },
+    Bug {
+        name: "Numbers never leap",
         file: "crates/engine/src/coordinator/mod.rs",
-        find: "claim.replicas == 1 || (is_idle",
-        replace: "claim.replicas == 0 || (is_idle",
+        find: "claim.number > 1 &&",
+        replace: "claim.number > 1_000 &&",
     },
     Bug {
         name: "The log is trimmed behind the fastest replica",

@@ -51,7 +51,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("absent-witnesses", 20),
     ("lost-write-without-store", 30),
     ("short-rollback", 20),
-    ("later-write", 10),
+    ("mended-beyond-cutoff", 10),
     ("changed-witnesses", 10),
     ("forgotten-supersteps", 30),
     ("returning-machine", 30),

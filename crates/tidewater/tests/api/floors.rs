@@ -52,7 +52,11 @@ async fn without_the_control_log_every_read_needs_a_floor_and_0_will_do() {
             if operation["parameters"].as_array().into_iter().flatten().any(|it| it["name"] == "min_superstep") {
                 let path = path.replace("{id}", "1").replace("{label}", "1").replace("{table}", "edges");
                 let method = method.to_uppercase().parse().unwrap();
-                let needed = if path == "/v1/alerts" { "&threshold=1" } else { "" };
+                let needed = match &*path {
+                    "/v1/alerts" => "&threshold=1",
+                    _ if path.contains("number") => "&text=1",
+                    _ => "",
+                };
                 let path = format!("{path}?wait_ms=0{needed}");
                 refusals.push(tokio::spawn(Reply::to(request(&cluster, method, &path))));
             }

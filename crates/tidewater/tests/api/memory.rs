@@ -234,10 +234,16 @@ async fn shrink_to_one(cluster: &Cluster, workers: usize) {
     // With the coordinators held up, all the orders count as one.
     let coordinators = cluster.coordinators();
     coordinators.iter().for_each(|node| node.freeze());
-    for number in workers + 1..2 * workers {
-        cluster.client().retire(&format!("worker-{number}"), true).await.unwrap();
-    }
-    coordinators.iter().for_each(|node| node.thaw());
+    let (client, names) =
+        (cluster.client(), Vec::from_iter((workers + 1..2 * workers).map(|it| format!("worker-{it}"))));
+    let ordering = futures::future::try_join_all(names.iter().map(|name| client.retire(name, true)));
+    // An order is logged at once, and acknowledged only when the coordinators have anchored it.
+    let thawing = async {
+        let retired = async || get(cluster, "/v1/status").await.json()["orders"]["retired"].as_array().unwrap().len();
+        eventually("every order is logged", async || retired().await == names.len()).await;
+        coordinators.iter().for_each(|node| node.thaw());
+    };
+    tokio::join!(ordering, thawing).0.unwrap();
     let is_alone = async || {
         let replica = &get(cluster, "/v1/status").await.json()["replicas"][1];
         replica["worker_count"] == 1 && replica["in_step"] == true

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use regex::Regex;
 use rustix::fs::{CWD, RenameFlags};
 use tidewater_client::{AlertEvent, State};
+use tidewater_host::Log;
+use tokio::runtime::Handle;
 
 use super::*;
 
@@ -50,12 +52,14 @@ async fn every_metric_that_is_named_is_served() {
 async fn every_report_says_that_results_have_stopped_though_no_coordinator_does() {
     let cluster = start(&["--workers", "2"]).await;
     await_metric(&cluster, r#"tidewater_state{state="running"}"#, |is| is == 1.0).await;
-    let other = Client::new(&cluster.gateways()[1..]).unwrap();
 
     let frozen = [cluster.coordinators(), vec![cluster.node("worker-1")]].concat();
     frozen.iter().for_each(|node| node.freeze());
     await_metric(&cluster, r#"tidewater_state{state="degraded"}"#, |is| is == 1.0).await;
-    other.write(&Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)])).await.unwrap();
+    // No gateway takes a write without witnesses, so this stands for one that was on its way.
+    let log = tidewater_storage::FolderLog::open(&cluster.dir().join("data/log/updates"), &Handle::current()).unwrap();
+    let batch = Batch::numbered(Source::new("a").unwrap(), 0, [Change::Flag(1)]);
+    log.append(tidewater_model::Record::Batch(batch).encode()).await.unwrap();
     await_metric(&cluster, "tidewater_behind_seconds", |behind| behind > 1.0).await;
     let (ready, words) = (get(&cluster, "/readyz").await, "worker-1 does not answer");
     assert!(ready.status == 200 && ready.text().starts_with("degraded"), "{}", ready.text());

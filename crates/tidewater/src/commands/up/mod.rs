@@ -175,7 +175,13 @@ async fn operate(
         // Started any sooner, a spare could take the place of a worker that is merely a moment late.
         let begun = |state: &ControlState| state.epochs().filter(|epoch| epoch.number > old_epoch).count();
         let has_begun = control.until(|state| (begun(state) == usize::from(replicas)).then_some(()));
-        supervisor.await_start(async { Ok(has_begun.await?) }).await?;
+        let beginning = async {
+            tokio::select! {
+                outcome = has_begun => Ok(outcome?),
+                reason = control.refusal_by_witnesses() => Err(anyhow::anyhow!(reason)),
+            }
+        };
+        supervisor.await_start(beginning).await?;
         planner.spares(spares).for_each(|node| supervisor.keep(node));
     }
     supervisor.await_start(listening(&addresses.gateways)).await?;
@@ -187,6 +193,7 @@ async fn operate(
     let running_nodes = supervisor.running_nodes();
     tokio::select! {
         error = supervisor.run() => Err(error),
+        reason = control.refusal_by_witnesses() => Err(anyhow::anyhow!(reason)),
         outcome = report_halts(&control, old_epoch) => outcome,
         outcome = keep_reporting(folder, &gateways, running_nodes, kafka.as_ref()) => outcome,
     }
