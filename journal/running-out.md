@@ -61,3 +61,18 @@ and that panics. So a node died at its first warning, which was about the full s
 - The cache leaves a tenth of its disk free, up to 2 GiB, and a store in a folder a twentieth, up to 256 MiB.
 - An audit line that a full disk cut in two spoiled the next one. It is now taken back.
 - A base could fail unseen while deltas kept the checkpoint young. The status and a metric now say when the store refuses either.
+
+## Expiry after an outage
+
+The first call after an outage of four days ended four sevenths of a week's graph in one incremental superstep. Nothing divided or charged that work. @@BEFORE
+
+| Option | Why not |
+|---|---|
+| Move stream time over several supersteps | A superstep's results are a function of its cutoff, and one record has one cutoff |
+| The leader chooses a full run by how far stream time moves | It knows only a bound, seven times the usual figure, so a short window would have had a full run every second. A follower's superstep can also meet the leap in a later wave |
+| **Each worker ends a bounded part, and says whether it has more** | Chosen. It is exact, and an ordinary superstep sends nothing more. A second part makes the superstep a full run, which keeps no account of changes |
+
+A part is a tenth of the memory limit, at 256 bytes an edge, and at most a quarter of the worker's edges. @@AFTER
+
+A full cluster also refused the calls after an outage, though they would have freed all of it. Moving stream time to the present on a refusal was the obvious cure, but one stray call would then have emptied a full graph.
+So a batch whose calls are all far ahead is taken, and [waits for evidence](leaps.md) like any other.

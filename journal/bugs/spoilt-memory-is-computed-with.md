@@ -30,7 +30,11 @@ Programs' values have no scrub: one that nobody reads is in no result.
 
 ## What was tried
 
-The rest stays open, and `two_spoilt_bits_cancel` shows its first part.
+`two_spoilt_bits_cancel` changed two bits of a source's name, which no seal, scrub or digest ever reads, and a repeated update counted again. Names now have a 64-bit checksum. The leader's other such state is its ids, position,
+stream time and waiting calls. These have parity across both bytes and places (`CrossChecked`), in which no three bits cancel. That takes one more byte, where a checksum would have taken a gap past its 80 bytes.
+The tests are `two_changed_bits_of_a_name_do_not_cancel` and `no_three_changed_bits_cancel_in_a_cross_checked_number`.
+
+The rest stays open, so the machines' memory must correct errors.
 
 - **Several bits can cancel.** The seals still find those in edges and flags, but only at an export, a base or the scrub. Longer checks would make this rarer, at a price on every reading, and none of any length sees every change.
 - **Work in progress has no check:** a value between its check and its use, a superstep's lists and messages, and a compaction's map of slots while the copy is made. A worker that is misled there has no state that differs from a sound run's

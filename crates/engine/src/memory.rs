@@ -23,6 +23,8 @@ const EDGE_BYTES: u64 = 224;
 const VERTEX_BYTES: u64 = 320;
 /// A new contact of a hub, on the hub's owner, with its mirror. No number of workers divides this.
 const HUB_END_BYTES: u64 = 256;
+/// An edge that leaves the window in an incremental superstep, with what the programs then compute.
+const EXPIRED_EDGE_BYTES: u64 = 256;
 /// A flag or a clear on a number that has no calls, at the peak.
 const MARK_BYTES: u64 = 512;
 /// A gap in a source's ids, on the leader, with its copy in a checkpoint that is being saved.
@@ -98,6 +100,8 @@ const _: () = assert!(
 );
 /// The leader's read-ahead, and one instalment of an exchange, may each take this share. Each is copied about twice.
 const BUFFER_PERCENT: u64 = 2;
+/// What the calls that end in an incremental superstep may take. Any more make it a full run.
+const EXPIRY_PERCENT: u64 = 10;
 /// Marks never leave the window, so they may take only this share.
 const MARKS_PERCENT: u64 = 12;
 /// Nor do sources and their gaps. Beyond this share of the leader's limit, each token may have only a few.
@@ -348,6 +352,11 @@ impl MemoryGuard {
 
     pub(crate) fn buffer_bytes_max(&self) -> u64 {
         self.limit_bytes.map_or(u64::MAX, |limit| limit / 100 * BUFFER_PERCENT)
+    }
+
+    /// How many edges may leave the window at one step.
+    pub(crate) fn expired_edges_max(&self) -> u64 {
+        self.limit_bytes.map_or(u64::MAX, |limit| limit / 100 * EXPIRY_PERCENT / EXPIRED_EDGE_BYTES)
     }
 
     /// Fails if the worker must stop. With a limit this costs a system call.

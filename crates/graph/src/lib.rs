@@ -40,9 +40,10 @@ pub use index::{CheckedIndex, IdIndex};
 pub use journal::Journal;
 pub use neighbour::{EdgePair, Neighbour, Place};
 pub use pages::Pages;
-pub use parity::{Checked, ensure_parity};
+pub use parity::{Checked, CrossChecked, ensure_parity};
 pub use partition::{
-    Changes, Compacted, EdgeExpiry, Partition, Recount, Renumbering, StagedCalls, VertexRef, WeightChange,
+    Changes, Compacted, EdgeExpiry, Partition, PendingExpiry, Recount, Renumbering, StagedCalls, VertexRef,
+    WeightChange,
 };
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use seals::SealedGraph;

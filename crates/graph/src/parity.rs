@@ -166,6 +166,75 @@ impl<'de, T: Pod + Deserialize<'de>> Deserialize<'de> for Checked<T> {
     }
 }
 
+/// A number with parity across each byte, and across each place in a byte. No two or three changed bits cancel in that.
+/// It is for what no seal, scrub or digest ever reads.
+///
+/// ```
+/// let position = tidewater_graph::CrossChecked::new(7);
+/// assert_eq!((position.get(), size_of_val(&position)), (7, 10));
+/// ```
+#[derive(Clone, Copy, Debug, Default, Pod, bytemuck::Zeroable, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+#[repr(C, packed)]
+pub struct CrossChecked {
+    number: u64,
+    parities: [u8; 2],
+}
+
+impl CrossChecked {
+    /// Adds the parities.
+    #[inline]
+    pub fn new(number: u64) -> Self {
+        let nibbles = number ^ number >> 4;
+        let pairs = nibbles ^ nibbles >> 2;
+        let of_each_byte = (pairs ^ pairs >> 1) & 0x0101_0101_0101_0101;
+        // The product has those eight bits side by side, in its highest byte.
+        Self { number, parities: [fold_word(number), (of_each_byte.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8] }
+    }
+
+    /// The number. Panics if it has changed in memory.
+    #[inline]
+    pub fn get(self) -> u64 {
+        ensure_parity(Self::new(self.number).parities == self.parities);
+        self.number
+    }
+}
+
+impl From<u64> for CrossChecked {
+    fn from(number: u64) -> Self {
+        Self::new(number)
+    }
+}
+
+impl From<CrossChecked> for u64 {
+    fn from(checked: CrossChecked) -> Self {
+        checked.get()
+    }
+}
+
+impl PartialEq for CrossChecked {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.get() == other.get()
+    }
+}
+
+impl Eq for CrossChecked {}
+
+impl PartialOrd for CrossChecked {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for CrossChecked {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get().cmp(&other.get())
+    }
+}
+
 #[cfg(test)]
 pub(crate) mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -200,5 +269,14 @@ pub(crate) mod tests {
         flip(&mut keys, 3);
         assert!(is_noticed(|| keys[1] == keys[0]) && is_noticed(|| keys[1] < keys[0]));
         assert!(is_noticed(|| Map::default().insert(keys[0], ())));
+    }
+
+    #[test]
+    fn no_three_changed_bits_cancel_in_a_cross_checked_number() {
+        let sound = CrossChecked::new(0x1234_5678_9ABC_DEF0);
+        let bits = || (0..64).map(|bit| 1_u64 << bit);
+        for changes in bits().flat_map(|a| bits().flat_map(move |b| bits().map(move |c| a | b | c))) {
+            assert_ne!(CrossChecked::new(sound.get() ^ changes).parities, sound.parities, "{changes:b}");
+        }
     }
 }

@@ -8,16 +8,15 @@ mod staging;
 #[cfg(test)]
 mod tests;
 
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Edge, Mark, Rank, Time, VertexId, Weights, Window};
+use tidewater_model::{Edge, Mark, Rank, VertexId, Weights, Window};
 
 pub use self::changes::{Changes, Recount, WeightChange};
 pub use self::compaction::{Compacted, Renumbering};
 use self::compaction::{MissedChange, PendingChanges};
-pub use self::expiry::EdgeExpiry;
-use self::expiry::expiring;
+pub use self::expiry::{EdgeExpiry, PendingExpiry};
 pub use self::staging::StagedCalls;
 use crate::clock::{Clock, TimedWeight};
 use crate::counts::Sign;
@@ -175,20 +174,6 @@ impl Partition {
         graph.forget_common();
     }
 
-    /// Moves stream time from the start of `times` to its end, and ends the calls of the callers whose ticks come.
-    /// What `tell` is given for another worker must reach its [`Partition::apply_expiry`] before any later update.
-    pub fn advance(&mut self, times: Range<Time>, mut tell: impl FnMut(Rank, EdgeExpiry)) {
-        self.graph.set_clock(Clock { now: times.end, ..self.clock() });
-        let mut callers = Vec::from_iter(self.schedule.iter().flat_map(|schedule| schedule.ticking(times.clone())));
-        callers.sort_unstable();
-        for callers in callers.chunks(8 * PREFETCH_BATCH) {
-            for batch in expiring(&self.graph, callers, times.clone()).chunks(PREFETCH_BATCH) {
-                self.prefetch_slots_for_change(batch.iter().flat_map(|&(caller, neighbour)| [caller, neighbour.other]));
-                batch.iter().for_each(|&(caller, neighbour)| self.end_calls(caller, neighbour, &mut tell));
-            }
-        }
-    }
-
     /// Applies another worker's expiry of an edge to a vertex here. Returns whether there is such an edge.
     #[must_use]
     pub fn apply_expiry(&mut self, EdgeExpiry { src, dst, weight }: EdgeExpiry) -> bool {
@@ -201,7 +186,7 @@ impl Partition {
     }
 
     /// Adds calls to an edge, at whichever of its ends are owned here, unless they have ended already.
-    /// Stream time must have [advanced](Partition::advance) to theirs.
+    /// Stream time must have [advanced](Partition::begin_advance) to theirs.
     pub fn add_calls(&mut self, calls: Edge, caller: Place, callee: Place) {
         // Their homes have placed both ends, and hear that they are gone only if they have been here.
         let src = self.admit(VertexRef { id: calls.src, place: caller });
@@ -416,6 +401,11 @@ impl Partition {
         self.pending = Some(PendingChanges::default());
         let (view, counts) = (self.graph.clone(), self.counts);
         move || Compacted::new(view, counts)
+    }
+
+    /// Stops noting changes for a copy that will not be adopted.
+    pub fn abandon_compaction(&mut self) {
+        self.pending = None;
     }
 
     /// Gives the copy as many changes as have been made since the last call, if any, and `extra` more.

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::Checked;
+use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::leap::LeapState;
 use tidewater_model::{Batch, BulkChunk, Change, Dating, Edge, Position, Record, Source, SourceChange, Time, Window};
@@ -75,7 +75,7 @@ fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
 /// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sequencer {
-    position: Checked<Position>,
+    position: CrossChecked,
     /// Of the record at `position`, and of all records up to it.
     last_checksum: u64,
     log_checksum: u64,
@@ -83,7 +83,7 @@ pub struct Sequencer {
     #[serde(skip)]
     landmark: Option<Landmark>,
     /// The greatest time of any insert that has been applied.
-    stream_time: Checked<Time>,
+    stream_time: CrossChecked,
     /// Where a logged advance last took it.
     advanced_to: Option<Time>,
     /// Copied on write, so that a checkpoint costs the superstep only a pointer.
@@ -139,7 +139,7 @@ impl Sequencer {
 
     /// The time from which the window is counted.
     pub fn stream_time(&self) -> Time {
-        self.stream_time.get()
+        self.stream_time.get() as Time
     }
 
     /// The calls that wait, and all else that decides whether stream time may leap.
@@ -160,13 +160,13 @@ impl Sequencer {
 
     pub(crate) fn advance(&mut self, time: Time) {
         if time > self.stream_time() {
-            (self.stream_time, self.advanced_to) = (Checked::new(time), Some(time));
+            (self.stream_time, self.advanced_to) = (CrossChecked::new(time.into()), Some(time));
         }
     }
 
     /// Moves on to the next record, whose bytes have this checksum.
     pub fn reach(&mut self, position: Position, checksum: u64) {
-        (self.position, self.last_checksum) = (Checked::new(position), checksum);
+        (self.position, self.last_checksum) = (CrossChecked::new(position), checksum);
         self.log_checksum = running_checksum(self.log_checksum, position, checksum);
     }
 
@@ -249,9 +249,9 @@ impl Sequencer {
             Record::Omitted(_) | Record::Meeting | Record::Restored => {}
         }
         if let Some((guard, window)) = self.leap_guard.as_mut().zip(settings.window) {
-            let mut judge = guard.judge(window, self.stream_time.get(), dating);
+            let mut judge = guard.judge(window, self.stream_time.get() as Time, dating);
             admitted.iter().for_each(|chunk| judge.count_chunk(new_rows(&chunk.chunk, &chunk.repeats)));
-            self.stream_time = Checked::new(judge.finish(self.position.get(), apply));
+            self.stream_time = CrossChecked::new(judge.finish(self.position.get(), apply).into());
         }
         admitted
     }
@@ -286,7 +286,7 @@ impl Sequencer {
                 apply(update.change);
             }
         }
-        self.stream_time = Checked::new(now);
+        self.stream_time = CrossChecked::new(now.into());
         sources.note_skipped_marks(self.position.get(), skipped_marks, settings.limits.skipped_marks_max);
     }
 
@@ -296,7 +296,7 @@ impl Sequencer {
         let seqs = seqs.start..=seqs.max()?;
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
-            self.stream_time.update(|time| time.max(chunk.latest.unwrap_or(0)));
+            self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
             let chunk = chunk.without_sketch();
             AdmittedChunk { chunk, position: self.position(), repeats, horizon: Horizon::default() }
         })
@@ -320,7 +320,7 @@ mod tests {
     fn a_position_that_has_changed_in_memory_is_no_cutoff() {
         let mut sequencer = Sequencer::default();
         sequencer.reach(12, 0);
-        bytemuck::bytes_of_mut(&mut sequencer.position)[0] ^= 2;
+        bytemuck::bytes_of_mut(&mut sequencer.position)[..2].iter_mut().for_each(|byte| *byte ^= 2);
         assert_eq!(sequencer.position(), 12);
     }
 

@@ -130,6 +130,13 @@ impl Compactor {
         Ok(Some(renumbering))
     }
 
+    /// Calls the compaction off in the middle of a superstep, where no copy can be adopted. Every worker calls this.
+    pub(super) fn abandon(&mut self, partition: &mut Partition) {
+        self.turn = None;
+        self.copy = None;
+        partition.abandon_compaction();
+    }
+
     fn begin_turn(&mut self, turn: usize, partition: &mut Partition) {
         self.turn = (turn <= self.turns).then_some(turn);
         if turn != self.own_turn || !self.memory.can_copy(partition) {

@@ -3,6 +3,7 @@
 mod chunks;
 mod compaction;
 mod directory;
+mod expiry;
 mod imports;
 mod invariants;
 mod routed;
@@ -20,8 +21,8 @@ pub(crate) use self::chunks::{ChunkReader, read_chunk};
 pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;
 use self::directory::Directory;
+use self::expiry::Expiry;
 pub use self::invariants::Checksums;
-use self::routed::RoutedExpiry;
 pub(crate) use self::routed::RoutedUpdate;
 use self::staging::Staging;
 use crate::leader::address;
@@ -119,7 +120,8 @@ impl Shard {
     /// that each worker has read. Either all workers have `None` for those, or none has.
     ///
     /// Whether a call counts after a wave depends only on the stream time that the wave ends with. So the window moves
-    /// there first, and the wave's updates are applied afterwards.
+    /// there first, and the wave's updates are applied afterwards. If that ends very many calls, every vertex is
+    /// [regarded as created](Self::regard_all_as_created), and the superstep must go on as a full run.
     pub(crate) async fn apply(
         &mut self,
         peers: &mut Peers,
@@ -127,7 +129,7 @@ impl Shard {
         rows: Option<Vec<Edge>>,
         times: Range<Time>,
     ) -> Result<(), EpochError> {
-        let Self { partition, directory, staging, memory, .. } = self;
+        let Self { partition, directory, compactor, staging, memory } = self;
         let mut to_callers = SendBuffers::default();
         updates::place_callees(directory, inbox, &mut to_callers)?;
         let inbox = peers.exchange(Outbox::of(Channel::Updates, to_callers)).await?;
@@ -137,9 +139,7 @@ impl Shard {
             staging.vote(updates::has_removals(&inbox)?, &mut outbox);
         }
         outbox.post(Channel::Updates, updates::place_callers(directory, inbox)?);
-        let mut expiries = SendBuffers::default();
-        partition.advance(times, |owner, expiry| expiries.write_plain(owner, &RoutedExpiry::from(expiry)));
-        outbox.post(Channel::Expiries, expiries);
+        let expiry = Expiry::begin(peers, partition, times, &mut outbox);
         let inbox = match rows {
             Some(rows) => {
                 outbox.post(Channel::Imported, imports::address_rows(peers, directory, rows).await?);
@@ -148,7 +148,7 @@ impl Shard {
             None => peers.exchange(outbox).await?,
         };
 
-        updates::apply_expiries(partition, &inbox)?;
+        expiry.finish(peers, partition, compactor, &inbox).await?;
         let staged = staging.as_mut().map(|staging| staging.begin_wave(&inbox, partition, memory)).transpose()?;
         updates::apply_changes(partition, inbox, staged.flatten(), memory)
     }

@@ -8,7 +8,7 @@ use tidewater_graph::{Partition, Place, StagedCalls, VertexRef};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Change, Mark, VertexId};
 
-use super::{Directory, RoutedExpiry, RoutedUpdate, STEPS_BETWEEN_CHECKS};
+use super::{Directory, RoutedUpdate, STEPS_BETWEEN_CHECKS};
 use crate::EpochError;
 use crate::memory::{MemoryGuard, REHASH_SLOT_BYTES};
 use crate::peers::{Channel, Inbox, SendBuffers};
@@ -59,16 +59,6 @@ fn place(directory: &mut Directory, id: VertexId, change: Change, other_end: Opt
         | Change::MarkIf { expected: None, mark: Some(_), .. } => Some(directory.find_or_place(id, other_end)),
         Change::Expire { .. } | Change::Unflag(_) | Change::MarkIf { .. } => directory.find(id),
     }
-}
-
-pub(super) fn apply_expiries(partition: &mut Partition, inbox: &Inbox) -> Result<(), EpochError> {
-    for batch in inbox.plain_batches::<RoutedExpiry>(Channel::Expiries)? {
-        partition.prefetch_for_change(batch.iter().flat_map(|edge| [edge.src, edge.dst]));
-        if !batch.iter().all(|&expiry| partition.apply_expiry(expiry.into())) {
-            return Err(EpochError::Inconsistent("calls expired that their callee never had"));
-        }
-    }
-    Ok(())
 }
 
 /// Imported rows come last, as they did in the log.

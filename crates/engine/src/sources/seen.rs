@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use tidewater_graph::Checked;
+use tidewater_graph::CrossChecked;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -16,9 +16,9 @@ pub(super) enum Seen {
     #[default]
     Nothing,
     /// The first and the last number. Most sources are like this, and need no allocation.
-    Run(Checked<u64>, Checked<u64>),
+    Run(CrossChecked, CrossChecked),
     /// The last number of each run, by its first. No two touch. A checkpoint shares them while it is being saved.
-    Runs(Arc<BTreeMap<Checked<u64>, Checked<u64>>>),
+    Runs(Arc<BTreeMap<CrossChecked, CrossChecked>>),
 }
 
 impl Seen {
@@ -31,14 +31,15 @@ impl Seen {
             Self::Runs(runs) => runs,
         };
         let runs = Arc::make_mut(&mut shared);
-        while let Some((start, end)) = runs.range(..=Checked::new(seqs.end().saturating_add(1))).next_back().map(read)
+        while let Some((start, end)) =
+            runs.range(..=CrossChecked::new(seqs.end().saturating_add(1))).next_back().map(read)
             && end.saturating_add(1) >= *seqs.start()
         {
-            runs.remove(&Checked::new(start));
+            runs.remove(&CrossChecked::new(start));
             repeats.extend(Some(start.max(*seqs.start())..=end.min(*seqs.end())).filter(|both| !both.is_empty()));
             (first, last) = (first.min(start), last.max(end));
         }
-        let [first, last] = [first, last].map(Checked::new);
+        let [first, last] = [first, last].map(CrossChecked::new);
         runs.insert(first, last);
         *self = if runs.len() == 1 { Self::Run(first, last) } else { Self::Runs(shared) };
         repeats.reverse();
@@ -86,14 +87,14 @@ impl Seen {
     pub(super) fn runs_down_from(&self, seq: u64) -> impl Iterator<Item = (u64, u64)> {
         let (one, many) = match self {
             Self::Run(first, last) if first.get() <= seq => (Some((first, last)), None),
-            Self::Runs(runs) => (None, Some(runs.range(..=Checked::new(seq)).rev())),
+            Self::Runs(runs) => (None, Some(runs.range(..=CrossChecked::new(seq)).rev())),
             _ => (None, None),
         };
         one.into_iter().chain(many.into_iter().flatten()).map(read)
     }
 }
 
-fn read((first, last): (&Checked<u64>, &Checked<u64>)) -> (u64, u64) {
+fn read((first, last): (&CrossChecked, &CrossChecked)) -> (u64, u64) {
     (first.get(), last.get())
 }
 
@@ -128,9 +129,9 @@ mod tests {
     #[test]
     #[should_panic = "has changed in memory"]
     fn a_number_that_has_changed_in_memory_decides_nothing() {
-        let mut last = Checked::new(12);
+        let mut last = CrossChecked::new(12);
         bytemuck::bytes_of_mut(&mut last)[0] ^= 4;
-        Seen::Run(Checked::new(0), last).insert(10..=12);
+        Seen::Run(CrossChecked::new(0), last).insert(10..=12);
     }
 
     #[test]

@@ -90,11 +90,16 @@ impl<'a> Driver<'a> {
         self.worker.status.note_pace(Pace::begin);
         self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
 
-        let is_full_run = first.wave.is_full_run;
+        let mut is_full_run = first.wave.is_full_run;
         if is_full_run {
             self.begin_full_run().await?;
         }
         let mut plan = self.waves.apply(first, &mut self.peers, &mut self.leader, &mut self.shard).await?;
+        if !is_full_run && self.shard.partition().changes().is_everything() {
+            // Too many calls have left the window to follow them one by one.
+            is_full_run = true;
+            self.forget_results()?;
+        }
         timer.end("apply");
         if plan.has_import {
             let compacted = self.shard.compact_before_full_run(&mut self.peers).await?;
@@ -144,10 +149,14 @@ impl<'a> Driver<'a> {
         // Finish compacting first, so that an import need not be replayed into the copy.
         let compacted = self.shard.finish_compaction().await?;
         self.follow_compaction(compacted);
+        self.shard.regard_all_as_created();
+        self.forget_results()
+    }
+
+    fn forget_results(&mut self) -> Result<(), EpochError> {
         let names = &self.peers.epoch().settings.programs;
         self.programs = Programs::new(&self.worker.config.catalog, names, self.peers.homes())?;
         self.publisher.clear();
-        self.shard.regard_all_as_created();
         self.migrator.reconsider();
         Ok(())
     }

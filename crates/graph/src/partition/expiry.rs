@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Time, VertexId};
+use tidewater_model::{Rank, Time, VertexId};
 
-use crate::{EdgePair, Graph, Neighbour, Slot};
+use crate::clock::Clock;
+use crate::{EdgePair, Graph, Neighbour, PREFETCH_BATCH, Partition, Slot};
 
 /// What is left of an edge, some of whose calls have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,8 +17,65 @@ pub struct EdgeExpiry {
     pub weight: u32,
 }
 
+/// The calls that have yet to be ended after a move of stream time.
+#[derive(Debug)]
+#[must_use]
+pub struct PendingExpiry {
+    times: Range<Time>,
+    /// The callers whose ticks have come, and whose edges have not been read yet.
+    callers: std::vec::IntoIter<Slot>,
+    /// The edge pairs that have been read, as they will be.
+    edges: std::vec::IntoIter<(Slot, Neighbour)>,
+}
+
+impl Partition {
+    #[cfg(test)]
+    pub(crate) fn advance(&mut self, times: Range<Time>, tell: impl FnMut(Rank, EdgeExpiry)) {
+        let mut pending = self.begin_advance(times);
+        self.continue_advance(&mut pending, usize::MAX, tell);
+    }
+
+    /// Moves stream time from the start of `times` to its end. No update may be applied until
+    /// [`Partition::continue_advance`] has ended the calls of the callers whose ticks come.
+    pub fn begin_advance(&mut self, times: Range<Time>) -> PendingExpiry {
+        self.graph.set_clock(Clock { now: times.end, ..self.clock() });
+        let mut callers = Vec::from_iter(self.schedule.iter().flat_map(|schedule| schedule.ticking(times.clone())));
+        callers.sort_unstable();
+        PendingExpiry { times, callers: callers.into_iter(), edges: Default::default() }
+    }
+
+    /// Ends calls in at most so many edges. Returns whether that was all. What `tell` is given for another worker must
+    /// reach its [`Partition::apply_expiry`] before any later update.
+    pub fn continue_advance(
+        &mut self,
+        pending: &mut PendingExpiry,
+        mut edges_max: usize,
+        mut tell: impl FnMut(Rank, EdgeExpiry),
+    ) -> bool {
+        loop {
+            while pending.edges.len() == 0 {
+                let callers = Vec::from_iter(pending.callers.by_ref().take(8 * PREFETCH_BATCH));
+                if callers.is_empty() {
+                    return true;
+                }
+                pending.edges = expiring(&self.graph, &callers, pending.times.clone()).into_iter();
+            }
+            if edges_max == 0 {
+                return false;
+            }
+            let count = pending.edges.len().min(PREFETCH_BATCH).min(edges_max);
+            let batch = &pending.edges.as_slice()[..count];
+            self.prefetch_slots_for_change(batch.iter().flat_map(|&(caller, neighbour)| [caller, neighbour.other]));
+            for (caller, neighbour) in pending.edges.by_ref().take(count) {
+                self.end_calls(caller, neighbour, &mut tell);
+            }
+            edges_max -= count;
+        }
+    }
+}
+
 /// The edge pairs of these callers in which calls end, as they will be.
-pub(super) fn expiring(graph: &Graph, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
+fn expiring(graph: &Graph, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
     let (mut changed, Some(window)) = (Vec::new(), graph.clock().window) else { return Vec::new() };
     callers.iter().for_each(|&caller| graph.index().prefetch_id(caller));
     // A hub that only receives calls is not scanned.
@@ -41,16 +99,23 @@ mod tests {
     use tidewater_model::{Edge, Window};
 
     use super::*;
-    use crate::{Partition, Place, VertexRef};
+    use crate::{Place, VertexRef};
 
     fn vertex(id: VertexId) -> VertexRef {
         VertexRef { id, place: Place::new(usize::from(id.is_multiple_of(3)), false) }
     }
 
     fn advance(partitions: &mut [Partition; 2], times: Range<Time>) {
-        let mut told = Vec::new();
-        partitions.iter_mut().for_each(|it| it.advance(times.clone(), |rank, expiry| told.push((rank, expiry))));
-        told.into_iter().for_each(|(rank, expiry)| assert!(partitions[rank].apply_expiry(expiry)));
+        let mut pending = partitions.each_mut().map(|partition| partition.begin_advance(times.clone()));
+        let mut is_finished = false;
+        while !is_finished {
+            let mut told = Vec::new();
+            is_finished = true;
+            for (partition, pending) in partitions.iter_mut().zip(&mut pending) {
+                is_finished &= partition.continue_advance(pending, 2, |rank, expiry| told.push((rank, expiry)));
+            }
+            told.into_iter().for_each(|(rank, expiry)| assert!(partitions[rank].apply_expiry(expiry)));
+        }
     }
 
     /// The graph of the calls that count, each with the earliest time that has the same end.

@@ -69,6 +69,60 @@ async fn a_full_cluster_refuses_inserts_but_still_moves_its_window() {
     run(&cluster, &["verify"]).unwrap();
 }
 
+/// Stream time stands at this, a month before the calls that follow the outage.
+const BEFORE_OUTAGE: u32 = 1_700_000_000;
+const AFTER_OUTAGE: u32 = BEFORE_OUTAGE + 30 * 86_400;
+
+#[tokio::test]
+async fn a_full_cluster_whose_calls_are_all_out_of_date_takes_those_that_follow_an_outage() {
+    let cluster = start(&[&["--workers", "1", "--window", "7d"], &LIMIT[..]].concat()).await;
+    let client = cluster.client().with_patience(Duration::ZERO);
+    let mut batches = 0;
+    eventually("memory to fill", async || match client.write(&strangers(batches, BEFORE_OUTAGE)).await {
+        Ok(_) => {
+            batches += 1;
+            false
+        }
+        Err(refusal) => refusal.to_string().contains("memory is full"),
+    })
+    .await;
+    let position = apply(&cluster, "one", &[insert(1, 2, 1, AFTER_OUTAGE)]).await;
+    let status = cluster.client().status(Wanted::including(position)).await.unwrap().value;
+    assert_eq!((status.edges, status.waiting_calls.map(|calls| calls.count)), (batches * ROWS, Some(1)));
+
+    for batch in batches..batches + 3 {
+        cluster.client().write(&strangers(batch, AFTER_OUTAGE)).await.unwrap();
+    }
+    assert_eq!(edges(&cluster).await.len() as u64, 3 * ROWS + 1);
+    assert_within_limit(&cluster);
+}
+
+#[tokio::test]
+async fn most_of_a_large_graph_leaves_the_window_at_once_within_the_limit_and_the_epoch() {
+    const SUBSCRIBERS: u64 = 100_000;
+    const CALLS: u64 = 1_500_000;
+    let mut cluster = start(&["--workers=2", "--window=7d", "--placement=hash"]).await;
+    let rows = (0..CALLS).map(|row| {
+        let src = row % SUBSCRIBERS;
+        format!("{src},{},{}\n", src + 1 + mix(row) % 40, u64::from(BEFORE_OUTAGE) - mix(!row) % (7 * 86_400))
+    });
+    std::fs::write(cluster.dir().join("week"), "src,dst,time\n".to_owned() + &String::from_iter(rows)).unwrap();
+    run(&cluster, &["import", "--bulk", "week"]).unwrap();
+    restore::await_checkpoint(&cluster, apply(&cluster, "a", &[Change::Flag(1)]).await).await;
+    cluster.supervisor().stop();
+    cluster.resume(&[&["--workers=2", "--window=7d", "--placement=hash"], &LIMIT[..]].concat());
+    let position = apply(&cluster, "b", &[Change::Flag(2)]).await;
+    let before = cluster.client().status(Wanted::including(position)).await.unwrap().value;
+
+    // These are evidence enough for the leap.
+    let position = apply(&cluster, "c", &vec![insert(1, 2, 1, BEFORE_OUTAGE + 6 * 86_400); 30_000]).await;
+    let after = cluster.client().status(Wanted::including(position)).await.unwrap().value;
+    assert!(after.edges < before.edges / 2, "{} of {} edges are left", after.edges, before.edges);
+    assert_eq!(after.epoch, before.epoch);
+    assert_within_limit(&cluster);
+    run(&cluster, &["verify"]).unwrap();
+}
+
 #[tokio::test]
 async fn a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_until_it_has_them_again() {
     let options = ["--workers", "8", "--replicas", "2", "--placement", "hash"];

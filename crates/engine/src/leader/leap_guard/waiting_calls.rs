@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_graph::Checked;
+use tidewater_graph::CrossChecked;
 use tidewater_model::{Edge, Time, VertexId};
 
 use crate::publish::Waiting;
 
 /// A call's time, its number, its caller, its callee and its weight. The number tells equal calls apart.
-type ByTime = Checked<[u64; 5]>;
+type ByTime = [CrossChecked; 5];
 /// Its caller, its callee, its time, its number and its weight.
-type ByEdge = Checked<[u64; 5]>;
+type ByEdge = [CrossChecked; 5];
 
 /// The calls in two orders, so that neither a release nor an expiry looks at the others.
 #[derive(Clone, Debug, Default)]
@@ -27,7 +27,7 @@ impl WaitingCalls {
 
     /// How many are dated `time_max` or earlier. As a rule all are, so the others are the ones counted.
     pub(super) fn count_until(&self, time_max: Time) -> u64 {
-        self.len() - self.by_time.range(Checked::new([u64::from(time_max) + 1, 0, 0, 0, 0])..).count() as u64
+        self.len() - self.by_time.range(key([u64::from(time_max) + 1, 0, 0, 0, 0])..).count() as u64
     }
 
     pub(super) fn earliest(&self) -> Option<Time> {
@@ -46,14 +46,14 @@ impl WaitingCalls {
     #[cold]
     pub(super) fn push(&mut self, Edge { src, dst, weight, time }: Edge) {
         self.pushed += 1;
-        self.by_time.insert(Checked::new([time.into(), self.pushed, src, dst, weight.into()]));
-        self.by_edge.insert(Checked::new([src, dst, time.into(), self.pushed, weight.into()]));
+        self.by_time.insert(key([time.into(), self.pushed, src, dst, weight.into()]));
+        self.by_edge.insert(key([src, dst, time.into(), self.pushed, weight.into()]));
     }
 
     pub(super) fn pop_earliest(&mut self) -> Option<Edge> {
         let entry = self.by_time.pop_first()?;
-        let [time, number, src, dst, weight] = entry.get();
-        self.by_edge.remove(&Checked::new([src, dst, time, number, weight]));
+        let [time, number, src, dst, weight] = entry.map(CrossChecked::get);
+        self.by_edge.remove(&key([src, dst, time, number, weight]));
         Some(call(&entry))
     }
 
@@ -62,15 +62,19 @@ impl WaitingCalls {
         if self.by_edge.is_empty() {
             return;
         }
-        let of_edge = Checked::new([src, dst, 0, 0, 0])..Checked::new([src, dst, u64::MAX, 0, 0]);
+        let of_edge = key([src, dst, 0, 0, 0])..key([src, dst, u64::MAX, 0, 0]);
         for entry in self.by_edge.extract_if(of_edge, |_| true) {
-            let [_, _, time, number, weight] = entry.get();
-            self.by_time.remove(&Checked::new([time, number, src, dst, weight]));
+            let [_, _, time, number, weight] = entry.map(CrossChecked::get);
+            self.by_time.remove(&key([time, number, src, dst, weight]));
         }
     }
 }
 
+fn key(fields: [u64; 5]) -> [CrossChecked; 5] {
+    fields.map(CrossChecked::new)
+}
+
 fn call(entry: &ByTime) -> Edge {
-    let [time, _, src, dst, weight] = entry.get();
+    let [time, _, src, dst, weight] = entry.map(CrossChecked::get);
     Edge { src, dst, weight: weight as u32, time: time as Time }
 }
