@@ -32,8 +32,13 @@ If wrong dates go on, they become evidence. So a leap that ends over half of the
 falls silent. The sequencer knows the leap, and the leader has the control log mirror that, so any later leader finishes the job. The hold ends once stream time has gone on for a window, or an operator confirms the time.
 Until then the log is not trimmed, which at the full rate is 3 TB for a week. That is why it raises an alert.
 
+## Files
+
+Workers read a bulk chunk's rows without the leader, so those cannot wait. But the importer reads its files whole before it sends a row, and there a refusal is both possible and plainer. It counts rows by the same slices, with the cluster's edges at stream time,
+and looks for a gap after which a few rows would end over half of the calls before it. Those are bad rows, so `--rejects` works on them. Since it sees all rows at once, it also catches dates that climb by small gaps, if each ends a hundred calls.
+
 ## What it does not stop
 
-- Wrong dates that are a tenth of the window apart, each from the one before. Eleven such calls are also what a stream that has gone quiet looks like.
+- Over HTTP, wrong dates that are a tenth of the window apart, each from the one before. Eleven such calls are also what a stream that has gone quiet looks like.
 - A wrong date that is the only call so far. The right ones that follow are then `late`.
 - A graph of ten calls or fewer.

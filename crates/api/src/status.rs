@@ -96,6 +96,8 @@ pub struct Status {
     pub stream_time: u32,
     /// Whether that is later than any insert's, because it was moved on while memory was full.
     pub stream_time_advanced: bool,
+    /// Whether stream time has ever been at the present. From then on no punctual call waits.
+    pub stream_time_live: bool,
     /// The acknowledged calls that are not in the graph yet, because they are far ahead of stream time.
     pub waiting_calls: Option<WaitingCalls>,
     /// If stream time has leapt and ended most of the graph, the position up to which a backup still has that graph.

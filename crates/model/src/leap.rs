@@ -12,6 +12,14 @@ pub const WAITING_CALLS_MAX: u64 = 30_000;
 /// The most calls that a leap may end for each call that is as early.
 pub const ENDED_CALLS_PER_EARLY_CALL: u64 = 10;
 
+/// Calls are counted by so many slices of the window.
+pub const SLICES_PER_WINDOW: Time = 70;
+
+/// The seconds in one of those slices.
+pub fn slice_length(window: Time) -> Time {
+    window.div_ceil(SLICES_PER_WINDOW)
+}
+
 /// The longest move of stream time that is no leap: a tenth of the window.
 pub fn stride(window: Time) -> Time {
     window.div_ceil(10)

@@ -22,6 +22,8 @@ pub enum Flaw {
     Invalid { field: String, expected: &'static str },
     #[error("its time is too far ahead of the cluster's clock")]
     Early,
+    #[error("its time is far ahead of the other calls")]
+    Stray,
 }
 
 impl Flaw {

@@ -11,7 +11,7 @@ mod waiting_calls;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Checked;
-use tidewater_model::leap::{ENDED_CALLS_PER_EARLY_CALL, Leap, LeapState, WAITING_CALLS_MAX, stride};
+use tidewater_model::leap::{ENDED_CALLS_PER_EARLY_CALL, Leap, LeapState, WAITING_CALLS_MAX, slice_length, stride};
 use tidewater_model::{Change, Dating, Edge, Position, Sender, Time, TimeBasis, VertexId, clock_lead_max};
 
 use self::recent_calls::RecentCalls;
@@ -51,7 +51,7 @@ impl LeapGuard {
     pub(super) fn new(window: Time, stream_time: Time) -> Self {
         let mut guard = Self::default();
         if stream_time > 0 {
-            let slice = stream_time / RecentCalls::slice_length(window);
+            let slice = stream_time / slice_length(window);
             guard.recent.add(slice, WAITING_CALLS_MAX * ENDED_CALLS_PER_EARLY_CALL);
         }
         guard
@@ -76,7 +76,7 @@ impl LeapGuard {
             window,
             dating,
             lead_max: if may_wait { stride(window) } else { Time::MAX },
-            slice: RecentCalls::slice_length(window),
+            slice: slice_length(window),
             now: stream_time,
         }
     }

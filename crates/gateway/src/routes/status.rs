@@ -172,6 +172,7 @@ fn describe(
         window_s: layout.epoch.settings.window,
         stream_time: summary.stream_time.time,
         stream_time_advanced: summary.stream_time.is_advanced,
+        stream_time_live: summary.stream_time.is_live,
         waiting_calls: summary.stream_time.waiting.map(describe_waiting),
         position_before_leap: control.position_before_leap(),
         region: None,

@@ -4,8 +4,8 @@ use std::ops::RangeBounds;
 
 use tidewater_graph::Checked;
 use tidewater_model::Time;
+use tidewater_model::leap::SLICES_PER_WINDOW;
 
-const SLICES_PER_WINDOW: Time = 70;
 /// More than a window has, so a slice gives up its place only after its calls have ended.
 const RING_SLICES: usize = 128;
 
@@ -20,10 +20,6 @@ impl Default for RecentCalls {
 }
 
 impl RecentCalls {
-    pub(super) fn slice_length(window: Time) -> Time {
-        window.div_ceil(SLICES_PER_WINDOW)
-    }
-
     #[inline]
     pub(super) fn add(&mut self, slice: Time, calls: u64) {
         let place = &mut self.0[slice as usize % RING_SLICES];

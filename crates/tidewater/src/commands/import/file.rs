@@ -10,6 +10,7 @@ use tidewater_records::{CallFile, Flaw, Place, Row};
 use super::rejects::Rejects;
 use super::row::{GoodRow, RunningHash};
 use super::search::{Findings, Probes, Sampler, Search};
+use super::stray_times::CallTimes;
 use crate::fields::{Fields, describe_row};
 
 /// How to read a file.
@@ -18,6 +19,10 @@ pub struct Rules {
     pub fields: Fields,
     /// The latest time that a windowed cluster takes.
     pub time_max: Option<u64>,
+    /// Empty counts for each file to fill, if stray times could harm the cluster.
+    pub call_times: Option<CallTimes>,
+    /// Once they have been found, the time after which rows are stray.
+    pub stray_after: Option<Time>,
     /// Whether to take a last line that has no line end.
     pub is_finished: bool,
     /// Whether a bad row is set aside, and does not stop the import.
@@ -34,6 +39,7 @@ pub struct CheckedFile {
     lines: Vec<SampledLine>,
     findings: Findings,
     summary: Summary,
+    call_times: Option<CallTimes>,
     rejects: Rejects,
     unfinished: Option<Place>,
 }
@@ -70,6 +76,8 @@ impl<'a> Reading<'a> {
         row.is_unfinished &= !self.rules.is_finished;
         if row.call.as_ref().is_ok_and(|call| self.rules.time_max.is_some_and(|max| u64::from(call.time) > max)) {
             row.call = Err(Flaw::Early);
+        } else if row.call.as_ref().is_ok_and(|call| self.rules.stray_after.is_some_and(|after| call.time > after)) {
+            row.call = Err(Flaw::Stray);
         }
         self.rows += 1;
         if self.rows.is_multiple_of(1 << 16) {
@@ -91,6 +99,7 @@ impl CheckedFile {
         let mut sampler = Sampler::default();
         let mut search = Search::new(probes);
         let mut summary = Summary::default();
+        let mut call_times = rules.call_times.clone();
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
         let mut unfinished = None;
@@ -108,6 +117,7 @@ impl CheckedFile {
                     sampler.add(&row);
                     search.look(&hash, &row);
                     summary.add(call);
+                    call_times.iter_mut().filter(|_| call.src != call.dst).for_each(|times| times.add(call.time, 1));
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
                         batches.push(hash.version());
                     }
@@ -125,6 +135,7 @@ impl CheckedFile {
             lines: sampler.finish(),
             findings: search.finish(),
             summary,
+            call_times,
             rejects,
             unfinished,
         })
@@ -208,6 +219,10 @@ impl CheckedFile {
 
     pub fn summary(&self) -> Summary {
         self.summary
+    }
+
+    pub fn take_call_times(&mut self) -> Option<CallTimes> {
+        self.call_times.take()
     }
 
     pub fn rejects(&self) -> &Rejects {

@@ -19,6 +19,7 @@ mod search;
 mod send;
 mod session;
 mod sorter;
+mod stray_times;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -38,6 +39,7 @@ use self::file::{CheckedFile, Rules};
 use self::known::KnownFiles;
 use self::search::Probes;
 use self::session::{EqualRows, Options, Session};
+use self::stray_times::{CallTimes, Strays};
 use crate::connection::Connection;
 use crate::fields::Fields;
 use crate::inputs::{files_in, time_warning};
@@ -78,6 +80,9 @@ pub struct Arguments {
     /// Make the index of these files again, if they were imported before and the store has lost or damaged it
     #[arg(long)]
     reindex: bool,
+    /// Take a few rows that are dated so far ahead of the other calls that most of those leave the window
+    #[arg(long)]
+    trust_times: bool,
     #[command(flatten)]
     connection: Connection,
     #[command(flatten)]
@@ -95,12 +100,31 @@ impl RowsLeftOut {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { files, dry_run, rejects, finished, bulk, id, same_calls, anyway, reindex, connection, mut fields } =
-        arguments;
+    let Arguments {
+        files,
+        dry_run,
+        rejects,
+        finished,
+        bulk,
+        id,
+        same_calls,
+        anyway,
+        reindex,
+        trust_times,
+        connection,
+        mut fields,
+    } = arguments;
     fields.id = id;
     let files = files_in(&files)?;
     ensure!(files.len() <= Import::SOURCES_MAX, "give at most {} files at a time", Import::SOURCES_MAX);
-    let mut rules = Rules { fields, time_max: None, is_finished: finished, keeps_rejects: rejects.is_some() };
+    let mut rules = Rules {
+        fields,
+        time_max: None,
+        call_times: None,
+        stray_after: None,
+        is_finished: finished,
+        keeps_rejects: rejects.is_some(),
+    };
     if dry_run {
         return block_in_place(|| dry_run::run(&files, rules));
     }
@@ -110,11 +134,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let status = client.status(Wanted::LATEST).await?.value;
     let present = status.present.map_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), u64::from);
     rules.time_max = status.window_s.map(|window| present + u64::from(clock_lead_max(window)));
+    rules.call_times = CallTimes::for_cluster(&status).filter(|_| !trust_times);
     let client = client.with_patience(PATIENCE);
 
     let prepare = async {
         let known = KnownFiles::read(&client, 0).await?;
-        let files = block_in_place(|| check(files, &rules, &known))?;
+        let files = block_in_place(|| check_without_strays(files, rules, &known, &status))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
         anyhow::Ok((known, files))
     };
@@ -133,6 +158,29 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     rejects.iter().try_for_each(|path| rejects::write(path, &files))?;
     let left_out = Vec::from_iter(files.iter().flat_map(|file| file.left_out(rejects.as_deref())));
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
+}
+
+/// Reads the files, and if they have stray times, reads them again with those rows as bad ones.
+fn check_without_strays(
+    paths: Vec<PathBuf>,
+    rules: Rules,
+    known: &KnownFiles,
+    status: &Status,
+) -> Result<Vec<CheckedFile>> {
+    let mut files = check(paths.clone(), &rules, known)?;
+    let times = files.iter_mut().filter_map(CheckedFile::take_call_times).reduce(CallTimes::merge);
+    let Some(Strays { after, rows, ended_calls }) = times.and_then(|it| it.strays(status.stream_time, status.edges))
+    else {
+        return Ok(files);
+    };
+    eprintln!(
+        "The rows that are dated after {} ({} in all) are far ahead of the other calls, and would take about {} of those out \
+         of the window. If their dates are right, give --trust-times.",
+        humantime::format_rfc3339(SystemTime::UNIX_EPOCH + Duration::from_secs(after.into())),
+        HumanCount(rows),
+        HumanCount(ended_calls)
+    );
+    check(paths, &Rules { stray_after: Some(after), call_times: None, ..rules }, known)
 }
 
 /// Reads the files side by side.

@@ -18,7 +18,14 @@ struct Reading {
 }
 
 fn rules() -> Rules {
-    Rules { fields: Reading::parse_from(["import"]).fields, time_max: None, is_finished: false, keeps_rejects: false }
+    Rules {
+        fields: Reading::parse_from(["import"]).fields,
+        time_max: None,
+        call_times: None,
+        stray_after: None,
+        is_finished: false,
+        keeps_rejects: false,
+    }
 }
 
 fn write(texts: &[&str]) -> (TempDir, Vec<PathBuf>) {
