@@ -64,7 +64,7 @@ and that panics. So a node died at its first warning, which was about the full s
 
 ## Expiry after an outage
 
-The first call after an outage of four days ended four sevenths of a week's graph in one incremental superstep. Nothing divided or charged that work. @@BEFORE
+The first call after an outage of four days ended four sevenths of a week's graph in one incremental superstep. Nothing divided or charged that work. Of 3.0M edges on two workers 1.5M were left, and a worker of 92 MiB peaked at 218, which is 1.46 times its limit, and lost its epoch.
 
 | Option | Why not |
 |---|---|
@@ -72,7 +72,8 @@ The first call after an outage of four days ended four sevenths of a week's grap
 | The leader chooses a full run by how far stream time moves | It knows only a bound, seven times the usual figure, so a short window would have had a full run every second. A follower's superstep can also meet the leap in a later wave |
 | **Each worker ends a bounded part, and says whether it has more** | Chosen. It is exact, and an ordinary superstep sends nothing more. A second part makes the superstep a full run, which keeps no account of changes |
 
-A part is a tenth of the memory limit, at 256 bytes an edge, and at most a quarter of the worker's edges. @@AFTER
+A part is a tenth of the memory limit, at 256 bytes an edge, and at most a quarter of the worker's edges. The same expiry now takes a worker of 98 MiB to 139, or 0.93 times its limit, and costs no epoch.
+Both are single runs, the second of a development build. There 30,000 calls end the outage, since one alone would wait.
 
 A full cluster also refused the calls after an outage, though they would have freed all of it. Moving stream time to the present on a refusal was the obvious cure, but one stray call would then have emptied a full graph.
 So a batch whose calls are all far ahead is taken, and [waits for evidence](leaps.md) like any other.

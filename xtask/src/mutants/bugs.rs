@@ -215,6 +215,18 @@ pub const BUGS: &[Bug] = &[
         replace: "ticks.take(1)",
     },
     Bug {
+        name: "An expiry leaves its edge's waiting calls",
+        file: "crates/engine/src/leader/leap_guard.rs",
+        find: "self.guard.waiting.remove_edge(src, dst);",
+        replace: "let _ = (src, dst);",
+    },
+    Bug {
+        name: "The calls that wait are left out of the checkpoint",
+        file: "crates/engine/src/leader/leap_guard.rs",
+        find: "guard.waiting.iter().collect()",
+        replace: "guard.waiting.iter().take(0).collect()",
+    },
+    Bug {
         name: "A gateway believes the clock that is furthest ahead",
         file: "crates/engine/src/reader/clocks.rs",
         find: "votes[(votes.len() - 1) / 2]",
