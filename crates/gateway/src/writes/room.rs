@@ -545,6 +545,20 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn full_workers_take_calls_that_are_all_far_ahead_and_with_no_room_at_all_only_those_that_end_every_call() {
+        let is_taken = async |resident_mebibytes, times: [u32; 2]| {
+            let full = summary(1, resident_mebibytes, 0);
+            let calls = times.map(|time| Change::Insert(Edge { src: 1, dst: 2, weight: 1, time }));
+            let record = Record::Batch(Batch::numbered(Source::new("a").unwrap(), 0, calls));
+            let demand = Demand::of(&record, 0).with_window(Some(700), &full);
+            let log = MemoryCluster::default().host().updates;
+            Room::default().reserve(demand, None, false, &full, &*log, KEY).await.is_ok()
+        };
+        assert!(is_taken(850, [71, 71]).await && !is_taken(850, [70, 9000]).await);
+        assert!(is_taken(950, [800, 800]).await && !is_taken(950, [799, 9000]).await);
+    }
+
     #[test]
     fn the_roomiest_replica_in_step_decides_or_else_the_fullest() {
         let decide = |replicas: [(u64, bool); 2]| {

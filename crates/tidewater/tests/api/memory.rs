@@ -76,17 +76,20 @@ const AFTER_OUTAGE: u32 = BEFORE_OUTAGE + 30 * 86_400;
 #[tokio::test]
 async fn a_full_cluster_whose_calls_are_all_out_of_date_takes_those_that_follow_an_outage() {
     let cluster = start(&[&["--workers", "1", "--window", "7d"], &LIMIT[..]].concat()).await;
-    let client = cluster.client().with_patience(Duration::ZERO);
+    let client = Client::new(&cluster.gateways()[..1]).unwrap().with_patience(Duration::ZERO);
     let mut batches = 0;
     eventually("memory to fill", async || match client.write(&strangers(batches, BEFORE_OUTAGE)).await {
-        Ok(_) => {
+        Ok(position) => {
+            await_position(&cluster, position).await;
             batches += 1;
             false
         }
         Err(refusal) => refusal.to_string().contains("memory is full"),
     })
     .await;
-    let position = apply(&cluster, "one", &[insert(1, 2, 1, AFTER_OUTAGE)]).await;
+    // With no second attempt, by which some freed memory might have gone back.
+    let first = Batch::numbered(Source::new("first").unwrap(), 0, [insert(1, 2, 1, AFTER_OUTAGE)]);
+    let position = client.write(&first).await.unwrap();
     let status = cluster.client().status(Wanted::including(position)).await.unwrap().value;
     assert_eq!((status.edges, status.waiting_calls.map(|calls| calls.count)), (batches * ROWS, Some(1)));
 
