@@ -131,7 +131,8 @@ def test_the_example_investigates_a_ring(cluster: Cluster, client: Client) -> No
     environment = {**os.environ, "TIDEWATER_URL": cluster.urls[client._gateways._current]}
     assert "Its ring scores" in subprocess.check_output(command, env=environment, text=True)
     report = subprocess.check_output([*command, "2"], env=environment, text=True)
-    assert "2 scores 217" in report and "are flagged or near a flag. 1" in report and "1 of its 4 members" in report
+    assert "2 scores 217" in report and "1 of its 4 members" in report
+    assert "flagged 1 of its 2 live contacts, and risk comes through 1 more. 1" in report
 
 
 def test_a_client_keeps_to_the_cluster_that_it_met_first(start: Callable[..., Cluster]) -> None:

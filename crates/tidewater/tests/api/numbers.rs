@@ -61,4 +61,9 @@ async fn commands_take_the_clusters_region_and_read_back_its_exports() {
     run(&cluster, &["export", "flags", "--out", "./flags.csv"]).unwrap();
     run(&cluster, &["unflag", "--file", "flags.csv"]).unwrap();
     assert!(flags(&cluster).await.is_empty());
+
+    for (number, is_warned) in [("01522 8817386", false), ("01522 8817387", true)] {
+        let output = Command::new(BINARY).args(["flag", number, "--url", &cluster.gateways()[0]]).output().unwrap();
+        assert_eq!(String::from_utf8(output.stderr).unwrap().contains("no calls of these numbers"), is_warned);
+    }
 }
