@@ -73,3 +73,15 @@ One that passes over a listed cutoff is a *leap*, and its homes give no run of c
 - **A full run** cannot know its cutoff beforehand. It goes on to the next listed one, or proposes its own.
 - **A shadow, or a disputed replica, only follows** while a serving one is in step. With cheaper programs it would otherwise set a pace at which the serving replica leaps, and feeds would have gaps.
 - **The feed stays with its replica** until that lags, fails or leaps. Only a replica that is behind leaps, so a feed drifts to the quickest by itself.
+
+### What it costs
+
+The acceptance check with two replicas of two workers, 20,000 subscribers and 590 updates a second, while a worker was killed, frozen and slowed and then a whole replica killed. Development builds ran in turn
+on four cores of a very busy machine. No read was refused, and every recomputed answer was right. Nothing has been measured at a realistic size, or on Kafka, whose appends take longer.
+
+| Freshness, ms | Median | p99 | Worst |
+|---|---|---|---|
+| Own cutoffs | 32, 25, 25 | 66, 54, 62 | 126, 118, 135 |
+| Shared cutoffs | 33, 29, 30 | 69, 75, 67 | 100, 405, 118 |
+
+The simulator's `masked` holds with its limits unchanged. With each replica on cutoffs of its own again, 8 seeds of 8 fail `told` in both `lost-crossing` and `recovered-crossing`.

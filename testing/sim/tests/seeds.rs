@@ -113,6 +113,11 @@ fn a_crossing_that_a_replica_has_shown_just_after_its_recovery_is_an_alert_or_a_
 }
 
 #[test]
+fn a_feed_has_a_gap_at_a_promotion_that_its_gateway_has_not_read() {
+    passes(Scenario::UnreadPromotion, 10, &["shadows promoted"]);
+}
+
+#[test]
 fn a_feed_that_has_passed_on_a_wrong_replicas_crossings_has_a_gap_once_that_is_found_out() {
     passes(Scenario::FalseCrossing, 20, &["false crossings told"]);
 }

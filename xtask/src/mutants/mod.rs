@@ -31,6 +31,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("switching-feed", 100),
     ("resumed-feed", 30),
     ("lost-crossing", 20),
+    ("unread-promotion", 10),
     ("promotion", 100),
     ("taking-turns", 100),
     ("differing-replica", 100),

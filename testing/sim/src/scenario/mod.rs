@@ -274,6 +274,8 @@ pub enum Scenario {
     RecoveredCrossing,
     /// A feed that has passed on a wrong replica's crossings has a gap once that is found out
     FalseCrossing,
+    /// A feed has a gap at a promotion, though its gateway has not read of that
+    UnreadPromotion,
 }
 
 impl Scenario {
@@ -306,6 +308,7 @@ impl Scenario {
             Self::BriefCrossing => feeds::brief_crossing(load).await,
             Self::LostCrossing => feeds::lost_crossing(load).await,
             Self::RecoveredCrossing => feeds::recovered_crossing(load).await,
+            Self::UnreadPromotion => feeds::unread_promotion(load).await,
             Self::FalseCrossing => feeds::false_crossing(load).await,
             Self::ResumedFeed => feeds::resumed_feed(load).await,
             Self::FaultInEach => replicas::fault_in_each(load).await,
@@ -422,7 +425,7 @@ impl Scenario {
             Self::ReplicatedStorm | Self::LostReplica | Self::LastReplica | Self::LaggingReplica => rng.usize(1..=3),
             Self::SwitchingFeed | Self::TrailingFeed | Self::ResumedFeed | Self::FaultInEach => rng.usize(2..=3),
             Self::LostCrossing | Self::RecoveredCrossing => rng.usize(1..=3),
-            Self::BriefCrossing | Self::FalseCrossing => rng.usize(1..=3),
+            Self::BriefCrossing | Self::FalseCrossing | Self::UnreadPromotion => rng.usize(1..=3),
             Self::TakingTurns | Self::Promotion | Self::DifferingReplica | Self::AbandonedReplica => rng.usize(1..=3),
             Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed | Self::CutOffFeed => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
@@ -560,6 +563,7 @@ impl Scenario {
                 settings.programs = vec![Echo::NAME.into()];
                 setup.replicas = pick(rng, [2, 3]);
             }
+            Self::UnreadPromotion => (settings.programs, setup.replicas) = (vec!["pagerank:rounds=2".into()], 2),
             Self::FalseCrossing => {
                 (settings.programs, settings.limits, setup.replicas) = (vec![Echo::NAME.into()], Limits::default(), 3)
             }

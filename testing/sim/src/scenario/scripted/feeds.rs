@@ -21,7 +21,7 @@ use crate::faults::{Disk, Fault};
 use crate::follower::{self, GAPS};
 use crate::history::Followed;
 use crate::load::Load;
-use crate::operator::change_replicas;
+use crate::operator::{self, change_replicas};
 use crate::stream::Write;
 use crate::world::{Effect, Parties};
 
@@ -123,6 +123,7 @@ pub(crate) async fn lost_crossing(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     let own = watch_flags(load).await?;
     let others = if world.rng().bool() { 0 } else { 200 };
+    let gaps = world.observer.times(GAPS);
     let pause = Fault::between(Parties::nodes(cluster.workers_of(own)), Parties::UPDATES, Effect::Hold);
     let last = pause.during(cluster, flag_briefly(cluster, others)).await?;
     let caught_up = cluster
@@ -133,6 +134,7 @@ pub(crate) async fn lost_crossing(load: &Load) -> Verdict {
     require!("progress", caught_up.is_ok(), "replica {own} did not catch up");
     drop(caught_up);
     Fault::Freeze(cluster.workers_of(1 - own)).during(cluster, expect_word_of_flag(cluster, last)).await?;
+    require!("masked", others > 0 || world.observer.times(GAPS) == gaps, "a pause of three supersteps made a gap");
     recovery(load).await
 }
 
@@ -337,6 +339,34 @@ pub(crate) async fn cut_off_feed(load: &Load) -> Verdict {
         require!("progress", world.now() < deadline, "a feed stays at {}, though the log is back", feed.told());
         world.sleep(PAUSE).await;
     }
+    recovery(load).await
+}
+
+/// Other programs are promoted in a lull, so a replica starts again with them at the very cutoff of a feed's place. The
+/// feed's gateway is cut off from the control log meanwhile. It must not pass the change without a gap.
+pub(crate) async fn unread_promotion(load: &Load) -> Verdict {
+    let (cluster, world, other) = (&load.cluster, &load.cluster.world, GATEWAYS[1]);
+    load.stream.lock().has_imports = false;
+    recovery(load).await?;
+    operator::start_shadow(cluster, vec!["pagerank:rounds=3".into()]).await.expect("there are two replicas");
+    until(cluster, "progress", "the shadow caught up", |it| it.shadow_in_step().is_ok()).await?;
+    progress(load, GATEWAY).await?;
+    world.sleep(A_WHILE).await;
+    let reader = cluster.reader(GATEWAY).await;
+    let start = reader.latest().expect("it has just answered").stamp.superstep;
+    let mut feed = Feed::new(&reader, start, |_: &Layout| Ok(Threshold { program: 0, column: 0, value: 1 }));
+    let unaware = async {
+        let promotion = operator::promote(cluster).await;
+        require!("progress", promotion.is_ok(), "the promotion came to {promotion:?}");
+        Ok(runs_within(cluster, &mut feed, A_WHILE).await)
+    };
+    let cut = Fault::between(Parties::nodes([GATEWAY]), Parties::CONTROL, Effect::Hold);
+    let mut runs = cut.during(cluster, unaware).await?;
+    progress(load, other).await?;
+    runs.extend(runs_within(cluster, &mut feed, A_WHILE).await);
+    let boundary = cluster.control().served.boundary;
+    let first = runs.iter().find(|(_, run)| run.through > boundary);
+    require!("told", first.is_some_and(|(told, run)| run.after > *told), "a feed passed {boundary} with {first:?}");
     recovery(load).await
 }
 
