@@ -3,7 +3,7 @@
 //! The engine's innermost loops are generic, and are compiled wherever a program is registered. Doing that here
 //! compiles them once for the binary and the simulator, in a crate that is small enough to be optimised as a whole.
 
-use tidewater_engine::Catalog;
+use tidewater_compute::Catalog;
 use tidewater_fraud::Fraud;
 use tidewater_inquiry::Scorers;
 use tidewater_programs::{Cdlp, KCore, Lcc, PageRank, ParameterError, Parameters, ROUND_LIMIT_MAX, ShortestPaths, Wcc};
@@ -19,7 +19,7 @@ const DEFAULT_ROUNDS: usize = 10;
 /// ```
 /// let schemas = tidewater_builtin::catalog().schemas(&["fraud".into(), "cdlp:3".into()])?;
 /// assert_eq!((schemas[0].rounds, schemas[1].rounds), (6, 3));
-/// # Ok::<(), tidewater_engine::CatalogError>(())
+/// # Ok::<(), tidewater_protocol::error::CatalogError>(())
 /// ```
 pub fn catalog() -> Catalog {
     Catalog::default()

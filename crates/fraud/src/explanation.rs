@@ -8,9 +8,9 @@
 use std::collections::{BTreeSet, HashMap};
 
 use tidewater_api::{Contributor, Explanation, Profile};
-use tidewater_engine::{Contact, VertexResult};
 use tidewater_inquiry::{EXPLAINED_CONTACTS_MAX, Inquiry, InquiryError, time_resolution};
 use tidewater_model::VertexId;
+use tidewater_protocol::results::{Contact, VertexResult};
 
 use crate::reasons::reasons;
 use crate::rows::{RingRow, SubscriberRow};

@@ -3,7 +3,7 @@
 //! Neither the engine nor the gateway knows it. A binary registers it, as it would a user's program:
 //!
 //! ```
-//! use tidewater_engine::Catalog;
+//! use tidewater_compute::Catalog;
 //! use tidewater_fraud::Fraud;
 //! use tidewater_inquiry::Scorers;
 //!

@@ -7,8 +7,8 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use tidewater_api::{WRITE_HEADER, Wanted};
-use tidewater_engine::Landmark;
 use tidewater_host::LogError;
+use tidewater_protocol::landmark::Landmark;
 
 use crate::cluster::Cluster;
 use crate::refusal::Refusal;

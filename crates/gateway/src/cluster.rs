@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_api::{ReplicaStatus, Wanted};
-use tidewater_engine::{
-    self as engine, Answer, ControlError, Epoch, Health, Monitor, ReadError, Reader, SharedStore, Summary,
-};
+use tidewater_cluster::store::SharedStore;
+use tidewater_frontend::{Answer, Health, Monitor, ReadError, Reader};
 use tidewater_host::{Host, Log};
 use tidewater_model::{Batch, Change, ClusterId, Window};
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::ControlError;
+use tidewater_protocol::results::Summary;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -75,12 +77,13 @@ impl Cluster {
     pub async fn read<'a, T, Reading: Future<Output = Result<T, ReadError>>>(
         &'a self,
         wanted: Wanted,
-        question: impl FnOnce(&'a Reader, engine::Wanted) -> Reading,
+        question: impl FnOnce(&'a Reader, tidewater_frontend::Wanted) -> Reading,
     ) -> Result<T, Refusal> {
         let (began, wait) = (Instant::now(), wanted.wait().min(WAIT_MAX));
         let reader = self.reader(wait).await?;
         let Wanted { min_superstep, min_cutoff, .. } = wanted;
-        let wanted = engine::Wanted { min_superstep, min_cutoff, wait: wait.saturating_sub(began.elapsed()) };
+        let wanted =
+            tidewater_frontend::Wanted { min_superstep, min_cutoff, wait: wait.saturating_sub(began.elapsed()) };
         question(reader, wanted).await.map_err(|error| match (&error, self.health()) {
             (ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_), _) | (_, Health::Running) => error.into(),
             (_, health) => Refusal::unavailable(format!("{error}; {health}")),
@@ -94,7 +97,7 @@ impl Cluster {
 
     /// The same, waiting for a cluster that is just starting.
     pub async fn figures(&self) -> Result<Arc<Summary>, Refusal> {
-        let wanted = engine::Wanted { min_superstep: 0, min_cutoff: 0, wait: START_WAIT };
+        let wanted = tidewater_frontend::Wanted { min_superstep: 0, min_cutoff: 0, wait: START_WAIT };
         Ok(self.reader(START_WAIT).await?.summary(wanted).await?.value)
     }
 

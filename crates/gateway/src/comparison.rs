@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use tidewater_api::{ColumnDifference, Shift, ValueChange};
-use tidewater_engine::VertexResult;
 use tidewater_programs::{ABSENT, Meaning, Schema};
+use tidewater_protocol::results::VertexResult;
 
 /// How many of a column's largest changes are named.
 const LARGEST_KEPT: usize = 10;

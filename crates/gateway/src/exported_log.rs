@@ -1,9 +1,10 @@
 //! The update log as it is exported: what the cluster applies at each position, or else why it cannot.
 
 use bytes::Bytes;
-use tidewater_engine::{ControlState, Skips, chunk_copy};
+use tidewater_cluster::chunk_copy;
 use tidewater_host::{Entry, Host, Store, StoreError};
 use tidewater_model::{ClusterId, Omission, Position, Record};
+use tidewater_protocol::control::{ControlState, Skips};
 
 use crate::refusal::Refusal;
 

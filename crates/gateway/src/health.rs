@@ -1,7 +1,8 @@
 //! How the engine's notion of health is shown to clients.
 
-use tidewater_api::{self as api, State};
-use tidewater_engine::Health;
+use tidewater_api as api;
+use tidewater_api::State;
+use tidewater_frontend::Health;
 
 pub fn state(health: &Health) -> State {
     match health {

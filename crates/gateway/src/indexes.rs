@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_engine::SourcePage;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{FileIndex, IndexNode, IndexRun, IndexSegment, KnownFile, NodeRef, Source, Time, Window};
+use tidewater_protocol::sources::SourcePage;
 
 use crate::cluster::Cluster;
 use crate::refusal::Refusal;

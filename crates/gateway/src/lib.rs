@@ -43,11 +43,11 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use tidewater_engine::Catalog;
-use tidewater_engine::ControlError;
+use tidewater_compute::Catalog;
 use tidewater_host::Host;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Time;
+use tidewater_protocol::error::ControlError;
 use tidewater_records::Numbering;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;

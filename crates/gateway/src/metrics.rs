@@ -11,8 +11,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tidewater_engine::ControlState;
 use tidewater_model::Position;
+use tidewater_protocol::control::ControlState;
 
 /// What this gateway counts. The cluster's figures are read again for each scrape.
 pub struct Metrics {

@@ -5,7 +5,7 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tidewater_api::Problem;
-use tidewater_engine::ReadError;
+use tidewater_frontend::ReadError;
 use tidewater_host::{LogError, StoreError};
 use tidewater_inquiry::InquiryError;
 use tidewater_model::{Position, Superstep};

@@ -2,7 +2,9 @@
 
 use itertools::Itertools;
 use tidewater_api::ReplicaStatus;
-use tidewater_engine::{ControlState, Health, Reader, Traffic};
+use tidewater_frontend::{Health, Reader};
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::results::Traffic;
 
 /// It takes a living coordinator to log that a replica has stopped, so the gateway must see it keep up too.
 pub fn is_in_step(reader: &Reader, replica: usize, health: &Health) -> bool {

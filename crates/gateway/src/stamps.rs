@@ -5,8 +5,8 @@ use axum::http::{HeaderName, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamped};
-use tidewater_engine::Stamp;
 use tidewater_model::{Position, Superstep};
+use tidewater_protocol::results::Stamp;
 
 pub fn stamp_headers(superstep: Superstep, cutoff: Position) -> [(HeaderName, HeaderValue); 2] {
     [(SUPERSTEP_HEADER, superstep), (CUTOFF_HEADER, cutoff)]

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRef;
-use tidewater_engine::{Catalog, ControlError, Reader};
+use tidewater_compute::Catalog;
+use tidewater_frontend::Reader;
 use tidewater_host::Host;
 use tidewater_inquiry::Scorers;
+use tidewater_protocol::error::ControlError;
 use tidewater_records::Numbering;
 use tokio::time::sleep;
 

@@ -8,9 +8,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
-use tidewater_api::{self as api, EpochInfo, Freshness, Sample};
-use tidewater_engine::{Answer, EpochEvent, PastEpoch, Reader, Wanted};
+use tidewater_api as api;
+use tidewater_api::{EpochInfo, Freshness, Sample};
+use tidewater_frontend::{Answer, Reader, Wanted};
 use tidewater_model::Position;
+use tidewater_protocol::control::{EpochEvent, PastEpoch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::arrivals::ArrivalMeter;

@@ -1,9 +1,12 @@
 //! How a program's rows of integers are shown to clients.
 
 use serde::ser::{Serialize, SerializeMap, Serializer};
-use tidewater_engine::{Control, Layout, ReadError, Stamp};
+use tidewater_cluster::control::Control;
+use tidewater_frontend::{ReadError, ensure_on};
 use tidewater_inquiry::Scorers;
-use tidewater_programs::{self as programs, ABSENT, Meaning, Row};
+use tidewater_programs as programs;
+use tidewater_programs::{ABSENT, Meaning, Row};
+use tidewater_protocol::results::{Layout, Stamp};
 
 use crate::refusal::Refusal;
 use crate::table::{Column, Form};
@@ -26,7 +29,7 @@ impl View {
         raw: bool,
     ) -> Result<Self, Refusal> {
         let program = name.map_or(Ok(0), |name| find(layout, name))?;
-        control.ensure_on(layout, program)?;
+        ensure_on(control, layout, program)?;
         let schema = &layout.schemas[program];
         let shown = scorers.schema(&schema.name).filter(|_| !raw).map_or(usize::MAX, |score| score.plain_columns);
         Ok(Self {
@@ -45,7 +48,7 @@ impl View {
         raw: bool,
     ) -> Result<Self, Refusal> {
         let program = name.map_or(Ok(first_with_groups(layout)), |name| find(layout, name))?;
-        control.ensure_on(layout, program)?;
+        ensure_on(control, layout, program)?;
         let schema = &layout.schemas[program];
         if schema.group_columns.is_empty() {
             return Err(Refusal::malformed(format!("the program {} finds no rings", schema.name)));

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use tidewater_api::Subscription;
-use tidewater_engine::{Control, Crossing, Layout, ReadError, Threshold};
+use tidewater_cluster::control::Control;
+use tidewater_frontend::{ReadError, ensure_on};
 use tidewater_inquiry::{Alert, InquiryError, Scorers};
 use tidewater_programs::{Meaning, Schema};
+use tidewater_protocol::results::{Crossing, Layout, Threshold};
 
 use crate::refusal::Refusal;
 
@@ -30,7 +32,7 @@ impl Watch {
         control: &Control,
     ) -> Result<Self, Refusal> {
         let program = scorers.choose(layout, subscription.program.as_deref())?;
-        control.ensure_on(layout, program)?;
+        ensure_on(control, layout, program)?;
         let schema = &layout.schemas[program];
         let score = scorers.schema(&schema.name);
         let column = match subscription.column.as_deref().or(score.map(|score| score.score)) {
@@ -66,7 +68,7 @@ impl Watch {
     pub fn threshold(&self, layout: &Layout) -> Result<Threshold, ReadError> {
         let Schema { name, columns, .. } = &*self.schema;
         let program = self.scorers.choose(layout, self.named.as_deref())?;
-        self.control.ensure_on(layout, program)?;
+        ensure_on(&self.control, layout, program)?;
         let chosen = &layout.schemas[program];
         if chosen.name != *name || chosen.columns != *columns {
             return Err(ReadError::UnknownProgram(name.clone()));

@@ -9,7 +9,10 @@ mod log;
 mod memory;
 mod network;
 mod runtime;
+mod semaphore;
 mod store;
+mod tasks;
+mod watched;
 mod witness;
 
 use std::sync::Arc;
@@ -20,6 +23,10 @@ pub use network::{Address, Network, Service, Unreachable};
 pub use runtime::Runtime;
 pub use store::{Store, StoreError};
 pub use witness::{Anchor, LogName, MemoryWitnessDisk, PerLog, WitnessDisk, WitnessSummary, WitnessedRecord};
+
+pub use semaphore::{Semaphore, SemaphorePermit};
+pub use tasks::{RETRY_PAUSE, Task, race};
+pub use watched::Watched;
 
 /// One node's whole world.
 #[derive(Clone)]

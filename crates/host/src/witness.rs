@@ -13,6 +13,7 @@ use crate::memory::lock;
 
 /// One of a cluster's two logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs)]
 pub enum LogName {
     /// The log of updates.
     Updates,

@@ -1,6 +1,8 @@
 //! Why an inquiry has no answer.
 
-use tidewater_engine::{ReadError, Stamp, SwitchOff};
+use tidewater_frontend::ReadError;
+use tidewater_protocol::control::SwitchOff;
+use tidewater_protocol::results::Stamp;
 
 /// Why an inquiry has no answer.
 #[derive(Debug, thiserror::Error)]

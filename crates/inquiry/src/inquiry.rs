@@ -7,9 +7,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{Community, Contact, Contacts, Edge, Found, Member, Neighbourhood, Neighbourhoods, Suspects};
-use tidewater_engine::{self as engine, Pin, ReadError, Selection, Stamp, VertexResult, containment};
+use tidewater_frontend::{Pin, ReadError, ensure_on};
 use tidewater_model::{VertexId, Window};
 use tidewater_programs::{ProgramSpec, Row, Schema};
+use tidewater_protocol::containment;
+use tidewater_protocol::results::{Selection, Stamp, VertexResult};
 
 use crate::{InquiryError, Json, Profile, ScoreSchema, Scorer, Scorers};
 
@@ -34,7 +36,7 @@ impl Inquiry {
     /// Into the named program, or else the first that has a scorer.
     pub fn new(pin: Pin, scorers: &Scorers, name: Option<&str>) -> Result<Self, InquiryError> {
         let program = scorers.choose(pin.layout(), name)?;
-        pin.control().ensure_on(pin.layout(), program)?;
+        ensure_on(pin.control(), pin.layout(), program)?;
         let schema = Arc::new(pin.layout().schemas[program].clone());
         let (names, scorer) =
             scorers.get(&schema.name).ok_or_else(|| InquiryError::NoScorer(schema.name.clone()))?.clone();
@@ -152,9 +154,11 @@ impl Inquiry {
         let mut edges = Vec::new();
         for (member, page) in members.iter().zip(contacts) {
             let among = page.contacts.into_iter().filter(|contact| listed.contains(&contact.id));
-            edges.extend(among.filter_map(|engine::Contact { id, calls, last_called, .. }| {
-                Some(Edge { src: member.id, dst: id, weight: calls.made, time: last_called? })
-            }));
+            edges.extend(among.filter_map(
+                |tidewater_protocol::results::Contact { id, calls, last_called, .. }| {
+                    Some(Edge { src: member.id, dst: id, weight: calls.made, time: last_called? })
+                },
+            ));
         }
         edges.sort_unstable();
         let describe = || summary.map(|summary| tried(self.scorer.describe_ring(&summary)));
@@ -194,12 +198,15 @@ impl Inquiry {
     pub async fn describe_contacts<P>(
         &self,
         id: VertexId,
-        contacts: &[(&engine::Contact, &VertexResult)],
+        contacts: &[(&tidewater_protocol::results::Contact, &VertexResult)],
         profile: impl Fn(&VertexResult) -> P,
     ) -> Result<Vec<Contact<P>>, ReadError> {
         let callers = contacts.iter().filter(|(contact, _)| contact.calls.received > 0).map(|&(_, result)| result);
         let mut times = self.pin.last_calls(&Vec::from_iter(callers), id).await?.into_iter();
-        let describe = |&(engine::Contact { calls, last_called, .. }, result): &(&engine::Contact, _)| Contact {
+        let describe = |&(tidewater_protocol::results::Contact { calls, last_called, .. }, result): &(
+            &tidewater_protocol::results::Contact,
+            _,
+        )| Contact {
             profile: profile(result),
             calls_made: calls.made,
             calls_received: calls.received,
@@ -243,7 +250,7 @@ fn tried(json: Json) -> Json {
 
 /// One program's results for many subscribers at once. It needs no scorer.
 pub async fn lookup(pin: &Pin, program: usize, ids: &[VertexId]) -> Result<Found<Profile>, ReadError> {
-    pin.control().ensure_on(pin.layout(), program)?;
+    ensure_on(pin.control(), pin.layout(), program)?;
     let schema = Arc::new(pin.layout().schemas[program].clone());
     let has_converged = pin.stamp().has_converged(program);
     let profile = |result: &VertexResult| Profile::new(&schema, result.id, result.rows[program], has_converged);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use serde::ser::{Serialize, SerializeMap, Serializer};
-use tidewater_engine::Crossing;
 use tidewater_model::VertexId;
 use tidewater_programs::{ABSENT, Meaning, Row, Schema};
+use tidewater_protocol::results::Crossing;
 
 /// A subscriber's `id`, and every column of one program. If that reached its limit on rounds, `converged` is false.
 /// If it gives this subscriber no score, `scored` is false.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use tidewater_engine::{Layout, ReadError};
+use tidewater_frontend::ReadError;
 use tidewater_model::VertexId;
 use tidewater_programs::Row;
+use tidewater_protocol::results::Layout;
 
 use crate::{Inquiry, InquiryError};
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use fastrand::Rng;
 use itertools::Itertools;
-use tidewater_engine::rehearsal::Act;
+use tidewater_compute::rehearsal::Act;
 use tidewater_model::{Change, Edge, Mark, Rank, VertexId};
 use tidewater_programs::{HUB_DEGREE, TRIANGLE_DEGREE_MAX};
 

@@ -3,10 +3,11 @@
 use std::fmt;
 
 use itertools::Itertools;
-use tidewater_engine::rehearsal::{Act, rehearse};
-use tidewater_engine::{Catalog, CatalogError};
+use tidewater_compute::Catalog;
+use tidewater_compute::rehearsal::{Act, rehearse};
 use tidewater_programs::plain::{Graph, Results};
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec, Row, Schema};
+use tidewater_protocol::error::CatalogError;
 
 use crate::case::Case;
 

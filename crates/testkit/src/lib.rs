@@ -5,7 +5,7 @@
 //! with a [plain run](tidewater_programs::plain) from scratch. A history that fails is shrunk before it is shown.
 //!
 //! ```
-//! use tidewater_engine::Catalog;
+//! use tidewater_compute::Catalog;
 //! use tidewater_programs::Cdlp;
 //!
 //! let catalog = Catalog::default().with("cdlp", |given| Ok(Cdlp { rounds: given.or("rounds", 10)? }));
@@ -18,19 +18,23 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod case;
+mod example_cluster;
 mod judge;
 mod shrink;
 
 use std::fmt;
 use std::ops::Range;
 
-use tidewater_engine::{Catalog, CatalogError, containment};
+use tidewater_compute::Catalog;
 use tidewater_model::{Change, Edge, VertexId};
 use tidewater_programs::ProgramSpec;
 use tidewater_programs::plain::{Graph, Results};
+use tidewater_protocol::containment;
+use tidewater_protocol::error::CatalogError;
 
 use self::case::Case;
 use self::judge::{Finding, Judge};
+pub use example_cluster::example_cluster;
 
 /// The seeds of the histories that [`check`] tries. They are fixed, so a test that passes once passes always.
 pub const SEEDS: Range<u64> = 0..400;

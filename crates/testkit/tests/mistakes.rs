@@ -4,7 +4,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidewater_engine::Catalog;
+use tidewater_compute::Catalog;
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::*;
 use tidewater_testkit::{SEEDS, check, search};

@@ -2,10 +2,11 @@
 //! The simulator does the same for every method of a program with fixed rounds.
 #![cfg(test)]
 
-use tidewater_engine::rehearsal::{Act, rehearse};
-use tidewater_engine::{Catalog, Cause};
+use tidewater_compute::Catalog;
+use tidewater_compute::rehearsal::{Act, rehearse};
 use tidewater_model::{Change, Edge, VertexId, Weights};
 use tidewater_programs::*;
+use tidewater_protocol::control::Cause;
 use tidewater_testkit::call;
 
 /// Passes every call on to a program, unless it is to the method of this name.

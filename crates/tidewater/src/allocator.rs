@@ -10,8 +10,8 @@ use std::ptr::null_mut;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_engine::memory::PURGE_PERCENT;
 use tidewater_host::Runtime;
+use tidewater_protocol::memory::PURGE_PERCENT;
 use tikv_jemalloc_sys::mallctl;
 
 /// No worker takes memory faster than this.

@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_engine::memory::SHORT_PERCENT;
 use tidewater_host::Runtime;
+use tidewater_protocol::memory::SHORT_PERCENT;
 
 const PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;

@@ -45,13 +45,14 @@ use std::process::ExitCode;
 use clap::Parser;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
-pub use tidewater_engine::Catalog;
+pub use tidewater_builtin as builtin;
+pub use tidewater_compute::Catalog;
+pub use tidewater_inquiry as inquiry;
 use tidewater_inquiry::Scorers;
+pub use tidewater_model as model;
 use tidewater_model::hash::TableKey;
-pub use {
-    tidewater_builtin as builtin, tidewater_inquiry as inquiry, tidewater_model as model,
-    tidewater_programs as programs, tidewater_testkit as testkit,
-};
+pub use tidewater_programs as programs;
+pub use tidewater_testkit as testkit;
 
 /// Keeps communities and fraud scores exact and fresh on a graph that never stops changing.
 #[derive(Debug, Parser)]
@@ -65,7 +66,7 @@ struct CommandLine {
 
 /// Does what this process's command line asks, with the vertex programs in `catalog` and their `scorers`.
 pub fn main(catalog: Catalog, scorers: Scorers) -> ExitCode {
-    tidewater_engine::containment::abort_on_other_panics();
+    tidewater_protocol::containment::abort_on_other_panics();
     run(CommandLine::parse(), catalog, scorers)
 }
 

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_engine::{Control, Site, SiteError};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::site::SiteError;
 use tidewater_host::{Address, Host, LogError, MemoryWitnessDisk};
+use tidewater_protocol::site::Site;
 use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;

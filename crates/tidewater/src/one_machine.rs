@@ -4,10 +4,11 @@
 //! the engine does with it, but takes the program itself on trust.
 
 use anyhow::Result;
-use tidewater_engine::Catalog;
+use tidewater_compute::Catalog;
 use tidewater_model::{Change, VertexId};
 use tidewater_programs::{ProgramSpec, Row, Schema, plain};
-use tidewater_reference::{self as reference, Snapshot, Trees};
+use tidewater_reference as reference;
+use tidewater_reference::{Snapshot, Trees};
 
 /// One program, ready to be computed.
 #[derive(Clone)]

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{TryStreamExt, try_join};
-use tidewater_engine::{Answer, Control, Orders, ReadError, Reader, SkipError, Wanted};
+use tidewater_cluster::control::Control;
+use tidewater_frontend::{Answer, ReadError, Reader, Wanted};
 use tidewater_host::{Host, Store};
 use tidewater_model::{BulkChunk, Dating, Position, Record, VertexId};
+use tidewater_protocol::control::{Orders, SkipError};
 
 use crate::cluster::Cluster;
 use crate::history::{Acknowledgement, Export, Read, Seen};

@@ -4,12 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_engine::{
-    Control, ControlRecord, ControlState, Coordinator, CoordinatorConfig, Epoch, Member, Reader, Site, Worker,
-    WorkerConfig,
-};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::site;
+use tidewater_coordinator::{Coordinator, CoordinatorConfig};
+use tidewater_frontend::Reader;
 use tidewater_host::{Address, Host};
 use tidewater_model::BulkChunk;
+use tidewater_protocol::control::{ControlRecord, ControlState};
+use tidewater_protocol::epoch::{Epoch, Member};
+use tidewater_protocol::site::Site;
+use tidewater_worker::{Worker, WorkerConfig};
 
 use crate::brittle::{Brittle, Crack};
 use crate::echo::{Echo, Flaw};
@@ -230,7 +234,7 @@ impl Cluster {
         process.listen(&config.address, coordinator.service());
         process.compute(async move {
             let coordinating = async {
-                site.impose(&Control::connect(&host).await?).await?;
+                site::impose(&site, &Control::connect(&host).await?).await?;
                 coordinator.run().await
             };
             let Err(error) = coordinating.await;

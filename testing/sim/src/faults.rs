@@ -11,7 +11,8 @@ use fastrand::Rng;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, LocalBoxFuture, join, join_all, select};
-use tidewater_engine::{Epoch, Route};
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::route::Route;
 
 use crate::client;
 use crate::cluster::{Cluster, MEMORY_LIMIT, Role, name};

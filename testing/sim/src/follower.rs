@@ -3,8 +3,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tidewater_engine::{Feed, Layout, ReadError, Threshold};
+use tidewater_frontend::{Feed, ReadError};
 use tidewater_programs::Meaning;
+use tidewater_protocol::results::{Layout, Threshold};
 
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::history::{Followed, Seen};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select};
 use futures::{FutureExt, TryStreamExt};
-use tidewater_engine::{Pin, Reader, Wanted};
+use tidewater_frontend::{Pin, Reader, Wanted};
 
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::any;

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_engine::{Answer, Crossings, Summary, VertexResult, Wanted};
+use tidewater_frontend::{Answer, Wanted};
 use tidewater_model::{Edge, Position, Rank, Superstep, VertexId};
 use tidewater_programs::Row;
+use tidewater_protocol::results::{Crossings, Summary, VertexResult};
 
 #[derive(Default)]
 pub(crate) struct History {

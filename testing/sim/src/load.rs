@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Either, select, select_all};
 use parking_lot::Mutex;
-use tidewater_engine::Wanted;
+use tidewater_frontend::Wanted;
 
 use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS};

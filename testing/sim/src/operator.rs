@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewater_engine::{Control, Promotion, Route, Trial, TrialError};
+use tidewater_cluster::control::Control;
 use tidewater_programs::ProgramSpec;
+use tidewater_protocol::control::{Promotion, Trial, TrialError};
+use tidewater_protocol::route::Route;
 
 use crate::client::operator_host;
 use crate::cluster::{Cluster, Role};

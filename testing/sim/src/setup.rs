@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewater_engine::{Limits, Route, Settings, SourceBudgets};
 use tidewater_placement::Strategy;
 use tidewater_programs::ProgramSpec;
+use tidewater_protocol::route::Route;
+use tidewater_protocol::settings::{Limits, Settings};
+use tidewater_protocol::sources::SourceBudgets;
 
 use crate::echo::Echo;
 use crate::stream::Shape;

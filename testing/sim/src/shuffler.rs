@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tidewater_engine::PolicyMaker;
 use tidewater_graph::{Partition, Slot, SlotSet};
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
+use tidewater_worker::PolicyMaker;
 
 use crate::world::Observer;
 

@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 
 use axum::http::StatusCode;
 use tidewater_api::BINARY;
-use tidewater_engine::Present;
+use tidewater_frontend::Present;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mark, Source, Time, Update, VertexId};
 use tidewater_records::NumberFlaw;
 use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};

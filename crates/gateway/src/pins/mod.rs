@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use tidewater_api::Wanted;
-use tidewater_engine::{Pin, Stamp};
+use tidewater_frontend::Pin;
+use tidewater_protocol::results::Stamp;
 use tokio::time::timeout;
 
 use self::named::NamedPins;

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tidewater_engine::Pin;
+use tidewater_frontend::Pin;
 
 use crate::budget::Lease;
 use crate::limits::{EXPORT_LIFE, PIN_IDLE_LIMIT};

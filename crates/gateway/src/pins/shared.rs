@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidewater_api::{Suspects, Wanted};
-use tidewater_engine::{Pin, ReadError};
+use tidewater_frontend::{Pin, ReadError};
 use tidewater_inquiry::{Inquiry, InquiryError, Profile};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::timeout;

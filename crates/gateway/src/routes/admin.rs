@@ -7,8 +7,11 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use tidewater_api::{ConfirmedTime, MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement, Skip, Skipped};
-use tidewater_engine::{self as engine, Control, ControlError, ControlState, ReadError};
+use tidewater_cluster::control::Control;
+use tidewater_frontend::ReadError;
 use tidewater_model::Omission;
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::error::ControlError;
 
 use crate::cluster::Cluster;
 use crate::http::Upload;
@@ -21,7 +24,7 @@ pub const ORDER_LIMIT: Duration = Duration::from_secs(8);
 /// How long a replica that has made a full run may take to be in step again, before the next is left unchecked.
 const CATCHING_UP_LIMIT: Duration = Duration::from_secs(120);
 
-pub fn describe(orders: &engine::Orders) -> Orders {
+pub fn describe(orders: &tidewater_protocol::control::Orders) -> Orders {
     let retired = orders.retired.iter().cloned().collect();
     Orders { retired, migration_bytes_per_s: orders.migration_bytes_per_s }
 }
@@ -53,7 +56,7 @@ pub async fn retire(
 }
 
 /// It is judged again as it is logged, since another request may have retired the last worker but one meanwhile.
-async fn order_retirement(control: &Control, worker: &str) -> Result<engine::Orders, Refusal> {
+async fn order_retirement(control: &Control, worker: &str) -> Result<tidewater_protocol::control::Orders, Refusal> {
     in_time(control.try_change_orders(|state, orders| {
         may_retire(worker, state).map(|is_at_work| orders.retire(worker, is_at_work))
     }))
@@ -201,7 +204,10 @@ pub async fn recompute(State(cluster): State<Arc<Cluster>>) -> Result<Json<Recom
     Ok(Json(Recomputation { unchecked_replicas, ..last.ok_or(ReadError::Unavailable)? }))
 }
 
-async fn change_orders(cluster: &Cluster, change: impl Fn(&mut engine::Orders)) -> Result<Json<Orders>, Refusal> {
+async fn change_orders(
+    cluster: &Cluster,
+    change: impl Fn(&mut tidewater_protocol::control::Orders),
+) -> Result<Json<Orders>, Refusal> {
     Ok(Json(describe(&in_time(cluster.reader(ORDER_LIMIT).await?.control().change_orders(change)).await?)))
 }
 
@@ -220,7 +226,7 @@ mod tests {
     /// Neither gateway has heard of the other's order when it judges its own.
     #[tokio::test]
     async fn two_requests_at_once_do_not_retire_the_last_two_workers() {
-        let cluster = tidewater_engine::example_cluster(2);
+        let cluster = tidewater_testkit::example_cluster(2);
         let controls = [(); 2].map(|()| cluster.block_on(Control::connect(&cluster.host())).unwrap());
         let names = |state: &ControlState| <[_; 2]>::try_from(Vec::from_iter(state.members().cloned())).ok();
         let [workers, _] = controls.each_ref().map(|control| cluster.block_on(control.until(names)).unwrap());

@@ -17,10 +17,12 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize, Serializer};
-use tidewater_api::{self as api, AlertPlace, Subscription, Wanted};
-use tidewater_engine::{self as engine, Crossing, Crossings, Health, ReadError};
+use tidewater_api as api;
+use tidewater_api::{AlertPlace, Subscription, Wanted};
+use tidewater_frontend::{Health, ReadError};
 use tidewater_inquiry::Scorers;
 use tidewater_model::{ClusterId, Superstep};
+use tidewater_protocol::results::{Crossing, Crossings};
 use utoipa::IntoParams;
 
 use crate::budget::{Account, Lease};
@@ -106,7 +108,9 @@ pub async fn alerts(
     let watched = watch.clone();
     let feed = Feed {
         _lease: lease,
-        source: engine::Feed::new(reader, after.unwrap_or(newest.stamp.superstep), move |it| watched.threshold(it)),
+        source: tidewater_frontend::Feed::new(reader, after.unwrap_or(newest.stamp.superstep), move |it| {
+            watched.threshold(it)
+        }),
         cluster: Arc::clone(&cluster),
         watch,
         opened: Instant::now(),
@@ -133,7 +137,7 @@ fn can_follow(health: &Health) -> bool {
 
 struct Feed {
     cluster: Arc<Cluster>,
-    source: engine::Feed,
+    source: tidewater_frontend::Feed,
     watch: Watch,
     opened: Instant,
     account: Arc<Account>,
@@ -218,7 +222,7 @@ impl Feed {
     fn tell<'a>(&'a self, told: Superstep, run: &'a Crossings) -> Vec<Event<'a>> {
         let gap = (run.after > told).then_some(Event::Gap { after: told, superstep: run.after });
         let supersteps = run.crossings.chunk_by(|first, second| first.stamp == second.stamp).map(|crossings| {
-            let engine::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
+            let tidewater_protocol::results::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
             let told = crossings.iter().map(|it| Told(&self.watch, it));
             let (unscored, alerts) = told.partition(|Told(watch, crossing)| watch.is_unscored(crossing));
             Event::Alerts { superstep, cutoff, alerts, unscored }

@@ -12,9 +12,10 @@ use axum::{Extension, Json};
 use futures::future::OptionFuture;
 use serde::Deserialize;
 use tidewater_api::{BINARY, Hold, HoldEnd};
-use tidewater_engine::{FinishedBackup, checkpoint};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{Record, Time};
+use tidewater_protocol::control::FinishedBackup;
+use tidewater_protocol::store::checkpoint_keys;
 use utoipa::IntoParams;
 
 use super::admin::in_time;
@@ -90,7 +91,7 @@ pub async fn object(
     Query(ObjectKey { key }): Query<ObjectKey>,
 ) -> Result<Response, Refusal> {
     let store = cluster.store().await?;
-    if !checkpoint::is_key_of(cluster.known_id()?, &key) {
+    if !checkpoint_keys::is_key_of(cluster.known_id()?, &key) {
         return Err(Refusal::malformed("that is not the key of an object of this cluster's checkpoints"));
     }
     match store.get(&key).await {

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, TIME_RESOLUTION_HEADER, Wanted};
-use tidewater_engine::{Pages, Pin, ReadError};
+use tidewater_frontend::{Pages, Pin, ReadError};
 use tidewater_inquiry::{Scorers, time_resolution};
 use utoipa::IntoParams;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use serde::Deserialize;
-use tidewater_engine::Health;
+use tidewater_frontend::Health;
 use utoipa::IntoParams;
 
 use crate::cluster::Cluster;

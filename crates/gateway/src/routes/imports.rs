@@ -7,8 +7,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_api::{Acknowledgement, ImportBeginning, ImportEnd, ImportedFiles};
-use tidewater_engine::Intent;
 use tidewater_model::{Import, KnownFile, SourceChange};
+use tidewater_protocol::sources::Intent;
 
 use super::sources::change_source;
 use crate::cluster::Cluster;

@@ -11,7 +11,7 @@ use bytes::BytesMut;
 use futures::FutureExt;
 use serde::Deserialize;
 use tidewater_api::{BINARY, LogEnd, Wanted};
-use tidewater_engine::Control;
+use tidewater_cluster::control::Control;
 use tidewater_host::{Entry, LogReader};
 use tidewater_model::Position;
 use tidewater_model::export::frame_length;

@@ -13,7 +13,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tidewater_api::ReplicaStatus;
-use tidewater_engine::{Answer, Cause, ControlState, Reader, Summary, Traffic, WorkerStatus};
+use tidewater_frontend::{Answer, Reader};
+use tidewater_protocol::control::{Cause, ControlState, WorkerStatus};
+use tidewater_protocol::results::{Summary, Traffic};
 
 use crate::cluster::Cluster;
 use crate::health;

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewater_api::{Rings, Stamped, Subscriber, Wanted};
-use tidewater_engine::Answer;
+use tidewater_frontend::Answer;
 use tidewater_inquiry::{InquiryError, Scorers};
 use tidewater_model::VertexId;
 use utoipa::IntoParams;

@@ -7,8 +7,10 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use futures::TryStreamExt;
 use tidewater_api::{BUILT_IN_MODEL, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Trust};
-use tidewater_engine::{Catalog, Control, ControlState, Trial, TrialError};
+use tidewater_cluster::control::Control;
+use tidewater_compute::Catalog;
 use tidewater_programs::{ModelFile, ProgramSpec};
+use tidewater_protocol::control::{ControlState, Trial, TrialError};
 
 use super::admin::{ORDER_LIMIT, in_time};
 use crate::cluster::Cluster;

@@ -8,8 +8,8 @@ use axum::{Extension, Json};
 use tidewater_api::{
     Acknowledgement, Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus,
 };
-use tidewater_engine::{Intent, SourcePage, SourceReport};
 use tidewater_model::{BATCH_UPDATES_MAX, RESERVED_IDS_MAX, Record, Source, SourceChange, reserved_ids};
+use tidewater_protocol::sources::{Intent, SourcePage, SourceReport};
 
 use crate::cluster::Cluster;
 use crate::http::{Query, Upload};

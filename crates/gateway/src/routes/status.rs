@@ -8,8 +8,12 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Deserialize;
-use tidewater_api::{self as api, ProgramInfo, RosterEntry, Stamped, Status, Wanted, WorkerStatus, WrongClock};
-use tidewater_engine::{Answer, ControlState, Health, Layout, Member, Summary, Traffic, WorkerReport};
+use tidewater_api as api;
+use tidewater_api::{ProgramInfo, RosterEntry, Stamped, Status, Wanted, WorkerStatus, WrongClock};
+use tidewater_frontend::{Answer, Health};
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::epoch::Member;
+use tidewater_protocol::results::{Layout, Summary, Traffic, WorkerReport};
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
@@ -195,11 +199,11 @@ fn roster(control: &ControlState) -> Vec<RosterEntry> {
     members.chain(control.left_out().map(|(name, _)| entry(name, None))).collect()
 }
 
-fn describe_waiting(waiting: tidewater_engine::Waiting) -> api::WaitingCalls {
+fn describe_waiting(waiting: tidewater_protocol::results::Waiting) -> api::WaitingCalls {
     api::WaitingCalls { count: waiting.calls, earliest: waiting.earliest, latest: waiting.latest }
 }
 
-fn describe_clock(clock: tidewater_engine::WrongClock) -> WrongClock {
+fn describe_clock(clock: tidewater_frontend::WrongClock) -> WrongClock {
     WrongClock { node: clock.node, ahead_s: clock.ahead_seconds }
 }
 

@@ -9,11 +9,14 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
-use tidewater_engine::memory::EndCounts;
-use tidewater_engine::{GraphSketch, Intent, Landmark, Reader};
+use tidewater_frontend::Reader;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{BulkChunk, ClusterId, Record, Source};
+use tidewater_protocol::graph_sketch::GraphSketch;
+use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::memory::EndCounts;
+use tidewater_protocol::sources::Intent;
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
 

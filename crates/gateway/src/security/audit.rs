@@ -22,7 +22,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tidewater_engine::Reader;
+use tidewater_frontend::Reader;
 use tidewater_model::{Position, Source, Superstep, VertexId};
 use tokio::sync::Notify;
 

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tidewater_engine::{Intent, Reader, SourceBudgets, SourceFigures, Verdict};
+use tidewater_frontend::Reader;
 use tidewater_host::Log;
 use tidewater_model::{Position, Record, Source, SourceChange, Superstep};
+use tidewater_protocol::sources::{Intent, SourceBudgets, SourceFigures, Verdict};
 
 use super::handovers::Handovers;
 use super::reserved::{RESERVED_PREFIX, reserved_prefix};

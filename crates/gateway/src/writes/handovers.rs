@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidewater_engine::Control;
+use tidewater_cluster::control::Control;
 use tidewater_host::Log;
 use tidewater_model::{Position, Record};
 use tokio::sync::Mutex;

@@ -24,12 +24,17 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_engine::memory::{Demand, EndCounts, are_ids_over_share};
-use tidewater_engine::{ControlState, GraphSketch, Intent, Landmark, Reader, chunk_copy};
+use tidewater_cluster::chunk_copy;
+use tidewater_frontend::Reader;
 use tidewater_model::{
     Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
     TimeBasis, clock_lead_max,
 };
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::graph_sketch::GraphSketch;
+use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::memory::{Demand, EndCounts, are_ids_over_share};
+use tidewater_protocol::sources::Intent;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;

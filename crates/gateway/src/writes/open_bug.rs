@@ -1,11 +1,12 @@
 //! An expected failure that no script can show, since its scene would take gigabytes. The test passes while the bug is
 //! there. Once it fails, delete this file and its line in the README's known issues.
 
-use tidewater_engine::memory::{Demand, first_import_bytes_each};
-use tidewater_engine::{GraphSketch, Summary, WorkerReport};
 use tidewater_host::MemoryCluster;
 use tidewater_model::hash::mix;
 use tidewater_model::{BulkChunk, Record, Source};
+use tidewater_protocol::graph_sketch::GraphSketch;
+use tidewater_protocol::memory::{Demand, first_import_bytes_each};
+use tidewater_protocol::results::{Summary, WorkerReport};
 
 use super::room::Room;
 

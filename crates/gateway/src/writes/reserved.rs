@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
-use tidewater_engine::Epoch;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Record, Source, SourceChange, reserved_ids};
+use tidewater_protocol::epoch::Epoch;
 
 use crate::cluster::Cluster;
 use crate::refusal::Refusal;

@@ -14,12 +14,13 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tidewater_engine::memory::{
-    ASSUMED_LIMIT_BYTES, CHARGE_PER_SLOT, Demand, first_import_bytes_each, marks_max, room_for_marks, room_in_slots,
-};
-use tidewater_engine::{GraphSketch, Summary};
 use tidewater_host::{Log, LogReader};
 use tidewater_model::{BATCH_UPDATES_MAX, Position, Record};
+use tidewater_protocol::graph_sketch::GraphSketch;
+use tidewater_protocol::memory::{
+    ASSUMED_LIMIT_BYTES, CHARGE_PER_SLOT, Demand, first_import_bytes_each, marks_max, room_for_marks, room_in_slots,
+};
+use tidewater_protocol::results::Summary;
 
 use crate::entries::next_entry;
 use crate::limits::{TRUSTED_SHARES_OF_ROOM, UNSEEN_WRITES_ASSUMED};
@@ -305,11 +306,11 @@ impl Drop for Reservation<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_engine::memory::EndCounts;
-    use tidewater_engine::{Stamp, WorkerReport};
     use tidewater_host::MemoryCluster;
     use tidewater_model::hash::mix;
     use tidewater_model::{Batch, BulkChunk, Change, Edge, Source};
+    use tidewater_protocol::memory::EndCounts;
+    use tidewater_protocol::results::{Stamp, WorkerReport};
 
     use super::*;
 

@@ -10,12 +10,13 @@ use tidewater_bench::{
     Abuse, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, Report, Session, Start, can_sample, check_agreement,
 };
 use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Wanted};
-use tidewater_engine::Catalog;
+use tidewater_compute::Catalog;
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
 
+use super::up;
 use super::up::scratch::{self, Scratch};
-use super::{up, verify};
+use super::verify;
 use crate::connection::Connection;
 use crate::output::Output;
 use crate::supervisor::stop_requested;

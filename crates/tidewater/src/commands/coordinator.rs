@@ -7,10 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_engine::{
-    Catalog, Control, Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN, REPLICAS_MAX,
-};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::site;
+use tidewater_compute::Catalog;
+use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
 use tidewater_host::{Address, Host};
+use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_storage::FolderWitnessDisk;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
@@ -64,7 +66,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         expected_workers: own.workers.map_or(1, NonZero::get),
         failure_timeout,
         programs_as_written: settings.engine.programs_as_written(&engine.programs),
-        settings: tidewater_engine::Settings { trim_after: settings.trim_after(), ..engine },
+        settings: tidewater_protocol::settings::Settings { trim_after: settings.trim_after(), ..engine },
         seed: getrandom::u64()?,
     };
     settings.announce_trimming();
@@ -78,7 +80,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         node::await_log(&settings).await?;
         let control = Control::connect(&host).await?;
         node::ensure_own_topics(&settings, &control).await?;
-        node::site(&settings)?.settle(&control).await.map_err(node::site_failure)?;
+        site::settle(&node::site(&settings)?, &control).await.map_err(node::site_failure)?;
         drop(control);
         coordinator.run().await.map_err(fatal)
     };

@@ -3,11 +3,13 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, anyhow};
-use tidewater_engine::Catalog;
-use tidewater_engine::{Control, ControlError};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::site;
+use tidewater_compute::Catalog;
 use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
 use tidewater_host::LogError;
 use tidewater_inquiry::Scorers;
+use tidewater_protocol::error::ControlError;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
 
@@ -47,7 +49,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     let checking = async {
         let control = Control::connect(&host).await?;
         node::ensure_own_topics(&settings, &control).await?;
-        node::site(&settings)?.join(&control).await.map_err(node::site_failure).map(|()| admission.notify_one())
+        site::join(&node::site(&settings)?, &control).await.map_err(node::site_failure).map(|()| admission.notify_one())
     };
     tokio::select! {
         error = gateway.serve(listener, admission.notified()) => match error {

@@ -36,7 +36,7 @@ mod verify;
 mod worker;
 
 use anyhow::{Context, Result};
-use tidewater_engine::Catalog;
+use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
 

@@ -8,10 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_engine::{Control, ControlState, Declaration, Restoration, Segment, TimeNote, checkpoint};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Superstep, Time};
+use tidewater_protocol::control::{ControlState, Declaration, Restoration, TimeNote};
+use tidewater_protocol::store::checkpoint_keys;
 use tidewater_storage::StoreSpec;
+use tidewater_worker::checkpoint::portable;
 
 use super::backup::archive::{
     Archive, Backup, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name, index_name, persist,
@@ -187,7 +191,11 @@ async fn copy(backup: &Backup, restoration: &Restoration, store: &dyn Store) -> 
     };
     if let Some(checkpoint) = &restoration.checkpoint {
         let copy = async |name: &str| {
-            put(checkpoint.key_of(name), checkpoint.take_in(name, &backup.get(&checkpoint_name(name)).await?)?).await
+            put(
+                checkpoint.key_of(name),
+                portable::take_in(checkpoint, name, &backup.get(&checkpoint_name(name)).await?)?,
+            )
+            .await
         };
         stream::iter(backup.manifest.checkpoint_names()).map(Ok).try_for_each_concurrent(OBJECTS_AT_ONCE, copy).await?;
     }
@@ -204,8 +212,8 @@ async fn copy(backup: &Backup, restoration: &Restoration, store: &dyn Store) -> 
 
 /// Deletes what an unfinished restore of another backup has left. Nothing can have run under that identity.
 async fn discard(store: &dyn Store, abandoned: ClusterId) -> Result<()> {
-    let mut keys = store.list(checkpoint::FOLDER).await?;
-    keys.retain(|key| checkpoint::is_key_of(abandoned, key));
+    let mut keys = store.list(checkpoint_keys::FOLDER).await?;
+    keys.retain(|key| checkpoint_keys::is_key_of(abandoned, key));
     keys.extend(store.list(&FileIndex::folder(abandoned)).await?);
     for key in keys.into_iter().chain(store.list(&format!("log/{abandoned}")).await?) {
         store.delete(&key).await?;

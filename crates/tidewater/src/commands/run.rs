@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use itertools::Itertools;
-use tidewater_engine::Catalog;
+use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};

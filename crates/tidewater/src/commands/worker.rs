@@ -7,8 +7,10 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use tidewater_engine::{Catalog, Member, Worker, WorkerConfig, WorkerVitals};
+use tidewater_compute::Catalog;
 use tidewater_model::hash::checksum;
+use tidewater_protocol::epoch::Member;
+use tidewater_worker::{Worker, WorkerConfig, WorkerVitals};
 use tokio::sync::oneshot;
 
 use crate::monitoring::{self, gauge};

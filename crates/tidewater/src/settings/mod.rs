@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail};
 pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker, read_model_option};
 use serde::{Deserialize, Serialize};
-use tidewater_engine::memory::LIMIT_BYTES_MIN;
+use tidewater_protocol::memory::LIMIT_BYTES_MIN;
 use toml::{Table, Value};
 pub use values::Endpoint;
 pub use written::Written;

@@ -7,9 +7,12 @@ use std::path::{Path, PathBuf};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use tidewater_client::BUILT_IN_MODEL;
-use tidewater_engine::{Catalog, Route, Settings, SourceBudgets};
+use tidewater_compute::Catalog;
 use tidewater_placement::Strategy;
 use tidewater_programs::{ModelFile, ProgramSpec};
+use tidewater_protocol::route::Route;
+use tidewater_protocol::settings::Settings;
+use tidewater_protocol::sources::SourceBudgets;
 use tidewater_records::Numbering;
 use tidewater_storage::{LogSpec, StoreSpec};
 

@@ -5,9 +5,9 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use tidewater_client::CHUNK_ROWS_MAX;
-use tidewater_engine::{ControlRecord, Halt};
 use tidewater_harness::Node;
 use tidewater_model::BulkChunk;
+use tidewater_protocol::control::{ControlRecord, Halt};
 use tidewater_storage::{LogSpec, open_log};
 
 use super::*;

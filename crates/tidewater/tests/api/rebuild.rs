@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use tidewater_engine::Anchors;
+use tidewater_protocol::anchor::Anchors;
 use tidewater_storage::{StoreSpec, open_store};
 use tokio::runtime::Handle;
 

@@ -5,10 +5,10 @@ use std::process::Command;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_client::Wanted;
-use tidewater_engine::ControlRecord;
 use tidewater_harness::{PATIENCE, Process};
 use tidewater_host::Log;
 use tidewater_model::{Batch, Change, Edge, Source, Time};
+use tidewater_protocol::control::ControlRecord;
 use tidewater_storage::FolderLog;
 
 use crate::roles::Site;

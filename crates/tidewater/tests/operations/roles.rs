@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_client::{Client, Wanted};
-use tidewater_engine::{ControlRecord, ControlState};
 use tidewater_harness::{Node, PATIENCE, Ports, Process, await_page, wait_for};
 use tidewater_host::Log;
 use tidewater_model::Record;
+use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_storage::FolderLog;
 use tokio::runtime::Handle;
 

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_engine::{ControlRecord, Crossing};
 use tidewater_model::{Position, Superstep, VertexId};
+use tidewater_protocol::control::ControlRecord;
+use tidewater_protocol::results::Crossing;
 
 use super::{Oracle, Verdict, Violation, require};
 use crate::cluster::Cluster;
@@ -59,7 +60,7 @@ pub(crate) fn told_of_every_replica(cluster: &Cluster, since: Superstep) -> Resu
 }
 
 fn declared_cutoffs(cluster: &Cluster) -> BTreeMap<Superstep, Position> {
-    let mut state = tidewater_engine::ControlState::default();
+    let mut state = tidewater_protocol::control::ControlState::default();
     let mut cutoffs = BTreeMap::new();
     for (record, position) in cluster.world.control.records().into_iter().zip(1..) {
         state.apply(position, ControlRecord::decode(&record.payload).expect("only the engine writes there"));

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_engine::{Answer, Checkpoint, ReplicaState, Wanted};
+use tidewater_frontend::{Answer, Wanted};
+use tidewater_protocol::control::{Checkpoint, ReplicaState};
 
 use super::{Verdict, Violation, folder, require};
 use crate::client::{self, Question};

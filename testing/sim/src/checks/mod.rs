@@ -8,7 +8,7 @@ mod replicas;
 
 use std::fmt;
 
-use tidewater_engine::Epoch;
+use tidewater_protocol::epoch::Epoch;
 
 pub(crate) use self::liveness::{PATIENCE, litter, progress, recovery, surplus_anchors};
 pub(crate) use self::oracle::Oracle;

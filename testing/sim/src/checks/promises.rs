@@ -5,10 +5,12 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_engine::{Answer, Checkpoint, ControlRecord, ControlState, Stamp};
+use tidewater_frontend::Answer;
 use tidewater_graph::edge_checksum;
 use tidewater_model::{Position, VertexId};
 use tidewater_programs::Row;
+use tidewater_protocol::control::{Checkpoint, ControlRecord, ControlState};
+use tidewater_protocol::results::Stamp;
 
 use super::oracle::Truth;
 use super::{Verdict, folder, require};

@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_engine::{ControlRecord, ControlState, ReplicaState};
 use tidewater_model::Superstep;
 use tidewater_programs::ProgramSpec;
+use tidewater_protocol::control::{ControlRecord, ControlState, ReplicaState};
 
 use super::{Verdict, require};
 use crate::history::Read;

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewater_engine::{ControlRecord, Limits, Settings, Wanted};
+use tidewater_frontend::Wanted;
 use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId};
+use tidewater_protocol::control::ControlRecord;
+use tidewater_protocol::settings::{Limits, Settings};
 
 use crate::Report;
 use crate::checks::{PATIENCE, Verdict, Violation, consistent, judge, litter, require};

@@ -6,8 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_engine::{ControlRecord, Wanted};
+use tidewater_frontend::Wanted;
 use tidewater_model::Position;
+use tidewater_protocol::control::ControlRecord;
 
 use crate::checks::{Oracle, Verdict, Violation, require};
 use crate::client::{self, Question};

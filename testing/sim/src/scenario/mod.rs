@@ -12,15 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewater_engine::Limits;
 use tidewater_model::hash::mix_all;
+use tidewater_protocol::settings::Limits;
 
-use self::scripted::floors;
-use self::scripted::mended_logs;
-use self::scripted::misleading_stores;
 use self::scripted::{
-    feeds, healing, health, late_losses, leaps, logs, nodes, programs, readers, replicas, sickness, stops, storage,
-    time, turns, witnesses,
+    feeds, floors, healing, health, late_losses, leaps, logs, mended_logs, misleading_stores, nodes, programs, readers,
+    replicas, sickness, stops, storage, time, turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};

@@ -4,8 +4,8 @@
 //! the outcome follows in lines of its own, and no write waits for them.
 
 use tidewater_api::MarkReason;
-use tidewater_engine::SkippedMarks;
 use tidewater_model::{Batch, Change, Mark, Position, Source, VertexId};
+use tidewater_protocol::sources::SkippedMarks;
 
 use super::Action;
 use crate::refusal::Refusal;

@@ -22,13 +22,15 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewater_engine::leader::Sequencer;
-use tidewater_engine::{Cause, Checkpoint, Held, Segment, SwitchOff};
+use tidewater_cluster::log::Segment;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::format::{Format, FormatError};
 use tidewater_model::hash::{Digest, checksum};
 use tidewater_model::{BulkChunk, ClusterId, Omission, Position, Record, Superstep, Time};
+use tidewater_protocol::control::{Cause, Checkpoint, Held, SwitchOff};
 use tidewater_storage::{StoreSpec, open_store};
+use tidewater_worker::Sequencer;
+use tidewater_worker::checkpoint::portable;
 
 use crate::settings::Written;
 
@@ -221,9 +223,10 @@ impl Archive {
         if let Some(saved) = &manifest.saved {
             let checkpoint = saved.in_cluster(manifest.cluster);
             let get = async |name: &str| self.get(manifest, &checkpoint_name(name)).await;
-            let check = async |name: &str| anyhow::Ok(checkpoint.take_in(name, &get(name).await?).map(drop)?);
+            let check =
+                async |name: &str| anyhow::Ok(portable::take_in(&checkpoint, name, &get(name).await?).map(drop)?);
             stream::iter(manifest.checkpoint_names().map(Ok)).try_for_each_concurrent(OBJECTS_AT_ONCE, check).await?;
-            sequencer = checkpoint.sequencer(&get(&checkpoint.sequencer_name()).await?)?;
+            sequencer = portable::read_sequencer(&checkpoint, &get(&checkpoint.sequencer_name()).await?)?;
         }
         let mut log = LogParts::default();
         let mut position = manifest.saved_cutoff();

@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, Hold, HoldEnd};
-use tidewater_engine::{Checkpoint, Held};
 use tidewater_model::Position;
+use tidewater_protocol::control::{Checkpoint, Held};
+use tidewater_worker::checkpoint::portable;
 
 use super::origin::Origin;
 
@@ -59,7 +60,8 @@ pub async fn download(
         let key = checkpoint.key_of(&name);
         let unusable = |reason: String| Unusable { key: key.clone(), reason };
         let stored = origin.object(&key).await?.ok_or_else(|| unusable("it is missing".into()))?;
-        let (object, further) = checkpoint.take_out(&name, &stored).map_err(|error| unusable(error.to_string()))?;
+        let (object, further) =
+            portable::take_out(checkpoint, &name, &stored).map_err(|error| unusable(error.to_string()))?;
         keep(&name, object).await.map(|()| further)
     };
     let mut names = checkpoint.first_names();

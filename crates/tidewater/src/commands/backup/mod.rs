@@ -11,9 +11,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use tidewater_engine::{Held, Segment};
+use tidewater_cluster::log::Segment;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
+use tidewater_protocol::control::Held;
 use tidewater_storage::StoreSpec;
 
 use self::archive::{

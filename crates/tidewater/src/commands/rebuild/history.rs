@@ -8,11 +8,13 @@ use futures::future::join_all;
 use futures::stream::{self, LocalBoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use tidewater_engine::{Anchors, ControlRecord, ControlState, Held, LogRange, Segment};
+use tidewater_cluster::log::Segment;
 use tidewater_gateway::ExportedLog;
 use tidewater_host::{Entry, Host, LogName, PerLog, StoreError};
 use tidewater_model::hash::checksum;
 use tidewater_model::{ClusterId, FileIndex, Position};
+use tidewater_protocol::anchor::{Anchors, LogRange};
+use tidewater_protocol::control::{ControlRecord, ControlState, Held};
 
 use super::disks::Disk;
 use super::merge::{Merge, MergedUpdates, Witness, Witnesses};

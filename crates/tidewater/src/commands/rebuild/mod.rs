@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_engine::Control;
+use tidewater_cluster::control::Control;
 use tidewater_model::ClusterId;
 use tidewater_storage::{FolderWitnessDisk, LogSpec, StoreSpec};
 use tokio::runtime::Handle;

@@ -18,9 +18,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use tidewater_engine::{Catalog, Control, ControlState, REPLICAS_MAX, Site};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::site;
+use tidewater_compute::Catalog;
 use tidewater_kafka::LocalKafka;
 use tidewater_model::hash::checksum;
+use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
+use tidewater_protocol::site::Site;
 use tidewater_records::Numbering;
 use tidewater_storage::{LogSpec, StoreSpec};
 use tokio::net::TcpStream;
@@ -154,9 +158,11 @@ async fn operate(
     node::ensure_own_topics(&settings, &control).await?;
     let site = node::site(&settings)?;
     if has_own_log {
-        site.impose(&control).await?;
+        site::impose(&site, &control).await?;
     } else {
-        site.settle_if(&control, |logged| has_run_here(logged, &site, is_named)).await.map_err(node::site_failure)?;
+        site::settle_if(&site, &control, |logged| has_run_here(logged, &site, is_named))
+            .await
+            .map_err(node::site_failure)?;
     }
     if let Some(backup) = backup {
         restored::restore_into(folder, &control, &backup).await?;

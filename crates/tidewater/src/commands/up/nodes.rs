@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::CommandFactory;
-use tidewater_engine::EVERY_MACHINE;
+use tidewater_cluster::store::EVERY_MACHINE;
 use tokio::time::{Instant, sleep};
 
 use super::folder::Folder;

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_engine::Control;
+use tidewater_cluster::control::Control;
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use super::SETTINGS_FILE;

@@ -4,7 +4,8 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use tidewater_engine::{Catalog, Control};
+use tidewater_cluster::control::Control;
+use tidewater_compute::Catalog;
 
 use super::folder::Folder;
 use crate::commands::backup::archive::{Backup, MODEL, SETTINGS};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_client::{Client, Error, ProgramInfo, Recomputation, Status, Wanted};
-use tidewater_engine::Catalog;
+use tidewater_compute::Catalog;
 use tidewater_model::Position;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tokio::task::spawn_blocking;
@@ -104,7 +104,7 @@ async fn verify_replica(
     wanted: Wanted,
 ) -> Result<Verdict> {
     let client = client.with_patience(PATIENCE);
-    let gathering = async |held: tidewater_engine::Held| {
+    let gathering = async |held: tidewater_protocol::control::Held| {
         let saved = held.checkpoints.first().map_or(0, |newest| newest.cutoff);
         let wanted = Wanted { min_cutoff: wanted.min_cutoff.max(saved), ..wanted };
         // All of the superstep is downloaded before the long replay, so that it is pinned only briefly.

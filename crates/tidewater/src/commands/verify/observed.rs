@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Export, ExportOptions, Pin, ProgramInfo, Stamp};
-use tidewater_engine::Catalog;
+use tidewater_compute::Catalog;
 use tidewater_model::{Time, VertexId};
 use tidewater_programs::Row;
 

@@ -7,9 +7,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::HumanCount;
 use tidewater_client::Client;
-use tidewater_engine::{Catalog, Held, PastError};
+use tidewater_compute::Catalog;
 use tidewater_model::{Position, Superstep};
 use tidewater_programs::ProgramSpec;
+use tidewater_protocol::control::{Held, PastError};
 use tokio::task::spawn_blocking;
 
 use super::replay::{Replayed, replay};

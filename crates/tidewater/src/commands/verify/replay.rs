@@ -5,10 +5,11 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Error, Log};
-use tidewater_engine::{Checkpoint, Held};
 use tidewater_model::export::LogEntry;
 use tidewater_model::{Attributed, Edge, Position, Record, Time};
+use tidewater_protocol::control::{Checkpoint, Held};
 use tidewater_reference::{Graph, Snapshot};
+use tidewater_worker::checkpoint::portable;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -60,7 +61,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
     download(client, &checkpoint, keep).await?;
     let objects = objects.into_inner()?;
     spawn_blocking(move || {
-        let sequencer = checkpoint.sequencer(&objects[&checkpoint.sequencer_name()])?;
+        let sequencer = portable::read_sequencer(&checkpoint, &objects[&checkpoint.sequencer_name()])?;
         let mut graph = Graph::new(window);
         graph.skip_to(checkpoint.cutoff, sequencer.stream_time(), sequencer.seen());
         graph.note_leap_state(sequencer.leap_state());
@@ -68,7 +69,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
             graph.note_handover(source, position, token, is_completed);
         }
         sequencer.announced_feeds().for_each(|mark| graph.note_feed(mark));
-        checkpoint.changes(&objects, window, |change| graph.change(change))?;
+        portable::changes(&checkpoint, &objects, window, |change| graph.change(change))?;
         Ok(graph)
     })
     .await?

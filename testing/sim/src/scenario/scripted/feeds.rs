@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select;
-use tidewater_engine::{ControlState, Crossings, Feed, Layout, Threshold, Wanted};
+use tidewater_frontend::{Feed, Wanted};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Change, Position, Superstep, VertexId};
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::results::{Crossings, Layout, Threshold};
 
 use super::replicas::{FEED_LATENESS_MAX, keep_writing};
 use super::turns::{are_all_in_step, until};

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join;
-use tidewater_engine::{ControlRecord, Epoch, ReadError, Wanted};
+use tidewater_frontend::{ReadError, Wanted};
+use tidewater_protocol::control::ControlRecord;
+use tidewater_protocol::epoch::Epoch;
 
 use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};

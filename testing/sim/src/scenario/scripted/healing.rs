@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::select;
-use tidewater_engine::{Member, REPLICAS_MAX};
+use tidewater_protocol::control::REPLICAS_MAX;
+use tidewater_protocol::epoch::Member;
 
 use super::{A_WHILE, undisturbed, warm_up};
 use crate::checks::{Verdict, Violation, progress, recovery, require};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_engine::{Dependency, Health, Monitor};
+use tidewater_frontend::{Dependency, Health, Monitor};
 
 use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, recovery, require};

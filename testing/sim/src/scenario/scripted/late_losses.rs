@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_engine::{Control, SkipError};
+use tidewater_cluster::control::Control;
 use tidewater_model::{Position, Record};
+use tidewater_protocol::control::SkipError;
 
 use super::logs::{restart_all, roll_back, take_complaints};
 use super::witnesses::{all_workers, crash_all};

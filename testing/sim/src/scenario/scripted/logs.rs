@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use tidewater_engine::{ControlRecord, Epoch, Wanted};
+use tidewater_frontend::Wanted;
 use tidewater_model::{BulkChunk, ChunkPiece, Edge, Record, Source};
+use tidewater_protocol::control::ControlRecord;
+use tidewater_protocol::epoch::Epoch;
 
 use super::witnesses::crash_all;
 use super::{A_WHILE, warm_up};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_engine::{Checkpoint, ControlRecord};
 use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
+use tidewater_protocol::control::{Checkpoint, ControlRecord};
 
 use super::{A_WHILE, warm_up};
 use crate::checks::{PATIENCE, Verdict, progress, recovery, require};

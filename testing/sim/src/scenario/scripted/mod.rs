@@ -22,7 +22,7 @@ pub(super) mod witnesses;
 
 use std::time::Duration;
 
-use tidewater_engine::Answer;
+use tidewater_frontend::Answer;
 
 use crate::checks::{Verdict, Violation, progress, require};
 use crate::cluster::GATEWAYS;

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::{Either, join, select};
-use tidewater_engine::{Epoch, Wanted};
+use tidewater_frontend::Wanted;
+use tidewater_protocol::epoch::Epoch;
 
+use super::{A_WHILE, undisturbed, warm_up};
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Node, Role, address, name};
@@ -17,8 +19,6 @@ use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Stream;
 use crate::world::{Condition, Effect, Parties};
-
-use super::{A_WHILE, undisturbed, warm_up};
 
 /// A machine dies, freezes or is cut off, and comes back. No point read or ranking fails, and supersteps resume
 /// without it.

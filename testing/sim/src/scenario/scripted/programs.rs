@@ -1,7 +1,8 @@
 //! Scenarios in which a program is at fault.
 
-use tidewater_engine::{Cause, ControlState, ReadError, SwitchOff, Wanted};
+use tidewater_frontend::{ReadError, Wanted};
 use tidewater_model::{Batch, Change, Edge, Record, Source};
+use tidewater_protocol::control::{Cause, ControlState, SwitchOff};
 
 use super::turns::until;
 use super::{A_WHILE, undisturbed, warm_up};

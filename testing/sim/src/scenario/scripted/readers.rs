@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_engine::{ReadError, Wanted};
+use tidewater_frontend::{ReadError, Wanted};
 
 use super::warm_up;
 use crate::checks::{Verdict, progress, require};

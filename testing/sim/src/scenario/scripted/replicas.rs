@@ -10,7 +10,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::{select, try_join, try_join3};
 use futures::{FutureExt, TryFutureExt};
-use tidewater_engine::{Limits, Wanted};
+use tidewater_frontend::Wanted;
+use tidewater_protocol::settings::Limits;
 
 use super::nodes::answered;
 use super::{A_WHILE, warm_up};

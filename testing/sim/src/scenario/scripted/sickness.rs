@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use futures::future::join;
-use tidewater_engine::{Epoch, Sickness, WorkerStatus};
 use tidewater_model::{Batch, Change, Edge, Import, Record, Source, SourceChange};
+use tidewater_protocol::control::WorkerStatus;
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::sickness::Sickness;
 
 use super::{A_WHILE, undisturbed, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};

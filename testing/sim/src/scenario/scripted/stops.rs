@@ -1,8 +1,11 @@
 //! Nodes that are alive and heard, and would stop the cluster for good if nothing made way. Each fault stays in force
 //! until the cluster has come back.
 
-use tidewater_engine::{Dependency, Epoch, Health, Monitor, Sickness, WorkerStatus};
+use tidewater_frontend::{Dependency, Health, Monitor};
 use tidewater_model::Record;
+use tidewater_protocol::control::WorkerStatus;
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::sickness::Sickness;
 
 use super::health::{NOTICE, monitor};
 use super::{A_WHILE, undisturbed, warm_up};

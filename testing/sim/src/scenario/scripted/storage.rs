@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidewater_engine::{ControlRecord, Epoch, SkipError, Wanted, WorkerStatus};
+use tidewater_frontend::Wanted;
 use tidewater_host::Store;
 use tidewater_model::{BulkChunk, Edge, Record, Source};
+use tidewater_protocol::control::{ControlRecord, SkipError, WorkerStatus};
+use tidewater_protocol::epoch::Epoch;
 
+use super::{A_WHILE, undisturbed, warm_up};
 use crate::checks::{FOREIGN_STORE, PATIENCE, Verdict, progress, recovery, require};
 use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Node, Role, address, name};
@@ -18,8 +21,6 @@ use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
 use crate::world::{ANCHORS, Condition, Effect, Logged, Parties, RECORDS_READ, SimLog};
-
-use super::{A_WHILE, undisturbed, warm_up};
 
 /// Supersteps go on while the store is dead, and checkpoints catch up afterwards. A worker that comes back meanwhile
 /// does not interrupt them for a recovery that would lack its checkpoint, and is taken in once the store is back.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewater_engine::Wanted;
+use tidewater_frontend::Wanted;
 use tidewater_model::{Batch, Change, Edge, Position, Record, Source, Time};
 
 use super::warm_up;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::{join_all, select, try_join};
-use tidewater_engine::{ControlRecord, ControlState, Epoch, Wanted};
+use tidewater_frontend::Wanted;
+use tidewater_protocol::control::{ControlRecord, ControlState};
+use tidewater_protocol::epoch::Epoch;
 
 use super::replicas::unaware;
 use super::{A_WHILE, warm_up};

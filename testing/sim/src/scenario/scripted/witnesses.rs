@@ -1,8 +1,9 @@
 //! Scenarios about the witnesses of the logs: which of them a write needs, and what any majority of them knows.
 
 use futures::TryFutureExt;
-use tidewater_engine::{Epoch, Wanted};
+use tidewater_frontend::Wanted;
 use tidewater_model::{Position, Record};
+use tidewater_protocol::epoch::Epoch;
 
 use super::late_losses::{halts_with_advice, unread_write, write_to_lose};
 use super::logs::{

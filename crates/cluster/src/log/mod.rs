@@ -1,0 +1,7 @@
+//! The update log as the roles see it, over the host's plain [`Log`](tidewater_host::Log).
+
+mod appends;
+mod restored;
+
+pub use self::appends::{Appends, find_fault, is_free_of};
+pub use self::restored::{Prefix, Segment, with_whole_log};

@@ -1,0 +1,168 @@
+//! Asking the witnesses whether they hold some records of the logs.
+//!
+//! The witnesses are the coordinators, and the store too if their number is even. Any two majorities share a witness, so
+//! a log that has lost what one majority anchored gets no other. A time limit changes who is asked, never how many must vote.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidewater_host::{Address, RETRY_PAUSE, race};
+use tidewater_model::Position;
+use tidewater_protocol::anchor::{Depth, Motion, Objection};
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::rpc::ask;
+
+use crate::control::Control;
+
+/// Longer than a witness waits for records and for its disk.
+const CALL_LIMIT: Duration = Duration::from_secs(3);
+/// How long the last coordinator that a majority needs may take, before the store is asked in its place.
+const STORE_DELAY: Duration = Duration::from_millis(100);
+const WATCH_PAUSE: Duration = Duration::from_millis(500);
+
+/// Asks each witness once. If a majority votes for the motion, it returns how far they have read the control log.
+pub async fn put_to_vote(control: &Control, motion: Motion) -> Result<Position, Objection> {
+    let (host, coordinators) = (control.host(), control.read(ControlState::witnesses));
+    let ask_one = |to: Address, depth| async move {
+        let request = to_coordinator::Attest { motion: Motion { depth, ..motion } };
+        let answer = ask(host, &to, &request, CALL_LIMIT).await;
+        answer.unwrap_or(Err(Objection::Silent)).map(|vote| (to, vote))
+    };
+    let mut answers = FuturesUnordered::from_iter(coordinators.iter().map(|to| ask_one(to.clone(), motion.depth)));
+    let mut voters = BTreeMap::new();
+    let mut objection = Objection::Silent;
+    let mut control_end = 0;
+    while voters.len() < coordinators.len().div_ceil(2) {
+        match answers.next().await.ok_or_else(|| objection.clone())? {
+            Ok((address, vote)) => {
+                voters.insert(vote.witness, address);
+                control_end = control_end.max(vote.control_end);
+            }
+            Err(own) => objection = objection.max(own),
+        }
+    }
+    // The store reads no log, so it has no part in a vote on what has been read.
+    let needs_one_more = coordinators.len() % 2 == 0 && motion.depth > Depth::Read;
+    let Some(voter) = voters.values().next().filter(|_| needs_one_more) else { return Ok(control_end) };
+    let mut by_coordinator = pin!(async {
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok((_, vote)) if !voters.contains_key(&vote.witness) => return Ok(()),
+                Ok(_) => {}
+                Err(own) => objection = objection.max(own),
+            }
+        }
+        Err(objection)
+    });
+    let by_store = async { Box::pin(ask_one(voter.clone(), Depth::Store)).await.map(drop) };
+    let outcome = match host.runtime.within(STORE_DELAY, &mut by_coordinator).await {
+        Some(Ok(())) => Ok(()),
+        Some(Err(objection)) => by_store.await.map_err(|own| objection.max(own)),
+        None => first_success(by_coordinator, by_store).await,
+    };
+    outcome.map(|()| control_end)
+}
+
+/// Asks until a majority votes for the motion, through any outage. It fails if a witness has read other records.
+pub async fn await_majority(control: &Control, motion: Motion) -> Result<(), Objection> {
+    loop {
+        match put_to_vote(control, motion).await {
+            Err(Objection::Silent | Objection::Halted(_)) => control.host().runtime.sleep(RETRY_PAUSE).await,
+            outcome => return outcome.map(drop),
+        }
+    }
+}
+
+impl Control {
+    /// Waits until the witnesses refuse the control log for having gone back, which is normally never. Returns their words.
+    pub async fn refusal_by_witnesses(&self) -> String {
+        loop {
+            match put_to_vote(self, Motion::on_control(self.last_record(), Depth::Read)).await {
+                Err(Objection::Halted(reason)) => return reason,
+                _ => self.host().runtime.sleep(WATCH_PAUSE).await,
+            }
+        }
+    }
+}
+
+async fn first_success(
+    first: impl Future<Output = Result<(), Objection>>,
+    second: impl Future<Output = Result<(), Objection>>,
+) -> Result<(), Objection> {
+    let (mut first, mut second) = (pin!(first), pin!(second));
+    match race(async { (first.as_mut().await, true) }, async { (second.as_mut().await, false) }).await {
+        (Ok(()), _) => Ok(()),
+        (Err(earlier), true) => second.await.map_err(|later| earlier.max(later)),
+        (Err(earlier), false) => first.await.map_err(|later| earlier.max(later)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use tidewater_host::{MemoryCluster, Service};
+    use tidewater_protocol::anchor::{LogRange, Vote};
+    use tidewater_protocol::messages::ToCoordinator;
+    use tidewater_protocol::rpc::serve;
+    use tidewater_protocol::site::Site;
+
+    use super::*;
+
+    /// A witness with this id, which votes for every motion up to this depth.
+    struct Voter(u64, Depth);
+
+    #[async_trait]
+    impl Service for Voter {
+        fn receive(&self, _message: Bytes) {}
+
+        async fn answer(&self, request: Bytes) -> Bytes {
+            serve(request, async |request| match request {
+                ToCoordinator::Attest { motion, reply } if motion.depth <= self.1 => {
+                    reply.with(Ok(Vote { witness: self.0, control_end: 0 }))
+                }
+                _ => std::future::pending().await,
+            })
+            .await
+        }
+    }
+
+    fn passes(coordinators: &[(u64, Depth)]) -> bool {
+        let cluster = MemoryCluster::default();
+        let addresses = Vec::from_iter((0..coordinators.len()).map(|number| format!("coordinator-{number}")));
+        for (address, &(id, depth)) in addresses.iter().zip(coordinators) {
+            cluster.serve(address.as_str().into(), Arc::new(Voter(id, depth)));
+        }
+        cluster.block_on(async {
+            let control = Control::connect(&cluster.host()).await.unwrap();
+            crate::site::impose(&Site { coordinators: addresses, store: String::new() }, &control).await.unwrap();
+            put_to_vote(&control, Motion::on_updates(LogRange::empty(0), Depth::Disk)).await.is_ok()
+        })
+    }
+
+    #[test]
+    fn a_motion_needs_most_coordinators_and_the_store_only_breaks_a_tie() {
+        use Depth::{Disk, Read, Store};
+        assert!(passes(&[(1, Disk)]));
+        assert!(passes(&[(1, Disk), (2, Disk)]));
+        assert!(passes(&[(1, Read), (2, Store)]));
+        assert!(passes(&[(1, Disk), (2, Read), (3, Disk)]));
+        assert!(passes(&[(1, Store), (2, Store), (3, Read), (4, Read)]));
+        assert!(!passes(&[(1, Read)]));
+        assert!(!passes(&[(1, Read), (2, Disk)]));
+        assert!(!passes(&[(1, Store), (2, Read), (3, Read)]));
+        assert!(!passes(&[(1, Store), (2, Read), (3, Read), (4, Read)]));
+    }
+
+    #[test]
+    fn a_coordinator_that_is_listed_twice_has_one_vote() {
+        assert!(!passes(&[(1, Depth::Disk), (1, Depth::Disk)]));
+        assert!(!passes(&[(1, Depth::Store), (1, Depth::Store), (2, Depth::Read)]));
+    }
+}

@@ -1,0 +1,48 @@
+//! Which nodes are asked what the cluster's store holds, and how a node learns that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tidewater_host::{Address, Host};
+use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::rpc::ask;
+use tidewater_protocol::store::Voters;
+
+use crate::control::Control;
+
+const COORDINATOR_LIMIT: Duration = Duration::from_secs(1);
+
+/// Where a node learns whom to ask.
+pub(super) enum VoterSource {
+    Log(Control),
+    /// Workers do not follow the control log. They keep the newest list that a coordinator has given them.
+    Coordinators(Vec<Address>, Arc<Mutex<Voters>>),
+}
+
+impl VoterSource {
+    pub(super) async fn voters(&self, host: &Host) -> Voters {
+        let (coordinators, newest) = match self {
+            Self::Log(control) => return control.read(Voters::of),
+            Self::Coordinators(coordinators, newest) => (coordinators, newest),
+        };
+        // The first answer will do. Later ones are kept too, in case the quickest coordinator is behind the log.
+        let (answered, mut answers) = futures::channel::mpsc::unbounded();
+        for to in coordinators.clone() {
+            let (asker, newest, answered) = (host.clone(), Arc::clone(newest), answered.clone());
+            host.runtime.spawn(Box::pin(async move {
+                if let Some(Some(voters)) = ask(&asker, &to, &to_coordinator::Voters {}, COORDINATOR_LIMIT).await {
+                    let mut newest = newest.lock();
+                    if voters.position > newest.position {
+                        *newest = voters;
+                    }
+                    _ = answered.unbounded_send(());
+                }
+            }));
+        }
+        drop(answered);
+        answers.next().await;
+        newest.lock().clone()
+    }
+}

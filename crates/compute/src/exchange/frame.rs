@@ -1,0 +1,90 @@
+//! What one worker sends another in one hop of an exchange.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_model::Rank;
+use tidewater_model::format::{Format, FormatError, append, take};
+use tidewater_protocol::messages::Hop;
+
+use super::aggregate::Aggregates;
+use super::messages::{Channel, Message};
+
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 11 };
+
+#[derive(Debug, Default)]
+pub(super) struct Frame {
+    pub messages: Vec<Message>,
+    pub sums: Aggregates,
+}
+
+impl Frame {
+    pub(super) fn merge(&mut self, other: Self) {
+        self.messages.extend(other.messages);
+        self.sums.merge(other.sums);
+    }
+}
+
+#[derive(Debug)]
+pub(super) enum Packet {
+    Frame(Hop, Rank, Frame),
+    /// The sender has sent every frame up to this hop. One that has not arrived before this message never will.
+    Progress(Hop, Rank),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Header {
+    Frame(Hop, Rank, Aggregates),
+    Progress(Hop, Rank),
+}
+
+/// Most messages are only a few items, so a run of them of one kind says once what kind that is.
+pub(super) fn encode_frame<'a>(
+    hop: Hop,
+    from: Rank,
+    sums: &Aggregates,
+    messages: impl Iterator<Item = &'a Message>,
+) -> Bytes {
+    let kind = |message: &Message| (message.channel, message.packed_item_bytes);
+    let mut messages = Vec::from_iter(messages);
+    messages.sort_by_key(|message| message.channel);
+    let size = messages.iter().map(|message| message.body.len() + 12).sum::<usize>() + sums.size_hint() + 16;
+    MESSAGE.seal(size, |bytes| {
+        append(bytes, &Header::Frame(hop, from, sums.clone()));
+        for run in messages.chunk_by(|first, second| kind(first) == kind(second)) {
+            append(bytes, &(kind(run[0]), run.len()));
+            for message in run {
+                // Zero stands for everyone, which takes a byte less than an option.
+                append(bytes, &(message.from, message.to.map_or(0, |to| to + 1), message.body.len()));
+                bytes.extend_from_slice(&message.body);
+            }
+        }
+    })
+}
+
+pub(super) fn encode_progress(hop: Hop, from: Rank) -> Bytes {
+    MESSAGE.encode(&Header::Progress(hop, from))
+}
+
+pub(super) fn decode(message: &Bytes) -> Result<Packet, FormatError> {
+    let message = &match MESSAGE.open(message)? {
+        Cow::Borrowed(payload) => message.slice_ref(payload),
+        Cow::Owned(converted) => converted.into(),
+    };
+    let mut rest = &message[..];
+    let (hop, sender, sums) = match take(&mut rest)? {
+        Header::Frame(hop, sender, sums) => (hop, sender, sums),
+        Header::Progress(hop, sender) => return Ok(Packet::Progress(hop, sender)),
+    };
+    let mut messages = Vec::new();
+    while !rest.is_empty() {
+        let (channel, packed_item_bytes, count): (Channel, u8, usize) = take(&mut rest)?;
+        for _ in 0..count {
+            let (from, to, length): (Rank, Rank, usize) = take(&mut rest)?;
+            let body = message.slice_ref(rest.split_off(..length).ok_or(FormatError::Malformed(MESSAGE.name))?);
+            messages.push(Message { channel, from, to: to.checked_sub(1), packed_item_bytes, body });
+        }
+    }
+    Ok(Packet::Frame(hop, sender, Frame { messages, sums }))
+}

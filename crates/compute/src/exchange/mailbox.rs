@@ -1,0 +1,104 @@
+//! Where frames wait between the network's thread and the computing one.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewater_host::Watched;
+use tidewater_model::Rank;
+use tidewater_protocol::messages::Hop;
+use tidewater_protocol::route::Route;
+
+use super::frame::{Frame, Packet};
+use crate::exchange::frame;
+
+/// Every exchange is a barrier, so no peer can be further ahead than this. It bounds what the mailbox holds.
+const HOPS_AHEAD_MAX: u64 = 2 * Route::LEGS_MAX;
+/// Nor can a peer that still waits for a frame from here be further behind than this.
+const HOPS_BEHIND_MAX: u64 = Route::LEGS_MAX;
+
+/// A worker's incoming frames. It outlives epochs, since peers may start the next one first.
+#[derive(Debug, Default)]
+pub struct Mailbox(Watched<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    /// The hop being collected. Frames of earlier ones, and so of all earlier epochs, are dropped.
+    current: Hop,
+    awaited_frames: usize,
+    frames: BTreeMap<Hop, BTreeMap<Rank, Frame>>,
+    /// The senders that have said that they are past the current hop.
+    past_current: Vec<Rank>,
+    sent: Hop,
+    /// The frames that may not have arrived yet, by hop and receiver.
+    kept: BTreeMap<(Hop, Rank), Bytes>,
+}
+
+impl Mailbox {
+    /// Takes a frame from the network.
+    pub fn receive(&self, message: &Bytes) {
+        match frame::decode(message) {
+            Ok(Packet::Frame(hop, from, frame)) => self.0.update_if(|state| state.file(hop, from, frame)),
+            Ok(Packet::Progress(hop, from)) => self.0.with(|state| {
+                if hop.epoch == state.current.epoch && hop >= state.current {
+                    state.past_current.push(from);
+                }
+            }),
+            // The frame counts as lost, which its receiver will find out.
+            Err(error) => tracing::warn!("dropped a message from a peer: {error}"),
+        }
+    }
+
+    /// The last hop whose frames this worker has sent, and a message that says so on behalf of `rank`.
+    pub fn progress(&self, rank: Rank) -> (Hop, Bytes) {
+        let sent = self.0.with(|state| state.sent);
+        (sent, frame::encode_progress(sent, rank))
+    }
+
+    pub(super) fn keep(&self, hop: Hop, to: Rank, frame: Bytes) {
+        self.0.with(|state| state.kept.insert((hop, to), frame));
+    }
+
+    /// A recent frame, to be sent again.
+    pub fn kept(&self, hop: Hop, to: Rank) -> Option<Bytes> {
+        self.0.with(|state| state.kept.get(&(hop, to)).cloned())
+    }
+
+    /// Forgets that a sender's frame is lost, since it is about to be sent again.
+    pub(super) fn expect_again(&self, sender: Rank) {
+        self.0.with(|state| state.past_current.retain(|&past| past != sender));
+    }
+
+    /// Notes that this worker has sent its frames of `hop`, and waits for that many from others.
+    pub(super) async fn collect(&self, hop: Hop, count: usize) -> BTreeMap<Rank, Frame> {
+        self.0.with(|state| {
+            (state.sent, state.current, state.awaited_frames) = (hop, hop, count);
+            state.frames = state.frames.split_off(&hop);
+            state.past_current.clear();
+            state.kept = state.kept.split_off(&(Hop { number: hop.number.saturating_sub(HOPS_BEHIND_MAX), ..hop }, 0));
+        });
+        let arrived = |state: &State| state.frames.get(&hop).map_or(0, BTreeMap::len);
+        self.0.until(|state| (arrived(state) >= count).then(|| state.frames.remove(&hop).unwrap_or_default())).await
+    }
+
+    /// The first of `senders` whose frame of the current hop is missing, and whether that frame is known to be lost.
+    pub(super) fn first_missing(&self, mut senders: impl Iterator<Item = Rank>) -> Option<(Rank, bool)> {
+        self.0.with(|state| {
+            let arrived = state.frames.get(&state.current);
+            let missing = senders.find(|sender| arrived.is_none_or(|frames| !frames.contains_key(sender)))?;
+            Some((missing, state.past_current.contains(&missing)))
+        })
+    }
+}
+
+impl State {
+    /// Returns whether the frame completes the current hop.
+    fn file(&mut self, hop: Hop, from: Rank, frame: Frame) -> bool {
+        let reached = if hop.epoch == self.current.epoch { self.current.number } else { 0 };
+        if hop < self.current || hop.number > reached + HOPS_AHEAD_MAX {
+            return false;
+        }
+        let frames = self.frames.entry(hop).or_default();
+        frames.insert(from, frame);
+        hop == self.current && frames.len() >= self.awaited_frames
+    }
+}

@@ -1,0 +1,348 @@
+//! What goes into an exchange, and what comes out.
+
+use std::any::TypeId;
+use std::collections::BTreeMap;
+
+use bytemuck::Pod;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater_graph::PREFETCH_BATCH;
+use tidewater_model::Rank;
+use tidewater_model::format::{FormatError, append, take};
+use tidewater_protocol::results::Traffic;
+
+use super::aggregate::{Aggregate, Aggregates};
+use crate::exchange::packing;
+
+/// Room for the items of most messages. Growing from nothing would take several copies for each.
+const FIRST_BUFFER_BYTES: usize = 256;
+
+/// What a message is about. A number is a program's position in the settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Channel {
+    /// What the leader tells every worker.
+    Plan,
+    /// Updates, on their way to the owners of their ends.
+    Updates,
+    /// The weights that are left on edges after calls have left the window.
+    Expiries,
+    /// Vertices' owners, and whether they are hubs.
+    Places,
+    /// Vertices that have ceased to exist.
+    Vanished,
+    /// Every round's values, for new mirrors.
+    Backfill(u8),
+    /// One round's changed values, for mirrors.
+    Values(u8),
+    /// The ids of the vertices whose values have changed to what they were a round before.
+    Repeats(u8),
+    /// Changes to hubs' tallies.
+    Votes(u8),
+    /// Outcomes, for their groups' homes.
+    Members(u8),
+    /// Vertices that have left their groups.
+    Leavers(u8),
+    /// Which vertices a worker has gained or lost, for the published results.
+    Owners,
+    /// Changed results, for their homes.
+    Rows(u8),
+    /// Changes to a ranking.
+    Ranks(u8),
+    /// Every worker's load and memory.
+    Reports,
+    /// Vertices that their owners offer to move.
+    Offers,
+    /// The offers that are accepted.
+    Grants,
+    /// The new places of migrating vertices.
+    Moves,
+    /// Their marks and edges.
+    MigratedEdges,
+    /// The values that they need.
+    MigratedValues(u8),
+    /// Their outcomes and tallies.
+    MigratedState(u8),
+    /// Vertices that have or had too many neighbours to be in triangles, for the workers that may not know.
+    Crossings,
+    /// The neighbours of one end of each edge pair that came or went, for the other end.
+    Neighbours,
+    /// Changes to counts of common neighbours.
+    Common,
+    /// Whatever the partitioner sends, as it makes a plan.
+    Partitioning,
+    /// How many neighbours the ends of changed edge pairs have, for a program that counts triangles.
+    Sizes(u8),
+    /// The neighbours of the end that has fewer, for the other end.
+    Lists(u8),
+    /// Changes to that program's counts.
+    Credits(u8),
+    /// Which neighbours of migrating vertices have too many neighbours to be in triangles.
+    MigratedEligibility,
+    /// The rows of bulk chunks, and questions and answers about the places of their ends.
+    Imported,
+    /// A leading piece of a message that is too long for one frame. No inbox has these.
+    Pieces,
+}
+
+impl Channel {
+    pub(super) fn traffic(self) -> Traffic {
+        match self {
+            Self::Updates | Self::Imported | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
+            Self::Backfill(_) | Self::Values(_) | Self::Repeats(_) | Self::Votes(_) => Traffic::Values,
+            Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
+            Self::Sizes(_) | Self::Lists(_) | Self::Credits(_) => Traffic::Values,
+            Self::Members(_) | Self::Leavers(_) | Self::Owners | Self::Rows(_) | Self::Ranks(_) => Traffic::Results,
+            Self::Offers
+            | Self::Grants
+            | Self::Moves
+            | Self::MigratedEdges
+            | Self::MigratedValues(_)
+            | Self::MigratedState(_)
+            | Self::MigratedEligibility
+            | Self::Partitioning => Traffic::Migration,
+            Self::Plan | Self::Reports | Self::Pieces => Traffic::Control,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Message {
+    pub channel: Channel,
+    pub from: Rank,
+    /// `None` for everyone.
+    pub to: Option<Rank>,
+    /// The size of the items that have been [packed](packing) into the body, or 0 if it is as it was written.
+    pub packed_item_bytes: u8,
+    pub body: Bytes,
+}
+
+impl Message {
+    pub(super) fn unpack(&mut self) -> Result<(), FormatError> {
+        if self.packed_item_bytes > 0 {
+            self.body = packing::unpack(&self.body, std::mem::take(&mut self.packed_item_bytes))?.into();
+        }
+        Ok(())
+    }
+}
+
+/// A message that has yet to leave its sender.
+#[derive(Clone, Debug)]
+pub(super) struct Posted {
+    channel: Channel,
+    pub to: Option<Rank>,
+    item_bytes: u8,
+    pub body: Bytes,
+}
+
+impl Posted {
+    /// Takes whole items from the front, up to `bytes_max`.
+    pub(super) fn split_off_piece(&mut self, bytes_max: usize) -> Self {
+        let body = self.body.split_to(bytes_max - bytes_max % usize::from(self.item_bytes.max(1)));
+        Self { channel: Channel::Pieces, body, ..*self }
+    }
+
+    /// Packs it, unless it stays on this worker.
+    pub(super) fn into_message(self, from: Rank) -> Message {
+        let Self { channel, to, item_bytes, body } = self;
+        let packed = if to == Some(from) { None } else { packing::pack(&body, item_bytes) };
+        let (packed_item_bytes, body) = packed.map_or((0, body), |packed| (item_bytes, packed.into()));
+        Message { channel, from, to, packed_item_bytes, body }
+    }
+}
+
+/// A run of items being written for each worker.
+#[derive(Debug, Default)]
+pub struct SendBuffers {
+    by_rank: Vec<Vec<u8>>,
+    /// The size of every item, if they have one. A wrong guess only makes the messages longer.
+    item_bytes: usize,
+}
+
+impl SendBuffers {
+    /// The bytes for one worker.
+    #[inline]
+    pub fn to(&mut self, rank: Rank) -> &mut Vec<u8> {
+        if rank >= self.by_rank.len() {
+            self.by_rank.resize(rank + 1, Vec::new());
+        }
+        let buffer = &mut self.by_rank[rank];
+        if buffer.capacity() == 0 {
+            buffer.reserve(FIRST_BUFFER_BYTES);
+        }
+        buffer
+    }
+
+    /// Says that what was written is items of this size, so that they travel packed, or with 0 that their sizes vary.
+    pub fn with_item_bytes(self, item_bytes: usize) -> Self {
+        Self { item_bytes, ..self }
+    }
+
+    /// Adds an item in a compact form, for [`Inbox::items`].
+    #[inline]
+    pub fn write(&mut self, rank: Rank, item: &impl Serialize) {
+        append(self.to(rank), item);
+    }
+
+    /// Adds an item just as it is in memory, for [`Inbox::plain_items`]. The bytes that items share are not sent.
+    #[inline]
+    pub fn write_plain(&mut self, rank: Rank, item: &impl Pod) {
+        self.item_bytes = size_of_val(item);
+        self.to(rank).extend_from_slice(bytemuck::bytes_of(item));
+    }
+}
+
+/// What one worker puts into an exchange.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    pub(super) messages: Vec<Posted>,
+    pub(super) sums: Aggregates,
+    /// Two aggregates with one tag would be added to each other.
+    tags: BTreeMap<[u8; 4], TypeId>,
+}
+
+impl Outbox {
+    /// An outbox with one channel's messages.
+    pub fn of(channel: Channel, buffers: SendBuffers) -> Self {
+        let mut outbox = Self::default();
+        outbox.post(channel, buffers);
+        outbox
+    }
+
+    /// Sends each worker its buffer, unless that is empty.
+    pub fn post(&mut self, channel: Channel, buffers: SendBuffers) {
+        let written = buffers.by_rank.into_iter().enumerate().filter(|(_, buffer)| !buffer.is_empty());
+        let item_bytes = buffers.item_bytes.try_into().unwrap_or(0);
+        self.messages.extend(written.map(|(to, body)| Posted { channel, to: Some(to), item_bytes, body: body.into() }));
+    }
+
+    /// Sends all that has been posted so far to each addressee's backup too, if it has one. They share the bytes.
+    pub fn copy_to(&mut self, backups: &[Option<Rank>]) {
+        let copy = |posted: &Posted| Some(Posted { to: Some(backups[posted.to?]?), ..posted.clone() });
+        let copies = Vec::from_iter(self.messages.iter().filter_map(copy));
+        self.messages.extend(copies);
+    }
+
+    /// Sends one item to every worker, this one included.
+    pub fn broadcast(&mut self, channel: Channel, item: &impl Serialize) {
+        let mut body = Vec::new();
+        append(&mut body, item);
+        self.messages.push(Posted { channel, to: None, item_bytes: 0, body: body.into() });
+    }
+
+    /// Adds this worker's share to an aggregate.
+    pub fn add(&mut self, amounts: impl Aggregate) {
+        self.add_for(0, amounts);
+    }
+
+    /// The same, for an aggregate of which there are several instances, such as one for each program.
+    pub fn add_for<A: Aggregate>(&mut self, instance: u8, amounts: A) {
+        let owner = *self.tags.entry(A::TAG).or_insert(TypeId::of::<A>());
+        assert!(owner == TypeId::of::<A>(), "each aggregate has a tag of its own");
+        self.sums.add(instance, amounts);
+    }
+
+    /// Proposes a number, for [`Inbox::least`]. Each program has an instance of its own.
+    pub fn propose_least(&mut self, instance: u8, number: u32) {
+        self.sums.propose_least(instance, number);
+    }
+}
+
+/// What one worker gets out of an exchange. Each channel is in the order of the senders' ranks, and then as written.
+#[derive(Debug)]
+pub struct Inbox {
+    messages: Vec<Message>,
+    sums: Aggregates,
+}
+
+impl Inbox {
+    pub(super) fn new(mut messages: Vec<Message>, sums: Aggregates) -> Self {
+        messages.sort_by_key(|message| (message.channel, message.from));
+        Self { messages, sums }
+    }
+
+    /// What all workers together gave to [`Outbox::add`].
+    pub fn sum<A: Aggregate>(&self) -> A {
+        self.sum_for(0)
+    }
+
+    /// What all workers together gave to [`Outbox::add_for`].
+    pub fn sum_for<A: Aggregate>(&self, instance: u8) -> A {
+        self.sums.sum(instance)
+    }
+
+    /// The least number that any worker gave to [`Outbox::propose_least`].
+    pub fn least(&self, instance: u8) -> Option<u32> {
+        self.sums.least(instance)
+    }
+
+    /// The size of a channel's messages.
+    pub fn bytes(&self, channel: Channel) -> u64 {
+        self.messages(channel).map(|(_, body)| body.len() as u64).sum()
+    }
+
+    /// Each message's bytes, with its sender.
+    pub fn messages(&self, channel: Channel) -> impl Iterator<Item = (Rank, &[u8])> {
+        let first = self.messages.partition_point(|message| message.channel < channel);
+        let messages = self.messages[first..].iter().take_while(move |message| message.channel == channel);
+        messages.map(|message| (message.from, &*message.body))
+    }
+
+    /// Each item with its sender.
+    pub fn items<T: DeserializeOwned>(&self, channel: Channel) -> impl Iterator<Item = Result<(Rank, T), FormatError>> {
+        self.messages(channel).flat_map(|(from, body)| pieces(body, move |body| Ok((from, take(body)?))))
+    }
+
+    /// A channel's items a few at a time, so that what they refer to can be prefetched. Each batch has one sender.
+    pub fn batches<T: DeserializeOwned>(
+        &self,
+        channel: Channel,
+    ) -> impl Iterator<Item = Result<(Rank, Vec<T>), FormatError>> {
+        self.messages(channel).flat_map(|(from, body)| {
+            pieces(body, move |body| {
+                let mut batch = Vec::with_capacity(PREFETCH_BATCH);
+                while !body.is_empty() && batch.len() < PREFETCH_BATCH {
+                    batch.push(take(body)?);
+                }
+                Ok((from, batch))
+            })
+        })
+    }
+
+    /// The items of a channel, a message at a time. They must be packed, so that any address will do.
+    pub fn plain_items<T: Pod>(&self, channel: Channel) -> impl Iterator<Item = Result<&[T], FormatError>> {
+        self.messages(channel)
+            .map(|(_, body)| bytemuck::try_cast_slice(body).map_err(|_| FormatError::Malformed("message")))
+    }
+
+    /// The same a few at a time, so that what they refer to can be prefetched.
+    pub fn plain_batches<T: Pod>(&self, channel: Channel) -> Result<impl Iterator<Item = &[T]>, FormatError> {
+        let messages = self.plain_items(channel).collect::<Result<Vec<&[T]>, _>>()?;
+        Ok(messages.into_iter().flat_map(|items| items.chunks(PREFETCH_BATCH)))
+    }
+}
+
+/// Reads a message piece by piece, to its end or its first error.
+fn pieces<T>(
+    mut body: &[u8],
+    read: impl Fn(&mut &[u8]) -> Result<T, FormatError>,
+) -> impl Iterator<Item = Result<T, FormatError>> {
+    std::iter::from_fn(move || (!body.is_empty()).then(|| read(&mut body).inspect_err(|_| body = &[])))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Aggregate for [u64; 1] {
+        const TAG: [u8; 4] = <[u64; 3]>::TAG;
+    }
+
+    #[test]
+    #[should_panic = "each aggregate has a tag of its own"]
+    fn two_aggregates_cannot_share_a_tag() {
+        let mut outbox = Outbox::default();
+        outbox.add([1_u64; 3]);
+        outbox.add([1_u64; 1]);
+    }
+}

@@ -1,0 +1,363 @@
+//! The one way that workers talk: all put in an [`Outbox`], and each gets out an [`Inbox`].
+//!
+//! Nobody's inbox is ready until everybody has put in their outbox, so an exchange is also a barrier, and between two
+//! exchanges no message is in flight.
+//! A frame that a broken connection loses is sent again; if that keeps happening, the epoch ends.
+
+mod aggregate;
+pub(crate) mod frame;
+mod in_memory;
+mod instalments;
+mod mailbox;
+mod messages;
+pub(crate) mod packing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewater_host::{Host, race};
+use tidewater_model::Rank;
+use tidewater_protocol::epoch::{Epoch, Homes};
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::memory::MemoryGuard;
+use tidewater_protocol::messages::{Hop, to_worker};
+use tidewater_protocol::results::Traffic;
+use tidewater_protocol::route::Leg;
+use tidewater_protocol::rpc::ask;
+
+pub use self::aggregate::Aggregate;
+use self::aggregate::Aggregates;
+use self::frame::Frame;
+pub use self::in_memory::in_memory;
+use self::instalments::{Instalments, Pieces};
+pub use self::mailbox::Mailbox;
+use self::messages::Message;
+pub use self::messages::{Channel, Inbox, Outbox, SendBuffers};
+
+const PROBE_PAUSE: Duration = Duration::from_millis(500);
+const PROBE_LIMIT: Duration = Duration::from_secs(1);
+/// A dead peer is the coordinator's to notice, and sooner. This is for one that only its peers cannot reach.
+const UNANSWERED_PROBES_MAX: usize = 8;
+/// A large frame on a slow link may take long, but not for ever.
+const PROBES_IN_TRANSIT_MAX: usize = 240;
+/// How often one frame is asked for again.
+const RESENDS_MAX: usize = 3;
+/// Passing on an outbox of this size takes the leader about as long as a frame or two.
+const SHORTCUT_BYTES_MAX: usize = 64 << 10;
+
+/// One worker's place among the workers of an epoch, and its end of their exchanges.
+///
+/// ```
+/// use tidewater_protocol::settings::Settings;
+/// use tidewater_compute::exchange::{Aggregate, Channel, Outbox, SendBuffers};
+/// use tidewater_compute::exchange as peers;
+///
+/// #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+/// #[repr(C)]
+/// struct Census {
+///     workers: u64,
+/// }
+///
+/// impl Aggregate for Census {
+///     const TAG: [u8; 4] = *b"cens";
+/// }
+///
+/// // Each of three workers sends its rank to the next, and counts itself.
+/// let heard = peers::in_memory(3, Settings::default(), async |mut peers| {
+///     let mut buffers = SendBuffers::default();
+///     buffers.write((peers.rank() + 1) % peers.size(), &peers.rank());
+///     let mut outbox = Outbox::of(Channel::Updates, buffers);
+///     outbox.add(Census { workers: 1 });
+///
+///     let inbox = peers.exchange(outbox).await?;
+///     assert_eq!(inbox.sum::<Census>().workers, 3);
+///     Ok(inbox.items::<usize>(Channel::Updates).next().unwrap()?.1)
+/// })?;
+/// assert_eq!(heard, [2, 0, 1]);
+/// # Ok::<(), tidewater_protocol::error::EpochError>(())
+/// ```
+pub struct Peers {
+    host: Host,
+    epoch: Arc<Epoch>,
+    rank: Rank,
+    legs: Arc<[Leg]>,
+    legs_by_leader: Arc<[Leg]>,
+    shortcut: Option<Arc<[Leg]>>,
+    mailbox: Arc<Mailbox>,
+    hop: Hop,
+    bytes_sent: [u64; Traffic::ALL.len()],
+    waited: Duration,
+    memory: MemoryGuard,
+}
+
+impl Peers {
+    /// One worker's end of an epoch's exchanges.
+    pub fn new(host: &Host, epoch: &Arc<Epoch>, rank: Rank, mailbox: &Arc<Mailbox>) -> Self {
+        Self {
+            host: host.clone(),
+            epoch: Arc::clone(epoch),
+            rank,
+            legs: epoch.settings.route.legs(&epoch.members, rank).into(),
+            legs_by_leader: epoch.settings.route.legs_by_leader(&epoch.members, rank).into(),
+            shortcut: epoch.settings.route.shortcut(epoch.members.len(), rank).map(Into::into),
+            mailbox: Arc::clone(mailbox),
+            hop: Hop { epoch: epoch.number, number: 0 },
+            bytes_sent: Default::default(),
+            waited: Duration::ZERO,
+            memory: MemoryGuard::new(&host.runtime, None),
+        }
+    }
+
+    /// Has every exchange fail once this worker is too far beyond so many bytes.
+    pub fn with_memory_limit(self, limit_bytes: Option<u64>) -> Self {
+        Self { memory: MemoryGuard::new(&self.host.runtime, limit_bytes), ..self }
+    }
+
+    /// For work that may take much memory between two exchanges.
+    pub fn memory(&self) -> &MemoryGuard {
+        &self.memory
+    }
+
+    /// This worker's rank.
+    #[inline]
+    pub fn rank(&self) -> Rank {
+        self.rank
+    }
+
+    /// How many workers there are, this one included.
+    #[inline]
+    pub fn size(&self) -> usize {
+        self.epoch.members.len()
+    }
+
+    /// Whether this worker reads the update log and declares supersteps.
+    pub fn is_leader(&self) -> bool {
+        self.rank == Epoch::LEADER
+    }
+
+    /// Which worker is the home of what.
+    #[inline]
+    pub fn homes(&self) -> Homes {
+        self.epoch.homes()
+    }
+
+    /// The workers and their settings.
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        &self.epoch
+    }
+
+    /// This worker's clock, store and logs.
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// How much this worker has sent to others in this epoch.
+    pub fn bytes_sent(&self, traffic: Traffic) -> u64 {
+        self.bytes_sent[traffic as usize]
+    }
+
+    /// How long this worker has spent waiting for others.
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    /// Sends the outbox, and waits for what every worker has sent here.
+    ///
+    /// A large outbox goes in instalments, so that what is on its way at once stays small, in memory and on the links.
+    pub async fn exchange(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
+        let (legs, shortcut) = (Arc::clone(&self.legs), self.shortcut.clone());
+        self.exchange_over(&legs, shortcut.as_deref(), outbox).await
+    }
+
+    /// The same in far fewer frames, if workers other than the leader have only sums to give. All must choose alike.
+    pub async fn exchange_by_leader(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
+        self.exchange_over(&Arc::clone(&self.legs_by_leader), None, outbox).await
+    }
+
+    /// The same for a run of exchanges in which bytes cost more than frames, so that passing them on would not pay.
+    pub async fn exchange_in_bulk(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
+        let legs = self.epoch.settings.route.for_bulk(self.size()).legs(&self.epoch.members, self.rank);
+        self.exchange_over(&legs, None, outbox).await
+    }
+
+    /// Small outboxes take the `shortcut`, if there is one. If any outbox is left after that, it goes over the `legs`.
+    async fn exchange_over(
+        &mut self,
+        legs: &[Leg],
+        mut shortcut: Option<&[Leg]>,
+        outbox: Outbox,
+    ) -> Result<Inbox, EpochError> {
+        let mut unsent = Instalments::new(outbox, self.rank, if legs.len() > 1 { self.size() } else { 1 });
+        let (mut received, mut pieces) = (Frame::default(), Pieces::default());
+        let instalment_bytes_max =
+            self.epoch.settings.limits.instalment_bytes_max.min(self.memory.buffer_bytes_max() as usize);
+        loop {
+            self.memory.check()?;
+            let (legs, mut frame) = match shortcut.take() {
+                Some(shortcut) => (shortcut, unsent.take_if_all(SHORTCUT_BYTES_MAX.min(instalment_bytes_max))),
+                None => (legs, unsent.take(instalment_bytes_max)),
+            };
+            for leg in legs {
+                frame = self.travel(leg, frame).await?;
+            }
+            frame.messages.iter_mut().try_for_each(Message::unpack)?;
+            pieces.join(&mut frame);
+            let is_last = Instalments::is_last(&frame);
+            received.merge(frame);
+            if is_last {
+                return Ok(Inbox::new(received.messages, received.sums));
+            }
+        }
+    }
+
+    /// Shares out `outgoing` among a leg's receivers, and merges what its senders send here.
+    async fn travel(&mut self, leg: &Leg, outgoing: Frame) -> Result<Frame, EpochError> {
+        self.hop.number += 1;
+        let (mut shares, mut common) = (vec![Vec::new(); leg.receivers.len()], Vec::new());
+        for message in outgoing.messages {
+            match message.to {
+                None => common.push(message),
+                Some(to) => {
+                    shares[leg.choose(to).ok_or(EpochError::Inconsistent("a message to nobody"))?].push(message)
+                }
+            }
+        }
+        let (mut gathered, mut awaited) = (Frame::default(), leg.senders.len());
+        // Starting after our own rank keeps everyone from sending to the same peer first.
+        let first = leg.receivers.partition_point(|&receiver| receiver <= self.rank);
+        for index in (first..shares.len()).chain(0..first) {
+            let mut share = std::mem::take(&mut shares[index]);
+            if leg.receivers[index] == self.rank {
+                share.extend_from_slice(&common);
+                (gathered, awaited) = (Frame { messages: share, sums: outgoing.sums.clone() }, awaited - 1);
+            } else {
+                self.send(leg.receivers[index], &outgoing.sums, share.iter().chain(&common));
+            }
+        }
+
+        let began = self.host.runtime.now();
+        let arrivals = async { Ok(self.mailbox.collect(self.hop, awaited).await) };
+        let frames = race(arrivals, async { Err(self.find_fault(&leg.senders).await) }).await?;
+        self.waited += self.host.runtime.now() - began;
+        for (sender, frame) in frames {
+            if leg.senders.binary_search(&sender).is_err() {
+                return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
+            }
+            if frame.messages.iter().any(|message| message.from >= self.size()) {
+                return Err(EpochError::Inconsistent("a message from nobody"));
+            }
+            gathered.merge(frame);
+        }
+        Ok(gathered)
+    }
+
+    fn send<'a>(&mut self, to: Rank, sums: &Aggregates, messages: impl Iterator<Item = &'a Message> + Clone) {
+        let frame = frame::encode_frame(self.hop, self.rank, sums, messages.clone());
+        let mut overhead = frame.len();
+        for message in messages {
+            self.bytes_sent[message.channel.traffic() as usize] += message.body.len() as u64;
+            overhead -= message.body.len();
+        }
+        self.bytes_sent[Traffic::Control as usize] += overhead as u64;
+        self.mailbox.keep(self.hop, to, frame.clone());
+        self.host.network.send(&self.epoch.members[to].address, frame);
+    }
+
+    /// Keeps asking whoever is late how far they are. A peer that is merely busy answers from its network thread, and
+    /// is waited for however long it takes.
+    async fn find_fault(&self, senders: &[Rank]) -> EpochError {
+        let (mut unanswered, mut in_transit, mut losses) = (0, 0, Vec::new());
+        loop {
+            self.host.runtime.sleep(PROBE_PAUSE).await;
+            let others = senders.iter().copied().filter(|&sender| sender != self.rank);
+            let Some((peer, is_lost)) = self.mailbox.first_missing(others) else { continue };
+            losses.extend(is_lost.then_some(peer));
+            if losses.iter().filter(|&&lost| lost == peer).count() > RESENDS_MAX || in_transit >= PROBES_IN_TRANSIT_MAX
+            {
+                return EpochError::Lost(peer);
+            }
+            if is_lost {
+                self.ask_again(peer).await;
+                continue;
+            }
+            match self.probe(peer).await {
+                Some(sent) => (unanswered, in_transit) = (0, in_transit + usize::from(sent >= self.hop)),
+                None if unanswered < UNANSWERED_PROBES_MAX => unanswered += 1,
+                None if self.is_cut_off(peer).await => return EpochError::CutOff,
+                None => return EpochError::Silent(peer),
+            }
+        }
+    }
+
+    /// Whether others are as silent as `peer`, so that the fault is more likely here than there.
+    async fn is_cut_off(&self, peer: Rank) -> bool {
+        let answers = join_all(self.epoch.sample(&[peer, self.rank]).map(|other| self.probe(other))).await;
+        !answers.is_empty() && answers.iter().all(Option::is_none)
+    }
+
+    /// If this goes unheard, the next probe finds the frame lost once more.
+    async fn ask_again(&self, peer: Rank) {
+        self.mailbox.expect_again(peer);
+        let asker = self.epoch.members[self.rank].address.clone();
+        let request = to_worker::Resend { asker, asker_rank: self.rank, hop: self.hop };
+        ask(&self.host, &self.epoch.members[peer].address, &request, PROBE_LIMIT).await;
+    }
+
+    async fn probe(&self, peer: Rank) -> Option<Hop> {
+        let probe = to_worker::Progress { asker: self.epoch.members[self.rank].address.clone(), rank: peer };
+        ask(&self.host, &self.epoch.members[peer].address, &probe, PROBE_LIMIT).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::route::Route;
+    use tidewater_protocol::settings::{Limits, Settings};
+
+    use super::messages::{Channel, SendBuffers};
+    use super::*;
+
+    #[test]
+    fn every_route_delivers_each_message_once_and_sums_each_share_once() {
+        for route in [Route::Direct, Route::Grid, Route::Relays] {
+            let limits = Limits { instalment_bytes_max: 4, ..Limits::default() };
+            let outcome = in_memory(11, Settings { route, limits, ..Settings::default() }, async |mut peers| {
+                let mut buffers = SendBuffers::default();
+                (0..11).for_each(|to| buffers.write(to, &to));
+                let mut outbox = Outbox::of(Channel::Updates, buffers);
+                outbox.add([1, peers.rank() as u64, 0]);
+                let inbox = peers.exchange(outbox).await?;
+                assert!(inbox.items(Channel::Updates).eq((0..11).map(|from| Ok((from, peers.rank())))));
+                Ok(inbox.sum::<[u64; 3]>())
+            });
+            assert_eq!(outcome.unwrap(), [[11, 55, 0]; 11]);
+        }
+    }
+
+    #[test]
+    fn small_outboxes_pass_through_the_leader_and_a_large_one_does_not() {
+        let outcome = in_memory(8, Settings::default(), async |mut peers| {
+            let length = |rank| if rank == 2 { 2 * SHORTCUT_BYTES_MAX } else { 10 };
+            let mut buffers = SendBuffers::default();
+            buffers.to(1).resize(length(peers.rank()), 7);
+            let mut outbox = Outbox::of(Channel::Updates, buffers);
+            outbox.add([1_u64, 0, 0]);
+            let inbox = peers.exchange(outbox).await?;
+            assert_eq!(inbox.sum::<[u64; 3]>(), [8, 0, 0]);
+            let lengths = inbox.messages(Channel::Updates).map(|(_, body)| body.len());
+            assert!(peers.rank() != 1 || lengths.eq((0..8).map(length)));
+            Ok(peers.bytes_sent(Traffic::Updates))
+        });
+        assert_eq!(outcome.unwrap()[..4], [70, 10, 2 * SHORTCUT_BYTES_MAX as u64, 10]);
+    }
+
+    #[test]
+    fn a_worker_that_stops_ends_the_epoch() {
+        let outcome = in_memory(2, Settings::default(), async |mut peers| match peers.rank() {
+            0 => peers.exchange(Outbox::default()).await.map(drop),
+            _ => Ok(()),
+        });
+        assert!(matches!(outcome, Err(EpochError::Silent(1))));
+    }
+}

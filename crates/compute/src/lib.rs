@@ -1,0 +1,22 @@
+//! One worker's share of a superstep. Each part owns its state, and talks to other workers only through an [`exchange`].
+//!
+//! | Phase | Part |
+//! |---|---|
+//! | Apply updates | [`shard::Shard`] |
+//! | Compute | [`rounds::Programs`] |
+//! | Publish | [`publish::Publisher`] |
+//! | Migrate | [`migrate::Migrator`] |
+//!
+//! This crate knows neither the logs nor the store. The worker feeds it, and puts the phases in order.
+
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
+pub mod exchange;
+pub mod migrate;
+pub mod planning;
+pub mod publish;
+pub mod rehearsal;
+pub mod rounds;
+pub mod shard;
+
+pub use self::rounds::Catalog;

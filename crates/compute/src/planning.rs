@@ -1,0 +1,287 @@
+//! Runs the [partitioner](tidewater_placement::partitioner) over the workers' exchanges.
+//!
+//! It plans for a first import before that is loaded, and for a graph that is far from placed while supersteps go on.
+//! A plan is only a hint. No answer depends on it, and none of it is stored.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_model::{Change, Edge, VertexId};
+use tidewater_placement::partitioner::{Batching, Hints, Mail, Messages, Partitioner, Stop, Task};
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::memory::ARC_BYTES;
+
+use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::shard::RoutedUpdate;
+
+/// One worker's share of the edges that a plan is to be made for.
+///
+/// ```
+/// use tidewater_compute::planning::Edges;
+/// use tidewater_compute::exchange as peers;
+/// use tidewater_protocol::settings::Settings;
+///
+/// // Each of two workers brings 40 triangles.
+/// let hints = peers::in_memory(2, Settings::default(), async |mut peers| {
+///     let (mut edges, first) = (Edges::new(&peers), 120 * peers.rank() as u64);
+///     edges.add(&mut peers, (first..first + 120).map(|id| (id, id / 3 * 3 + (id + 1) % 3))).await?;
+///     edges.plan().finish(&mut peers).await
+/// })?;
+/// // Only a vertex's home has a hint for it.
+/// let owner = |id| hints.iter().find_map(|hints| hints.owner(id)).unwrap();
+/// assert!((0..240).filter(|&id| owner(id) == owner(id / 3 * 3)).count() > 220);
+/// # Ok::<(), tidewater_protocol::error::EpochError>(())
+/// ```
+pub struct Edges(Partitioner);
+
+impl Edges {
+    /// For a plan that is made between supersteps. It ignores the edges for which the worker has no memory.
+    pub fn new(peers: &Peers) -> Self {
+        Self::with_batching(peers, Batching::Small)
+    }
+
+    /// The same for one that everything else waits for.
+    pub fn for_import(peers: &Peers) -> Self {
+        Self::with_batching(peers, Batching::Large)
+    }
+
+    fn with_batching(peers: &Peers, batching: Batching) -> Self {
+        let size_max = peers.memory().room_bytes().map_or(u64::MAX, |bytes| bytes / ARC_BYTES);
+        Self(Partitioner::new(peers.rank(), peers.size(), size_max, batching))
+    }
+
+    /// Takes in every worker's edges, as pairs of caller and callee.
+    pub async fn add(
+        &mut self,
+        peers: &mut Peers,
+        edges: impl IntoIterator<Item = (VertexId, VertexId)>,
+    ) -> Result<(), EpochError> {
+        let homes = peers.homes();
+        Work::new(self.0.add_edges(edges, move |id| homes.of(id))).finish(peers).await
+    }
+
+    /// The same, for the inserts among the updates in `inbox`, and for imported `rows`.
+    pub async fn add_inserts(&mut self, peers: &mut Peers, inbox: Inbox, rows: Vec<Edge>) -> Result<(), EpochError> {
+        let mut edges = Vec::from_iter(rows.into_iter().map(|row| (row.src, row.dst)));
+        for update in inbox.plain_batches::<RoutedUpdate>(Channel::Updates)?.flatten() {
+            if let Change::Insert(call) = update.change()? {
+                edges.push((call.src, call.dst));
+            }
+        }
+        drop(inbox);
+        // A file that is in the order of its edges has a row for each day on which one was called.
+        edges.dedup();
+        self.add(peers, edges).await
+    }
+
+    /// The work of dividing the vertices into one part for each worker.
+    pub fn plan(self) -> Work<'static, Hints> {
+        Work::new(self.0.finish())
+    }
+}
+
+/// One of the partitioner's tasks, which all workers are carrying out together.
+pub struct Work<'a, T> {
+    task: Task<'a, T>,
+    received: Messages,
+}
+
+/// How many workers want to break off after an exchange.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Breaks(u64);
+
+impl Aggregate for Breaks {
+    const TAG: [u8; 4] = *b"brks";
+}
+
+impl<'a, T> Work<'a, T> {
+    fn new(task: Task<'a, T>) -> Self {
+        Self { task, received: Messages::new() }
+    }
+
+    /// Does all of it.
+    pub async fn finish(mut self, peers: &mut Peers) -> Result<T, EpochError> {
+        self.resume(peers, || false).await?.ok_or(EpochError::Inconsistent("a peer broke off a plan"))
+    }
+
+    /// Goes on until the result is there, or until some worker `is_late`. All workers stop at the same exchange.
+    pub(crate) async fn resume(
+        &mut self,
+        peers: &mut Peers,
+        is_late: impl Fn() -> bool,
+    ) -> Result<Option<T>, EpochError> {
+        loop {
+            let stop = self.task.resume(std::mem::take(&mut self.received));
+            let Mail { messages, item_bytes } =
+                match stop.map_err(|_| EpochError::Inconsistent("a peer's part of a plan does not fit"))? {
+                    Stop::Done(result) => return Ok(Some(result)),
+                    Stop::Exchange(mail) => mail,
+                };
+            let mut buffers = SendBuffers::default().with_item_bytes(item_bytes);
+            messages.into_iter().enumerate().for_each(|(rank, message)| *buffers.to(rank) = message);
+            let mut outbox = Outbox::of(Channel::Partitioning, buffers);
+            outbox.add(Breaks(is_late().into()));
+            let inbox = peers.exchange_in_bulk(outbox).await?;
+            self.received = vec![Vec::new(); peers.size()];
+            inbox.messages(Channel::Partitioning).for_each(|(from, body)| self.received[from] = body.to_vec());
+            if inbox.sum::<Breaks>().0 > 0 {
+                return Ok(None);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::collections::BTreeMap;
+    use std::time::Duration;
+
+    use tidewater_frontend::{Reader, Wanted};
+    use tidewater_model::hash::{below, mix};
+    use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, ClusterId, Import, Record, Source, SourceChange};
+    use tidewater_protocol::results::{Summary, Traffic};
+    use tidewater_protocol::settings::{Limits, Settings};
+    use tidewater_testkit::example_cluster;
+
+    use super::*;
+    use crate::exchange::in_memory;
+
+    const WORKERS: usize = 4;
+
+    /// The share of the edges that are cut, and the fullest part's load over the mean.
+    fn quality(edges: &[(VertexId, VertexId)]) -> (f64, f64) {
+        let hints = in_memory(WORKERS, Settings::default(), async |mut peers| {
+            let mut added = Edges::new(&peers);
+            for wave in edges.chunks(10_000) {
+                let share = wave.iter().copied().skip(peers.rank()).step_by(WORKERS);
+                added.add(&mut peers, share).await?;
+            }
+            added.plan().finish(&mut peers).await
+        });
+        let hints = hints.unwrap();
+        let owner = |id| hints.iter().find_map(|hints| hints.owner(id)).unwrap();
+        let (mut vertices, mut loads) = (BTreeMap::new(), [0; WORKERS]);
+        edges.iter().flat_map(|&(src, dst)| [src, dst]).for_each(|id| *vertices.entry(id).or_insert(1) += 1);
+        vertices.into_iter().for_each(|(id, load)| loads[owner(id)] += load);
+        let cut = edges.iter().filter(|&&(src, dst)| owner(src) != owner(dst)).count();
+        let fullest = *loads.iter().max().unwrap() * WORKERS;
+        (cut as f64 / edges.len() as f64, fullest as f64 / loads.iter().sum::<usize>() as f64)
+    }
+
+    /// Everyone calls four of their circle of 20, and one of their town. One in four also calls anyone at all.
+    pub(crate) fn towns(sizes: &[u64]) -> Vec<(VertexId, VertexId)> {
+        let (mut edges, mut first, people) = (Vec::new(), 0, sizes.iter().sum());
+        for &size in sizes {
+            for id in first..first + size {
+                let any = |salt, count: u64| below(mix(8 * id + salt), count as usize) as u64;
+                edges.extend((0..4).map(|salt| (id, id / 20 * 20 + any(salt, 20))));
+                edges.push((id, first + any(4, size)));
+                edges.extend((id % 4 == 0).then(|| (id, any(5, people))));
+            }
+            first += size;
+        }
+        edges.retain(|(src, dst)| src != dst);
+        edges.sort_unstable();
+        edges.dedup();
+        edges
+    }
+
+    #[test]
+    fn towns_are_kept_whole() {
+        // The calls to anyone at all are a cut of 4%.
+        let (cut, imbalance) = quality(&towns(&[1_000; 16]));
+        assert!(cut < 0.06 && imbalance < 1.04, "{cut} {imbalance}");
+    }
+
+    #[test]
+    fn a_town_that_is_larger_than_a_worker_is_divided_between_its_circles() {
+        let (cut, imbalance) = quality(&towns(&[10_000, 3_000, 3_000]));
+        assert!(cut < 0.18 && imbalance < 1.04, "{cut} {imbalance}");
+    }
+
+    #[test]
+    fn a_plan_sends_few_bytes_an_edge_although_other_exchanges_go_through_relays() {
+        let edges = towns(&[1_000; 48]);
+        let sent = in_memory(36, Settings::default(), async |mut peers| {
+            let mut added = Edges::new(&peers);
+            let share = edges.iter().copied().skip(peers.rank()).step_by(peers.size());
+            added.add(&mut peers, share).await?;
+            added.plan().finish(&mut peers).await?;
+            Ok(peers.bytes_sent(Traffic::Migration))
+        });
+        let bytes_an_edge = sent.unwrap().iter().sum::<u64>() / edges.len() as u64;
+        assert!(bytes_an_edge < 150, "{bytes_an_edge}");
+    }
+
+    #[test]
+    fn graphs_without_communities_are_still_balanced() {
+        let pairs = Vec::from_iter((0..10_000).map(|pair| (2 * pair, 2 * pair + 1)));
+        let chain = Vec::from_iter((0..10_000).map(|id| (id, id + 1)));
+        let stars = Vec::from_iter((10..10_000).map(|id| (id, id % 10)));
+        let block = Vec::from_iter((0..10_000).map(|edge| (edge / 100, 100 + edge % 100)));
+        for edges in [pairs, chain, stars, block] {
+            let (_, imbalance) = quality(&edges);
+            assert!(imbalance < 1.06, "{imbalance} with {:?}", &edges[..3]);
+        }
+    }
+
+    /// The first superstep that shows an import into an empty cluster. Calls are repeated until it is large enough.
+    /// With `has_repeats`, each record is followed by one that uses its ids again for calls among strangers.
+    fn first_result(is_bulk: bool, has_repeats: bool) -> Summary {
+        let (cluster, source) = (example_cluster(WORKERS), Source::new("import:towns").unwrap());
+        let calls = towns(&[1_000; 16]).into_iter().map(|(src, dst)| Edge { src, dst, weight: 1, time: 0 });
+        let calls = Vec::from_iter(calls.cycle().take(Limits::default().placed_rows_min as usize));
+        let (host, rows) = (cluster.host(), if is_bulk { 250_000 } else { BATCH_UPDATES_MAX });
+        cluster.block_on(async {
+            let (reader, wait) = (Reader::connect(host.clone()).await.unwrap(), Duration::from_secs(600));
+            reader.summary(Wanted { min_superstep: 1, min_cutoff: 0, wait }).await.unwrap();
+            let import = Import { sources: vec![source.clone()], rows: calls.len() as u64, latest: None };
+            let began = host.updates.append(Record::Source(SourceChange::BeginImport(import)).encode()).await.unwrap();
+            let stranger = |call: &Edge| Edge { src: call.src + 1_000_000, dst: call.dst + 1_000_000, ..*call };
+            let blocks = calls.chunks(rows).zip((0..).step_by(rows)).flat_map(|(calls, seq)| {
+                let repeats = has_repeats.then(|| (calls.iter().map(stranger).collect(), seq));
+                [(calls.to_vec(), seq)].into_iter().chain(repeats)
+            });
+            for (calls, seq) in blocks {
+                let record = if is_bulk {
+                    let (chunk, object) = BulkChunk::pack(source.clone(), seq, &calls);
+                    host.store.put(&chunk.key(ClusterId::from_seed(0)), object).await.unwrap();
+                    Record::Bulk(chunk)
+                } else {
+                    Record::Batch(Batch::numbered(source.clone(), seq, calls.iter().copied().map(Change::Insert)))
+                };
+                host.updates.append(record.encode()).await.unwrap();
+                host.runtime.sleep(Duration::from_millis(100)).await;
+            }
+            host.updates.append(Record::Source(SourceChange::EndImport { began }).encode()).await.unwrap();
+            let first = reader.summary(Wanted { min_superstep: 0, min_cutoff: began + 1, wait }).await.unwrap();
+            Summary::clone(&first.value)
+        })
+    }
+
+    #[test]
+    fn an_import_is_placed_in_its_first_result_whether_it_comes_in_chunks_or_in_batches() {
+        for (is_bulk, has_repeats) in [(true, false), (false, false), (true, true), (false, true)] {
+            let first = first_result(is_bulk, has_repeats);
+            assert_eq!((first.moves, first.edges()), (0, towns(&[1_000; 16]).len() as u64));
+            assert!(first.cut() < 0.06 && first.imbalance() < 1.04, "{} {}", first.cut(), first.imbalance());
+        }
+    }
+
+    #[test]
+    fn repeated_calls_take_no_more_memory_and_nor_do_edges_beyond_the_limit() {
+        let arcs = in_memory(1, Settings::default(), async |mut peers| {
+            let mut arcs = Vec::new();
+            for (limit, people) in [(u64::MAX, 100), (1_000, u64::MAX)] {
+                let mut added = Edges(Partitioner::new(0, 1, limit, Batching::Small));
+                for wave in 0..1_000 {
+                    let edges = (100 * wave..100 * wave + 100).map(|id| (id % people, id % people + 1));
+                    added.add(&mut peers, edges).await?;
+                }
+                arcs.push(added.0.size());
+                added.plan().finish(&mut peers).await?;
+            }
+            Ok(arcs)
+        });
+        assert!(arcs.as_ref().unwrap()[0].iter().all(|&arcs| arcs < 2_000), "{arcs:?}");
+    }
+}

@@ -1,0 +1,13 @@
+//! Published results: what homes keep, and what readers are told.
+
+mod digest;
+mod history;
+mod pins;
+mod publisher;
+mod seal;
+mod table;
+mod versions;
+
+pub use self::pins::{PINS_MAX, Pins};
+pub use self::publisher::Publisher;
+pub use self::versions::{Published, ResultVersions};

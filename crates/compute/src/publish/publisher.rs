@@ -1,0 +1,273 @@
+//! Making a superstep's results readable: an owner sends them to their homes, and a home makes a table of them.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::{Rank, VertexId};
+use tidewater_programs::Schema;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::results::{Digests, Layout, Summary};
+
+use super::digest::share_of_digests;
+use super::table::Table;
+use super::versions::{Published, ResultVersions};
+use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::rounds::{Publication, slice_vertices};
+
+/// One worker's side of publishing. Results are sent, then staged at their homes, then completed everywhere.
+///
+/// ```
+/// use std::sync::Arc;
+///
+/// use tidewater_compute::publish::{Publisher, ResultVersions};
+/// use tidewater_compute::shard::Shard;
+/// use tidewater_compute::exchange as peers;
+/// use tidewater_protocol::results::{Stamp, Summary};
+/// use tidewater_protocol::settings::Settings;
+/// use tidewater_model::Change;
+///
+/// // With no programs, a vertex's only result is its owner.
+/// let is_held = peers::in_memory(3, Settings::default(), async |mut peers| {
+///     let mut shard = Shard::empty(&peers);
+///     shard.apply_changes(&mut peers, [Change::Flag(7)]).await?;
+///
+///     let versions = Arc::new(ResultVersions::default());
+///     let mut publisher = Publisher::new(&peers, Vec::new(), &versions);
+///     let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
+///     let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 1, ..Stamp::default() };
+///     let summary = Summary { stamp, ..Summary::default() };
+///     let staged = publisher.stage(&Arc::new(summary), &inbox)?;
+///     publisher.await_staged(&mut peers, &staged).await?;
+///     publisher.complete(&mut peers, staged).await?;
+///     Ok(versions.after(0).await.get(7).is_some())
+/// })?;
+/// assert_eq!(is_held.iter().filter(|&&is_held| is_held).count(), 2, "at its home, and at that home's backup");
+/// # Ok::<(), tidewater_protocol::error::EpochError>(())
+/// ```
+pub struct Publisher {
+    rank: Rank,
+    /// By home, where the second copy of its results goes.
+    backups: Vec<Option<Rank>>,
+    /// The results whose home or backup this worker is. Readers get copies.
+    table: Table,
+    versions: Arc<ResultVersions>,
+    completed: Option<Arc<Published>>,
+    /// The results before those. Once readers have finished with them, their table is brought up to date and used again,
+    /// since a new copy would take time in proportion to the table.
+    superseded: Option<Arc<Published>>,
+}
+
+/// How many results the homes and their backups hold.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Rows(u64);
+
+impl Aggregate for Rows {
+    const TAG: [u8; 4] = *b"rows";
+}
+
+/// The digest of all results.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct ResultsDigest(u64);
+
+impl Aggregate for ResultsDigest {
+    const TAG: [u8; 4] = *b"dgst";
+}
+
+impl Publisher {
+    /// Publishes the results of programs with these schemas into `versions`, where readers find them.
+    pub fn new(peers: &Peers, schemas: Vec<Schema>, versions: &Arc<ResultVersions>) -> Self {
+        let layout = Arc::new(Layout { epoch: Arc::clone(peers.epoch()), schemas });
+        Self {
+            rank: peers.rank(),
+            backups: peers.epoch().backups(),
+            table: Table::new(&layout, peers.rank()),
+            versions: Arc::clone(versions),
+            completed: None,
+            superseded: None,
+        }
+    }
+
+    /// Starts a whole new table, for a full run. Readers keep the old one until that is complete.
+    pub fn clear(&mut self) {
+        self.table = Table::new(&Arc::clone(self.table.layout()), self.rank);
+    }
+
+    /// Addresses each program's changed results to their homes and those homes' backups. `arrived` are the vertices
+    /// that have migrated here since the last superstep. The partition's changes must not have been committed yet.
+    pub fn send(&self, partition: &Partition, arrived: &[Slot], results: Vec<Publication>) -> Outbox {
+        let mut outbox = Outbox::of(Channel::Owners, self.ownership_changes(partition, arrived));
+        let ranking_home = self.table.layout().epoch.ranking_home();
+        for (Publication { rows, ranks }, number) in results.into_iter().zip(0..) {
+            let mut ranking = SendBuffers::default();
+            ranks.iter().for_each(|change| ranking.write(ranking_home, change));
+            let row_bytes = self.table.layout().schemas[usize::from(number)].row_bytes();
+            outbox.post(Channel::Rows(number), rows.with_item_bytes(size_of::<VertexId>() + row_bytes));
+            outbox.post(Channel::Ranks(number), ranking);
+        }
+        outbox.copy_to(&self.backups);
+        outbox
+    }
+
+    /// Takes the place of [`Publisher::send`] in a full run. It has exchanges of its own, which take the rows to their
+    /// homes a slice at a time, so that they are never all in memory both as messages and in the table.
+    pub async fn deliver_all(
+        &mut self,
+        peers: &mut Peers,
+        partition: &Partition,
+        mut results: Vec<Publication>,
+    ) -> Result<(), EpochError> {
+        let mut rows = Vec::from_iter(results.iter_mut().map(|publication| std::mem::take(&mut publication.rows)));
+        let mut outbox = self.send(partition, &[], results);
+        outbox.add(Rows(partition.counts().vertices));
+        let inbox = peers.exchange_in_bulk(outbox).await?;
+        let Rows(vertices) = inbox.sum();
+        self.table.reserve(vertices);
+        self.table.absorb_some(&inbox)?;
+        drop(inbox);
+
+        let vertices_each = (vertices as usize).div_ceil(peers.size()).max(1);
+        for slices_left in (1..=vertices_each.div_ceil(slice_vertices(vertices_each, peers))).rev() {
+            let mut outbox = Outbox::default();
+            for ((rows, schema), number) in rows.iter_mut().zip(&self.table.layout().schemas).zip(0..) {
+                let row_bytes = size_of::<VertexId>() + schema.row_bytes();
+                let mut slice = SendBuffers::default();
+                for home in 0..peers.size() {
+                    let rows = rows.to(home);
+                    let count = rows.len() / row_bytes;
+                    *slice.to(home) = rows.split_off((count - count / slices_left) * row_bytes);
+                    rows.shrink_to_fit();
+                }
+                outbox.post(Channel::Rows(number), slice.with_item_bytes(row_bytes));
+            }
+            outbox.copy_to(&self.backups);
+            self.table.absorb_some(&peers.exchange_in_bulk(outbox).await?)?;
+        }
+        Ok(())
+    }
+
+    /// Takes in what every worker sent, and sets a copy of the table aside. No reader sees it yet.
+    pub fn stage(&mut self, summary: &Arc<Summary>, inbox: &Inbox) -> Result<Arc<Published>, EpochError> {
+        self.table.absorb(inbox, summary)?;
+        let recycled = self.superseded.take().and_then(Arc::into_inner);
+        let mut table = recycled.map_or_else(|| self.table.clone(), |published| published.table);
+        table.catch_up(&self.table);
+        let staged = Arc::new(Published { summary: Arc::clone(summary), table });
+        self.versions.stage(Arc::clone(&staged));
+        Ok(staged)
+    }
+
+    /// The digests of the results that a full run is about to replace, if they have its cutoff. A home's share must
+    /// then be the same before and after. If it is not, that is also logged, since whoever asked may never hear.
+    pub fn check_replaced(&self, staged: &Published) -> Option<Digests> {
+        let cutoff = staged.summary.stamp.cutoff;
+        let replaced = self.completed.as_ref().filter(|completed| completed.summary.stamp.cutoff == cutoff)?;
+        let digests = share_of_digests(&replaced.table, self.rank);
+        if digests != share_of_digests(&staged.table, self.rank) {
+            tracing::error!(cutoff, "the results that this worker served differ from those computed from scratch");
+        }
+        Some(digests)
+    }
+
+    /// Waits until every worker has staged its results, and checks that they cover the vertices and nothing else.
+    ///
+    /// At a meeting it returns the digest of all workers' results, and otherwise 0.
+    pub async fn await_staged(&self, peers: &mut Peers, staged: &Published) -> Result<u64, EpochError> {
+        let mut barrier = Outbox::default();
+        barrier.add(Rows(self.table.index().used_count() as u64));
+        if staged.summary.is_meeting {
+            barrier.add(ResultsDigest(self.table.digest()));
+        }
+        let sums = peers.exchange_by_leader(barrier).await?;
+        let Rows(rows) = sums.sum();
+        if rows != staged.summary.stamp.vertices * peers.epoch().result_copies() as u64 {
+            return Err(EpochError::Inconsistent("the results do not cover the vertices"));
+        }
+        Ok(sums.sum::<ResultsDigest>().0)
+    }
+
+    /// Shows the results to readers, as soon as the leader does. It calls this only once the control log has the
+    /// superstep as complete.
+    pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<(), EpochError> {
+        peers.exchange_by_leader(Outbox::default()).await?;
+        self.versions.complete(staged.proof());
+
+        self.superseded = self.completed.replace(staged);
+        // At once unless a read is under way, so that an idle worker does not hold on to the superseded pages.
+        if let Some(superseded) = self.superseded.as_mut().and_then(Arc::get_mut) {
+            superseded.table.catch_up(&self.table);
+        }
+        Ok(())
+    }
+
+    /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.
+    fn ownership_changes(&self, partition: &Partition, arrived: &[Slot]) -> SendBuffers {
+        let homes = self.table.layout().epoch.homes();
+        let (changes, mut buffers) = (partition.changes(), SendBuffers::default());
+        let gained = changes.created.as_slice().iter().chain(arrived).filter(|&&slot| partition.exists(slot));
+        let vanished = changes.touched.as_slice().iter().filter(|&&slot| !partition.exists(slot));
+        for &slot in gained.chain(vanished) {
+            let id = partition.id(slot);
+            buffers.write(homes.of(id), &(id, partition.exists(slot)));
+        }
+        buffers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_model::Change;
+    use tidewater_protocol::results::Stamp;
+    use tidewater_protocol::settings::Settings;
+
+    use super::*;
+    use crate::exchange::in_memory;
+    use crate::shard::Shard;
+
+    /// Applies a change, and stages a superstep that claims to have so many vertices.
+    async fn stage(
+        (peers, shard, publisher): (&mut Peers, &mut Shard, &mut Publisher),
+        change: Change,
+        stamp: Stamp,
+    ) -> Result<Arc<Published>, EpochError> {
+        shard.apply_changes(peers, [change]).await?;
+        let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
+        shard.commit();
+        publisher.stage(&Arc::new(Summary { stamp, ..Summary::default() }), &inbox)
+    }
+
+    #[test]
+    fn readers_see_a_superstep_only_once_it_is_complete_and_their_copy_never_changes() {
+        let outcome = in_memory(2, Settings::default(), async |mut peers| {
+            let versions = Arc::default();
+            let (mut shard, mut publisher) = (Shard::empty(&peers), Publisher::new(&peers, Vec::new(), &versions));
+            let mut seen = Vec::new();
+            for (superstep, change, vertices) in [(1, Change::Flag(7), 1), (2, Change::Unflag(7), 0)] {
+                let stamp = Stamp { superstep, cutoff: superstep, vertices, ..Stamp::default() };
+                let staged = stage((&mut peers, &mut shard, &mut publisher), change, stamp).await?;
+                assert_eq!(versions.cutoff().unwrap_or(0), superstep - 1);
+                publisher.await_staged(&mut peers, &staged).await?;
+                assert_eq!(versions.cutoff().unwrap_or(0), superstep - 1);
+                publisher.complete(&mut peers, staged).await?;
+                seen.push(versions.after(superstep - 1).await);
+            }
+            Ok(seen.iter().map(|published| published.get(7).is_some()).collect::<Vec<_>>())
+        });
+        assert_eq!(outcome.unwrap(), [[true, false]; 2]);
+    }
+
+    #[test]
+    fn results_that_miss_a_vertex_are_never_shown() {
+        let cutoffs = in_memory(2, Settings::default(), async |mut peers| {
+            let versions = Arc::default();
+            let (mut shard, mut publisher) = (Shard::empty(&peers), Publisher::new(&peers, Vec::new(), &versions));
+            let stamp = Stamp { superstep: 1, cutoff: 1, vertices: 2, ..Stamp::default() };
+            let staged = stage((&mut peers, &mut shard, &mut publisher), Change::Flag(7), stamp).await?;
+            assert!(publisher.await_staged(&mut peers, &staged).await.is_err());
+            Ok(versions.cutoff())
+        });
+        assert_eq!(cutoffs.unwrap(), [None; 2]);
+    }
+}

@@ -1,0 +1,77 @@
+//! A program whose panics are known to be its own. The engine calls programs only through this.
+
+use tidewater_model::{VertexId, Weights};
+use tidewater_programs::{
+    ConvergingContext, ConvergingProgram, Hubs, Margin, NeighbourChange, Program, Row, Schema, Totals, TriangleProgram,
+    Vertex, VertexContext, Vote,
+};
+use tidewater_protocol::containment::blame;
+
+pub(super) struct Blamed<P> {
+    pub name: &'static str,
+    pub program: P,
+}
+
+/// Writes methods that pass each call on.
+macro_rules! forward {
+    ($(fn $method:ident(&self $(, $argument:ident: $type:ty)*) -> $output:ty;)*) => {$(
+        #[inline(always)]
+        fn $method(&self $(, $argument: $type)*) -> $output {
+            blame(self.name, #[inline(always)] || self.program.$method($($argument),*))
+        }
+    )*};
+}
+
+// A method that was left to its default would silently replace the program's own.
+#[deny(clippy::missing_trait_methods)]
+impl<P: Program> Program for Blamed<P> {
+    type Value = P::Value;
+    type Outcome = P::Outcome;
+
+    const HUBS: Hubs = P::HUBS;
+    const READS_COMMON_NEIGHBOURS: bool = P::READS_COMMON_NEIGHBOURS;
+    const COMMON_MAX: u8 = P::COMMON_MAX;
+    const READS_IDS_FIRST: bool = P::READS_IDS_FIRST;
+
+    forward! {
+        fn schema(&self) -> Schema;
+        fn start(&self, vertex: &impl Vertex) -> P::Value;
+        fn step(&self, round: usize, vertex: &impl VertexContext<P::Value>) -> P::Value;
+        fn finish(&self, vertex: &impl VertexContext<P::Value>) -> P::Outcome;
+        fn row(&self, outcome: P::Outcome, summary: &Row) -> Row;
+        fn vote(&self, weights: Weights, neighbour: P::Value) -> Vote;
+        fn reads_votes(&self) -> bool;
+        fn looks_alike(&self, one: P::Value, other: P::Value) -> bool;
+        fn totals(&self, value: P::Value) -> Totals;
+        fn group(&self, outcome: P::Outcome) -> Option<u64>;
+        fn summarise(&self, key: u64, members: impl Iterator<Item = P::Outcome>) -> Row;
+        fn rank(&self, summary: &Row) -> u64;
+        fn distinguishes(&self, before: Weights, after: Weights) -> bool;
+        fn update_margin_for_counts(&self, margin: Margin) -> Margin;
+        fn update_margin(&self, round: usize, value: P::Value, margin: Margin, change: NeighbourChange<P::Value>) -> Margin;
+        fn update_outcome(&self, outcome: &mut P::Outcome, margin: Margin, change: NeighbourChange<P::Value>) -> Margin;
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl<P: ConvergingProgram> ConvergingProgram for Blamed<P> {
+    type Value = P::Value;
+
+    forward! {
+        fn schema(&self) -> Schema;
+        fn start(&self, vertex: &impl Vertex) -> P::Value;
+        fn step(&self, vertex: &impl ConvergingContext<P::Value>) -> P::Value;
+        fn row(&self, value: P::Value) -> Row;
+        fn waking_round(&self, id: VertexId) -> usize;
+        fn distinguishes(&self, before: Weights, after: Weights) -> bool;
+        fn stands(&self, previous: P::Value, value: P::Value, change: NeighbourChange<P::Value>) -> bool;
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl<P: TriangleProgram> TriangleProgram for Blamed<P> {
+    forward! {
+        fn schema(&self) -> Schema;
+        fn row(&self, vertex: &impl Vertex, edges_among_neighbours: u64) -> Row;
+    }
+}

@@ -1,0 +1,146 @@
+//! The graph before a superstep's updates and after them, seen at once.
+
+use std::ops::BitAnd;
+
+use serde::{Deserialize, Serialize};
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::Weights;
+use tidewater_programs::TRIANGLE_DEGREE_MAX;
+
+/// Whether something was there before this superstep, and whether it is now. Several things together are `a & b`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Presence {
+    Never = 0b00,
+    Gone = 0b01,
+    New = 0b10,
+    Kept = 0b11,
+}
+
+impl Presence {
+    #[inline]
+    fn of(before: bool, after: bool) -> Self {
+        Self::from_bits(u8::from(before) | u8::from(after) << 1)
+    }
+
+    #[inline]
+    pub(super) fn from_bits(bits: u8) -> Self {
+        [Self::Never, Self::Gone, Self::New, Self::Kept][usize::from(bits & 0b11)]
+    }
+
+    #[inline]
+    pub(super) fn has_changed(self) -> bool {
+        matches!(self, Self::Gone | Self::New)
+    }
+}
+
+impl BitAnd for Presence {
+    type Output = Self;
+
+    #[inline]
+    fn bitand(self, other: Self) -> Self {
+        Self::from_bits(self as u8 & other as u8)
+    }
+}
+
+/// The edge pairs of owned vertices that a superstep has made or removed. One that went and came back is neither.
+pub(super) struct ChangedPairs {
+    /// In order. Empty in a full run, where every edge pair is new.
+    pairs: Vec<(Slot, Slot, Presence)>,
+    is_full_run: bool,
+}
+
+/// An owned vertex, with those of its edge pairs that have changed.
+pub(super) struct ChangedVertex<'a> {
+    pub slot: Slot,
+    pairs: &'a [(Slot, Slot, Presence)],
+    is_full_run: bool,
+}
+
+impl ChangedPairs {
+    pub(super) fn of(partition: &Partition) -> Self {
+        let (changes, exists) = (partition.changes(), |weights| weights != Weights::default());
+        let events =
+            changes.weights.iter().map(|it| (it.slot, it.other, Presence::of(exists(it.before), exists(it.after))));
+        let mut events = Vec::from_iter(events.filter(|event| event.2.has_changed()));
+        events.sort_unstable_by_key(|&(slot, other, _)| u64::from(slot) << 32 | u64::from(other));
+        // An edge pair comes and goes by turns, so the events cancel but for one at most.
+        let pairs =
+            events.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).filter(|events| events.len() % 2 == 1).map(|events| {
+                let made = events.iter().filter(|event| event.2 == Presence::New).count();
+                (events[0].0, events[0].1, if 2 * made > events.len() { Presence::New } else { Presence::Gone })
+            });
+        Self { pairs: pairs.collect(), is_full_run: changes.is_everything() }
+    }
+
+    /// Visits the vertices that have any, in order.
+    pub(super) fn for_each_vertex(&self, partition: &Partition, mut visit: impl FnMut(ChangedVertex)) {
+        if self.is_full_run {
+            partition.owned().for_each(|slot| visit(self.at(slot)));
+        }
+        for pairs in self.pairs.chunk_by(|a, b| a.0 == b.0) {
+            visit(ChangedVertex { slot: pairs[0].0, pairs, is_full_run: false });
+        }
+    }
+
+    /// Any owned vertex, whether or not it has any.
+    pub(super) fn at(&self, slot: Slot) -> ChangedVertex<'_> {
+        let rest = &self.pairs[self.pairs.partition_point(|pair| pair.0 < slot)..];
+        let pairs = &rest[..rest.iter().take_while(|pair| pair.0 == slot).count()];
+        ChangedVertex { slot, pairs, is_full_run: self.is_full_run }
+    }
+}
+
+impl ChangedVertex<'_> {
+    /// When it has few enough neighbours to be in triangles.
+    pub(super) fn eligibility(&self, partition: &Partition) -> Presence {
+        let (after, made) = (partition.degree(self.slot), self.new_neighbours().count());
+        let before = if self.is_full_run { 0 } else { after + self.pairs.len() - 2 * made };
+        Presence::of(before <= TRIANGLE_DEGREE_MAX, after <= TRIANGLE_DEGREE_MAX)
+    }
+
+    /// The other ends of the edge pairs that have changed. A full run lists none.
+    pub(super) fn changed_neighbours(&self) -> impl Iterator<Item = Slot> {
+        self.pairs.iter().map(|pair| pair.1)
+    }
+
+    /// Those of them that are there now.
+    pub(super) fn new_neighbours(&self) -> impl Iterator<Item = Slot> {
+        self.pairs.iter().filter(|pair| pair.2 == Presence::New).map(|pair| pair.1)
+    }
+
+    /// When its edge pair with a present or former neighbour was there.
+    #[inline]
+    pub(super) fn pair_with(&self, other: Slot) -> Presence {
+        match self.pairs.binary_search_by_key(&other, |pair| pair.1) {
+            Ok(found) => self.pairs[found].2,
+            Err(_) if self.is_full_run => Presence::New,
+            Err(_) => Presence::Kept,
+        }
+    }
+
+    /// Visits every vertex that was or is its neighbour.
+    #[inline]
+    pub(super) fn for_each_neighbour(&self, partition: &Partition, mut visit: impl FnMut(Slot)) {
+        partition.neighbour_slice(self.slot).iter().for_each(|(other, _)| visit(other));
+        self.pairs.iter().filter(|pair| pair.2 == Presence::Gone).for_each(|pair| visit(pair.1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rounds::fixture::Fixture;
+
+    #[test]
+    fn only_the_first_and_the_last_state_of_an_edge_pair_matter() {
+        let mut graph = Fixture::settled([(1, 2), (1, 3), (1, 4)]);
+        [5, 6].into_iter().for_each(|other| graph.add(1, other));
+        [2, 3, 5].into_iter().for_each(|other| graph.remove(1, other));
+        graph.add(2, 1);
+        let (pairs, mut seen) = (ChangedPairs::of(&graph), Vec::new());
+        let vertex = pairs.at(graph.slot(1));
+        vertex.for_each_neighbour(&graph, |other| seen.push((graph.id(other), vertex.pair_with(other))));
+        seen.sort_by_key(|&(id, _)| id);
+        assert_eq!(seen, [(2, Presence::Kept), (3, Presence::Gone), (4, Presence::Kept), (6, Presence::New)]);
+    }
+}

@@ -1,0 +1,178 @@
+//! Summaries by key. A group lives at the home of its key, which keeps every member's outcome.
+//!
+//! That home can therefore finish its members' rows by itself. Sending sums there and summaries back would take one
+//! more exchange, and would make groups something that migration has to carry.
+
+use std::marker::PhantomData;
+
+use tidewater_graph::{Checked, PREFETCH_BATCH};
+use tidewater_model::VertexId;
+use tidewater_model::hash::Map;
+use tidewater_programs::Program;
+use tidewater_protocol::error::EpochError;
+
+use super::members::Members;
+use super::publication::{PublicationWriter, RankChange};
+use super::wire::Keyed;
+use crate::exchange::{Channel, Inbox};
+
+/// The groups whose home is this worker, each with its members in the order of their ids.
+pub(super) struct Groups<P: Program>(Map<Checked<u64>, Members>, PhantomData<P>);
+
+/// A member's new outcome, or its leaving.
+struct MemberChange<Outcome> {
+    key: u64,
+    id: VertexId,
+    outcome: Option<Outcome>,
+}
+
+/// A member, and the outcome that it had if it was a member before.
+type Merged<Outcome> = (Keyed<Outcome>, Option<Outcome>);
+
+impl<P: Program> Groups<P> {
+    pub(super) fn new() -> Self {
+        Self(Map::default(), PhantomData)
+    }
+
+    /// What a larger table would take, if the members in this inbox could make it outgrow the present one. Both are held
+    /// while it grows, and no number of slices divides that.
+    pub(super) fn growth_bytes(&self, number: u8, inbox: &Inbox) -> u64 {
+        let arriving = inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)).flatten().map(<[_]>::len);
+        let groups = self.0.len() + arriving.sum::<usize>();
+        // The table has a power of two of buckets, at most seven eighths of them full, and a control byte for each.
+        let buckets = if groups > self.0.capacity() { (groups * 8 / 7).next_power_of_two() } else { 0 };
+        (buckets * (size_of::<(Checked<u64>, Members)>() + 1)) as u64
+    }
+
+    /// Takes in the members that have joined, changed or left, and writes the rows and ranks that this changes.
+    /// Without a writer it only takes them in, and [`Groups::publish_all`] must follow.
+    pub(super) fn absorb(
+        &mut self,
+        program: &P,
+        number: u8,
+        inbox: &Inbox,
+        writer: Option<&mut PublicationWriter>,
+    ) -> Result<(), EpochError> {
+        let mut changes = Vec::new();
+        for message in inbox.plain_items::<Keyed<u64>>(Channel::Leavers(number)) {
+            changes.extend(message?.iter().map(|&Keyed { id, data: key }| MemberChange { key, id, outcome: None }));
+        }
+        for message in inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)) {
+            for &Keyed { id, data } in message? {
+                let Some(key) = program.group(data) else {
+                    return Err(EpochError::Inconsistent("a member of no group"));
+                };
+                changes.push(MemberChange { key, id, outcome: Some(data) });
+            }
+        }
+        self.apply(program, changes, writer);
+        Ok(())
+    }
+
+    /// Writes every member's row and every group's rank, as if all were new.
+    pub(super) fn publish_all(&self, program: &P, writer: &mut PublicationWriter) {
+        let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        let mut ahead = self.0.values().skip(PREFETCH_BATCH / 4);
+        for (key, packed) in &self.0 {
+            ahead.next().into_iter().for_each(Members::prefetch);
+            packed.unpack(&mut members, &mut buffer);
+            merged.clear();
+            merged.extend(members.iter().map(|&member| (member, None)));
+            publish(program, key.get(), &[], &merged, writer);
+        }
+    }
+
+    fn apply(
+        &mut self,
+        program: &P,
+        mut changes: Vec<MemberChange<P::Outcome>>,
+        mut writer: Option<&mut PublicationWriter>,
+    ) {
+        changes.sort_unstable_by_key(|change| (change.key, change.id));
+        let by_group: Vec<_> = changes.chunk_by(|first, second| first.key == second.key).collect();
+        let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        for batch in by_group.chunks(PREFETCH_BATCH) {
+            batch.iter().filter_map(|changes| self.0.get(&Checked::new(changes[0].key))).for_each(Members::prefetch);
+            for &changes in batch {
+                let key = changes[0].key;
+                let packed = self.0.entry(Checked::new(key)).or_default();
+                packed.unpack(&mut members, &mut buffer);
+                merge(&members, changes, &mut merged);
+                if let Some(writer) = &mut writer {
+                    publish(program, key, &members, &merged, writer);
+                }
+                if merged.is_empty() {
+                    self.0.remove(&Checked::new(key));
+                } else {
+                    packed.pack(merged.iter().map(|(member, _)| *member), &mut buffer);
+                }
+            }
+        }
+        if self.0.len() < self.0.capacity() / 4 {
+            self.0.shrink_to_fit();
+        }
+    }
+}
+
+fn merge<Outcome: Copy>(
+    members: &[Keyed<Outcome>],
+    changes: &[MemberChange<Outcome>],
+    merged: &mut Vec<Merged<Outcome>>,
+) {
+    let mut members = members.iter().copied().peekable();
+    let unchanged = |member: Keyed<Outcome>| (member, Some(member.data));
+    merged.clear();
+    for &MemberChange { id, outcome, .. } in changes {
+        merged.extend(std::iter::from_fn(|| members.next_if(|member| { member.id } < id)).map(unchanged));
+        let old = members.next_if(|member| { member.id } == id).map(|member| member.data);
+        merged.extend(outcome.map(|data| (Keyed { id, data }, old)));
+    }
+    merged.extend(members.map(unchanged));
+}
+
+fn publish<P: Program>(
+    program: &P,
+    key: u64,
+    old: &[Keyed<P::Outcome>],
+    new: &[Merged<P::Outcome>],
+    writer: &mut PublicationWriter,
+) {
+    let before = (!old.is_empty()).then(|| program.summarise(key, old.iter().map(|member| member.data)));
+    let after = (!new.is_empty()).then(|| program.summarise(key, new.iter().map(|(member, _)| member.data)));
+    let [old_rank, new_rank] = [before, after].map(|summary| summary.map_or(0, |summary| program.rank(&summary)));
+    let (before, summary) = (before.unwrap_or_default(), after.unwrap_or_default());
+    if (old_rank > 0 || new_rank > 0) && (old_rank, before) != (new_rank, summary) {
+        writer.rank(RankChange { key, old_rank, new_rank, summary });
+    }
+    for &(Keyed { id, data }, old) in new {
+        let row = program.row(data, &summary);
+        if old.is_none_or(|old| program.row(old, &before) != row) {
+            writer.row(id, &row);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::epoch::Homes;
+
+    use super::*;
+    use crate::rounds::fixture::{ByDegree, rows};
+
+    #[test]
+    fn only_the_rows_and_ranks_that_change_are_written() {
+        let (mut groups, mut writer) = (Groups::new(), PublicationWriter::new(ByDegree.schema(), Homes::SINGLE));
+        let mut apply = |changes: &[(VertexId, Option<u64>)]| {
+            let changes = changes.iter().map(|&(id, outcome)| MemberChange { key: 5, id, outcome }).collect();
+            groups.apply(&ByDegree, changes, Some(&mut writer));
+            let mut publication = writer.take().unwrap();
+            let ranks: Vec<_> = publication.ranks.iter().map(|change| (change.old_rank, change.new_rank)).collect();
+            (rows(publication.rows.to(0)), ranks)
+        };
+        assert_eq!(apply(&[(3, Some(5)), (1, Some(5))]), (vec![(1, 2), (3, 2)], vec![(0, 2)]));
+        assert_eq!(apply(&[(3, None), (2, Some(5))]), (vec![(2, 2)], vec![]), "the size is what it was");
+        assert_eq!(apply(&[(1, None)]), (vec![(2, 1)], vec![(2, 1)]));
+        assert_eq!(apply(&[(2, None)]), (vec![], vec![(1, 0)]));
+        assert!(groups.0.is_empty());
+    }
+}

@@ -1,0 +1,367 @@
+//! One program on one worker: the order of a round's steps, over parts that each keep their own state.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_graph::{Checked, Partition, Renumbering, Slot};
+use tidewater_model::VertexId;
+use tidewater_model::hash::Map;
+use tidewater_programs::{Program, Schema, Totals};
+use tidewater_protocol::epoch::Homes;
+use tidewater_protocol::error::EpochError;
+
+use super::active::ActiveSet;
+use super::gather::{Changed, Gather};
+use super::groups::Groups;
+use super::margins::Margins;
+use super::neighbour_changes::NeighbourChanges;
+use super::outcomes::Outcomes;
+use super::publication::{Publication, PublicationWriter};
+use super::routing::{Router, RoutingTable, needed_after_moving};
+use super::scatter::{Scatter, TotalsChange, assumes_repeats, is_tallied};
+use super::tally::{PackedTallies, Tallies};
+use super::values::RoundValues;
+use super::visible::VisibleChanges;
+use super::wire::{known_slot, take_plain};
+use super::{Computation, Slice};
+use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
+
+pub(super) struct Incremental<P: Program> {
+    program: P,
+    /// The program's position in the settings.
+    number: u8,
+    rounds: usize,
+    workers: usize,
+
+    // What lasts from one superstep to the next.
+    values: RoundValues<P::Value>,
+    /// By round, over the whole graph.
+    totals: Vec<Checked<Totals>>,
+    tallies: Tallies,
+    margins: Margins,
+    outcomes: Outcomes<P>,
+    groups: Groups<P>,
+
+    // What is empty between supersteps.
+    visible: VisibleChanges,
+    active: ActiveSet,
+    neighbour_changes: NeighbourChanges<P::Value>,
+    routes: Option<RoutingTable>,
+    writer: PublicationWriter,
+}
+
+/// What only a vertex's owner has, as it travels with the vertex.
+#[derive(Serialize, Deserialize)]
+struct MigratedState {
+    id: VertexId,
+    outcome: Vec<u8>,
+    tallies: PackedTallies,
+}
+
+impl<P: Program> Incremental<P> {
+    pub(super) fn new(program: P, number: u8, homes: Homes) -> Self {
+        let schema = program.schema();
+        Self {
+            program,
+            number,
+            rounds: schema.rounds,
+            workers: homes.count(),
+            values: RoundValues::new(schema.rounds),
+            totals: vec![Checked::default(); schema.rounds],
+            tallies: Tallies::new(schema.rounds),
+            margins: Margins::new(schema.rounds),
+            outcomes: Outcomes::new(homes),
+            groups: Groups::new(),
+            visible: VisibleChanges::default(),
+            active: ActiveSet::default(),
+            neighbour_changes: NeighbourChanges::new(),
+            routes: None,
+            writer: PublicationWriter::new(schema, homes),
+        }
+    }
+
+    /// Round 0: sees what the updates did, backfills new mirrors, and computes starting values.
+    fn start(&mut self, partition: &Partition, outbox: &mut Outbox) -> Vec<Changed<P::Value>> {
+        let new_mirrors;
+        (self.visible, new_mirrors) =
+            VisibleChanges::of(partition, P::HUBS, |before, after| self.program.distinguishes(before, after));
+        outbox.post(Channel::Backfill(self.number), self.values.write_all_rounds(new_mirrors, partition.index()));
+
+        self.active.begin_superstep(partition);
+        self.active.extend(self.visible.slots());
+        let active = self.active.take(partition);
+        self.gather(0, partition).start(&active)
+    }
+
+    /// A round in the middle: computes the vertices whose margins the last round's changes have used up.
+    fn step(&mut self, round: usize, partition: &Partition) -> Vec<Changed<P::Value>> {
+        self.note_recounts(round, partition);
+        let (program, previous, current) = (&self.program, self.values.round(round - 1), self.values.round(round));
+        let changes = self.neighbour_changes.drain(&self.visible, previous, &mut self.active);
+        self.margins.update(round, changes, current, &mut self.active, |_, value, margin, change| {
+            program.update_margin(round, value, margin, change)
+        });
+
+        let active = self.active.take(partition);
+        self.step_all(round, &active, partition)
+    }
+
+    /// Lets the counts of common neighbours that have changed use up a round's margins.
+    fn note_recounts(&mut self, round: usize, partition: &Partition) {
+        if P::READS_COMMON_NEIGHBOURS {
+            let seen = partition.changes().recounts.iter().filter(|recount| recount.lowest < P::COMMON_MAX);
+            let update = |margin| self.program.update_margin_for_counts(margin);
+            for slot in self.margins.update_own(round, seen.map(|recount| recount.slot), update) {
+                if partition.exists(slot) {
+                    self.active.insert(slot);
+                }
+            }
+        }
+    }
+
+    fn step_all(&mut self, round: usize, slots: &[Slot], partition: &Partition) -> Vec<Changed<P::Value>> {
+        let (gather, current) = (self.gather(round - 1, partition), self.values.round(round));
+        let (changed, margins) = gather.compute(slots, current, |vertex| self.program.step(round, vertex));
+        self.margins.set(round, slots, &margins);
+        changed
+    }
+
+    /// The last round: the same for outcomes, except that the program may amend those without a recomputation.
+    fn finish(&mut self, partition: &Partition) -> Vec<Changed<P::Outcome>> {
+        let (round, mut amended) = (self.rounds, Map::default());
+        self.note_recounts(round, partition);
+        let (program, previous, current) = (&self.program, self.values.round(round - 1), self.outcomes.view());
+        let changes = self.neighbour_changes.drain(&self.visible, previous, &mut self.active);
+        self.margins.update(round, changes, current, &mut self.active, |slot, stored, margin, change| {
+            let before = amended.get(&slot).copied().unwrap_or(stored);
+            let mut outcome = before;
+            let margin = program.update_outcome(&mut outcome, margin, change);
+            if outcome != before {
+                amended.insert(slot, outcome);
+            }
+            margin
+        });
+
+        let active = self.active.take(partition);
+        let mut changed = self.finish_all(&active, partition);
+        if !amended.is_empty() {
+            let current = self.outcomes.view();
+            active.iter().for_each(|slot| _ = amended.remove(slot));
+            changed.extend(amended.into_iter().filter_map(|(slot, new)| Changed::of(slot, new, current, partition)));
+        }
+        changed
+    }
+
+    fn finish_all(&mut self, slots: &[Slot], partition: &Partition) -> Vec<Changed<P::Outcome>> {
+        let gather = self.gather(self.rounds - 1, partition);
+        let (changed, margins) = gather.compute(slots, self.outcomes.view(), |vertex| self.program.finish(vertex));
+        self.margins.set(self.rounds, slots, &margins);
+        changed
+    }
+
+    /// Sends the changed outcomes on their way, and lets go of what only this superstep needed.
+    fn end(&mut self, changed: Vec<Changed<P::Outcome>>, partition: &Partition, outbox: &mut Outbox) {
+        self.send_outcomes(changed, partition, outbox);
+        (self.visible, self.routes) = Default::default();
+        self.active.end_superstep();
+        self.neighbour_changes.end_superstep();
+    }
+
+    fn send_outcomes(&mut self, changed: Vec<Changed<P::Outcome>>, partition: &Partition, outbox: &mut Outbox) {
+        let messages =
+            self.outcomes.update(&self.program, changed, &self.visible.vanished, partition, &mut self.writer);
+        outbox.post(Channel::Members(self.number), messages.members);
+        outbox.post(Channel::Leavers(self.number), messages.leavers);
+    }
+
+    fn gather<'a>(&'a self, round: usize, partition: &'a Partition) -> Gather<'a, P> {
+        Gather::new(&self.program, round, self.values.round(round), self.totals[round].get(), &self.tallies, partition)
+    }
+
+    /// Stores a round's changed values and passes them on. Their number decides whether the next round is dense.
+    fn scatter(&mut self, round: usize, changed: &[Changed<P::Value>], partition: &Partition, outbox: &mut Outbox) {
+        let mut scatter = Scatter::new(&self.program, round, &mut self.values, &self.visible.vanished, partition);
+        self.active.note_changes(changed.len(), partition.counts().vertices as usize);
+        if self.active.is_dense() {
+            scatter
+                .dense(changed, self.routes.get_or_insert_with(|| RoutingTable::new(P::HUBS, partition, self.workers)));
+        } else {
+            scatter.sparse(changed, Router::new(self.workers), &mut self.neighbour_changes, &mut self.active);
+        }
+        scatter.post(self.number, outbox);
+    }
+
+    /// Takes in what every worker scattered: the change in the totals, mirrors' values, and votes for hubs.
+    fn absorb_values(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        let TotalsChange(change) = inbox.sum_for(self.number);
+        if change != Totals::default() {
+            self.totals[round].update(|totals| std::array::from_fn(|index| totals[index].wrapping_add(change[index])));
+            self.active.insert_all();
+        }
+
+        let messages = inbox.plain_items(Channel::Values(self.number)).collect::<Result<Vec<_>, _>>()?;
+        let repeats = inbox.plain_items(Channel::Repeats(self.number)).collect::<Result<Vec<_>, _>>()?;
+        let lengths = messages.iter().map(|message| message.len()).chain(repeats.iter().map(|message| message.len()));
+        self.active.note_changes(lengths.sum(), partition.index().used_count());
+        let (is_dense, mut mirrors, mut values) = (self.active.is_dense(), Vec::new(), Vec::new());
+        let mut note = |mirror, old_and_new| {
+            if !is_dense {
+                mirrors.push(mirror);
+                values.push(old_and_new);
+            }
+        };
+        for message in messages {
+            self.values.update_mirrors(round, message, partition.index(), &mut note)?;
+        }
+        for message in repeats {
+            self.values.repeat_mirrors(round, message, partition.index(), &mut note)?;
+        }
+        self.neighbour_changes.add_mirrors(&mirrors, &values, partition);
+
+        let votes = inbox.items(Channel::Votes(self.number)).map(|item| item.map(|(_, change)| change));
+        self.active.extend(self.tallies.absorb(round, votes, partition)?);
+        Ok(())
+    }
+
+    fn read_all_rounds(&mut self, channel: Channel, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        inbox.messages(channel).try_for_each(|(_, message)| self.values.read_all_rounds(message, partition.index()))
+    }
+}
+
+impl<P: Program> Computation for Incremental<P> {
+    fn schema(&self) -> &Schema {
+        self.writer.schema()
+    }
+
+    fn reads_common_neighbours(&self) -> bool {
+        P::READS_COMMON_NEIGHBOURS
+    }
+
+    fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {
+        if round < self.rounds {
+            let changed = if round == 0 { self.start(partition, outbox) } else { self.step(round, partition) };
+            self.scatter(round, &changed, partition, outbox);
+        } else if round == self.rounds {
+            let changed = self.finish(partition);
+            self.end(changed, partition, outbox);
+        }
+    }
+
+    fn absorb(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        if round < self.rounds {
+            self.absorb_backfill(partition, inbox)?;
+            self.absorb_values(round, partition, inbox)?;
+        } else if round == self.rounds {
+            self.groups.absorb(&self.program, self.number, inbox, Some(&mut self.writer))?;
+        }
+        Ok(())
+    }
+
+    fn growth_bytes(&self, inbox: &Inbox) -> u64 {
+        self.groups.growth_bytes(self.number, inbox)
+    }
+
+    fn compute_slice(&mut self, slice: Slice<'_>, partition: &Partition, outbox: &mut Outbox) {
+        let Slice { round, is_first, slots } = slice;
+        if round < self.rounds {
+            if is_first && assumes_repeats(round, partition) {
+                self.values.repeat_previous(round);
+            }
+            let changed = match round {
+                0 => self.gather(0, partition).start(slots),
+                _ => self.step_all(round, slots, partition),
+            };
+            self.active.insert_all();
+            self.scatter(round, &changed, partition, outbox);
+        } else if round == self.rounds {
+            self.routes = None;
+            let changed = self.finish_all(slots, partition);
+            self.send_outcomes(changed, partition, outbox);
+        }
+    }
+
+    fn absorb_slice(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        if round < self.rounds {
+            self.absorb_values(round, partition, inbox)?;
+        } else if round == self.rounds {
+            self.groups.absorb(&self.program, self.number, inbox, None)?;
+        }
+        Ok(())
+    }
+
+    fn end_full_run(&mut self) {
+        self.active = ActiveSet::default();
+        self.groups.publish_all(&self.program, &mut self.writer);
+    }
+
+    fn take_publication(&mut self) -> Result<Publication, EpochError> {
+        self.writer.take()
+    }
+
+    fn backfill(&mut self, former_hubs: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        if P::HUBS.are_scanned() {
+            return;
+        }
+        self.routes = None;
+        // A backfill replaces a mirror's starting value unnoticed, and the old one is what went with the old weights.
+        self.active.extend(self.visible.slots());
+        let neighbours =
+            |&hub: &Slot| partition.mirror_neighbours(hub).map(move |slot| (slot, partition.place(hub).owner()));
+        let wanted = former_hubs.iter().flat_map(neighbours).collect();
+        outbox.post(Channel::Backfill(self.number), self.values.write_all_rounds(wanted, partition.index()));
+    }
+
+    fn absorb_backfill(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.read_all_rounds(Channel::Backfill(self.number), partition, inbox)
+    }
+
+    fn reclassify(&mut self, vertex: Slot, partition: &Partition) {
+        self.tallies.remove(vertex);
+        self.margins.forget(vertex);
+        if is_tallied(&self.program) && partition.place(vertex).is_hub() {
+            let (program, values) = (&self.program, &self.values);
+            self.tallies.count(vertex, |round| {
+                let values = values.round(round);
+                partition.neighbours(vertex).map(move |(other, weights)| program.vote(weights, values.get(other)))
+            });
+        }
+    }
+
+    fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        let wanted = needed_after_moving(departing, P::HUBS, partition);
+        outbox.post(Channel::MigratedValues(self.number), self.values.write_all_rounds(wanted, partition.index()));
+        let mut states = SendBuffers::default();
+        for &slot in departing {
+            let outcome = bytemuck::bytes_of(&self.outcomes.view().get(slot)).to_vec();
+            let state = MigratedState { id: partition.id(slot), outcome, tallies: self.tallies.pack(slot) };
+            states.write(partition.place(slot).owner(), &state);
+        }
+        outbox.post(Channel::MigratedState(self.number), states);
+    }
+
+    fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.read_all_rounds(Channel::MigratedValues(self.number), partition, inbox)?;
+        for item in inbox.items(Channel::MigratedState(self.number)) {
+            let (_, MigratedState { id, outcome, tallies }) = item?;
+            let slot = known_slot(partition.index(), id)?;
+            self.outcomes.adopt(slot, take_plain(&mut outcome.as_slice())?);
+            self.margins.forget(slot);
+            self.tallies.unpack(slot, &tallies);
+        }
+        Ok(())
+    }
+
+    fn compact(&mut self, renumbering: &Arc<Renumbering>, partition: &Partition) {
+        self.values.columns().for_each(|values| values.compact(renumbering));
+        self.outcomes.column().compact(renumbering);
+        self.margins.columns().for_each(|margins| margins.compact(renumbering));
+        self.tallies.compact(renumbering, partition);
+    }
+
+    fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
+        let (slot_count, is_owned) = (partition.index().slot_count(), |slot| partition.owns(slot));
+        self.values.columns().for_each(|values| values.continue_compaction(slot_count, |_| true, budget));
+        self.outcomes.column().continue_compaction(slot_count, is_owned, budget);
+        self.margins.columns().for_each(|margins| margins.continue_compaction(slot_count, is_owned, budget));
+    }
+}

@@ -1,0 +1,158 @@
+//! Running vertex programs incrementally.
+//!
+//! A vertex keeps its value for every round, and a mirror keeps its original's. A superstep recomputes only the
+//! vertices whose inputs changed, and sends only the values that changed. A full run computes every vertex,
+//! a slice of them at a time, so that its lists and messages stay small beside the values.
+//!
+//! [`Programs`] has the loop of rounds, and `incremental.rs` the steps of one program's round:
+//!
+//! 1. The changes that vertices have seen around them use up their margins. Those with none left are *active*.
+//! 2. *Gather*: the program computes each active vertex from the previous round's values.
+//! 3. *Scatter*: the values that changed are passed on to neighbours, mirrors and hubs' tallies.
+//! 4. After the exchange, mirrors and tallies take in what other workers scattered.
+//!
+//! If any program reads counts of common neighbours, `common/` brings those up to date beside round 0.
+//!
+//! That is for programs with a fixed number of rounds. `converging/` runs those that go on until nothing changes, and
+//! `triangles/` those that count triangles. Both share the others' exchanges, and then ask for as many more as they need.
+//!
+//! A worker that starts to need a mirror is first sent a *backfill*: the vertex's values in all rounds.
+//!
+//! These invariants hold between supersteps:
+//!
+//! - Every owned vertex has the right values and outcome.
+//! - So has every mirror that an owned vertex reads, or values that look alike. Only a hub that is not scanned reads none.
+//! - A tallied hub's tallies are the sums of its neighbours' votes, if its program reads them.
+
+mod active;
+mod blamed;
+mod catalog;
+mod common;
+mod converging;
+#[cfg(test)]
+mod fixture;
+mod gather;
+mod groups;
+pub(crate) mod hubs;
+mod incremental;
+mod margins;
+mod members;
+mod neighbour_changes;
+mod outcomes;
+mod programs;
+mod publication;
+mod routing;
+mod scatter;
+mod slot_vec;
+mod tally;
+mod triangles;
+mod values;
+mod vertex;
+mod visible;
+mod wire;
+pub(crate) mod words;
+
+use std::sync::Arc;
+
+use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_programs::Schema;
+use tidewater_protocol::error::EpochError;
+
+pub use self::catalog::Catalog;
+pub use self::programs::Programs;
+pub(crate) use self::programs::slice_vertices;
+pub use self::publication::{Publication, RankChange};
+use crate::exchange::{Inbox, Outbox};
+
+/// The vertices that one exchange of a full run is for.
+#[derive(Clone, Copy)]
+struct Slice<'a> {
+    round: usize,
+    is_first: bool,
+    slots: &'a [Slot],
+}
+
+/// One program's state on one worker, with the program's types hidden so that several can share the exchanges.
+trait Computation: Send {
+    fn schema(&self) -> &Schema;
+
+    /// The last round of every superstep in which it takes part, whether or not it is finished.
+    fn fixed_rounds(&self) -> usize {
+        self.schema().rounds
+    }
+
+    /// The most rounds that its schema may ask for.
+    fn rounds_max(&self) -> usize {
+        u8::MAX.into()
+    }
+
+    fn reads_common_neighbours(&self) -> bool {
+        false
+    }
+
+    /// Comes before a superstep's first exchange. One that makes its own slices gives each so many vertices at most.
+    fn begin(&mut self, _slice_vertices: usize, _partition: &Partition) {}
+
+    /// Whether it needs another exchange after the fixed rounds. Every worker gives the same answer.
+    fn is_unfinished(&self) -> bool {
+        false
+    }
+
+    /// False if its results are those of its limit on rounds. Every worker gives the same answer.
+    fn has_converged(&self) -> bool {
+        true
+    }
+
+    /// What it keeps for vertices whose values change very often on their way. Nothing else bounds that.
+    fn long_history_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Computes a round: 0 is the start, and the last one sends outcomes to their groups. Later ones do nothing.
+    fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox);
+
+    /// Takes in what the others computed in that round.
+    fn absorb(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// What taking in this inbox may allocate all at once, besides what it takes for each vertex.
+    fn growth_bytes(&self, inbox: &Inbox) -> u64;
+
+    /// Computes some vertices' round in a full run. Every worker is asked about every slice, even if it is empty.
+    fn compute_slice(&mut self, slice: Slice<'_>, partition: &Partition, outbox: &mut Outbox) {
+        self.compute(slice.round, partition, outbox);
+    }
+
+    /// Takes in what the others computed in that slice.
+    fn absorb_slice(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.absorb(round, partition, inbox)
+    }
+
+    /// Writes the results that had to wait for the last slice.
+    fn end_full_run(&mut self) {}
+
+    /// The results that this superstep changed.
+    fn take_publication(&mut self) -> Result<Publication, EpochError>;
+
+    /// Sends the values of their neighbours to remote vertices that have just stopped being hubs.
+    fn backfill(&mut self, _former_hubs: &[Slot], _partition: &Partition, _outbox: &mut Outbox) {}
+
+    /// Takes in what [`Computation::backfill`] sent.
+    fn absorb_backfill(&mut self, _partition: &Partition, _inbox: &Inbox) -> Result<(), EpochError> {
+        Ok(())
+    }
+
+    /// An owned vertex has stopped being a hub, or has become one while its neighbours' values are all up to date.
+    fn reclassify(&mut self, _slot: Slot, _partition: &Partition) {}
+
+    /// Sends what departing vertices will need at their new places.
+    fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox);
+
+    /// Takes in what [`Computation::pack`] sent, once the vertices have arrived.
+    fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// Follows a compaction, without moving any value yet.
+    fn compact(&mut self, renumbering: &Arc<Renumbering>, partition: &Partition);
+
+    /// Moves values to their new slots, and takes their number from `budget`, until none or nothing is left.
+    fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize);
+}

@@ -1,0 +1,377 @@
+//! The loop of rounds, whose exchanges all programs share.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use itertools::Itertools;
+use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_programs::ProgramSpec;
+use tidewater_protocol::control::{Cause, SwitchOff};
+use tidewater_protocol::epoch::Homes;
+use tidewater_protocol::error::{CatalogError, EpochError};
+use tidewater_protocol::memory::{LONG_HISTORIES_PERCENT, MemoryGuard};
+use tidewater_protocol::results::ProgramSet;
+use tidewater_protocol::settings::Limits;
+
+use super::catalog::Catalog;
+use super::common::CommonNeighbours;
+use super::hubs::Demotions;
+use super::publication::Publication;
+use super::{Computation, Slice};
+use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::rounds::hubs;
+use crate::shard::Shard;
+
+/// Each round of a full run has at most this many slices,
+const SLICES_MAX: usize = 16;
+/// and fewer if their lists and messages, at this size for a vertex, would fit an instalment of an exchange.
+const SLICE_VERTEX_BYTES: usize = 1024;
+
+/// How many vertices have yet to be computed in this round of a full run.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Waiting(u64);
+
+impl Aggregate for Waiting {
+    const TAG: [u8; 4] = *b"slic";
+}
+
+/// Every program's state on one worker. The default has no programs.
+///
+/// ```
+/// use tidewater_compute::rounds::Programs;
+/// use tidewater_compute::shard::Shard;
+/// use tidewater_compute::{Catalog, exchange as peers};
+/// use tidewater_protocol::settings::Settings;
+/// use tidewater_model::{Change, Edge};
+/// use tidewater_programs::Cdlp;
+///
+/// let catalog = Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 }));
+/// let row_bytes = 8 + catalog.schemas(&["cdlp".into()])?[0].row_bytes();
+///
+/// // A triangle, then one of its edges again, and then a fourth vertex.
+/// let supersteps = [&[(1, 2), (2, 3), (3, 1)][..], &[(1, 2)], &[(4, 3)]];
+/// let rows = peers::in_memory(2, Settings::default(), async |mut peers| {
+///     let mut programs = Programs::new(&catalog, &["cdlp".into()], peers.homes())?;
+///     let (mut shard, mut rows) = (Shard::empty(&peers), Vec::new());
+///     for edges in supersteps {
+///         let edges = if peers.is_leader() { edges } else { &[] };
+///         let inserts = edges.iter().map(|&(src, dst)| Change::Insert(Edge { src, dst, weight: 1, time: 0 }));
+///         shard.apply_changes(&mut peers, inserts).await?;
+///         let mut changed = programs.run(&mut peers, &mut shard).await?.remove(0).rows;
+///         shard.commit();
+///         rows.push((0..peers.size()).map(|home| changed.to(home).len() / row_bytes).sum::<usize>());
+///     }
+///     Ok(rows)
+/// })?;
+///
+/// // Only the results that have changed come out.
+/// assert_eq!([0, 1, 2].map(|superstep| rows[0][superstep] + rows[1][superstep]), [3, 0, 1]);
+/// # Ok::<(), tidewater_protocol::error::EpochError>(())
+/// ```
+#[derive(Default)]
+pub struct Programs {
+    computations: Vec<Box<dyn Computation>>,
+    /// The numbers of the programs that are switched off, and so have no computation.
+    switched_off: Vec<usize>,
+    /// Only if some program reads them.
+    common: Option<CommonNeighbours>,
+}
+
+impl Programs {
+    /// The named programs with no values yet, so in their first superstep every vertex must count as created.
+    pub fn new(catalog: &Catalog, specs: &[ProgramSpec], homes: Homes) -> Result<Self, CatalogError> {
+        let computations = catalog.instantiate(specs, homes)?;
+        let is_counting = computations.iter().any(|computation| computation.reads_common_neighbours());
+        let switched_off = specs.iter().positions(|spec| spec.is_off).collect();
+        Ok(Self { computations, switched_off, common: is_counting.then(CommonNeighbours::default) })
+    }
+
+    /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.
+    pub async fn run(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<Vec<Publication>, EpochError> {
+        let slice_vertices = slice_vertices(shard.partition().counts().vertices as usize, peers);
+        self.computations.iter_mut().for_each(|computation| computation.begin(slice_vertices, shard.partition()));
+        if shard.partition().changes().is_everything() {
+            if let Some(common) = &mut self.common {
+                common.update(peers, shard).await?;
+            }
+            self.run_in_full(peers, shard).await?;
+        } else {
+            self.run_changes(peers, shard).await?;
+        }
+        // No fixed round is left, so the other programs do nothing in these exchanges.
+        let beyond = Slice { round: self.last_round() + 1, is_first: false, slots: &[] };
+        loop {
+            self.ensure_histories_fit(peers.memory())?;
+            if !self.computations.iter().any(|computation| computation.is_unfinished()) {
+                break;
+            }
+            peers.memory().ensure_room_for_step(slice_vertices, 0)?;
+            self.slice(beyond, 0, peers, shard.partition()).await?;
+        }
+        let mut results: Vec<_> = self.computations.iter_mut().map(|it| it.take_publication()).try_collect()?;
+        self.switched_off.iter().for_each(|&number| results.insert(number, Publication::default()));
+        Ok(results)
+    }
+
+    /// The programs that reached their limits on rounds in the last run, while values were still changing.
+    pub fn unconverged(&self) -> ProgramSet {
+        let numbers = (0..).filter(|number| !self.switched_off.contains(number));
+        numbers.zip(&self.computations).filter(|(_, it)| !it.has_converged()).map(|(number, _)| number).collect()
+    }
+
+    /// Sends what departing vertices will need at their new places.
+    pub fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
+        self.common.iter().for_each(|common| common.pack(departing, partition, outbox));
+        self.computations.iter_mut().for_each(|computation| computation.pack(departing, partition, outbox));
+    }
+
+    /// Takes in what [`Programs::pack`] sent, once the vertices have arrived.
+    pub fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        self.common.iter_mut().try_for_each(|common| common.unpack(partition, inbox))?;
+        self.computations.iter_mut().try_for_each(|computation| computation.unpack(partition, inbox))
+    }
+
+    /// Follows a compaction. The values stay where they are until [`Programs::continue_compaction`] has moved them.
+    pub fn compact(&mut self, renumbering: Renumbering, partition: &Partition) {
+        let renumbering = Arc::new(renumbering);
+        self.common.iter_mut().for_each(|common| common.compact(&renumbering));
+        self.computations.iter_mut().for_each(|computation| computation.compact(&renumbering, partition));
+    }
+
+    /// Moves about an instalment's worth of values to their new slots, which takes some milliseconds. The partition
+    /// must have been committed. Returns whether none are left.
+    ///
+    /// It also checks the parity of how values are packed, so every superstep calls it before its results count.
+    pub fn continue_compaction(&mut self, partition: &Partition, limits: &Limits) -> bool {
+        let mut budget = limits.instalment_bytes_max.div_ceil(size_of::<u64>());
+        self.common.iter_mut().for_each(|common| common.continue_compaction(partition, &mut budget));
+        self.computations.iter_mut().for_each(|computation| computation.continue_compaction(partition, &mut budget));
+        budget > 0
+    }
+
+    fn ensure_histories_fit(&self, memory: &MemoryGuard) -> Result<(), SwitchOff> {
+        let bytes_max = memory.limit_bytes().map_or(u64::MAX, |limit| limit / 100 * LONG_HISTORIES_PERCENT);
+        let Some(heavy) = self.computations.iter().find(|it| it.long_history_bytes() > bytes_max) else {
+            return Ok(());
+        };
+        let detail = format!(
+            "values that change in so many rounds that keeping them takes over {LONG_HISTORIES_PERCENT}% of a \
+             worker's memory_limit"
+        );
+        Err(SwitchOff { program: heavy.schema().name.clone(), cause: Cause::Misfit, detail })
+    }
+
+    fn last_round(&self) -> usize {
+        self.computations.iter().map(|computation| computation.fixed_rounds()).max().unwrap_or(1)
+    }
+
+    async fn run_changes(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
+        let mut outbox = hubs::demotions(shard.partition(), peers.size());
+        let counting = self.common.as_mut().map(|common| common.begin(peers, shard, &mut outbox)).transpose()?;
+        let (inbox, demoted) = self.round(0, outbox, peers, shard).await?;
+        if inbox.sum::<Demotions>().count > 0 {
+            self.backfill(&demoted, peers, shard.partition()).await?;
+        }
+        match self.common.as_mut().zip(counting) {
+            Some((common, counting)) => common.finish(counting, inbox, peers, shard).await?,
+            None => drop(inbox),
+        }
+
+        let last = self.last_round();
+        for round in 1..last {
+            self.round(round, Outbox::default(), peers, shard).await?;
+        }
+
+        let mut outbox = hubs::promotions(shard.partition(), peers.size());
+        outbox.post(Channel::Vanished, vanished(shard.partition(), peers.homes()));
+        self.round(last, outbox, peers, shard).await.map(drop)
+    }
+
+    /// There are no values yet to keep in step, so it is settled first who the hubs are.
+    async fn run_in_full(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
+        shard.check_owners()?;
+        let mut outbox = hubs::reclassifications(shard.partition(), peers.size());
+        outbox.post(Channel::Vanished, vanished(shard.partition(), peers.homes()));
+        shard.absorb_places(Channel::Places, &peers.exchange(outbox).await?)?;
+
+        let partition = shard.partition();
+        let existing = Vec::from_iter(partition.owned().filter(|&slot| partition.exists(slot)));
+        let length = slice_vertices(existing.len(), peers);
+        for round in 0..=self.last_round() {
+            let mut waiting = &existing[..];
+            for number in 0.. {
+                let (slots, rest) = waiting.split_at(length.min(waiting.len()));
+                waiting = rest;
+                if self.slice(Slice { round, is_first: number == 0, slots }, waiting.len(), peers, partition).await?
+                    == 0
+                {
+                    break;
+                }
+            }
+        }
+        for computation in &mut self.computations {
+            peers.memory().ensure_room_for_step(existing.len(), 0)?;
+            computation.end_full_run();
+        }
+        Ok(())
+    }
+
+    /// Returns how many vertices wait for a later slice, on all workers together.
+    async fn slice(
+        &mut self,
+        slice: Slice<'_>,
+        waiting: usize,
+        peers: &mut Peers,
+        partition: &Partition,
+    ) -> Result<u64, EpochError> {
+        let mut outbox = Outbox::default();
+        outbox.add(Waiting(waiting as u64));
+        for computation in &mut self.computations {
+            let stored = if slice.is_first { partition.index().used_count() } else { 0 };
+            peers.memory().ensure_room_for_step(slice.slots.len(), stored)?;
+            computation.compute_slice(slice, partition, &mut outbox);
+        }
+        let inbox = peers.exchange_in_bulk(outbox).await?;
+        for computation in &mut self.computations {
+            peers.memory().ensure_room_unless_small(computation.growth_bytes(&inbox))?;
+            computation.absorb_slice(slice.round, partition, &inbox)?;
+        }
+        Ok(inbox.sum::<Waiting>().0)
+    }
+
+    /// Returns what came in, and the vertices that became hubs or stopped being hubs.
+    async fn round(
+        &mut self,
+        round: usize,
+        mut outbox: Outbox,
+        peers: &mut Peers,
+        shard: &mut Shard,
+    ) -> Result<(Inbox, Vec<Slot>), EpochError> {
+        shard.check_owners()?;
+        let created = shard.partition().changes().created.as_slice().len();
+        for computation in &mut self.computations {
+            peers.memory().ensure_room_for_step(created, 0)?;
+            computation.compute(round, shard.partition(), &mut outbox);
+        }
+        let inbox = peers.exchange(outbox).await?;
+        let reclassified = shard.absorb_places(Channel::Places, &inbox)?;
+        let partition = shard.partition();
+        for computation in &mut self.computations {
+            for &slot in reclassified.iter().filter(|&&slot| partition.owns(slot)) {
+                computation.reclassify(slot, partition);
+            }
+            peers.memory().ensure_room_for_step(created, 0)?;
+            peers.memory().ensure_room_unless_small(computation.growth_bytes(&inbox))?;
+            computation.absorb(round, partition, &inbox)?;
+        }
+        Ok((inbox, reclassified))
+    }
+
+    /// Sends former hubs the values of their neighbours, which they have not been getting.
+    async fn backfill(
+        &mut self,
+        former_hubs: &[Slot],
+        peers: &mut Peers,
+        partition: &Partition,
+    ) -> Result<(), EpochError> {
+        let mut outbox = Outbox::default();
+        for computation in &mut self.computations {
+            computation.backfill(former_hubs, partition, &mut outbox);
+        }
+        let inbox = peers.exchange(outbox).await?;
+        self.computations.iter_mut().try_for_each(|computation| computation.absorb_backfill(partition, &inbox))
+    }
+}
+
+/// How many of a worker's vertices make one slice of a full run.
+pub(crate) fn slice_vertices(vertices: usize, peers: &Peers) -> usize {
+    vertices.div_ceil(SLICES_MAX).max(peers.epoch().settings.limits.instalment_bytes_max.div_ceil(SLICE_VERTEX_BYTES))
+}
+
+/// Tells the homes of the vertices of which nothing is left.
+fn vanished(partition: &Partition, homes: Homes) -> SendBuffers {
+    let mut buffers = SendBuffers::default();
+    for &slot in partition.changes().touched.as_slice().iter().filter(|&&slot| !partition.is_remembered(slot)) {
+        buffers.write(homes.of(partition.id(slot)), &partition.id(slot));
+    }
+    buffers
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tidewater_model::{Change, Edge, VertexId};
+    use tidewater_programs::{Cdlp, HUB_DEGREE, PageRank};
+    use tidewater_protocol::settings::Settings;
+
+    use super::*;
+    use crate::exchange::in_memory;
+    use crate::rounds::fixture::{ByDegree, rows};
+
+    /// Each program's latest result for each vertex, and whether vertex 0 was a hub after each superstep.
+    /// The superstep that is a full run has as many slices as there can be.
+    fn run(
+        workers: usize,
+        supersteps: &[Vec<Change>],
+        full_run: Option<usize>,
+    ) -> (BTreeMap<(usize, VertexId), u64>, Vec<bool>) {
+        let catalog = Catalog::default()
+            .with("cdlp", |_| Ok(Cdlp { rounds: 4 }))
+            .with("pagerank", |_| Ok(PageRank { rounds: 2 }))
+            .with("by-degree", |_| Ok(ByDegree));
+        let names = ["cdlp", "pagerank", "by-degree"].map(ProgramSpec::from);
+        let mut settings = Settings::default();
+        settings.limits.instalment_bytes_max = 10 * SLICE_VERTEX_BYTES;
+        let by_worker = in_memory(workers, settings, async |mut peers| {
+            let (mut programs, mut shard) = (Programs::new(&catalog, &names, peers.homes())?, Shard::empty(&peers));
+            let mut outputs = Vec::new();
+            for (superstep, changes) in supersteps.iter().enumerate() {
+                if full_run == Some(superstep) {
+                    programs = Programs::new(&catalog, &names, peers.homes())?;
+                    shard.regard_all_as_created();
+                }
+                let submitted = if peers.is_leader() { changes.clone() } else { Vec::new() };
+                shard.apply_changes(&mut peers, submitted).await?;
+                let publications = programs.run(&mut peers, &mut shard).await?;
+                shard.commit();
+                let partition = shard.partition();
+                outputs
+                    .push((publications, partition.index().slot(0).is_some_and(|slot| partition.place(slot).is_hub())));
+            }
+            Ok(outputs)
+        });
+        let (mut by_worker, mut results, mut was_hub) =
+            (by_worker.unwrap(), BTreeMap::new(), vec![false; supersteps.len()]);
+        for (superstep, was_hub) in was_hub.iter_mut().enumerate() {
+            for (publications, is_hub) in by_worker.iter_mut().map(|outputs| &mut outputs[superstep]) {
+                *was_hub |= *is_hub;
+                for (program, publication) in publications.iter_mut().enumerate() {
+                    let changed = (0..workers).flat_map(|home| rows(publication.rows.to(home)));
+                    results.extend(changed.map(|(id, result)| ((program, id), result)));
+                }
+            }
+        }
+        (results, was_hub)
+    }
+
+    #[test]
+    fn results_equal_one_run_on_one_worker_while_a_hub_comes_and_goes() {
+        let insert = |(src, dst)| Change::Insert(Edge { src, dst, weight: 1, time: 0 });
+        let count = 2 * HUB_DEGREE as VertexId;
+        let supersteps = [
+            (1..count).map(|id| insert((id, id + 1))).chain((1..count).map(|id| insert((id, 0)))).collect(),
+            // Changes around the hub, of which its owner hears only as votes.
+            (1..count - 5).step_by(97).flat_map(|id| [(id + 5, id), (id, id + 5), (0, id)]).map(insert).collect(),
+            (count / 4..count).map(|src| Change::Expire { src, dst: 0 }).collect(),
+            vec![insert((7, 9))],
+        ];
+        for (end, full_run) in (1..=supersteps.len()).flat_map(|end| [None, Some(0), Some(2)].map(|it| (end, it))) {
+            let (results, was_hub) = run(3, &supersteps[..end], full_run);
+            assert_eq!(was_hub, [true, true, false, false][..end]);
+            assert_eq!(results.len() as u64, 3 * (count + 1));
+            assert!(results == run(1, &[supersteps[..end].concat()], None).0, "they differ after {end} supersteps");
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The results that a superstep has changed, on their way to the homes.
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::VertexId;
+use tidewater_programs::{Misfit, Row, Schema};
+use tidewater_protocol::control::{Cause, SwitchOff};
+use tidewater_protocol::epoch::Homes;
+use tidewater_protocol::error::EpochError;
+
+use crate::exchange::SendBuffers;
+
+/// The results that one program changed on one worker.
+#[derive(Debug, Default)]
+pub struct Publication {
+    /// For each home: an id in eight bytes, least first, and then a [packed](Schema::pack) row.
+    pub rows: SendBuffers,
+    /// The changes to the ranking of groups.
+    pub(crate) ranks: Vec<RankChange>,
+}
+
+/// A group's move into, within or out of the ranking.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct RankChange {
+    pub key: u64,
+    pub old_rank: u64,
+    pub new_rank: u64,
+    pub summary: Row,
+}
+
+/// Writes one program's publication in each superstep.
+pub(super) struct PublicationWriter {
+    schema: Schema,
+    homes: Homes,
+    publication: Publication,
+    misfit: Option<Misfit>,
+}
+
+impl PublicationWriter {
+    pub(super) fn new(schema: Schema, homes: Homes) -> Self {
+        Self { schema, homes, publication: Publication::default(), misfit: None }
+    }
+
+    #[inline]
+    pub(super) fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    #[inline]
+    pub(super) fn row(&mut self, id: VertexId, row: &Row) {
+        let buffer = self.publication.rows.to(self.homes.of(id));
+        buffer.extend_from_slice(&id.to_le_bytes());
+        if let Err(misfit) = self.schema.pack(row, buffer) {
+            self.misfit = Some(misfit);
+        }
+    }
+
+    #[inline]
+    pub(super) fn rank(&mut self, change: RankChange) {
+        self.publication.ranks.push(change);
+    }
+
+    /// What has been written since the last call, unless some value did not fit its column.
+    pub(super) fn take(&mut self) -> Result<Publication, EpochError> {
+        let publication = std::mem::take(&mut self.publication);
+        match self.misfit.take() {
+            Some(misfit) => {
+                Err(SwitchOff { program: self.schema.name.clone(), cause: Cause::Misfit, detail: misfit.to_string() }
+                    .into())
+            }
+            None => Ok(publication),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_programs::{Column, Meaning, row};
+
+    use super::*;
+
+    #[test]
+    fn one_value_that_does_not_fit_withholds_every_row() {
+        let columns = vec![Column::new("small", Meaning::Number, 1)];
+        let schema = Schema { name: "test".into(), rounds: 1, columns, group_columns: Vec::new() };
+        let mut writer = PublicationWriter::new(schema, Homes::SINGLE);
+        writer.row(7, &row([255]));
+        assert_eq!(writer.take().unwrap().rows.to(0), &[7, 0, 0, 0, 0, 0, 0, 0, 255]);
+        writer.row(7, &row([256]));
+        writer.row(8, &row([1]));
+        assert!(matches!(writer.take(), Err(EpochError::Failed(SwitchOff { program, .. })) if program == "test"));
+    }
+}

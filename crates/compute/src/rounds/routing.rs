@@ -1,0 +1,137 @@
+//! Who needs an owned vertex's values.
+//!
+//! Nobody keeps a list of who mirrors a vertex: that follows from its neighbours' places, and so cannot go stale when
+//! they change. Only dense mode, which would work it out again in every round, writes it down for the superstep.
+
+use tidewater_graph::{Graph, Partition, Slot};
+use tidewater_model::{Rank, Weights};
+use tidewater_programs::Hubs;
+
+use super::hubs::reads_neighbours;
+
+/// Someone who is sent a vertex's values, and cannot simply read them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Recipient {
+    /// Another worker, once, however many neighbours it has.
+    Worker(u16),
+    /// A tallied hub anywhere, with its weights to and from the vertex.
+    Hub(Slot, Weights),
+}
+
+/// Finds vertices' recipients by looking at their neighbours. It can be asked once about each vertex.
+pub(super) struct Router {
+    /// For each worker, the last vertex of which it was a recipient.
+    last_routed: Vec<Slot>,
+}
+
+impl Router {
+    pub(super) fn new(workers: usize) -> Self {
+        Self { last_routed: vec![Slot::MAX; workers] }
+    }
+
+    /// Calls `local` with each neighbour here that reads the vertex, and its weights, and `send` with each recipient.
+    #[inline(always)]
+    pub(super) fn route(
+        &mut self,
+        slot: Slot,
+        hubs: Hubs,
+        graph: &Graph,
+        mut local: impl FnMut(Slot, Weights),
+        mut send: impl FnMut(Recipient),
+    ) {
+        let last_routed = self.last_routed.as_mut_slice();
+        for (other, weights) in graph.neighbour_slice(slot).iter() {
+            let place = graph.place(other);
+            if !reads_neighbours(hubs, place) {
+                if hubs == Hubs::Tallied {
+                    send(Recipient::Hub(other, weights.reversed()));
+                }
+            } else if place.owner() == graph.rank() {
+                local(other, weights.reversed());
+            } else if std::mem::replace(&mut last_routed[place.owner()], slot) != slot {
+                send(Recipient::Worker(place.owner() as u16));
+            }
+        }
+    }
+}
+
+/// The vertices whose values some departing ones will read, themselves included, each with the worker that needs them.
+pub(super) fn needed_after_moving(departing: &[Slot], hubs: Hubs, partition: &Partition) -> Vec<(Slot, Rank)> {
+    let mut needed = Vec::new();
+    for slot in partition.prefetching(departing, |slot| partition.prefetch_place(slot)) {
+        let place = partition.place(slot);
+        needed.push((slot, place.owner()));
+        if reads_neighbours(hubs, place) {
+            // Neighbours that are there already, or on their way there, have their own values.
+            let elsewhere =
+                partition.neighbours(slot).filter(|&(other, _)| partition.place(other).owner() != place.owner());
+            needed.extend(elsewhere.map(|(other, _)| (other, place.owner())));
+        }
+    }
+    needed
+}
+
+/// Every owned vertex's recipients. Most are workers, which take a sixth of the room of a hub, so they are kept apart.
+#[derive(Default)]
+pub(super) struct RoutingTable {
+    workers: Lists<u16>,
+    hubs: Lists<(Slot, Weights)>,
+}
+
+impl RoutingTable {
+    pub(super) fn new(hubs: Hubs, graph: &Graph, workers: usize) -> Self {
+        let (mut table, mut router) = (Self::default(), Router::new(workers));
+        for slot in graph.owned() {
+            let note = |recipient| match recipient {
+                Recipient::Worker(rank) => table.workers.push(slot, rank),
+                Recipient::Hub(hub, weights) => table.hubs.push(slot, (hub, weights)),
+            };
+            router.route(slot, hubs, graph, |_, _| {}, note);
+        }
+        table
+    }
+
+    #[inline]
+    pub(super) fn recipients(&self, slot: Slot) -> impl Iterator<Item = Recipient> {
+        let workers = self.workers.of(slot).iter().map(|&rank| Recipient::Worker(rank));
+        workers.chain(self.hubs.of(slot).iter().map(|&(hub, weights)| Recipient::Hub(hub, weights)))
+    }
+}
+
+/// A list for each slot, written in the order of the slots.
+#[derive(Default)]
+struct Lists<T> {
+    starts: Vec<u32>,
+    items: Vec<T>,
+}
+
+impl<T> Lists<T> {
+    fn push(&mut self, slot: Slot, item: T) {
+        self.starts.resize(slot as usize + 1, self.items.len() as u32);
+        self.items.push(item);
+    }
+
+    #[inline]
+    fn of(&self, slot: Slot) -> &[T] {
+        let start = |slot: Slot| self.starts.get(slot as usize).map_or(self.items.len(), |&start| start as usize);
+        &self.items[start(slot)..start(slot + 1)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rounds::fixture::Fixture;
+
+    #[test]
+    fn a_worker_is_a_recipient_once_and_a_hub_only_as_the_program_needs() {
+        let mut graph = Fixture::settled([(1, 100), (1, 101), (1, 2), (2, 100), (3, 200)]);
+        graph.make_hub(200);
+        let recipients = |hubs, id| RoutingTable::new(hubs, &graph, 3).recipients(graph.slot(id)).collect::<Vec<_>>();
+        assert_eq!(recipients(Hubs::Scanned, 1), [Recipient::Worker(1)]);
+        assert_eq!(recipients(Hubs::Scanned, 2), [Recipient::Worker(1)]);
+        assert_eq!(recipients(Hubs::Scanned, 3), [Recipient::Worker(2)]);
+        assert_eq!(recipients(Hubs::Tallied, 3), [Recipient::Hub(graph.slot(200), Weights { made: 0, received: 1 })]);
+        assert_eq!(recipients(Hubs::IgnoredAbove(0), 3), []);
+    }
+}

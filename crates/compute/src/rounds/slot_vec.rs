@@ -1,0 +1,427 @@
+//! Something for each slot, in no more bits than it takes to tell the items apart.
+//!
+//! An item is kept as its difference (exclusive or) from the first that was ever set. Each of its 64-bit words gets as
+//! many bits as the largest difference on the page needs. So phone numbers lose the leading digits that they share, a
+//! small count loses its zeros, and a field that is the same everywhere takes nothing. Nothing is rounded: an item
+//! that does not fit widens its own page, at worst to the size of the type.
+//!
+//! Growing and widening copy one page, so neither costs more in a larger partition. After a compaction too, the items
+//! are moved a few pages at a time. Until its page is reached, a slot is read and written under its old number.
+//!
+//! Each item is followed by a bit of parity, which is checked whenever the item is read or replaced. An item that was read
+//! from the wrong bits would pass half the time, so each page's layout has parity too. Checking that at every reading
+//! would cost too much. It is checked before the page is dropped, and in each superstep before any result counts.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, zeroed_vec};
+use tidewater_graph::{Renumbering, Slot, ensure_parity, prefetch};
+
+use super::words::{difference, from_words, is_odd, width, word};
+use crate::rounds::words;
+
+/// Few enough to pack again within a millisecond, and enough that the list of pages stays in the cache.
+const PAGE_SLOTS: usize = if cfg!(test) { 1 << 6 } else { 1 << 16 };
+const WORD_BITS: usize = u64::BITS as usize;
+
+/// One item for each slot. A slot that was never set has some item that another was given, or zeros if none was.
+#[derive(Clone)]
+pub(super) struct SlotVec<T> {
+    base: Option<WithParity<T>>,
+    pages: Vec<Page<T>>,
+    /// While there is this, it stands for every slot beyond the pages.
+    unmoved: Option<Box<Unmoved<T>>>,
+}
+
+/// An item, or a difference of two, with the parity that it had when it was set.
+#[derive(Clone, Copy)]
+struct WithParity<T> {
+    item: T,
+    is_odd: bool,
+}
+
+impl<T: Pod> WithParity<T> {
+    #[inline(always)]
+    fn new(item: T) -> Self {
+        Self { item, is_odd: is_odd(&item) }
+    }
+
+    /// One check of this does for both.
+    #[inline(always)]
+    fn difference(self, other: Self) -> Self {
+        Self { item: difference(&self.item, &other.item), is_odd: self.is_odd != other.is_odd }
+    }
+
+    #[inline(always)]
+    fn checked(self) -> T {
+        ensure_parity(is_odd(&self.item) == self.is_odd);
+        self.item
+    }
+}
+
+/// The items as they were before a compaction.
+#[derive(Clone)]
+struct Unmoved<T> {
+    renumbering: Arc<Renumbering>,
+    items: SlotVec<T>,
+}
+
+/// A borrowed [`SlotVec`], which a loop can keep in registers.
+#[derive(Clone, Copy)]
+pub(super) struct SlotView<'a, T> {
+    base: WithParity<T>,
+    pages: &'a [Page<T>],
+    unmoved: Option<&'a Unmoved<T>>,
+}
+
+impl<T: Pod> SlotVec<T> {
+    pub(super) fn new() -> Self {
+        Self { base: None, pages: Vec::new(), unmoved: None }
+    }
+
+    /// One in which a slot that was never set has zeros.
+    pub(super) fn zeroed() -> Self {
+        Self { base: Some(WithParity::new(T::zeroed())), pages: Vec::new(), unmoved: None }
+    }
+
+    #[inline(always)]
+    pub(super) fn view(&self) -> SlotView<'_, T> {
+        let base = self.base.unwrap_or_else(|| WithParity::new(T::zeroed()));
+        SlotView { base, pages: &self.pages, unmoved: self.unmoved.as_deref() }
+    }
+
+    /// Returns the old item.
+    #[inline(always)]
+    pub(super) fn set(&mut self, slot: Slot, item: T) -> T {
+        let (number, position) = locate(slot);
+        if number >= self.pages.len() {
+            if let Some(unmoved) = &mut self.unmoved {
+                return unmoved.set(slot, item);
+            }
+            self.pages.resize_with(number + 1, || Page::blank(0, &[]));
+        }
+        let base = *self.base.get_or_insert_with(|| WithParity::new(item));
+        let kept = difference(&item, &base.item);
+        if !self.pages[number].fits(position, &kept) {
+            self.make_room(number, position, &kept);
+        }
+        self.pages[number].set(position, &kept).difference(base).checked()
+    }
+
+    /// Packs a page again. It gets the first page's widths at least, or it would find them out a bit at a time.
+    #[cold]
+    #[inline(never)]
+    fn make_room(&mut self, number: usize, position: usize, kept: &T) {
+        let old = &self.pages[number];
+        old.ensure_layout();
+        let mut page = Page::blank(old.capacity.max(position + 1), &[*kept, old.masks, self.pages[0].masks]);
+        if old.item_bits > 0 {
+            page.fill((0..old.capacity).map(|position| old.get(position).checked()));
+        }
+        self.pages[number] = page;
+    }
+
+    /// Follows a compaction, without moving any item yet.
+    pub(super) fn compact(&mut self, renumbering: &Arc<Renumbering>) {
+        if !self.pages.is_empty() || self.unmoved.is_some() {
+            let items = std::mem::replace(self, Self { base: self.base, pages: Vec::new(), unmoved: None });
+            self.unmoved = Some(Box::new(Unmoved { renumbering: Arc::clone(renumbering), items }));
+        }
+    }
+
+    /// Moves pages of items to their new slots, and takes their number from `budget`, until none or nothing is left.
+    /// Only the slots that `is_kept` keep theirs. First it checks every page's layout, even with nothing to move.
+    pub(super) fn continue_compaction(&mut self, slot_count: Slot, is_kept: impl Fn(Slot) -> bool, budget: &mut usize) {
+        let generations = std::iter::successors(Some(&*self), |items| Some(&items.unmoved.as_ref()?.items));
+        generations.flat_map(|items| &items.pages).for_each(Page::ensure_layout);
+        while let (Some(unmoved), 1..) = (&self.unmoved, *budget) {
+            let (old, first) = (unmoved.items.view(), (self.pages.len() * PAGE_SLOTS) as Slot);
+            let end = slot_count.min(first + PAGE_SLOTS as Slot);
+            let base = old.base.checked();
+            let item = |slot| if is_kept(slot) { old.get(unmoved.renumbering.old_slot(slot)) } else { base };
+            let differences = Vec::from_iter((first..end).map(|slot| difference(&item(slot), &base)));
+            let mut page = Page::blank(differences.len(), &differences);
+            page.fill(differences.iter().copied());
+            self.pages.push(page);
+            *budget = budget.saturating_sub(differences.len());
+            if end == slot_count {
+                self.unmoved = None;
+            }
+        }
+    }
+}
+
+impl<T: Pod> SlotView<'_, T> {
+    #[inline(always)]
+    pub(super) fn get(self, slot: Slot) -> T {
+        let (number, position) = locate(slot);
+        // The rare case gives a place and not an item. An item would come back through memory, and so would every other
+        // then, which stalls each read of a part of it.
+        let found = self.pages.get(number).map(|page| (page, position)).or_else(|| self.unmoved?.locate(slot));
+        found.map_or(self.base, |(page, position)| page.get(position).difference(self.base)).checked()
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch(self, slot: Slot) {
+        let (number, position) = locate(slot);
+        if let Some(page) = self.pages.get(number)
+            && let Some([first, second]) = page.words_at(position * page.stride)
+        {
+            prefetch(first);
+            prefetch(second);
+        }
+    }
+}
+
+impl<T: Pod> Unmoved<T> {
+    #[cold]
+    #[inline(never)]
+    fn locate(&self, slot: Slot) -> Option<(&Page<T>, usize)> {
+        let old_slot = self.renumbering.old_slot(slot);
+        let (number, position) = locate(old_slot);
+        let found = self.items.pages.get(number).map(|page| (page, position));
+        found.or_else(|| self.items.unmoved.as_ref()?.locate(old_slot))
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn set(&mut self, slot: Slot, item: T) -> T {
+        self.items.set(self.renumbering.old_slot(slot), item)
+    }
+}
+
+#[inline(always)]
+fn locate(slot: Slot) -> (usize, usize) {
+    (slot as usize / PAGE_SLOTS, slot as usize % PAGE_SLOTS)
+}
+
+/// Items end to end, each with its parity, followed by zeros.
+#[derive(Clone)]
+struct Page<T> {
+    bits: Box<[u64]>,
+    capacity: usize,
+    item_bits: usize,
+    /// The same with the parity, which an item of no bits does not need.
+    stride: usize,
+    /// Each word of this is the number of bits that are kept of that word of an item,
+    widths: T,
+    /// and each of this has those bits set.
+    masks: T,
+    /// Of all the above but the bits.
+    layout_parity: u64,
+}
+
+impl<T: Pod> Page<T> {
+    /// A page of zeros, with room for `count` items or more, that is just wide enough for each of `items`.
+    fn blank(count: usize, items: &[T]) -> Self {
+        let widths: T = from_words(|index| width(items.iter().fold(0, |all, item| all | word(item, index))).into());
+        let masks = from_words(|index| ((1_u128 << word(&widths, index)) - 1) as u64);
+        let item_bits: usize = (0..words::count::<T>()).map(|index| word(&widths, index) as usize).sum();
+        let (capacity, stride) = (count.next_power_of_two(), item_bits + item_bits.min(1));
+        let bits = zeroed_vec(capacity * stride / WORD_BITS + 2).into();
+        let page = Self { bits, capacity, item_bits, stride, widths, masks, layout_parity: 0 };
+        Self { layout_parity: page.folded_layout(), ..page }
+    }
+
+    fn folded_layout(&self) -> u64 {
+        let sizes = (self.capacity ^ self.item_bits ^ self.stride) as u64;
+        (0..words::count::<T>()).fold(sizes, |all, index| all ^ word(&self.widths, index) ^ word(&self.masks, index))
+    }
+
+    fn ensure_layout(&self) {
+        ensure_parity(self.folded_layout() == self.layout_parity);
+    }
+
+    /// Sets the first items of a blank page. Its memory is not resident until it is written, so zeros are left out.
+    #[inline]
+    fn fill(&mut self, items: impl Iterator<Item = T>) {
+        let (bits, widths, parity_bits) = (&mut *self.bits, self.widths, self.stride - self.item_bits);
+        let (mut next, mut pending, mut pending_bits) = (0, 0_u128, 0);
+        for item in items {
+            for index in 0..=words::count::<T>() {
+                let (field, width) = if index < words::count::<T>() {
+                    (word(&item, index), word(&widths, index) as usize)
+                } else {
+                    (is_odd(&item).into(), parity_bits)
+                };
+                pending |= u128::from(field) << (pending_bits % WORD_BITS);
+                pending_bits += width;
+                if pending as u64 != 0 {
+                    bits[next] = pending as u64;
+                }
+                // Whether a word is full follows no pattern that a processor would predict, so this does not branch.
+                next += pending_bits / WORD_BITS;
+                pending >>= pending_bits & WORD_BITS;
+                pending_bits %= WORD_BITS;
+            }
+        }
+        bits[next] = pending as u64;
+    }
+
+    #[inline(always)]
+    fn get(&self, position: usize) -> WithParity<T> {
+        let mut bit = position * self.stride;
+        let mut ahead = self.read(bit);
+        let item = from_words(|index| {
+            let (width, found) = (word(&self.widths, index) as usize, ahead & word(&self.masks, index));
+            bit += width;
+            ahead = if self.item_bits < WORD_BITS { ahead >> (width % WORD_BITS) } else { self.read(bit) };
+            found
+        });
+        WithParity { item, is_odd: ahead & 1 == 1 }
+    }
+
+    #[inline(always)]
+    fn fits(&self, position: usize, item: &T) -> bool {
+        let excess = (0..words::count::<T>()).fold(0, |all, index| all | word(item, index) & !word(&self.masks, index));
+        excess == 0 && position < self.capacity
+    }
+
+    /// Returns the old item. The new one must fit.
+    #[inline(always)]
+    fn set(&mut self, position: usize, item: &T) -> WithParity<T> {
+        let old = self.get(position);
+        let mut bit = position * self.stride;
+        for index in 0..words::count::<T>() {
+            let flipped = u128::from(word(&old.item, index) ^ word(item, index)) << (bit % WORD_BITS);
+            self.bits[bit / WORD_BITS] ^= flipped as u64;
+            self.bits[bit / WORD_BITS + 1] ^= (flipped >> WORD_BITS) as u64;
+            bit += word(&self.widths, index) as usize;
+        }
+        self.bits[bit / WORD_BITS] ^= u64::from(old.is_odd != is_odd(item)) << (bit % WORD_BITS);
+        old
+    }
+
+    /// The 64 bits from this one on.
+    #[inline(always)]
+    fn read(&self, bit: usize) -> u64 {
+        let joined = |&[low, high]: &[u64; 2]| u128::from(high) << WORD_BITS | u128::from(low);
+        self.words_at(bit).map_or(0, |words| (joined(words) >> (bit % WORD_BITS)) as u64)
+    }
+
+    #[inline(always)]
+    fn words_at(&self, bit: usize) -> Option<&[u64; 2]> {
+        self.bits.get(bit / WORD_BITS..bit / WORD_BITS + 2)?.first_chunk()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use proptest::test_runner::TestCaseResult;
+
+    use super::*;
+    use crate::rounds::fixture::{flip, is_noticed};
+
+    const SLOTS: Slot = 3 * PAGE_SLOTS as Slot;
+
+    #[test]
+    fn what_items_share_takes_no_bits_and_a_large_one_widens_only_its_own_page() {
+        let mut items = SlotVec::<[u64; 3]>::new();
+        for slot in 0..SLOTS {
+            items.set(slot, [447_700_900_096 + u64::from(slot % 16), 7, u64::from(slot % 3)]);
+        }
+        let item_bits = |items: &SlotVec<_>| Vec::from_iter(items.pages.iter().map(|page| page.item_bits));
+        assert_eq!(item_bits(&items), [6, 6, 6]);
+        items.set(PAGE_SLOTS as Slot, [u64::MAX, 7, 0]);
+        assert_eq!(item_bits(&items), [6, 66, 6]);
+        items.compact(&Arc::new(Renumbering::new(Vec::from_iter(0..SLOTS), SLOTS)));
+        items.continue_compaction(SLOTS, |slot| slot > PAGE_SLOTS as Slot, &mut (SLOTS as usize));
+        assert_eq!(item_bits(&items), [0, 6, 6]);
+    }
+
+    #[test]
+    fn an_item_that_has_changed_is_neither_read_nor_replaced_nor_moved() {
+        let sequels: [fn(&mut SlotVec<[u64; 2]>); 4] = [
+            |items| _ = items.view().get(1),
+            |items| _ = items.set(1, [0, 0]),
+            |items| _ = items.set(2, [u64::MAX, u64::MAX]),
+            |items| {
+                items.compact(&Arc::new(Renumbering::new(vec![2, 1, 0], 3)));
+                items.continue_compaction(3, |_| true, &mut 3);
+            },
+        ];
+        for (sequel, largest) in sequels.into_iter().flat_map(|sequel| [(sequel, 9), (sequel, u64::MAX)]) {
+            let mut sound = SlotVec::new();
+            (0..).zip([[0, 0], [largest, 5], [3, 7]]).for_each(|(slot, item)| _ = sound.set(slot, item));
+            assert!(!is_noticed(|| sequel(&mut sound.clone())));
+            for bit in sound.pages[0].stride..2 * sound.pages[0].stride {
+                let mut items = sound.clone();
+                flip(&mut items.pages[0].bits, bit);
+                assert!(is_noticed(|| sequel(&mut items)));
+            }
+            flip(&mut sound.base.as_mut().unwrap().item, 70);
+            assert!(is_noticed(|| sequel(&mut sound)));
+        }
+    }
+
+    #[test]
+    fn a_page_whose_layout_has_changed_is_neither_packed_again_nor_outlasts_a_superstep() {
+        let harms: [fn(&mut Page<u64>, usize); 5] = [
+            |page, bit| page.widths ^= 1 << bit,
+            |page, bit| page.masks ^= 1 << bit,
+            |page, bit| page.stride ^= 1 << bit,
+            |page, bit| page.item_bits ^= 1 << bit,
+            |page, bit| page.capacity ^= 1 << bit,
+        ];
+        for (harm, bit) in harms.into_iter().flat_map(|harm| (0..8).map(move |bit| (harm, bit))) {
+            let mut items = SlotVec::new();
+            (0..16).for_each(|slot| _ = items.set(slot, u64::from(slot)));
+            harm(&mut items.pages[0], bit);
+            assert!(is_noticed(|| items.continue_compaction(16, |_| true, &mut 0)));
+            assert!(is_noticed(|| items.set(20, u64::MAX)));
+            items.compact(&Arc::new(Renumbering::new(Vec::from_iter(0..16), 16)));
+            assert!(is_noticed(|| items.continue_compaction(16, |_| false, &mut 16)));
+        }
+    }
+
+    /// Sets items that differ from one another in a few bits or in many, and meanwhile follows a compaction.
+    fn check<T: Pod + PartialEq + std::fmt::Debug>(
+        first: u64,
+        steps: &[(Slot, [u64; 3])],
+        order: &[Slot],
+    ) -> TestCaseResult {
+        let (mut items, mut model) = (SlotVec::<T>::zeroed(), BTreeMap::new());
+        if first > 0 {
+            items = SlotVec::new();
+            items.set(SLOTS, from_words(|_| first));
+        }
+        let unset: T = from_words(|_| first);
+        for (number, &(slot, flips)) in steps.iter().enumerate() {
+            let item = from_words(|index| first ^ flips[index]);
+            prop_assert_eq!(items.set(slot, item), model.insert(slot, item).unwrap_or(unset));
+            if number == steps.len() / 2 {
+                items.compact(&Arc::new(Renumbering::new(order.to_vec(), 2 * SLOTS)));
+                model = (0..).zip(order).filter_map(|(slot, old)| Some((slot, *model.get(old)?))).collect();
+            } else if number % 30 == 0 {
+                items.continue_compaction(SLOTS, |_| true, &mut 1);
+            }
+        }
+        for slot in 0..2 * SLOTS {
+            items.view().prefetch(slot);
+            prop_assert_eq!(items.view().get(slot), model.get(&slot).copied().unwrap_or(unset));
+        }
+        Ok(())
+    }
+
+    fn bits(width_max: u32) -> impl Strategy<Value = u64> {
+        (any::<u64>(), 0..=width_max).prop_map(|(bits, width)| bits.checked_shr(u64::BITS - width).unwrap_or(0))
+    }
+
+    proptest! {
+        #[test]
+        fn items_of_every_size_and_width_are_kept_exactly(
+            first in prop_oneof![Just(0), any::<u64>()],
+            steps in [0..=64_u32, 0..=64, 0..=64].prop_flat_map(|widths| prop::collection::vec((0..SLOTS, widths.map(bits)), 0..300)),
+            order in prop::sample::subsequence(Vec::from_iter(0..2 * SLOTS), 0..SLOTS as usize).prop_shuffle(),
+        ) {
+            check::<()>(first, &steps, &order)?;
+            check::<u8>(first, &steps, &order)?;
+            check::<u64>(first, &steps, &order)?;
+            check::<[u8; 10]>(first, &steps, &order)?;
+            check::<[u64; 3]>(first, &steps, &order)?;
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! A hub's inputs as running sums, so that it is never scanned and needs no mirror of its neighbours' values.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use tidewater_graph::{Checked, Graph, Renumbering, Slot};
+use tidewater_model::VertexId;
+use tidewater_model::format::FormatError;
+use tidewater_model::hash::Map;
+use tidewater_programs::Vote;
+use tidewater_protocol::error::EpochError;
+
+use super::wire::known_slot;
+use crate::exchange::SendBuffers;
+
+/// Each owned hub's tally in each round.
+pub(super) struct Tallies {
+    rounds: usize,
+    by_hub: Map<Checked<Slot>, Vec<Tally>>,
+}
+
+/// One hub's tallies as they travel: by round, each key and amount. It is empty for any other vertex.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct PackedTallies(Vec<Vec<(u64, u64)>>);
+
+/// A hub, a key, and the change in its votes.
+pub(super) type VoteChange = (VertexId, u64, i64);
+
+impl Tallies {
+    pub(super) fn new(rounds: usize) -> Self {
+        Self { rounds, by_hub: Map::default() }
+    }
+
+    #[inline]
+    pub(super) fn get(&self, hub: Slot, round: usize) -> Option<&Tally> {
+        self.by_hub.get(&Checked::new(hub)).map(|tallies| &tallies[round])
+    }
+
+    /// Starts a hub's tallies, given all its votes in each round.
+    pub(super) fn count<Votes: IntoIterator<Item = Vote>>(&mut self, hub: Slot, mut votes: impl FnMut(usize) -> Votes) {
+        self.by_hub
+            .insert(Checked::new(hub), (0..self.rounds).map(|round| votes(round).into_iter().collect()).collect());
+    }
+
+    pub(super) fn remove(&mut self, slot: Slot) {
+        self.by_hub.remove(&Checked::new(slot));
+    }
+
+    /// Takes in a round's changes of votes. Returns the hubs that they were for.
+    pub(super) fn absorb(
+        &mut self,
+        round: usize,
+        changes: impl Iterator<Item = Result<VoteChange, FormatError>>,
+        graph: &Graph,
+    ) -> Result<Vec<Slot>, EpochError> {
+        let mut hubs = Vec::new();
+        for item in changes {
+            let (id, key, change) = item?;
+            let slot = known_slot(graph.index(), id)?;
+            // Votes may have been sent before the news that their hub is no longer one.
+            if graph.place(slot).is_hub() {
+                let tallies = self.by_hub.entry(Checked::new(slot));
+                tallies.or_insert_with(|| vec![Tally::default(); self.rounds])[round].add(key, change);
+                hubs.push(slot);
+            }
+        }
+        for &hub in &hubs {
+            self.by_hub.entry(Checked::new(hub)).and_modify(|tallies| tallies[round].settle());
+        }
+        Ok(hubs)
+    }
+
+    /// Gives up the tallies of a vertex that is leaving.
+    pub(super) fn pack(&mut self, slot: Slot) -> PackedTallies {
+        let tallies = self.by_hub.remove(&Checked::new(slot)).unwrap_or_default();
+        PackedTallies(tallies.iter().map(|tally| tally.amounts().collect()).collect())
+    }
+
+    pub(super) fn unpack(&mut self, slot: Slot, PackedTallies(rounds): &PackedTallies) {
+        if rounds.len() == self.rounds {
+            self.count(slot, |round| rounds[round].iter().map(|&(key, amount)| Vote { key, amount }));
+        }
+    }
+
+    /// Follows a compaction.
+    pub(super) fn compact(&mut self, renumbering: &Renumbering, graph: &Graph) {
+        let mut old = std::mem::take(&mut self.by_hub);
+        let hubs = graph.owned().filter(|&slot| graph.place(slot).is_hub());
+        let mut take = |hub| old.remove(&Checked::new(renumbering.old_slot(hub)));
+        self.by_hub.extend(hubs.filter_map(|hub| Some((Checked::new(hub), take(hub)?))));
+    }
+}
+
+/// The votes that a hub gets in one round.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tally {
+    amounts: Map<Checked<u64>, Checked<u64>>,
+    total: Checked<u64>,
+    /// The greatest amount, and the least key that has it. The amount is 0 if there are no votes.
+    winner: Checked<[u64; 2]>,
+    /// The winner has lost votes, so another key may be ahead. It holds a small share of a hub's votes, so this is
+    /// rare.
+    is_winner_in_doubt: bool,
+}
+
+impl Tally {
+    #[inline]
+    pub(super) fn winner(&self) -> Option<u64> {
+        let [amount, key] = self.winner.get();
+        (amount > 0).then_some(key)
+    }
+
+    #[inline]
+    pub(super) fn total(&self) -> u64 {
+        self.total.get()
+    }
+
+    /// Each key with its amount.
+    pub(super) fn amounts(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.amounts.iter().map(|(key, amount)| (key.get(), amount.get()))
+    }
+
+    fn add(&mut self, key: u64, change: i64) {
+        self.total.update(|total| total.wrapping_add_signed(change));
+        self.is_winner_in_doubt |= change < 0 && self.winner() == Some(key);
+        let amount = self.amounts.entry(Checked::new(key)).or_default();
+        amount.update(|amount| amount.wrapping_add_signed(change));
+        match amount.get() {
+            0 => _ = self.amounts.remove(&Checked::new(key)),
+            amount => self.winner.update(|winner| ahead(winner, (key, amount))),
+        }
+    }
+
+    /// Must follow a run of [`Tally::add`].
+    fn settle(&mut self) {
+        if std::mem::take(&mut self.is_winner_in_doubt) {
+            self.winner = Checked::new(self.amounts().fold([0; 2], ahead));
+        }
+    }
+}
+
+/// The winner so far, unless a key with an amount above 0 beats it.
+fn ahead(winner: [u64; 2], (key, amount): (u64, u64)) -> [u64; 2] {
+    std::cmp::max_by_key(winner, [amount, key], |&[amount, key]| (amount, Reverse(key)))
+}
+
+impl FromIterator<Vote> for Tally {
+    fn from_iter<Votes: IntoIterator<Item = Vote>>(votes: Votes) -> Self {
+        let mut tally = Self::default();
+        votes.into_iter().for_each(|vote| tally.add(vote.key, vote.amount as i64));
+        tally
+    }
+}
+
+/// The changes that one worker's vertices make to hubs' tallies in one round, by hub and key.
+#[derive(Debug, Default)]
+pub(super) struct VoteChanges(Map<(Slot, u64), i64>);
+
+impl VoteChanges {
+    #[inline]
+    pub(super) fn replace(&mut self, hub: Slot, old: Option<Vote>, new: Option<Vote>) {
+        if old == new {
+            return;
+        }
+        for (vote, sign) in [(old, -1), (new, 1)] {
+            if let Some(Vote { key, amount }) = vote {
+                let change = self.0.entry((hub, key)).or_default();
+                *change = change.wrapping_add((amount as i64).wrapping_mul(sign));
+            }
+        }
+    }
+
+    /// One [`VoteChange`] for each hub and key, however many vertices had a say.
+    pub(super) fn combined(self, graph: &Graph) -> SendBuffers {
+        let mut buffers = SendBuffers::default();
+        for ((hub, key), change) in self.0.into_iter().filter(|(_, change)| *change != 0) {
+            buffers.write(graph.place(hub).owner(), &(graph.id(hub), key, change));
+        }
+        buffers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tidewater_model::format::take;
+    use tidewater_programs::plurality;
+
+    use super::*;
+    use crate::rounds::fixture::{Fixture, flip, is_noticed};
+
+    /// Sends the changes as a worker would to itself.
+    fn deliver(changes: VoteChanges, tallies: &mut Tallies, graph: &Graph) -> Vec<Slot> {
+        let mut buffers = changes.combined(graph);
+        let mut body = buffers.to(0).as_slice();
+        tallies.absorb(1, std::iter::from_fn(|| (!body.is_empty()).then(|| take(&mut body))), graph).unwrap()
+    }
+
+    #[test]
+    fn votes_for_a_former_hub_are_dropped() {
+        let (graph, mut changes, mut tallies) = (Fixture::settled([(1, 2)]), VoteChanges::default(), Tallies::new(2));
+        changes.replace(graph.slot(1), None, Some(Vote { key: 7, amount: 1 }));
+        assert_eq!(deliver(changes, &mut tallies, &graph), []);
+        assert!(tallies.get(graph.slot(1), 1).is_none());
+    }
+
+    #[test]
+    fn a_tally_that_has_changed_is_not_read() {
+        let sound = Tally::from_iter([Vote { key: 7, amount: 9 }, Vote { key: 8, amount: 1 }]);
+        let [mut winner, mut total, mut amounts] = [(); 3].map(|()| sound.clone());
+        flip(std::slice::from_mut(&mut winner.winner), 64);
+        flip(std::slice::from_mut(&mut total.total), 4);
+        flip(std::slice::from_mut(amounts.amounts.get_mut(&Checked::new(8)).unwrap()), 4);
+        assert!(is_noticed(|| winner.winner()) && is_noticed(|| total.total()) && is_noticed(|| amounts.add(8, 1)));
+        amounts.add(7, -1);
+        assert!(is_noticed(|| amounts.settle()));
+    }
+
+    proptest! {
+        #[test]
+        fn a_tally_agrees_with_a_recount_also_after_a_move(
+            supersteps in prop::collection::vec(prop::collection::vec((0..6_usize, 0..4_u64, 0..3_u64), 1..5), 1..20),
+        ) {
+            let mut graph = Fixture::settled([(1, 2)]);
+            graph.make_hub(1);
+            let (hub, mut votes, mut tallies) = (graph.slot(1), [Vote::default(); 6], Tallies::new(2));
+            for (number, superstep) in supersteps.into_iter().enumerate() {
+                let mut changes = VoteChanges::default();
+                for (voter, key, amount) in superstep {
+                    let old = std::mem::replace(&mut votes[voter], Vote { key, amount });
+                    changes.replace(hub, Some(old), Some(votes[voter]));
+                }
+                deliver(changes, &mut tallies, &graph);
+                if number % 4 == 3 {
+                    let packed = tallies.pack(hub);
+                    tallies.unpack(hub, &packed);
+                }
+                let tally = tallies.get(hub, 1).cloned().unwrap_or_default();
+                prop_assert_eq!(tally.winner(), plurality(votes.into_iter()).map(|winner| winner.key));
+                prop_assert_eq!(tally.total(), votes.iter().map(|vote| vote.amount).sum::<u64>());
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The checks that the graph must pass in every superstep, before anything is published.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_graph::Partition;
+use tidewater_protocol::error::EpochError;
+
+use super::directory::Directory;
+use crate::exchange::Aggregate;
+
+/// Two independent accounts of the edges, and two of the vertices' owners.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub struct Checksums {
+    edges_out: u64,
+    edges_in: u64,
+    owners_by_owners: u64,
+    owners_by_homes: u64,
+}
+
+impl Aggregate for Checksums {
+    const TAG: [u8; 4] = *b"sums";
+}
+
+impl Checksums {
+    pub(super) fn of(partition: &Partition, directory: &Directory) -> Self {
+        let counts = partition.counts();
+        Self {
+            edges_out: counts.checksum_out,
+            edges_in: counts.checksum_in,
+            owners_by_owners: counts.checksum_owners,
+            owners_by_homes: directory.checksum(),
+        }
+    }
+
+    /// The wrapping sum of [`edge_checksum`](tidewater_graph::edge_checksum) over the graph.
+    pub fn edges(&self) -> u64 {
+        self.edges_out
+    }
+
+    /// Checks that every edge is held once at each end, and every vertex once, where its home says.
+    pub fn verify(&self) -> Result<(), EpochError> {
+        if self.edges_out != self.edges_in {
+            return Err(EpochError::Inconsistent("the two ends of some edge differ"));
+        }
+        if self.owners_by_owners != self.owners_by_homes {
+            return Err(EpochError::Inconsistent("some vertex is lost, doubled, or not where its home says"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! Updates and expiries as they travel between workers.
+//!
+//! Each has one size, so that the exchange leaves out whatever a message's items share, such as fields not yet filled.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_graph::{EdgeExpiry, Place};
+use tidewater_model::format::FormatError;
+use tidewater_model::{Change, Edge, Mark, Time, VertexId};
+use tidewater_protocol::epoch::Homes;
+
+use crate::exchange::SendBuffers;
+
+const INSERT: u8 = 0;
+const EXPIRE: u8 = 1;
+const FLAG: u8 = 2;
+const UNFLAG: u8 = 3;
+const CLEAR: u8 = 4;
+/// Its `weight` holds the expected mark, and its `time` the new one.
+const MARK_IF: u8 = 5;
+
+/// An update, with the places of its ends as far as their homes have filled them in.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(crate) struct RoutedUpdate {
+    src: VertexId,
+    dst: VertexId,
+    // Within a word, what differs most from one update to the next comes first, which is what packs best.
+    time: Time,
+    weight: u32,
+    callee: PackedPlace,
+    caller: PackedPlace,
+    kind: u8,
+}
+
+impl RoutedUpdate {
+    #[inline]
+    pub(crate) fn new(change: Change) -> Self {
+        let (kind, weight, time) = match change {
+            Change::Insert(edge) => (INSERT, edge.weight, edge.time),
+            Change::Expire { .. } => (EXPIRE, 0, 0),
+            Change::Flag(_) => (FLAG, 0, 0),
+            Change::Unflag(_) => (UNFLAG, 0, 0),
+            Change::Clear(_) => (CLEAR, 0, 0),
+            Change::MarkIf { expected, mark, .. } => (MARK_IF, pack_mark(expected), pack_mark(mark)),
+        };
+        let (src, dst) = change.ends();
+        Self { src, dst, weight, time, kind, caller: PackedPlace(0), callee: PackedPlace(0) }
+    }
+
+    #[inline]
+    pub(crate) fn change(self) -> Result<Change, FormatError> {
+        let Self { src, dst, weight, time, .. } = self;
+        match self.kind {
+            INSERT => Ok(Change::Insert(Edge { src, dst, weight, time })),
+            EXPIRE => Ok(Change::Expire { src, dst }),
+            FLAG => Ok(Change::Flag(src)),
+            UNFLAG => Ok(Change::Unflag(src)),
+            CLEAR => Ok(Change::Clear(src)),
+            MARK_IF => Ok(Change::MarkIf { id: src, expected: unpack_mark(weight)?, mark: unpack_mark(time)? }),
+            _ => Err(FormatError::Malformed("message")),
+        }
+    }
+
+    #[inline]
+    pub(super) fn ends(self) -> [VertexId; 2] {
+        [self.src, self.dst]
+    }
+
+    #[inline]
+    pub(super) fn caller(self) -> Place {
+        self.caller.into()
+    }
+
+    #[inline]
+    pub(super) fn callee(self) -> Place {
+        self.callee.into()
+    }
+
+    #[inline]
+    pub(super) fn with_caller(self, place: Place) -> Self {
+        Self { caller: place.into(), ..self }
+    }
+
+    #[inline]
+    pub(super) fn with_callee(self, place: Place) -> Self {
+        Self { callee: place.into(), ..self }
+    }
+
+    /// Once both ends have their places.
+    #[inline]
+    pub(super) fn send_to_owners(self, buffers: &mut SendBuffers) {
+        buffers.write_plain(self.caller().owner(), &self);
+        if self.callee().owner() != self.caller().owner() {
+            buffers.write_plain(self.callee().owner(), &self);
+        }
+    }
+}
+
+fn pack_mark(mark: Option<Mark>) -> u32 {
+    match mark {
+        None => 0,
+        Some(Mark::Flagged) => 1,
+        Some(Mark::Cleared) => 2,
+    }
+}
+
+fn unpack_mark(packed: u32) -> Result<Option<Mark>, FormatError> {
+    match packed {
+        0 => Ok(None),
+        1 => Ok(Some(Mark::Flagged)),
+        2 => Ok(Some(Mark::Cleared)),
+        _ => Err(FormatError::Malformed("message")),
+    }
+}
+
+/// A [`Place`] whose second byte is zero on up to 128 workers.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(super) struct PackedPlace(u16);
+
+impl From<Place> for PackedPlace {
+    #[inline]
+    fn from(place: Place) -> Self {
+        Self((place.owner() as u16) << 1 | u16::from(place.is_hub()))
+    }
+}
+
+impl From<PackedPlace> for Place {
+    #[inline]
+    fn from(PackedPlace(bits): PackedPlace) -> Self {
+        Self::new(usize::from(bits >> 1), bits & 1 == 1)
+    }
+}
+
+/// An [`EdgeExpiry`] on its way to the callee's owner.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(super) struct RoutedExpiry {
+    pub src: VertexId,
+    pub dst: VertexId,
+    weight: u32,
+}
+
+impl From<EdgeExpiry> for RoutedExpiry {
+    fn from(EdgeExpiry { src, dst, weight }: EdgeExpiry) -> Self {
+        Self { src, dst, weight }
+    }
+}
+
+impl From<RoutedExpiry> for EdgeExpiry {
+    fn from(RoutedExpiry { src, dst, weight }: RoutedExpiry) -> Self {
+        Self { src, dst, weight }
+    }
+}
+
+/// Starts an update on its way to its owners, by way of the home of its callee.
+pub fn address(update: Change, updates: &mut SendBuffers, homes: Homes) {
+    updates.write_plain(homes.of(update.ends().1), &RoutedUpdate::new(update));
+}

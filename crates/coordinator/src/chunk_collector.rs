@@ -1,0 +1,142 @@
+//! Deleting what the update log keeps in the store: imports' chunks, and the records that a restore brought.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_cluster::control::Control;
+use tidewater_host::{Host, StoreError};
+use tidewater_model::{Position, Record};
+use tidewater_protocol::control::{Chunks, ControlRecord, ControlState};
+
+use crate::CoordinatorError;
+
+/// A generation lasts as long as the log is kept, within these bounds. An importer has that long to log a chunk.
+const GENERATION_MIN: Duration = Duration::from_secs(10);
+const GENERATION_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub(crate) struct ChunkCollector {
+    /// The generation at the last look into the store, and when that was.
+    looked: Option<(u64, Duration)>,
+    /// The generations below the first number are closed, and none of their acknowledged chunks is logged after the
+    /// second.
+    closed: Option<(u64, Position)>,
+}
+
+/// An object in the store, by its key.
+struct Object<'a> {
+    key: &'a str,
+    generation: u64,
+    is_marker: bool,
+    digest: &'a str,
+}
+
+impl<'a> Object<'a> {
+    fn of(key: &'a str) -> Option<Self> {
+        let [_, _, generation, kind, digest] = Vec::from_iter(key.split('/'))[..] else { return None };
+        Some(Self { key, generation: generation.parse().ok()?, is_marker: kind == "logged", digest })
+    }
+}
+
+impl ChunkCollector {
+    /// Looks into the store once in each generation's time. The log has been trimmed before the position `trimmed`.
+    pub(crate) async fn run(
+        &mut self,
+        control: &Control,
+        state: &ControlState,
+        trimmed: Position,
+    ) -> Result<(), CoordinatorError> {
+        let (Some(cluster), Some(settings)) = (state.cluster, state.cluster_settings()) else { return Ok(()) };
+        let (host, generation) = (control.host(), state.chunks.generation);
+        let period = settings.trim_after.unwrap_or(GENERATION_MAX).clamp(GENERATION_MIN, GENERATION_MAX);
+        let now = host.runtime.now();
+        self.looked.take_if(|(then, _)| *then != generation);
+        if now < self.looked.get_or_insert((generation, now)).1 + period {
+            return Ok(());
+        }
+        let Ok(keys) = host.store.list(&format!("log/{cluster}")).await else { return Ok(()) };
+        let objects = Vec::from_iter(keys.iter().filter_map(|key| Object::of(key)));
+        let open = *state.chunks.open().start();
+
+        // A store may list a new object late, so a marker has a further generation in which to show.
+        let mut garbage = never_logged(&objects, open.saturating_sub(1));
+        if let Some((below, end)) = self.closed.take_if(|(_, end)| *end < trimmed) {
+            control.propose(&ControlRecord::Chunks(Chunks { generation, collected: end })).await?;
+            garbage.extend(objects.iter().filter(|object| object.generation < below).map(|object| object.key));
+        }
+        if trimmed > state.restored_cutoff() {
+            garbage.extend(keys.iter().filter(|key| key.contains("/restored/")).map(String::as_str));
+        }
+        if let Err(error) = delete(host, &garbage).await {
+            tracing::warn!("could not collect old imports: {error}");
+        }
+
+        let left = || objects.iter().filter(|object| !garbage.contains(object.key));
+        let generation = generation + u64::from(left().any(|object| object.generation + 1 >= open));
+        let chunks = Chunks { generation, ..state.chunks };
+        if chunks != state.chunks {
+            control.propose(&ControlRecord::Chunks(chunks)).await?;
+        }
+        let open = *chunks.open().start();
+        if self.closed.is_none() && settings.trim_after.is_some() && left().any(|object| object.generation < open) {
+            // Only an append proves where the log ends.
+            self.closed = host.updates.append(Record::Advance(0).encode()).await.ok().map(|end| (open, end));
+        }
+        self.looked = Some((generation, host.runtime.now()));
+        Ok(())
+    }
+}
+
+/// The chunks of the generations below this one that have no marker.
+fn never_logged<'a>(objects: &[Object<'a>], below: u64) -> BTreeSet<&'a str> {
+    let markers = objects.iter().filter(|object| object.is_marker);
+    let logged = BTreeSet::from_iter(markers.map(|marker| (marker.generation, marker.digest)));
+    let is_unlogged = |it: &&Object<'_>| it.generation < below && !logged.contains(&(it.generation, it.digest));
+    objects.iter().filter(is_unlogged).map(|chunk| chunk.key).collect()
+}
+
+async fn delete(host: &Host, keys: &BTreeSet<&str>) -> Result<(), StoreError> {
+    for key in keys {
+        host.store.delete(key).await?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::LogError;
+    use tidewater_model::{BulkChunk, Source};
+    use tidewater_testkit::example_cluster;
+
+    use super::*;
+
+    #[test]
+    fn a_logged_chunk_stays_until_the_log_is_trimmed_past_it_and_an_unlogged_one_only_until_it_cannot_be_logged() {
+        let cluster = example_cluster(1);
+        cluster.block_on(async {
+            let control = Control::connect(&cluster.host()).await.unwrap();
+            let (id, host) = (control.until(|state| state.cluster).await.unwrap(), control.host());
+            let logged = BulkChunk::pack(Source::new("import").unwrap(), 0, &[]).0;
+            let unlogged = BulkChunk { digest: tidewater_model::hash::Digest::of(b"other"), ..logged.clone() };
+            for key in [logged.key(id), logged.marker_key(id), unlogged.key(id)] {
+                host.store.put(&key, "".into()).await.unwrap();
+            }
+            let mut collector = ChunkCollector::default();
+            let mut stored_after = async |generations: u32, trimmed: Position| {
+                for _ in 0..generations {
+                    let mut state = control.read(ControlState::clone);
+                    state.configured.as_mut().unwrap().settings.trim_after = Some(Duration::ZERO);
+                    collector.run(&control, &state, trimmed).await.unwrap();
+                    host.runtime.sleep(GENERATION_MIN).await;
+                }
+                let [logged, unlogged] = [logged.key(id), unlogged.key(id)];
+                [host.store.contains(&logged).await.unwrap(), host.store.contains(&unlogged).await.unwrap()]
+            };
+            assert_eq!(stored_after(3, 0).await, [true, true]);
+            assert_eq!(stored_after(9, 1).await, [true, false]);
+            assert_eq!(stored_after(1, 2).await, [false, false]);
+            assert_eq!(host.updates.read_after(0).next().await, Err(LogError::Trimmed(1)));
+            assert_eq!(host.store.list("log").await.unwrap(), [""; 0]);
+        });
+    }
+}

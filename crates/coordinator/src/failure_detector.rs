@@ -1,0 +1,188 @@
+//! What a coordinator has heard from workers, and when.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_host::Address;
+use tidewater_protocol::epoch::Member;
+use tidewater_protocol::messages::Heartbeat;
+
+/// Workers that have been silent for this long are forgotten.
+const MEMORY: Duration = Duration::from_secs(600);
+/// A displaced run that has been silent for so many failure timeouts is forgotten when its name next changes hands.
+const DISPLACED_TIMEOUTS: u32 = 2;
+/// The longest grace, in failure timeouts.
+const GRACE_TIMEOUTS_MAX: u32 = 3;
+/// Supersteps count as slow for [`SLOW_PERIOD`] after any worker has told of one that took this long.
+const SLOW_SUPERSTEP: Duration = Duration::from_millis(500);
+const SLOW_PERIOD: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(crate) struct FailureDetector {
+    failure_timeout: Duration,
+    /// Silence means nothing from before this, since the coordinator itself was not listening.
+    listening_since: Duration,
+    /// When a worker last turned up that was new, or had been silent.
+    last_arrival: Duration,
+    last_running: Duration,
+    slow_until: Duration,
+    /// How many workers a standby coordinator last said that it hears, and when.
+    second_opinion: Option<(usize, Duration)>,
+    heard: BTreeMap<String, Heard>,
+}
+
+#[derive(Debug)]
+struct Heard {
+    heartbeat: Heartbeat,
+    at: Duration,
+    /// When this run was first heard.
+    since: Duration,
+    /// The runs that had this name before it, by incarnation. They are not listened to while it is heard. One that has
+    /// ended may have last heartbeats on their way, and one that has not is another worker with the same name.
+    displaced: BTreeMap<u64, Displaced>,
+}
+
+#[derive(Debug)]
+struct Displaced {
+    address: Address,
+    since: Duration,
+    heard_at: Duration,
+}
+
+impl FailureDetector {
+    pub(crate) fn new(failure_timeout: Duration, now: Duration) -> Self {
+        Self {
+            failure_timeout,
+            listening_since: now,
+            last_arrival: now,
+            last_running: now,
+            slow_until: now,
+            second_opinion: None,
+            heard: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn failure_timeout(&self) -> Duration {
+        self.failure_timeout
+    }
+
+    /// How long this coordinator has been listening without a pause.
+    pub(crate) fn listened_for(&self, now: Duration) -> Duration {
+        now - self.listening_since
+    }
+
+    pub(crate) fn since_last_arrival(&self, now: Duration) -> Duration {
+        now - self.last_arrival
+    }
+
+    pub(crate) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
+        let Member { name, incarnation, .. } = heartbeat.member.clone();
+        let mut displaced = BTreeMap::new();
+        match self.heard.get_mut(&name).filter(|known| now - known.at < self.failure_timeout) {
+            Some(known) => {
+                if let Some(run) = known.displaced.get_mut(&incarnation) {
+                    run.heard_at = now;
+                    return;
+                }
+                displaced = std::mem::take(&mut known.displaced);
+                let last = &known.heartbeat.member;
+                if last.incarnation != incarnation {
+                    displaced.retain(|_, run| now - run.heard_at < self.failure_timeout * DISPLACED_TIMEOUTS);
+                    let run = Displaced { address: last.address.clone(), since: now, heard_at: now };
+                    displaced.insert(last.incarnation, run);
+                }
+            }
+            None => self.last_arrival = now,
+        }
+        let same_run = self.heard.get(&name).filter(|known| known.heartbeat.member.incarnation == incarnation);
+        let since = same_run.map_or(now, |known| known.since);
+        self.heard.insert(name, Heard { heartbeat, at: now, since, displaced });
+    }
+
+    /// The heartbeat of each worker whose name a living one has too, with the address of that one.
+    pub(crate) fn namesakes(&self, now: Duration) -> impl Iterator<Item = (&Heartbeat, &Address)> {
+        let timeout = self.failure_timeout;
+        let lives = move |run: &&Displaced| run.heard_at >= run.since + timeout && now - run.heard_at < timeout;
+        self.heard
+            .values()
+            .flat_map(move |heard| heard.displaced.values().filter(lives).map(|run| (&heard.heartbeat, &run.address)))
+    }
+
+    pub(crate) fn note_pace(&mut self, pace: Duration, now: Duration) {
+        if pace >= SLOW_SUPERSTEP {
+            self.slow_until = now + SLOW_PERIOD;
+        }
+    }
+
+    pub(crate) fn note_second_opinion(&mut self, workers_heard: usize, now: Duration) {
+        self.second_opinion = Some((workers_heard, now));
+    }
+
+    /// Whether a standby has just said that it hears no more workers than this coordinator does.
+    pub(crate) fn does_standby_agree(&self, now: Duration) -> bool {
+        self.second_opinion
+            .is_some_and(|(heard, at)| now < at + self.failure_timeout / 4 && heard <= self.responsive(now).count())
+    }
+
+    /// Must be called often, so that the coordinator does not take a pause of its own for everyone else's death.
+    pub(crate) fn note_running(&mut self, now: Duration) {
+        if now - self.last_running > self.failure_timeout / 4 {
+            self.listening_since = now;
+        }
+        self.last_running = now;
+        self.heard.retain(|_, heard| now - heard.at < MEMORY);
+    }
+
+    /// The workers that were heard well within the timeout, by name. A machine's workers fall silent a heartbeat apart,
+    /// and the epoch that the first of them ends should not count on the rest.
+    pub(crate) fn responsive(&self, now: Duration) -> impl Iterator<Item = &Heartbeat> {
+        self.heard.values().filter(move |heard| self.is_recent(heard, now)).map(|heard| &heard.heartbeat)
+    }
+
+    /// A trial of the processors takes time from supersteps, so it is made only while they are slow anyway.
+    pub(crate) fn are_supersteps_slow(&self, now: Duration) -> bool {
+        now < self.slow_until
+    }
+
+    /// Every worker that is remembered, however long it has been silent.
+    pub(crate) fn known(&self) -> impl Iterator<Item = &Heartbeat> {
+        self.heard.values().map(|heard| &heard.heartbeat)
+    }
+
+    pub(crate) fn is_responsive(&self, name: &str, now: Duration) -> bool {
+        self.heard.get(name).is_some_and(|heard| self.is_recent(heard, now))
+    }
+
+    pub(crate) fn was_heard_since(&self, name: &str, time: Duration) -> bool {
+        self.heard.get(name).is_some_and(|heard| heard.at >= time)
+    }
+
+    pub(crate) fn is_silent(&self, name: &str, now: Duration) -> bool {
+        let (last_heard, grace) = self.heard.get(name).map(|heard| (heard.at, self.grace(heard))).unwrap_or_default();
+        now - last_heard.max(self.listening_since) >= self.failure_timeout + grace
+    }
+
+    /// Whether most of a replica's own workers and the spares have only just been started.
+    pub(crate) fn have_most_just_started(&self, replica: usize, now: Duration) -> bool {
+        let workers = self.heard.values().filter(|heard| heard.heartbeat.is_meant_for(replica));
+        workers.clone().filter(|heard| now - heard.since < self.failure_timeout).count() * 2 > workers.count()
+    }
+
+    pub(crate) fn has_restarted(&self, member: &Member) -> bool {
+        self.latest(&member.name).is_some_and(|heartbeat| heartbeat.member != *member)
+    }
+
+    pub(crate) fn latest(&self, name: &str) -> Option<&Heartbeat> {
+        self.heard.get(name).map(|heard| &heard.heartbeat)
+    }
+
+    fn is_recent(&self, heard: &Heard, now: Duration) -> bool {
+        now - heard.at < self.failure_timeout * 2 / 3 + self.grace(heard)
+    }
+
+    /// Long supersteps mean full links, on which heartbeats get lost too, and a needless recovery would fill them
+    /// further. So a worker that was already slow when it was last heard is given longer. One that was quick is not.
+    fn grace(&self, heard: &Heard) -> Duration {
+        heard.heartbeat.pace.saturating_mul(2).min(self.failure_timeout * GRACE_TIMEOUTS_MAX)
+    }
+}

@@ -1,0 +1,260 @@
+//! Deleting old checkpoints, and keeping both logs short. No superstep waits for either.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::quorum::put_to_vote;
+use tidewater_host::{Host, Log, RECORD_BYTES_MAX, Store, StoreError};
+use tidewater_model::Position;
+use tidewater_protocol::anchor::{Depth, Motion};
+use tidewater_protocol::control::{Checkpoint, ControlRecord, ControlState};
+use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin, identifying_keys};
+
+use crate::CoordinatorError;
+use crate::chunk_collector::ChunkCollector;
+use crate::witness::Witness;
+
+const DELETES_AT_ONCE: usize = 16;
+/// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
+/// garbage. Otherwise it is listed this rarely, for what deposed workers wrote late.
+const RELISTING: Duration = Duration::from_secs(60);
+/// The most that one run adds to the log's wait, in case even monotonic time has jumped.
+const COUNTED_MAX: Duration = Duration::from_secs(60);
+/// However soon the log is to be trimmed, a replica may be down for this long and keep its own checkpoints.
+const DOWNTIME_MIN: Duration = Duration::from_secs(30);
+/// A hold that is not renewed for this long is taken to be that of a command which has died.
+const HOLD_LEASE: Duration = Duration::from_secs(300);
+
+pub(crate) struct GarbageCollector<'a> {
+    host: &'a Host,
+    control: &'a Control,
+    witness: &'a Witness,
+    /// The revision of the log's retention at the last run, and when that was.
+    counted: Option<(u64, Duration)>,
+    /// The epochs that have stopped and have no successor, and since when.
+    down: BTreeMap<u64, Duration>,
+    /// Each hold's last renewal, and when that was first seen.
+    renewals: BTreeMap<Position, Duration>,
+    chunks: ChunkCollector,
+    updates_trimmed: Position,
+    control_trimmed: Position,
+    /// The epoch and the kept bases as of the last collection, and when that was.
+    collected: Option<(Vec<u64>, Duration)>,
+}
+
+impl<'a> GarbageCollector<'a> {
+    pub(crate) fn new(host: &'a Host, control: &'a Control, witness: &'a Witness) -> Self {
+        Self {
+            host,
+            control,
+            witness,
+            counted: None,
+            down: BTreeMap::new(),
+            renewals: BTreeMap::new(),
+            chunks: ChunkCollector::default(),
+            updates_trimmed: 0,
+            control_trimmed: 0,
+            collected: None,
+        }
+    }
+
+    /// No update or object is deleted unless the store is known to be the cluster's, which takes a checkpoint.
+    pub(crate) async fn run(&mut self, is_store_shared: bool, has_stopped: &[bool]) -> Result<(), CoordinatorError> {
+        let state = self.control.read(ControlState::clone);
+        let Some(settings) = state.cluster_settings() else { return Ok(()) };
+        if state.position >= state.snapshot_position + settings.snapshot_records {
+            let snapshot = ControlState { snapshot_position: state.position, ..state.clone() };
+            let snapshot = ControlRecord::Snapshot(Box::new(snapshot));
+            match snapshot.encode().len() {
+                ..=RECORD_BYTES_MAX => self.control.propose(&snapshot).await?,
+                // The cluster can do without one, though its nodes then take ever longer to start.
+                bytes => tracing::error!(bytes, "the control log cannot be trimmed: a snapshot is too large for it"),
+            }
+        }
+        // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
+        let needed = self.control.read(|state| state.snapshot_position).saturating_sub(settings.control_records_kept);
+        // Nothing is deleted on the word of control records that could yet be lost unnoticed.
+        if put_to_vote(self.control, Motion::on_control(self.control.last_record(), Depth::Disk)).await.is_err() {
+            return Ok(());
+        }
+        trim(&*self.host.control, needed, &mut self.control_trimmed).await;
+        self.end_abandoned_holds(&state).await?;
+        if !is_store_shared || state.checkpoints().next().is_none() {
+            return Ok(());
+        }
+        // If the logs have gone back, the store may have the only copy of what they lost. It may have been another store at
+        // the last look.
+        if let Err(error) = self.witness.compare_with_store(self.control).await {
+            tracing::warn!("nothing is trimmed or collected, since the anchors in the store cannot be listed: {error}");
+            return Ok(());
+        }
+        if let Some(margin) = settings.trim_after {
+            self.release_replicas(&state, has_stopped, margin).await?;
+            self.trim_updates(&state, margin).await?;
+        }
+        self.chunks.run(self.control, &state, self.updates_trimmed).await?;
+        let kept = state.checkpoints().chain(state.held_checkpoints()).flat_map(|it| [it.epoch.number, it.base]);
+        let (kept, now) = (kept.chain([state.epoch_number()]).collect(), self.host.runtime.now());
+        if self.collected.as_ref().is_none_or(|(then_kept, then)| *then_kept != kept || now >= *then + RELISTING) {
+            match self.collect(&state).await {
+                Ok(()) => self.collected = Some((kept, now)),
+                Err(error) => tracing::warn!("could not collect old checkpoints: {error}"),
+            }
+        }
+        Ok(())
+    }
+
+    async fn end_abandoned_holds(&mut self, state: &ControlState) -> Result<(), CoordinatorError> {
+        let now = self.host.runtime.now();
+        let before = std::mem::take(&mut self.renewals);
+        for (&id, hold) in &state.holds {
+            let since = before.get(&hold.renewed).copied().unwrap_or(now);
+            self.renewals.insert(hold.renewed, since);
+            if now - since >= HOLD_LEASE {
+                self.control.end_hold(id, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn collect(&self, state: &ControlState) -> Result<(), StoreError> {
+        let mut keys = self.host.store.list(FOLDER).await?;
+        keys.retain(|key| Origin::of(key).is_some_and(|origin| origin.is_garbage(state)));
+        let deletions = stream::iter(keys).map(|key| async move { self.host.store.delete(&key).await });
+        deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
+    }
+
+    /// Stops keeping the log for each replica that has been down for longer than the log is to be kept.
+    async fn release_replicas(
+        &mut self,
+        state: &ControlState,
+        has_stopped: &[bool],
+        margin: Duration,
+    ) -> Result<(), CoordinatorError> {
+        let now = self.host.runtime.now();
+        let before = std::mem::take(&mut self.down);
+        for epoch in state.epochs().filter(|epoch| has_stopped.get(epoch.replica) == Some(&true)) {
+            let since = before.get(&epoch.number).copied().unwrap_or(now);
+            self.down.insert(epoch.number, since);
+            if now - since >= margin.max(DOWNTIME_MIN) && state.may_release(epoch.replica) {
+                tracing::info!(epoch.replica, "no longer keeping the log for a replica that stays down");
+                self.control.propose(&ControlRecord::Release { epoch: epoch.number }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the store has the checkpoint that each replica would recover from.
+    async fn finds_checkpoints(&self, state: &ControlState) -> bool {
+        let newest = state.replicas.iter().filter_map(|replica| replica.checkpoints.first());
+        let keys = Vec::from_iter(newest.flat_map(identifying_keys));
+        join_all(keys.iter().map(|key| self.host.store.contains(key))).await.into_iter().all(|found| found == Ok(true))
+    }
+
+    /// Logs the time that has passed for the points that wait, and trims behind those that have waited enough.
+    async fn trim_updates(&mut self, state: &ControlState, margin: Duration) -> Result<(), CoordinatorError> {
+        // Each replica must be able to recover by itself, so one that has no point holds all of the log.
+        let points = state.replicas.iter().filter(|it| it.holds_log()).map(|it| it.trim_point().unwrap_or(0));
+        let point = points.min().unwrap_or(0);
+        // Until the log has been trimmed, a cluster goes on with a store that has lost its checkpoints.
+        if point > self.updates_trimmed && !self.finds_checkpoints(state).await {
+            return Ok(());
+        }
+        let now = self.host.runtime.now();
+        // If another coordinator has written a revision, it has counted some of that time.
+        let passed = self.counted.take().filter(|&(revision, _)| revision == state.retention.revision());
+        let passed = passed.map_or(Duration::ZERO, |(_, then)| (now - then).min(COUNTED_MAX));
+        if let Some(next) = state.retention.after(passed, point, margin) {
+            self.control.propose(&ControlRecord::Retention(next)).await?;
+        }
+        let (revision, due) = self.control.read(|state| (state.retention.revision(), state.retention.due()));
+        self.counted = Some((revision, self.host.runtime.now()));
+        let needed = due.min(point).min(state.held_position().unwrap_or(point));
+        if needed > self.updates_trimmed && can_recover(&*self.host.store, state).await {
+            trim(&*self.host.updates, needed, &mut self.updates_trimmed).await;
+        }
+        Ok(())
+    }
+}
+
+/// Whether the store lists every base and delta of some checkpoint of each replica. A copy that was made in part, or a
+/// store that has been exchanged and put back, may have a checkpoint's first and last objects and lack those between.
+async fn can_recover(store: &dyn Store, state: &ControlState) -> bool {
+    let listing = store.list(FOLDER).await;
+    let listed = BTreeSet::from_iter(listing.iter().flatten());
+    let is_whole = |kept: &Checkpoint| kept.first_names().iter().all(|name| listed.contains(&kept.key_of(name)));
+    let mut replicas = state.replicas.iter().filter(|replica| replica.holds_log());
+    let can_recover = replicas.all(|replica| replica.checkpoints.iter().any(is_whole));
+    match &listing {
+        Err(error) => tracing::warn!("the log is not trimmed, since the checkpoints cannot be listed: {error}"),
+        Ok(_) if !can_recover => tracing::warn!("the log is not trimmed until the store has a whole checkpoint"),
+        Ok(_) => {}
+    }
+    can_recover
+}
+
+/// A failure is left to the next run.
+async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
+    if position > *trimmed {
+        match log.trim_before(position).await {
+            Ok(()) => *trimmed = position,
+            Err(error) => tracing::warn!("could not trim the logs: {error}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater_host::MemoryCluster;
+    use tidewater_protocol::control::ReplicaState;
+    use tidewater_protocol::epoch::Epoch;
+    use tidewater_protocol::settings::Settings;
+
+    use super::*;
+
+    fn trim_point(kept: &[Checkpoint]) -> Option<Position> {
+        ReplicaState { checkpoints: kept.to_vec(), ..ReplicaState::default() }.trim_point()
+    }
+
+    fn checkpoint(number: u64, base: u64, head: u64) -> Checkpoint {
+        let settings = Settings { trim_after: Some(Duration::ZERO), ..Settings::default() };
+        let epoch = Arc::new(Epoch { number, settings, ..Epoch::on_machines(["m"]) });
+        Checkpoint { epoch, base, head, cutoff: number * 100 + head }
+    }
+
+    #[test]
+    fn the_log_is_not_trimmed_into_a_store_that_lacks_a_delta_of_every_checkpoint() {
+        let cluster = MemoryCluster::default();
+        let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
+        let kept = vec![checkpoint(1, 4, 7), checkpoint(1, 1, 4)];
+        let keys = Vec::from_iter(kept.iter().flat_map(|it| it.first_names().into_iter().map(|name| it.key_of(&name))));
+        let (lost, present): (Vec<_>, _) = keys.iter().partition(|key| key.contains("/2.") || key.contains("/5."));
+        let replica =
+            ReplicaState { epoch: Some(Arc::clone(&kept[0].epoch)), checkpoints: kept, ..ReplicaState::default() };
+        let state = ControlState { replicas: vec![replica], ..ControlState::default() };
+        cluster.block_on(async {
+            let control = Control::connect(&host).await.unwrap();
+            let mut collector = GarbageCollector::new(&host, &control, &witness);
+            for (arrivals, trimmed) in [(&present[..], 0), (&lost[..1], 104)] {
+                for key in arrivals {
+                    host.store.put(key, "".into()).await.unwrap();
+                }
+                collector.trim_updates(&state, Duration::ZERO).await.unwrap();
+                assert_eq!(collector.updates_trimmed, trimmed);
+            }
+        });
+    }
+
+    #[test]
+    fn the_log_is_not_trimmed_while_one_object_is_in_every_checkpoint() {
+        assert_eq!(trim_point(&[checkpoint(1, 1, 4)]), None);
+        assert_eq!(trim_point(&[checkpoint(1, 4, 4), checkpoint(1, 1, 4)]), None);
+        assert_eq!(trim_point(&[checkpoint(1, 7, 7), checkpoint(1, 4, 7), checkpoint(1, 1, 4)]), Some(104));
+        assert_eq!(trim_point(&[checkpoint(2, 1, 1), checkpoint(1, 1, 4)]), Some(104));
+    }
+}

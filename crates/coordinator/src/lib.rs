@@ -1,0 +1,489 @@
+//! A coordinator: it hears workers' heartbeats, and claims a new epoch when the present one cannot go on.
+//!
+//! Every coordinator hears every worker, so a standby is always ready. One is *active* only so that they do not work
+//! against each other; two that both think so can waste an epoch, and nothing worse. Each is a `Witness` too.
+
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod backoff;
+mod chunk_collector;
+mod convener;
+mod diagnosis;
+mod event_times;
+mod failure_detector;
+mod garbage_collector;
+mod halts;
+mod membership;
+mod outages;
+mod provenance;
+mod quarantine;
+mod roster;
+mod service;
+mod witness;
+mod worker_pool;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use futures::future::select_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tidewater_cluster::control::Control;
+use tidewater_cluster::log::Appends;
+use tidewater_cluster::store::SharedStore;
+use tidewater_host::{Address, Host, LogError, Service, race};
+use tidewater_model::hash::mix_all;
+use tidewater_model::{ClusterId, Record, Time};
+use tidewater_protocol::control::{Configuration, ControlRecord, ControlState, REPLICAS_MAX, Role};
+use tidewater_protocol::epoch::{Epoch, Member};
+use tidewater_protocol::error::ControlError;
+use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::rpc::ask;
+use tidewater_protocol::settings::Settings;
+
+use crate::backoff::Backoff;
+use crate::convener::Convener;
+use crate::garbage_collector::GarbageCollector;
+use crate::membership::{Decision, Membership};
+use crate::roster::Target;
+use crate::service::CoordinatorState;
+use crate::witness::Witness;
+use crate::worker_pool::WorkerPool;
+
+const TICK: Duration = Duration::from_millis(50);
+/// A coordinator takes a quarter of its failure timeout without a tick for a pause of its own, after which it starts
+/// its waits again. So that must be a few ticks, or no wait would ever end.
+pub const FAILURE_TIMEOUT_MIN: Duration = TICK.saturating_mul(10);
+const TRIAL_PAUSE: Duration = Duration::from_secs(1);
+const CONVENER_TICK: Duration = Duration::from_millis(100);
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A coordinator's configuration.
+#[derive(Clone, Debug)]
+pub struct CoordinatorConfig {
+    /// Where the other coordinators reach it.
+    pub address: Address,
+    /// Nodes with the same machine have one vote between them on what the store holds.
+    pub machine: String,
+    /// How many replicas the cluster should have, from 1 to [`REPLICAS_MAX`].
+    pub replicas: usize,
+    /// How many workers each should have. More are welcome; spares make up for fewer.
+    pub expected_workers: usize,
+    /// How long a worker may be silent before the cluster goes on without it. Two seconds suits most networks,
+    /// and it must be at least [`FAILURE_TIMEOUT_MIN`].
+    pub failure_timeout: Duration,
+    /// The settings for the epochs that it claims.
+    pub settings: Settings,
+    /// Any text that changes when an operator names other programs or another model, and not when a release has other
+    /// defaults. Only such a change displaces programs that were promoted from a shadow.
+    pub programs_as_written: String,
+    /// Drawn at random for each run.
+    pub seed: u64,
+}
+
+/// Why a coordinator has stopped.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CoordinatorError {
+    #[error(transparent)]
+    Control(#[from] ControlError),
+    #[error("this cluster was created with {}, and cannot be restarted with {}", describe(*.logged), describe(*.configured))]
+    WindowChanged { logged: Option<Time>, configured: Option<Time> },
+    #[error(
+        "going down to one replica would serve results that are disputed; keep the replicas until they agree, or \
+         until one that `tidewater trust` has chosen has saved a checkpoint"
+    )]
+    LoneReplicaDisputed,
+    #[error(
+        "the control log is blank, but the store has checkpoints of cluster {0}. If that is this cluster, its log is \
+         elsewhere, or it was wiped or rolled back: correct `log`, run `tidewater rebuild`, or restore a backup. If \
+         it is another cluster, give this one a store or a prefix of its own"
+    )]
+    StoreInUse(ClusterId),
+    #[error("a restore into this cluster has not finished; run it again, and start the nodes when it says so")]
+    RestoreUnfinished,
+    #[error(
+        "the control log is blank, but the update log is that of a restored cluster, and lacks all that its backup \
+         held: put the control log back, or restore a backup"
+    )]
+    LogLacksBackup,
+}
+
+fn describe(window: Option<Time>) -> String {
+    window.map_or("no window".into(), |seconds| format!("a window of {seconds}s"))
+}
+
+/// What a coordinator can tell a monitor of itself.
+#[derive(Clone, Debug)]
+pub struct CoordinatorVitals {
+    /// Whether it is the one that decides.
+    pub is_active: bool,
+    /// The workers whose heartbeats reach it. A spare counts once for each replica.
+    pub workers_heard: usize,
+    /// How far it has read the control log.
+    pub control_position: u64,
+    /// Whether it could decide, or else why not.
+    pub readiness: Result<(), String>,
+}
+
+/// One coordinator.
+///
+/// ```
+/// use futures::FutureExt;
+/// use tidewater_cluster::control::Control;
+/// use tidewater_coordinator::{Coordinator, CoordinatorConfig};
+/// use tidewater_protocol::settings::Settings;
+///
+/// let cluster = tidewater_host::MemoryCluster::default();
+/// let config = CoordinatorConfig {
+///     address: "coordinator".into(),
+///     machine: "m".into(),
+///     replicas: 1,
+///     expected_workers: 3,
+///     failure_timeout: std::time::Duration::from_secs(2),
+///     settings: Settings::default(),
+///     programs_as_written: String::new(),
+///     seed: 7,
+/// };
+/// let coordinator = Coordinator::new(cluster.host(), config);
+/// cluster.serve("coordinator".into(), coordinator.service());
+/// cluster.host().runtime.spawn(coordinator.run().map(drop).boxed());
+///
+/// // With no other, it becomes the active one. It will claim the first epoch once it hears from workers.
+/// let control = cluster.block_on(Control::connect(&cluster.host()))?;
+/// let active = cluster.block_on(control.until(|state| state.coordinator.clone()))?;
+/// assert_eq!((&*active, control.read(|state| state.epoch_number())), ("coordinator", 0));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct Coordinator {
+    host: Host,
+    config: CoordinatorConfig,
+    /// The part of it that goes into the control log.
+    configuration: Configuration,
+    state: Arc<CoordinatorState>,
+    created: Duration,
+}
+
+impl Coordinator {
+    /// A coordinator that has not started yet.
+    pub fn new(host: Host, config: CoordinatorConfig) -> Self {
+        assert!((1..=REPLICAS_MAX).contains(&config.replicas), "a cluster cannot have {} replicas", config.replicas);
+        assert!(config.failure_timeout >= FAILURE_TIMEOUT_MIN, "the failure timeout is too short");
+        let (host, appends) = Appends::observe(host);
+        let witness = Witness::new(config.seed, config.address.clone());
+        let state =
+            CoordinatorState::new(&host, appends, witness, &config.machine, config.replicas, config.failure_timeout);
+        let state = Arc::new(state.wanting(config.replicas * config.expected_workers));
+        let CoordinatorConfig { settings, replicas, programs_as_written, .. } = config.clone();
+        let configuration = Configuration { settings, replicas, programs_as_written };
+        Self { created: host.runtime.now(), host, config, configuration, state }
+    }
+
+    /// What to serve at the coordinator's address.
+    pub fn service(&self) -> Arc<dyn Service> {
+        Arc::clone(&self.state) as Arc<dyn Service>
+    }
+
+    /// A way to look at the coordinator while it runs.
+    pub fn vitals(&self) -> impl Fn() -> CoordinatorVitals + use<> {
+        let (state, address) = (Arc::clone(&self.state), self.config.address.clone());
+        move || state.vitals(&address)
+    }
+
+    /// Coordinates until it meets something that only an operator can mend.
+    pub async fn run(self) -> Result<Infallible, CoordinatorError> {
+        let mut trimmed = 0;
+        loop {
+            match self.coordinate().await {
+                // It was paused or cut off for so long that the log moved on without it, and left a snapshot.
+                Err(CoordinatorError::Control(ControlError::Log(LogError::Trimmed(position))))
+                    if position > trimmed =>
+                {
+                    tracing::warn!(position, "the control log was trimmed past this coordinator, which starts again");
+                    trimmed = position;
+                    self.state.disconnect();
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn coordinate(&self) -> Result<Infallible, CoordinatorError> {
+        let control = &Control::connect(&self.host).await?;
+        self.check_window(control)?;
+        provenance::check(&self.host, control).await?;
+        self.note_promoted_programs(control);
+        let store = &self.state.connect(control);
+        let deciding =
+            select_all((0..self.state.replicas()).map(|replica| Box::pin(self.decide_epochs(control, replica))));
+        let deciding = race(async { deciding.await.0 }, race(self.notice_own_pauses(), self.try_failed_logs()));
+        let convener = &Mutex::default();
+        let deciding =
+            race(deciding, race(self.call_meetings(control, convener), self.follow_meetings(control, convener)));
+        let reporting =
+            race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
+        let witnessing = Box::pin(self.state.witness().run(control, store)).err_into();
+        let tending = race(Box::pin(self.collect_garbage(control, store)), reporting);
+        let assisting = race(self.stand_by(control), race(witnessing, tending));
+        race(async { Err(control.failure().await.into()) }, race(deciding, assisting)).await
+    }
+
+    fn is_active(&self, control: &Control) -> bool {
+        control.read(|state| state.coordinator.as_ref() == Some(&self.config.address))
+    }
+
+    fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
+        let configured = self.config.settings.window;
+        let restored = |state: &ControlState| state.restoration.as_ref().map(|restoration| restoration.window);
+        match control.read(|state| state.cluster_settings().map(|cluster| cluster.window).or(restored(state))) {
+            Some(logged) if logged != configured => Err(CoordinatorError::WindowChanged { logged, configured }),
+            _ => Ok(()),
+        }
+    }
+
+    async fn decide_epochs(&self, control: &Control, replica: usize) -> Result<Infallible, CoordinatorError> {
+        let (runtime, mut backoff) = (&self.host.runtime, Backoff::default());
+        let is_wanted = replica < self.config.replicas;
+        let replicas = if is_wanted { self.config.replicas } else { self.state.replicas() };
+        let target = Target { replicas, workers: self.config.expected_workers };
+        let mut membership = Membership::new(replica, target, self.created);
+        let at_start = control.read(|state| (state.epoch_number(), state.declared));
+        loop {
+            runtime.sleep(TICK).await;
+            if !is_wanted && control.read(|state| replica >= state.replicas.len()) {
+                self.state.forget_replicas(replica);
+                return std::future::pending().await;
+            }
+            if !self.is_active(control) || !backoff.allows(runtime.now()) {
+                continue;
+            }
+            if !self.configure(control).await? || !(is_wanted || self.have_wanted_replicas_stopped(control)) {
+                continue;
+            }
+            let (newest, epoch, decision) = control.read(|state| {
+                let decision = self.state.with_pool(replica, |pool, now| {
+                    let is_last = state.is_last_in_step(replica) && !pool.has_stopped(state.replica(replica), now);
+                    membership.decide(pool, state, is_last, now)
+                });
+                (state.epoch_number(), state.replica(replica).epoch_number(), decision)
+            });
+            match decision {
+                Decision::Wait => {}
+                // On a log that has gone back, a new epoch would give old superstep numbers new meanings.
+                Decision::Claim { .. } if !self.state.witness().trusts_control_log() => {}
+                Decision::Claim { .. } if control.read(|state| state.lost_writes.halt().is_some()) => {}
+                Decision::Claim { members, reason } => {
+                    tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
+                    let claim = control.read(|state| self.claim(state, newest + 1, replica, members, reason));
+                    let is_idle = control.read(|state| (state.epoch_number(), state.declared) == at_start);
+                    self.leap(control, &claim, is_idle).await?;
+                    control.propose(&ControlRecord::Claim(Arc::new(claim))).await?;
+                    // A claim that lost its number to another replica's is made again at once.
+                    if control
+                        .read(|state| state.replica(replica).epoch_number() > epoch || state.epoch_number() == newest)
+                    {
+                        backoff.note_attempt(runtime.now());
+                    }
+                }
+                Decision::Halt(halt) => {
+                    tracing::error!(replica, "the cluster has stopped: {}", halt.reason);
+                    control.propose(&ControlRecord::Halt { epoch, halt }).await?;
+                }
+                Decision::Fail(failure) => {
+                    tracing::error!(epoch, replica, "{failure}");
+                    control.propose(&ControlRecord::Failed { epoch, failure }).await?;
+                }
+            }
+        }
+    }
+
+    /// Has an epoch that is about to be claimed number its supersteps from the present, if no other replica is running.
+    /// Among replicas that ends the others' epochs, so the cluster must have been idle since this coordinator started.
+    async fn leap(&self, control: &Control, claim: &Epoch, is_idle: bool) -> Result<(), ControlError> {
+        let has_all_stopped = || control.read(|state| self.state.stopped(state)).into_iter().all(|stopped| stopped);
+        let is_due = claim.number > 1 && (claim.replicas == 1 || (is_idle && has_all_stopped()));
+        match self.state.present(claim.replica, &claim.members).filter(|_| is_due) {
+            Some(present) => {
+                control.propose(&ControlRecord::Leap { epoch: claim.number, present: present.as_micros() as u64 }).await
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// If so, a replica that is to be dropped is all that the cluster has, and must still recover from its faults.
+    fn have_wanted_replicas_stopped(&self, control: &Control) -> bool {
+        control.read(|state| self.state.stopped(state)).into_iter().take(self.config.replicas).all(|stopped| stopped)
+    }
+
+    /// Logs this coordinator's settings, unless they are the cluster's already. Returns whether they are now.
+    async fn configure(&self, control: &Control) -> Result<bool, CoordinatorError> {
+        let is_logged = |state: &ControlState| state.configured.as_ref() == Some(&self.configuration);
+        let term = control.read(|state| state.term);
+        if self.config.replicas == 1 && !control.read(ControlState::may_go_alone) {
+            return Err(CoordinatorError::LoneReplicaDisputed);
+        }
+        if !control.read(is_logged) && self.is_active(control) {
+            self.check_window(control)?;
+            let configuration = Box::new(self.configuration.clone());
+            control.propose(&ControlRecord::Configure { term, configuration }).await?;
+        }
+        Ok(control.read(is_logged))
+    }
+
+    fn note_promoted_programs(&self, control: &Control) {
+        control.read(|state| {
+            let is_known =
+                state.configured.as_ref().is_some_and(|it| it.programs_as_written == self.config.programs_as_written);
+            let configured = state.with_switches_kept(self.config.settings.programs.clone());
+            if is_known && state.served.trial.is_none() && state.served.programs != configured {
+                let served = state.served.programs.iter().format(", ");
+                tracing::info!(
+                    "the settings ask for nothing new, so the programs and the model that were served stay: {served}"
+                );
+            }
+        });
+    }
+
+    fn claim(&self, state: &ControlState, number: u64, replica: usize, members: Vec<Member>, reason: String) -> Epoch {
+        let role = state.next_role(replica, self.state.is_none_at_work(state));
+        let Role { settings, replicas, is_shadow } = role.expect("settings are logged before any claim");
+        Epoch {
+            cluster: state.cluster.unwrap_or_else(|| ClusterId::from_seed(self.config.seed)),
+            number,
+            replica,
+            replicas,
+            is_shadow,
+            is_voluntary: self.state.stopped(state).get(replica) == Some(&false)
+                && state.required_change(replica).is_none(),
+            nonce: mix_all([self.config.seed, number]),
+            // It is kept, so that vertices which were placed at their homes are still there after a recovery.
+            home_key: state.newest_epoch().map_or(self.config.seed, |epoch| epoch.home_key),
+            members,
+            settings,
+            reason,
+        }
+    }
+
+    /// Calls meetings. They go to the update log, whose outages must not hold up anything else.
+    async fn call_meetings(
+        &self,
+        control: &Control,
+        convener: &Mutex<Convener>,
+    ) -> Result<Infallible, CoordinatorError> {
+        let runtime = &self.host.runtime;
+        loop {
+            runtime.sleep(CONVENER_TICK).await;
+            let is_due = |state: &_| convener.lock().is_meeting_due(state, &self.state.stopped(state), runtime.now());
+            if self.config.replicas > 1
+                && self.is_active(control)
+                && self.state.witness().is_sound()
+                && control.read(is_due)
+            {
+                // After a failure the next attempt waits its turn too, since the record may have been logged.
+                let position = control.host().updates.append(Record::Meeting.encode()).await.unwrap_or(0);
+                convener.lock().note_call(position, runtime.now());
+            }
+        }
+    }
+
+    /// Logs what follows from the meetings: who is out of step, and that new programs are ready to be served.
+    async fn follow_meetings(
+        &self,
+        control: &Control,
+        convener: &Mutex<Convener>,
+    ) -> Result<Infallible, CoordinatorError> {
+        let mut refused = control.read(|state| state.refused_epochs.clone());
+        loop {
+            self.host.runtime.sleep(CONVENER_TICK).await;
+            if self.config.replicas == 1 || !self.is_active(control) {
+                continue;
+            }
+            let records = control.read(|state| {
+                for epoch in state.refused_epochs.iter().filter(|&&epoch| refused.insert(epoch)) {
+                    tracing::error!(epoch, "the replicas' results differ, so readers are refusing this epoch");
+                }
+                let mut records = convener.lock().absences(state, &self.state.stopped(state), self.host.runtime.now());
+                if state.served.trial.as_ref().is_some_and(|trial| trial.is_automatic) {
+                    records.extend(state.may_promote().map(|epoch| ControlRecord::Promote { epoch }));
+                }
+                records
+            });
+            for record in records {
+                control.propose(&record).await?;
+            }
+        }
+    }
+
+    async fn notice_own_pauses(&self) -> Result<Infallible, CoordinatorError> {
+        loop {
+            (0..self.state.replicas()).for_each(|replica| self.state.with_pool(replica, WorkerPool::note_running));
+            self.host.runtime.sleep(TICK).await;
+        }
+    }
+
+    /// One that has made way appends nothing more of its own accord, and would never learn that it can again.
+    async fn try_failed_logs(&self) -> Result<Infallible, CoordinatorError> {
+        loop {
+            self.host.runtime.sleep(TRIAL_PAUSE).await;
+            self.state.appends().try_again().await;
+        }
+    }
+
+    /// Takes over from an active coordinator that is gone, cannot append, or hears fewer workers than this one does.
+    async fn stand_by(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+        let (runtime, patience) = (&self.host.runtime, self.config.failure_timeout / 2);
+        let (mut last_satisfied, mut backoff) = (runtime.now(), Backoff::default());
+        loop {
+            let (term, active) = control.read(|state| (state.term, state.coordinator.clone()));
+            let is_satisfied = match &active {
+                None => false,
+                Some(active) if *active == self.config.address => true,
+                Some(active) => {
+                    let question = to_coordinator::Standing { heard_by_asker: self.state.second_opinion() };
+                    let theirs = ask(&self.host, active, &question, patience).await.unwrap_or_default();
+                    self.state.standing() <= theirs
+                }
+            };
+            if is_satisfied {
+                last_satisfied = runtime.now();
+            } else if active.is_none() || (runtime.now() - last_satisfied >= patience && backoff.allows(runtime.now()))
+            {
+                tracing::info!(term = term + 1, "taking over as the active coordinator");
+                control
+                    .propose(&ControlRecord::TakeOver { term: term + 1, coordinator: self.config.address.clone() })
+                    .await?;
+                last_satisfied = runtime.now();
+                backoff.note_attempt(last_satisfied);
+            }
+            runtime.sleep(TICK * 2).await;
+        }
+    }
+
+    async fn collect_garbage(&self, control: &Control, store: &SharedStore) -> Result<Infallible, CoordinatorError> {
+        let mut collector = GarbageCollector::new(control.host(), control, self.state.witness());
+        loop {
+            self.host.runtime.sleep(COLLECTION_INTERVAL).await;
+            let is_store_shared = store.check().await.is_ok();
+            if self.is_active(control) && self.state.witness().is_sound() {
+                collector.run(is_store_shared, &control.read(|state| self.state.stopped(state))).await?;
+            }
+        }
+    }
+
+    async fn log_statuses(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+        loop {
+            self.host.runtime.sleep(STATUS_INTERVAL).await;
+            let change = control.read(|state| {
+                let worker_statuses = self.state.statuses(state)?;
+                (worker_statuses != state.worker_statuses)
+                    .then_some(ControlRecord::WorkerStatuses { term: state.term, worker_statuses })
+            });
+            if let Some(record) = change.filter(|_| self.is_active(control)) {
+                control.propose(&record).await?;
+            }
+        }
+    }
+}

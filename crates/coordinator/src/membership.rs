@@ -1,0 +1,355 @@
+//! Whether to start a new epoch, and when. A wrong decision here costs time, never an answer.
+//!
+//! There are three questions: is there a *reason* for a new epoch, *who* would be in it (which `roster.rs` answers),
+//! and is it worth *waiting* for more of them. A recovery can take a minute, so one harm should cost one, and its end at
+//! most one more. Only the wait for enough workers to hold the graph has no bound.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use tidewater_protocol::control::{ControlState, Halt, ReplicaState, SwitchOff, WorkerStatus};
+use tidewater_protocol::epoch::Member;
+use tidewater_protocol::error::OUT_OF_MEMORY;
+use tidewater_protocol::messages::{Ending, Trouble};
+
+use crate::halts::{CACHES_ARE_BACK, reason_to_retry, regains_caches};
+use crate::outages::{can_repeat_recovery, with_leader_first};
+use crate::quarantine::Failure;
+use crate::roster::{Merit, Roster, Target};
+use crate::worker_pool::{GATHERING, WorkerPool};
+
+/// The longest wait for missing workers after a fault, in failure timeouts.
+const PATIENCE: u32 = 10;
+/// Before the first epoch nobody is being served, and a busy machine can take seconds to start a worker.
+const FIRST_GATHERING: Duration = Duration::from_secs(10);
+/// While some workers have come back and others have not, each one's return starts a wait of this long for the rest.
+const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
+/// A recovery that is younger than this has done little, so it is started again if all the missing workers return.
+const RECOVERY_YOUTH: Duration = Duration::from_secs(4);
+/// A recovery that takes longer than this may need the workers that are being left out.
+const RECOVERY_MAX: Duration = Duration::from_secs(300);
+/// A recovery without the store may replay the whole log. One that took longer than this is not repeated for a worker.
+const REPEATED_RECOVERY_MAX: Duration = Duration::from_secs(120);
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Wait,
+    Claim { members: Vec<Member>, reason: String },
+    Halt(Halt),
+    Fail(SwitchOff),
+}
+
+/// A coordinator's decisions about one replica. What it knows of the workers themselves is in the [`WorkerPool`].
+#[derive(Debug)]
+pub(crate) struct Membership {
+    replica: usize,
+    target: Target,
+    /// Since when this coordinator has had a reason for a new epoch, with no break that cast doubt on it.
+    waiting_since: Duration,
+    last_decision: Duration,
+    progress: Progress,
+    /// The best that could have replaced the present epoch's workers, and when it became available.
+    best_offer: Option<(Merit, Duration)>,
+    /// Whether, in the present wait, there have been too few workers to hold the graph.
+    was_short: bool,
+}
+
+/// When this coordinator saw the replica's steps in the control log, which has no clock.
+#[derive(Debug, Default)]
+struct Progress {
+    epoch: u64,
+    claimed_at: Duration,
+    /// How long the epoch took to recover. The most there is, if that was over before this coordinator looked.
+    recovery_time: Duration,
+    declarations: u64,
+    declared_at: Duration,
+    /// The size of the largest epoch, which tells how many workers may come back if more were added than were wanted.
+    most_members: usize,
+}
+
+impl Progress {
+    fn note(&mut self, replica: &ReplicaState, now: Duration) {
+        if replica.epoch_number() != self.epoch {
+            self.recovery_time = if self.epoch == 0 { Duration::MAX } else { Duration::ZERO };
+            self.epoch = replica.epoch_number();
+            self.claimed_at = now;
+        }
+        if !replica.has_recovered() {
+            self.recovery_time = now - self.claimed_at;
+        }
+        if replica.declarations != self.declarations {
+            self.declarations = replica.declarations;
+            self.declared_at = now;
+        }
+        self.most_members = self.most_members.max(replica.members().len());
+    }
+}
+
+impl Membership {
+    pub(crate) fn new(replica: usize, target: Target, now: Duration) -> Self {
+        Self {
+            replica,
+            target,
+            waiting_since: now,
+            last_decision: now,
+            progress: Progress::default(),
+            best_offer: None,
+            was_short: false,
+        }
+    }
+
+    /// The active coordinator calls this often, and a standby never does.
+    ///
+    /// The last replica in step gives up its epoch only for a fault. The control log would refuse any other claim.
+    pub(crate) fn decide(
+        &mut self,
+        pool: &mut WorkerPool,
+        state: &ControlState,
+        is_last_in_step: bool,
+        now: Duration,
+    ) -> Decision {
+        pool.note_running(now);
+        // It waits for the claim by which a lone replica makes room for others.
+        if self.replica > 0 && state.replicas.len() == 1 {
+            return Decision::Wait;
+        }
+        let replica = state.replica(self.replica);
+        let elapsed = now - std::mem::replace(&mut self.last_decision, now);
+        let was_paused = elapsed > pool.detector().failure_timeout() / 4;
+        if was_paused && !self.has_wait_gone_on(pool, state, elapsed, now) {
+            self.waiting_since = now;
+        }
+        self.progress.note(replica, now);
+        let is_recovering =
+            replica.epoch.is_some() && !replica.has_recovered() && now < self.progress.claimed_at + RECOVERY_MAX;
+        // A large cluster's recovery can outlast a quarantine, and then no epoch would live to complete a superstep.
+        if is_recovering {
+            pool.extend_quarantines(elapsed);
+        }
+        pool.examine(state, is_recovering, if was_paused { Duration::ZERO } else { elapsed }, now);
+        if replica.is_running(replica.epoch_number())
+            && let Some(ending) = pool.troubles(replica).find_map(|(_, trouble)| trouble.ending.clone())
+        {
+            return match *ending {
+                Ending::Halt(halt) => Decision::Halt(halt),
+                Ending::Failure(failure) => Decision::Fail(failure),
+            };
+        }
+
+        let is_halted = state.halt_of(self.replica).is_some();
+        let fault = self.fault(pool, state, is_last_in_step, now);
+        pool.excuse_shared_restart(now);
+        let roster = Roster::new(pool, state, self.target, now);
+        // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
+        let is_needed = fault.is_some() || replica.epoch.is_none();
+        let members = roster.choose(is_needed);
+        let reason = if is_halted {
+            reason_to_retry(pool, state, &members, now)
+        } else if is_needed {
+            fault.or_else(|| Some(format!("{} workers are ready", members.len())))
+        } else {
+            let improvement = self.improvement(pool, state, &roster, &members, is_recovering, now);
+            if is_last_in_step { None } else { improvement.or_else(|| state.wanted_change(self.replica)) }
+        };
+        if reason.is_some() && (self.is_short(&roster, &members, now) || self.should_wait(pool, &roster, &members, now))
+        {
+            return Decision::Wait;
+        }
+        self.waiting_since = now;
+        self.was_short = false;
+        let Some(reason) = reason else { return Decision::Wait };
+        self.best_offer = None;
+        Decision::Claim { members: with_leader_first(pool, replica, members), reason }
+    }
+
+    /// Whether the time for which another coordinator was active counts as waiting. Two that cannot reach each other
+    /// take turns every few seconds. It counts if the other has missed the same workers, and so not across a partition.
+    fn has_wait_gone_on(&self, pool: &WorkerPool, state: &ControlState, standing_by: Duration, now: Duration) -> bool {
+        let (detector, replica) = (pool.detector(), state.replica(self.replica));
+        let silent = Vec::from_iter(replica.members().iter().filter(|member| detector.is_silent(&member.name, now)));
+        replica.epoch_number() == self.progress.epoch
+            && standing_by <= detector.listened_for(now)
+            && !silent.is_empty()
+            && silent.iter().all(|member| state.worker_statuses.get(&member.name) == Some(&WorkerStatus::Silent))
+    }
+
+    /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker, or be better.
+    ///
+    /// An epoch that is completing supersteps is not given up for one that could not load or hold the graph.
+    fn improvement(
+        &mut self,
+        pool: &WorkerPool,
+        state: &ControlState,
+        roster: &Roster,
+        chosen: &[Member],
+        is_recovering: bool,
+        now: Duration,
+    ) -> Option<String> {
+        let replica = state.replica(self.replica);
+        // Without the store, this recovery waits for it or replays the log. Any chance of the caches is better.
+        if !replica.has_recovered()
+            && roster.members().iter().any(|member| pool.lacks_store(member))
+            && regains_caches(replica, chosen, |one, other| one.name == other.name)
+        {
+            return Some(CACHES_ARE_BACK.into());
+        }
+        // A worker that has restarted may have done so with an empty disk.
+        let can_load = replica.checkpoints.is_empty()
+            || !chosen.iter().any(|member| pool.lacks_store(member))
+            || regains_caches(replica, chosen, Member::eq)
+            || (self.progress.recovery_time <= REPEATED_RECOVERY_MAX && can_repeat_recovery(pool, replica, chosen));
+        let is_safe = can_load && roster.has_room(chosen.len());
+        let is_worth_ending = is_safe || (is_recovering && roster.can_hold(chosen.len()));
+        let mut sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
+        if let Some((member, sickness)) =
+            sick.find(|(member, sickness)| !chosen.contains(member) && (sickness.stops_supersteps() || is_worth_ending))
+        {
+            return Some(format!("{} is sick ({})", member.name, sickness.name()));
+        }
+        // Workers that have run out of memory twice rest for a minute, so this recovery may not be under way at all.
+        let epoch = state.replica(self.replica).epoch.as_ref();
+        let is_hopeless = epoch.is_some_and(|epoch| epoch.reason.contains(OUT_OF_MEMORY));
+        let is_due = self.have_gathered(pool, roster, chosen, is_recovering && !is_hopeless, now);
+        let what = if chosen.len() > roster.members().len() { "are ready" } else { "can do with fewer stand-ins" };
+        (is_due && is_safe).then(|| format!("{} workers {what}", chosen.len()))
+    }
+
+    /// Whether `chosen` are better than the present workers, and no more are worth waiting for.
+    fn have_gathered(
+        &mut self,
+        pool: &WorkerPool,
+        roster: &Roster,
+        chosen: &[Member],
+        is_recovering: bool,
+        now: Duration,
+    ) -> bool {
+        let merit = roster.merit(chosen);
+        if merit <= roster.merit(roster.members()) {
+            self.best_offer = None;
+            return false;
+        }
+        let since = self.offered_since(merit, now);
+
+        let whole = roster.wanted().max(self.progress.most_members.saturating_sub(roster.retired()));
+        let is_growth = chosen.len() > roster.members().len();
+        // With several replicas, stand-ins would be given back in yet another epoch when the stragglers come.
+        let are_some_missing = chosen.len() < whole
+            || roster.is_any_unexamined()
+            || (self.target.replicas > 1 && chosen.iter().any(|member| roster.is_stand_in(member)));
+        let wait = if are_some_missing {
+            STRAGGLERS_WAIT
+        } else if chosen.len() > whole {
+            // Nothing says how many workers an operator is adding.
+            pool.detector().failure_timeout()
+        } else {
+            Duration::ZERO
+        };
+        let may_interrupt = !is_recovering || (is_growth && now < self.progress.claimed_at + RECOVERY_YOUTH);
+        may_interrupt && now >= since + wait
+    }
+
+    /// Why the present epoch cannot go on, if it cannot. Whoever is to blame for that is noted.
+    fn fault(
+        &self,
+        pool: &mut WorkerPool,
+        state: &ControlState,
+        is_last_in_step: bool,
+        now: Duration,
+    ) -> Option<String> {
+        let (members, detector) = (state.replica(self.replica).members(), pool.detector());
+        let restarted =
+            members.iter().find(|member| detector.has_restarted(member)).map(|member| (member, "has restarted"));
+        let silent =
+            || members.iter().find(|member| detector.is_silent(&member.name, now)).map(|member| (member, "is silent"));
+        if let Some((Member { name, .. }, what)) = restarted.or_else(silent) {
+            pool.blame(state.replica(self.replica).epoch_number(), name, Failure::Absence, now);
+            return Some(format!("{name} {what}"));
+        }
+        if let Some(member) =
+            members.iter().find(|member| !is_last_in_step && state.orders.retired.contains(&member.name))
+        {
+            return Some(format!("{} is retired", member.name));
+        }
+        if let Some(reason) = state.required_change(self.replica) {
+            return Some(reason);
+        }
+        let (member, Trouble { reason, suspect, .. }) =
+            pool.troubles(state.replica(self.replica)).max_by_key(|(_, trouble)| trouble.suspect.is_some())?;
+        let (reason, suspect) = (format!("{} gave up: {reason}", member.name), suspect.clone());
+        // If anyone may be dead, that explains a suspicion better than the network does.
+        if let Some(suspect) =
+            suspect.filter(|_| members.iter().all(|member| detector.is_responsive(&member.name, now)))
+        {
+            pool.blame(state.replica(self.replica).epoch_number(), &suspect, Failure::Unreachable, now);
+        }
+        Some(reason)
+    }
+
+    /// When workers of this merit, or better, first became available.
+    fn offered_since(&mut self, merit: Merit, now: Duration) -> Duration {
+        self.best_offer.take_if(|(best, _)| *best < merit);
+        self.best_offer.get_or_insert((merit, now)).1
+    }
+
+    /// Whether `chosen` are too few to hold the graph. Once they have been, the rest are likely to be on their way back
+    /// too, and are waited for if another replica serves meanwhile.
+    fn is_short(&mut self, roster: &Roster, chosen: &[Member], now: Duration) -> bool {
+        if roster.can_hold(chosen.len()) {
+            let may_gather = self.was_short && roster.is_covered() && chosen.len() < roster.wanted();
+            return may_gather && now < self.offered_since(roster.merit(chosen), now) + STRAGGLERS_WAIT;
+        }
+        if !std::mem::replace(&mut self.was_short, true) {
+            let workers = chosen.len();
+            tracing::error!(
+                replica = self.replica,
+                workers,
+                "too few workers are left to hold the graph; waiting for more"
+            );
+        }
+        self.best_offer = None;
+        true
+    }
+
+    fn should_wait(&self, pool: &WorkerPool, roster: &Roster, chosen: &[Member], now: Duration) -> bool {
+        let (detector, current) = (pool.detector(), roster.members());
+        if chosen.is_empty() {
+            return true;
+        }
+        if now - self.waiting_since >= detector.failure_timeout() * PATIENCE {
+            return false;
+        }
+        // What ended the epoch may have struck more workers than have been missed so far.
+        if !current.is_empty()
+            && !chosen.iter().all(|member| detector.was_heard_since(&member.name, self.waiting_since))
+        {
+            return true;
+        }
+        let wanted = roster.wanted();
+        let is_whole = chosen.len() == wanted || chosen.len() == current.len().max(wanted);
+        let takes_stand_ins = chosen.iter().any(|member| roster.is_stand_in(member) && !current.contains(member));
+        if is_whole && !takes_stand_ins {
+            return false;
+        }
+        // Hearing under half of the last epoch, this coordinator may be cut off, while another runs the cluster.
+        let has_lost_most = match current.len() {
+            0 => chosen.len() * 2 < wanted,
+            count => current.iter().filter(|member| detector.is_responsive(&member.name, now)).count() * 2 < count,
+        };
+        let gathering = if current.is_empty() { FIRST_GATHERING } else { GATHERING };
+        (has_lost_most && !is_whole && (roster.is_covered() || !self.is_loss_certain(pool, current, now)))
+            || detector.since_last_arrival(now) < gathering
+            || detector.listened_for(now) < detector.failure_timeout()
+    }
+
+    /// Whether the silent members are really out of action, and are not merely restarting along with the others.
+    fn is_loss_certain(&self, pool: &WorkerPool, members: &[Member], now: Duration) -> bool {
+        let detector = pool.detector();
+        let has_stalled = now >= self.progress.declared_at + detector.failure_timeout() / 2;
+        has_stalled
+            && detector.does_standby_agree(now)
+            && members.iter().all(|member| detector.latest(&member.name).is_some_and(|it| it.member == *member))
+            && members.iter().any(|member| detector.is_responsive(&member.name, now))
+    }
+}

@@ -1,0 +1,83 @@
+//! Leaving out a worker that seems alive, but with which no epoch lasts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How many epochs in a row a worker may end before it is left out.
+const FAILURES_MAX: u32 = 3;
+/// An epoch that lasts this long has been of some use, so the failures before it are forgotten.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+/// How long a worker is left out before it gets another chance. It doubles with each chance that is wasted.
+const LENGTH_MIN: Duration = Duration::from_secs(30);
+const LENGTH_MAX: Duration = Duration::from_secs(3600);
+
+/// How a worker ended an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// It restarted or fell silent, which any worker may do now and then.
+    Absence,
+    /// Its peers cannot reach it, and another epoch would only take seconds to find that out again.
+    Unreachable,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Quarantine {
+    records: BTreeMap<String, Record>,
+    last_judged_epoch: u64,
+}
+
+#[derive(Debug, Default)]
+struct Record {
+    failures: u32,
+    was_unreachable: bool,
+    length: Duration,
+    free_from: Duration,
+}
+
+impl Quarantine {
+    /// Only the first word on each epoch counts: two workers that cannot reach each other blame each other.
+    pub(crate) fn blame(&mut self, epoch: u64, name: &str, failure: Failure, now: Duration) {
+        if std::mem::replace(&mut self.last_judged_epoch, epoch) == epoch {
+            return;
+        }
+        self.records.retain(|_, record| now < record.free_from + FORGOTTEN_AFTER);
+        let record = self.records.entry(name.into()).or_default();
+        record.was_unreachable |= failure == Failure::Unreachable;
+        record.failures += if failure == Failure::Unreachable { FAILURES_MAX } else { 1 };
+        // A worker that is still left out was only used for want of others, so it has wasted no chance.
+        let is_left_out = now < record.free_from && !record.length.is_zero();
+        if record.failures >= FAILURES_MAX && !is_left_out {
+            record.length = (record.length * 2).clamp(LENGTH_MIN, LENGTH_MAX);
+        }
+        record.free_from = now + record.length;
+    }
+
+    /// Forgets the failures of everyone who has only been absent.
+    pub(crate) fn forget_absences(&mut self) {
+        self.records.retain(|_, record| record.was_unreachable);
+    }
+
+    /// Makes some time that has just passed count neither towards the end of a quarantine nor towards forgetting.
+    pub(crate) fn disregard(&mut self, time: Duration) {
+        self.records.values_mut().for_each(|record| record.free_from += time);
+    }
+
+    pub(crate) fn holds(&self, name: &str, now: Duration) -> bool {
+        self.records.get(name).is_some_and(|record| now < record.free_from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quarantine_doubles_only_for_a_chance_that_came_after_its_end() {
+        let (mut quarantine, at) = (Quarantine::default(), Duration::from_secs);
+        quarantine.blame(1, "a", Failure::Unreachable, at(0));
+        quarantine.blame(2, "a", Failure::Absence, at(20));
+        assert_eq!([49, 50].map(|time| quarantine.holds("a", at(time))), [true, false]);
+        quarantine.blame(3, "a", Failure::Absence, at(55));
+        assert_eq!([114, 115].map(|time| quarantine.holds("a", at(time))), [true, false]);
+    }
+}

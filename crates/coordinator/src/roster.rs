@@ -1,0 +1,211 @@
+//! Who would be in a replica's next epoch, and whether they could hold the graph.
+//!
+//! A replica takes all of its own workers that are well. *Stand-ins* make up the number: spares, and failing those,
+//! workers that it *borrows* from a replica in which a spare has taken their place.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use itertools::Itertools;
+use tidewater_model::hash::Map;
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::epoch::Member;
+use tidewater_protocol::memory::FULL_PERCENT;
+use tidewater_protocol::messages::Heartbeat;
+
+use crate::worker_pool::{Fitness, WorkerPool};
+
+/// How many replicas there should be, and how many workers in each.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Target {
+    pub replicas: usize,
+    pub workers: usize,
+}
+
+/// How good a set of workers is for a replica. A greater merit is worth a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Merit {
+    workers: usize,
+    /// Operators upgrade a replica by its own machines, so a borrowed one is given back as soon as it can be.
+    borrowed: Reverse<usize>,
+    /// A machine that is partly at work for one replica is of no use to another, so fewer are better.
+    machines: Reverse<usize>,
+}
+
+/// One replica's choice of workers at one moment.
+pub(crate) struct Roster<'a> {
+    pool: &'a WorkerPool,
+    state: &'a ControlState,
+    target: Target,
+    now: Duration,
+}
+
+impl<'a> Roster<'a> {
+    pub(crate) fn new(pool: &'a WorkerPool, state: &'a ControlState, target: Target, now: Duration) -> Self {
+        Self { pool, state, target, now }
+    }
+
+    /// The workers of the present epoch.
+    pub(crate) fn members(&self) -> &'a [Member] {
+        self.state.replica(self.pool.replica()).members()
+    }
+
+    /// How many workers the replica should have, now that some may have been retired.
+    pub(crate) fn wanted(&self) -> usize {
+        self.wanted_by(self.pool.replica())
+    }
+
+    /// How many of its workers operators have taken out.
+    pub(crate) fn retired(&self) -> usize {
+        self.target.workers - self.wanted()
+    }
+
+    /// The well workers. Slow ones too if those could not carry the graph, and even unfit ones rather than no results.
+    pub(crate) fn choose(&self, takes_unexamined: bool) -> Vec<Member> {
+        let at_work = names(self.members());
+        let is_willing = |member: &Member| {
+            !self.state.orders.retired.contains(&member.name)
+                && (takes_unexamined || at_work.contains(&*member.name) || self.pool.is_examined(member))
+        };
+        let at_least = |fitness: Fitness| {
+            let is_eligible = |member: &Member| is_willing(member) && self.pool.fitness(member, self.now) >= fitness;
+            let heard = self.pool.detector().responsive(self.now);
+            self.fill_from_one_build(&Vec::from_iter(heard.filter(|heartbeat| is_eligible(&heartbeat.member))))
+        };
+        let well = at_least(Fitness::Well);
+        let able = at_least(Fitness::Slow);
+        if able.is_empty() || (!self.is_covered() && !self.can_hold(able.len())) {
+            at_least(Fitness::Unfit)
+        } else if well.len() < able.len() && (well.len() * 2 < able.len() || !self.has_room(well.len())) {
+            able
+        } else {
+            well
+        }
+    }
+
+    /// Whether so many workers could hold the graph, and still take inserts.
+    pub(crate) fn has_room(&self, count: usize) -> bool {
+        self.pool.has_memory(self.members(), count, FULL_PERCENT)
+    }
+
+    /// Whether an epoch of so many workers may begin. Workers that would be full at once are better than no results,
+    /// but they are not better than another replica's.
+    pub(crate) fn can_hold(&self, count: usize) -> bool {
+        if self.is_covered() { self.has_room(count) } else { self.pool.has_memory(self.members(), count, 100) }
+    }
+
+    /// Whether another replica is in step, so that readers lose nothing while this one waits.
+    pub(crate) fn is_covered(&self) -> bool {
+        let serves = |other| self.state.is_in_step(other) && !self.state.replica(other).is_shadow();
+        self.state.replica_numbers().any(|other| other != self.pool.replica() && serves(other))
+    }
+
+    pub(crate) fn merit(&self, members: &[Member]) -> Merit {
+        let borrowed = members.iter().filter(|member| self.is_borrowed(member, self.pool.replica())).count();
+        let machines = if self.target.replicas > 1 { machines(members).len() } else { 0 };
+        Merit { workers: members.len(), borrowed: Reverse(borrowed), machines: Reverse(machines) }
+    }
+
+    pub(crate) fn is_stand_in(&self, member: &Member) -> bool {
+        self.own_replica(member) != Some(self.pool.replica())
+    }
+
+    /// Whether one of the replica's own workers is heard, but has yet to finish its first checks.
+    pub(crate) fn is_any_unexamined(&self) -> bool {
+        let mut heard = self.pool.detector().responsive(self.now).map(|heartbeat| &heartbeat.member);
+        heard.any(|member| !self.is_stand_in(member) && !self.pool.is_examined(member))
+    }
+
+    /// An epoch's workers all have one build: that which gives the most of them. In a draw it is that of the replica's
+    /// own workers, and then the one at work.
+    fn fill_from_one_build(&self, eligible: &[&'a Heartbeat]) -> Vec<Member> {
+        let builds = BTreeSet::from_iter(eligible.iter().map(|heartbeat| heartbeat.build));
+        let choices =
+            builds.into_iter().map(|build| self.fill(eligible.iter().copied().filter(|it| it.build == build)));
+        let rank = |chosen: &Vec<Member>| {
+            let own = chosen.iter().filter(|member| !self.is_stand_in(member)).count();
+            (chosen.len(), own, self.members().iter().any(|member| chosen.contains(member)))
+        };
+        choices.max_by(|one, other| rank(one).cmp(&rank(other))).unwrap_or_default()
+    }
+
+    fn fill(&self, eligible: impl Iterator<Item = &'a Heartbeat>) -> Vec<Member> {
+        let replica = self.pool.replica();
+        let others =
+            self.state.epochs().filter(|epoch| epoch.replica != replica && epoch.replica < self.target.replicas);
+        let elsewhere = Vec::from_iter(others.flat_map(|epoch| &epoch.members));
+        let taken = names(elsewhere.iter().copied());
+        let candidates = eligible.map(|heartbeat| &heartbeat.member).filter(|member| !taken.contains(&*member.name));
+        let (mut stand_ins, mut chosen): (Vec<_>, Vec<_>) = candidates.partition(|member| self.is_stand_in(member));
+
+        // One failure should harm one replica. So a machine that works for another is left to it, unless it is shared
+        // already, or the operator has started workers for both on it.
+        let in_use = machines(self.members());
+        let occupied = &machines(elsewhere.iter().copied()) - &in_use;
+        let lent = &machines(elsewhere.iter().copied().filter(|member| !self.is_stand_in(member))) - &in_use;
+        chosen.retain(|member| !lent.contains(&*member.machine));
+        let at_work = names(self.members());
+        let lenders = Vec::from_iter((0..self.target.replicas).filter(|&other| self.may_lend(other)));
+        stand_ins.retain(|member| {
+            let is_offered = self.own_replica(member).is_none_or(|lender| lenders.contains(&lender));
+            at_work.contains(&*member.name) || (is_offered && !occupied.contains(&*member.machine))
+        });
+
+        self.rank_stand_ins(&mut stand_ins);
+        chosen.extend(stand_ins.into_iter().take(self.wanted().saturating_sub(chosen.len())));
+        // Shorter names first puts worker-9 before worker-10.
+        chosen.sort_by_key(|member| (member.machine.len(), &member.machine, member.name.len(), &member.name));
+        chosen.into_iter().cloned().collect()
+    }
+
+    /// Spares come before borrowed workers, and those that are at work already before the rest.
+    fn rank_stand_ins(&self, stand_ins: &mut [&Member]) {
+        let mut counts: Map<&str, usize> = Map::default();
+        if self.target.replicas == 1 {
+            // Each has a partition to fetch, so they are drawn from as many machines as there are.
+            stand_ins
+                .sort_by_cached_key(|member| *counts.entry(&member.machine).and_modify(|it| *it += 1).or_default());
+        } else {
+            // They are drawn from as few machines as will do, which leaves the other machines to the other replicas.
+            stand_ins.iter().for_each(|member| *counts.entry(&member.machine).or_default() += 1);
+            let in_use = machines(self.members());
+            stand_ins.sort_by_key(|member| {
+                (!in_use.contains(&*member.machine), Reverse(counts[&*member.machine]), &member.machine)
+            });
+        }
+        let at_work = names(self.members());
+        stand_ins.sort_by_cached_key(|member| (self.own_replica(member).is_some(), !at_work.contains(&*member.name)));
+    }
+
+    /// Whether a replica has all the workers that it wants, with none borrowed, and so can do without its idle ones.
+    fn may_lend(&self, replica: usize) -> bool {
+        let members = self.state.replica(replica).members();
+        members.len() >= self.wanted_by(replica) && !members.iter().any(|member| self.is_borrowed(member, replica))
+    }
+
+    fn wanted_by(&self, replica: usize) -> usize {
+        let is_own = |name: &&String| {
+            let latest = self.pool.detector().latest(name);
+            self.target.replicas == 1 || latest.is_some_and(|heartbeat| heartbeat.is_meant_for(replica))
+        };
+        let retired_at_work = self.state.orders.retired.difference(&self.state.orders.retired_idle);
+        self.target.workers.saturating_sub(retired_at_work.filter(is_own).count())
+    }
+
+    fn is_borrowed(&self, member: &Member, by: usize) -> bool {
+        self.own_replica(member).is_some_and(|own| own != by)
+    }
+
+    fn own_replica(&self, member: &Member) -> Option<usize> {
+        self.pool.detector().latest(&member.name)?.own_replica
+    }
+}
+
+pub(crate) fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str> {
+    members.into_iter().map(|member| &*member.name).collect()
+}
+
+fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str> {
+    members.into_iter().map(|member| &*member.machine).dedup().collect()
+}

@@ -1,0 +1,267 @@
+//! What a coordinator answers, whether or not it is the active one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tidewater_cluster::control::Control;
+use tidewater_cluster::log::{Appends, is_free_of};
+use tidewater_cluster::store::SharedStore;
+use tidewater_host::{Address, Host, Service};
+use tidewater_protocol::anchor::Objection;
+use tidewater_protocol::control::{ControlState, EpochAssignment, REPLICAS_MAX, WorkerStatus, WorkerStatuses};
+use tidewater_protocol::epoch::Member;
+use tidewater_protocol::log_fault::LogName;
+use tidewater_protocol::messages::{Heartbeat, HeartbeatReply, Standing, ToCoordinator};
+use tidewater_protocol::rpc::serve;
+use tidewater_protocol::store::{Vote, Voters};
+
+use crate::CoordinatorVitals;
+use crate::witness::Witness;
+use crate::worker_pool::WorkerPool;
+
+/// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
+const HEARTBEATS_PER_TIMEOUT: u32 = 8;
+/// A worker repeats that its store is foreign after each new look at it, which may wait for a vote.
+const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
+
+/// What a coordinator's own loops share with the network's threads.
+pub(crate) struct CoordinatorState {
+    host: Host,
+    appends: Appends,
+    machine: String,
+    heartbeat_hold: Duration,
+    workers_wanted: usize,
+    replicas_wanted: usize,
+    /// More than are wanted, while the cluster still has some that are to be dropped.
+    replicas: AtomicUsize,
+    /// By replica. Each hears every worker of a wanted replica, since an idle one may stand in anywhere.
+    pools: Vec<Mutex<WorkerPool>>,
+    /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
+    foreign_stores: Mutex<BTreeMap<String, Duration>>,
+    witness: Witness,
+    /// Set while it follows the control log.
+    connected: Mutex<Option<(Control, Arc<SharedStore>)>>,
+    /// The assignment of the newest epoch that a worker has been told of, with its number.
+    assignment: Mutex<Option<(u64, EpochAssignment)>>,
+}
+
+impl CoordinatorState {
+    pub(crate) fn new(
+        host: &Host,
+        appends: Appends,
+        witness: Witness,
+        machine: &str,
+        replicas: usize,
+        failure_timeout: Duration,
+    ) -> Self {
+        let pool = |replica| Mutex::new(WorkerPool::new(replica, failure_timeout, host.runtime.now()));
+        Self {
+            host: host.clone(),
+            appends,
+            machine: machine.into(),
+            heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
+            workers_wanted: replicas,
+            replicas_wanted: replicas,
+            replicas: replicas.into(),
+            pools: (0..REPLICAS_MAX).map(pool).collect(),
+            foreign_stores: Mutex::default(),
+            witness,
+            connected: Mutex::default(),
+            assignment: Mutex::default(),
+        }
+    }
+
+    /// The same, for a cluster that should have this many workers in all.
+    pub(crate) fn wanting(self, workers_wanted: usize) -> Self {
+        Self { workers_wanted, ..self }
+    }
+
+    /// From now on it answers from this view of the control log. Returns the store, as checked against that.
+    pub(crate) fn connect(&self, control: &Control) -> Arc<SharedStore> {
+        let store = Arc::new(SharedStore::following(&self.host, control));
+        self.replicas.store(control.read(|state| state.replicas.len()).max(self.replicas_wanted), Ordering::Relaxed);
+        *self.connected.lock() = Some((control.clone(), Arc::clone(&store)));
+        store
+    }
+
+    /// How many replicas it looks after.
+    pub(crate) fn replicas(&self) -> usize {
+        self.replicas.load(Ordering::Relaxed)
+    }
+
+    /// From now on it looks after no replica from this number up.
+    pub(crate) fn forget_replicas(&self, first: usize) {
+        self.replicas.fetch_min(first, Ordering::Relaxed);
+    }
+
+    /// From now on it answers as one that has just started.
+    pub(crate) fn disconnect(&self) {
+        *self.connected.lock() = None;
+    }
+
+    pub(crate) fn appends(&self) -> &Appends {
+        &self.appends
+    }
+
+    pub(crate) fn witness(&self) -> &Witness {
+        &self.witness
+    }
+
+    /// Lends a replica's pool, with the time. That is read once the lock is held, or another thread might have noted a
+    /// later one.
+    pub(crate) fn with_pool<R>(&self, replica: usize, use_pool: impl FnOnce(&mut WorkerPool, Duration) -> R) -> R {
+        use_pool(&mut self.pools[replica].lock(), self.host.runtime.now())
+    }
+
+    /// By replica, whether something is known that stops its supersteps.
+    pub(crate) fn stopped(&self, state: &ControlState) -> Vec<bool> {
+        let has_stopped = |replica| self.with_pool(replica, |pool, now| pool.has_stopped(state.replica(replica), now));
+        (0..self.replicas()).map(has_stopped).collect()
+    }
+
+    /// Whether no replica is at work.
+    pub(crate) fn is_none_at_work(&self, state: &ControlState) -> bool {
+        !(0..self.replicas())
+            .any(|replica| self.with_pool(replica, |pool, now| pool.is_at_work(state.replica(replica), now)))
+    }
+
+    /// The median of these workers' clocks, so that no one wrong clock decides.
+    pub(crate) fn present(&self, replica: usize, members: &[Member]) -> Option<Duration> {
+        self.with_pool(replica, |pool, _| {
+            let heartbeats = members.iter().filter_map(|member| pool.detector().latest(&member.name));
+            let times = Vec::from_iter(heartbeats.map(|heartbeat| heartbeat.unix_time).sorted());
+            times.get(times.len().checked_sub(1)? / 2).copied()
+        })
+    }
+
+    /// What to tell operators.
+    pub(crate) fn statuses(&self, state: &ControlState) -> Option<WorkerStatuses> {
+        let mut all = WorkerStatuses::new();
+        for replica in 0..self.replicas() {
+            all.extend(self.with_pool(replica, |pool, now| pool.statuses(state, now))?);
+        }
+        let mut foreign_stores = self.foreign_stores.lock();
+        foreign_stores.retain(|_, until| self.host.runtime.now() < *until);
+        let foreign = foreign_stores.keys().filter(|name| !state.orders.retired.contains(*name));
+        all.extend(foreign.map(|name| (name.clone(), WorkerStatus::ForeignStore)));
+        Some(all)
+    }
+
+    /// One that is not ready has the lowest standing, so that a standby takes over.
+    pub(crate) fn standing(&self) -> Standing {
+        let count = |()| self.with_pool(self.replicas() - 1, |pool, now| pool.detector().responsive(now).count());
+        let workers_heard = self.readiness().map_or(0, count);
+        Standing { workers_heard, appends_updates: workers_heard > 0 && !self.appends.has_failed(LogName::Updates) }
+    }
+
+    /// It can do nothing for the workers without the control log, and can collect no garbage with a foreign store.
+    fn readiness(&self) -> Result<(), &'static str> {
+        match &*self.connected.lock() {
+            None => Err("it has not yet read the control log"),
+            Some((_, store)) if store.is_foreign() => Err("its store is not the cluster's"),
+            Some(_) if self.witness.has_lost_control_log() => Err("the control log lacks what has been anchored"),
+            Some(_) if self.appends.has_failed(LogName::Control) => Err("it cannot append to the control log"),
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// How many workers it hears, once it has listened for long enough to have heard all that it can.
+    pub(crate) fn second_opinion(&self) -> Option<usize> {
+        self.with_pool(0, |pool, now| {
+            let detector = pool.detector();
+            (detector.listened_for(now) >= detector.failure_timeout()).then(|| detector.responsive(now).count())
+        })
+    }
+
+    pub(crate) fn vitals(&self, address: &Address) -> CoordinatorVitals {
+        let standing = |state: &ControlState| (state.coordinator.as_ref() == Some(address), state.position);
+        let (is_active, control_position) = self.control().map(|control| control.read(standing)).unwrap_or_default();
+        let readiness = self.readiness().map_err(Into::into);
+        CoordinatorVitals { is_active, workers_heard: self.standing().workers_heard, control_position, readiness }
+    }
+
+    fn control(&self) -> Option<Control> {
+        self.connected.lock().as_ref().map(|(control, _)| control.clone())
+    }
+
+    async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
+        let Heartbeat { member, own_replica, replica: last, epoch: known, .. } = &heartbeat;
+        self.foreign_stores.lock().remove(&member.name);
+        let own = own_replica.unwrap_or(0);
+        if own < self.replicas() {
+            for replica in (if own < self.replicas_wanted { 0 } else { self.replicas_wanted })..self.replicas() {
+                self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
+            }
+        }
+        let newer = |state: &ControlState| {
+            let is_newer = |replica: &usize| state.replica(*replica).epoch_number() > *known;
+            let replica = match state.epochs().find(|epoch| epoch.members.contains(member)) {
+                Some(joined) => Some(joined.replica).filter(is_newer),
+                None => [*last, own].into_iter().find(is_newer),
+            };
+            replica.map(|replica| (replica, self.assignment(state)))
+        };
+        let newer = async {
+            // An epoch of a control log that has gone back must not run.
+            let control = self.control().filter(|_| self.witness.trusts_control_log());
+            let Some(control) = control else { return std::future::pending().await };
+            control.until_claimed(newer).await
+        };
+        let assignment = self.host.runtime.within(self.heartbeat_hold, newer).await;
+        let is_trial_wanted =
+            *last < self.replicas() && self.with_pool(*last, |pool, now| pool.detector().are_supersteps_slow(now));
+        HeartbeatReply { assignment, is_trial_wanted }
+    }
+
+    /// Made once for each epoch, since any state from its claim onwards will do.
+    fn assignment(&self, state: &ControlState) -> EpochAssignment {
+        let mut kept = self.assignment.lock();
+        kept.take_if(|(epoch, _)| *epoch != state.epoch_number());
+        kept.get_or_insert_with(|| (state.epoch_number(), EpochAssignment::new(state))).1.clone()
+    }
+}
+
+#[async_trait]
+impl Service for CoordinatorState {
+    fn receive(&self, _message: Bytes) {}
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        serve(request, |request| async move {
+            match request {
+                ToCoordinator::Heartbeat { heartbeat, reply } => reply.with(self.hear(*heartbeat).await),
+                ToCoordinator::Attest { motion, reply } => reply.with(match self.control() {
+                    Some(control) => self.witness.vote(&control, motion).await,
+                    None => Err(Objection::Silent),
+                }),
+                ToCoordinator::LookUp { position, reply } => reply.with(self.witness.look_up(position)),
+                ToCoordinator::Recall { reply } => reply.with(self.witness.recall()),
+                ToCoordinator::ForeignStore { name, reply } => {
+                    self.foreign_stores.lock().insert(name, self.host.runtime.now() + FOREIGN_STORE_MEMORY);
+                    reply.with(())
+                }
+                ToCoordinator::Standing { heard_by_asker, reply } => {
+                    if let Some(heard) = heard_by_asker {
+                        for replica in 0..self.replicas() {
+                            self.with_pool(replica, |pool, now| pool.note_second_opinion(heard, now));
+                        }
+                    }
+                    reply.with(self.standing())
+                }
+                ToCoordinator::IsFreeOf { fault, reply } => reply.with(is_free_of(&self.host, fault).await),
+                ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
+                ToCoordinator::WorkersWanted { reply } => reply.with(self.workers_wanted),
+                ToCoordinator::Voters { reply } => reply.with(self.control().map(|control| control.read(Voters::of))),
+                ToCoordinator::Search { search, reply } => {
+                    reply.with(Vote { machine: self.machine.clone(), finding: search.run(&*self.host.store).await })
+                }
+            }
+        })
+        .await
+    }
+}

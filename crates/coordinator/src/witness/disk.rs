@@ -1,0 +1,141 @@
+//! Keeping a witness's records and anchors on its own disk.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tidewater_cluster::control::Control;
+use tidewater_host::{Anchor, Host, LogError, LogName, PerLog, WitnessedRecord};
+use tidewater_model::Position;
+use tidewater_protocol::anchor::{Anchors, LogRange};
+use tidewater_protocol::error::ControlError;
+use tidewater_protocol::landmark::Landmark;
+
+use super::chain::Chain;
+use super::{Known, Witness, anchored_after};
+
+const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Witness {
+    /// Reads its anchors, and sets the disk aside if they do not bind this cluster. Returns whether the disk is one that
+    /// it has used as this cluster's witness.
+    pub(super) async fn read_disk(&self, control: &Control) -> bool {
+        let host = control.host();
+        let (found, is_empty) = loop {
+            match host.witness.summary().await {
+                Ok(summary) => break (Anchors::of_note(&summary.note), summary.note.is_empty()),
+                Err(LogError::Unavailable(reason)) => pause_after_failure(host, &reason).await,
+                Err(error) => {
+                    tracing::warn!("this coordinator's disk is damaged, and counts as empty: {error}");
+                    break (None, false);
+                }
+            }
+        };
+        let binding = found.filter(|anchors| control.read(|state| anchors.binds(state)));
+        while binding.is_none()
+            && !is_empty
+            && let Err(error) = host.witness.reset().await
+        {
+            pause_after_failure(host, &error.to_string()).await;
+        }
+        self.known.update(|known| known.on_disk = Some(binding.unwrap_or_default()));
+        found.is_some_and(|anchors| control.read(|state| anchors.is_of_cluster(state)))
+    }
+
+    /// Syncs all that has been read since the last sync, so that writes which come together share one.
+    pub(super) async fn keep_syncing(
+        &self,
+        control: &Control,
+        losses_accepted: usize,
+    ) -> Result<Infallible, ControlError> {
+        let host = control.host();
+        loop {
+            let has_news = |known: &Known, log: LogName| {
+                known.logs[log].chain.end() > known.on_disk.map_or(0, |anchors| anchors.ranges[log].until)
+            };
+            let is_due = |known: &Known| known.is_sound() && LogName::BOTH.iter().any(|&log| has_news(known, log));
+            let ends =
+                self.known.until(|known| is_due(known).then(|| per_log(|log| known.logs[log].chain.end()))).await;
+            let (cluster, starts) =
+                control.read(|state| (state.cluster, per_log(|log| anchored_after(state, log, ends[log]))));
+            let (ranges, records) = self.known.with(|known| {
+                let ranges = per_log(|log| known.logs[log].chain.range_after(starts[log]));
+                (ranges, per_log(|log| known.logs[log].unsynced.clone()))
+            });
+            let anchors = Anchors { cluster, losses_accepted, ranges };
+            append(host, records, anchors).await;
+            self.known.update(|known| {
+                known.on_disk = Some(anchors);
+                for log in LogName::BOTH {
+                    let followed = &mut known.logs[log];
+                    followed.unsynced.retain(|record| record.anchor.position > ranges[log].until);
+                    followed.unsynced_bytes = followed.unsynced.iter().map(|record| record.payload.len()).sum();
+                }
+            });
+        }
+    }
+
+    /// Keeps what would rebuild the logs: the updates after the oldest checkpoint, and the control log's last snapshot.
+    pub(super) async fn keep_trimming(&self, control: &Control) -> Result<Infallible, ControlError> {
+        let host = control.host();
+        loop {
+            host.runtime.sleep(TRIM_INTERVAL).await;
+            let Some(anchors) = self.known.with(|known| known.on_disk.filter(|_| known.is_sound())) else { continue };
+            let needed = control.read(|state| {
+                let oldest = state.checkpoints().chain(state.held_checkpoints()).map(|kept| kept.cutoff).min();
+                PerLog { updates: oldest.unwrap_or(0), control: state.snapshot_position }
+            });
+            // A failure is left to the next time.
+            drop(host.witness.trim_before(per_log(|log| needed[log].min(anchors.ranges[log].after))).await);
+        }
+    }
+}
+
+/// The records of this anchor, as the disk has them. Without them the chain is empty, and the log is read anew.
+pub(super) async fn load_chain(host: &Host, log: LogName, anchor: LogRange) -> Chain {
+    let empty = || Chain::after(Anchor { position: anchor.after, checksum: 0 });
+    let mut chain = empty();
+    while chain.end() < anchor.until {
+        let records = host.witness.read_after(log, chain.end()).await.unwrap_or_default();
+        if records.is_empty() {
+            return empty();
+        }
+        for WitnessedRecord { anchor: Anchor { position, checksum }, payload } in records {
+            let record = Landmark::new(position, &payload);
+            if chain.end() == chain.start() {
+                let before = checksum.wrapping_sub(LogRange::of(record).sum);
+                chain = Chain::after(Anchor { position: position - 1, checksum: before });
+            }
+            chain.push(record);
+        }
+    }
+    chain
+}
+
+/// Returns once the disk has these records and anchors.
+async fn append(host: &Host, records: PerLog<Vec<WitnessedRecord>>, anchors: Anchors) {
+    let note = anchors.note();
+    while let Err(error) = host.witness.append(records.clone(), note.clone()).await {
+        pause_after_failure(host, &error.to_string()).await;
+        match host.witness.summary().await {
+            Ok(summary) if summary.note == note => return,
+            // These anchors cover the earlier ones, so a new start forgets only copies of records.
+            Err(LogError::Untrustworthy(_)) => drop(host.witness.reset().await),
+            _ => {}
+        }
+    }
+}
+
+async fn pause_after_failure(host: &Host, reason: &str) {
+    tracing::warn!("this coordinator is no witness while its `dir` fails: {reason}");
+    host.runtime.sleep(FAILURE_PAUSE).await;
+}
+
+fn per_log<T>(value: impl Fn(LogName) -> T) -> PerLog<T> {
+    PerLog { updates: value(LogName::Updates), control: value(LogName::Control) }
+}
+
+/// How far each log is anchored.
+pub(super) fn ends(anchors: &Anchors) -> PerLog<Position> {
+    per_log(|log| anchors.ranges[log].until)
+}

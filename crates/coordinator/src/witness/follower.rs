@@ -1,0 +1,305 @@
+//! Reading one log as a witness, and finding out when it has lost records.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tidewater_cluster::control::Control;
+use tidewater_host::{Anchor, Entry, Log, LogError, LogName, LogReader, RETRY_PAUSE, WitnessedRecord, race};
+use tidewater_model::Position;
+use tidewater_protocol::anchor::{LogRange, Objection};
+use tidewater_protocol::control::{ControlRecord, ControlState};
+use tidewater_protocol::error::ControlError;
+use tidewater_protocol::landmark::Landmark;
+
+use super::chain::Chain;
+use super::{Followed, Trust, Witness, anchored_after, log_of};
+use crate::witness::disk;
+
+/// A witness stops reading while its disk is this far behind.
+const UNSYNCED_BYTES_MAX: usize = 64 << 20;
+/// A log's end may seem to go back for some seconds. One that is short at so many looks in a row has lost records.
+const SHORT_LOOKS_MAX: usize = 10;
+const LOOK_PAUSE: Duration = Duration::from_secs(1);
+const LOOK_LIMIT: Duration = Duration::from_secs(4);
+/// How often records are read again while no leader takes them.
+const REREAD_INTERVAL: Duration = Duration::from_millis(1500);
+const THIS_WITNESS: &str = "this coordinator";
+
+/// A record that was anchored, and that the log lacks.
+struct Loss {
+    record: Landmark,
+    /// Who had anchored it.
+    holder: String,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Follower<'a> {
+    pub witness: &'a Witness,
+    pub control: &'a Control,
+    pub log: LogName,
+}
+
+impl Follower<'_> {
+    /// Follows the log. After a loss it starts again from its disk, and so goes on once the update log has been put back.
+    pub(super) async fn run(self) -> Result<Infallible, ControlError> {
+        loop {
+            self.start_from_disk().await;
+            let Err(loss) = self.follow().await;
+            let reason = self.describe(&loss);
+            let trust = Trust::Lost(reason.clone());
+            if self.update(|followed| std::mem::replace(&mut followed.trust, trust.clone())) != trust {
+                tracing::error!("{reason}");
+            }
+            match self.log {
+                // This node's view of the cluster was folded from the wrong log, so only a restart helps.
+                LogName::Control => return std::future::pending().await,
+                LogName::Updates => self.log_loss(loss.record).await?,
+            }
+            self.sleep(LOOK_PAUSE).await;
+        }
+    }
+
+    async fn start_from_disk(self) {
+        let own = self.witness.known.with(|known| known.on_disk.unwrap_or_default().ranges[self.log]);
+        let (start, declared, restored) = self.control.read(|state| {
+            let needed = self.oldest_needed(state);
+            (anchored_after(state, self.log, needed).max(self.first(state)), state.declared, self.first(state))
+        });
+        let chain = match own.until {
+            0 => Chain::after(Anchor { position: start, checksum: 0 }),
+            _ => disk::load_chain(self.control.host(), self.log, own).await,
+        };
+        self.update(|followed| {
+            (followed.chain, followed.unsynced, followed.unsynced_bytes) = (chain, Vec::new(), 0);
+            let served = declared.landmark.filter(|landmark| landmark.position > restored).map(LogRange::of);
+            let served = served.into_iter().chain([LogRange::empty(declared.cutoff)]);
+            for range in served.filter(|_| self.log == LogName::Updates).chain([own]) {
+                followed.required.retain(|(other, _)| *other != range);
+                followed.required.push_front((range, THIS_WITNESS.into()));
+            }
+        });
+    }
+
+    async fn follow(self) -> Result<Infallible, Loss> {
+        let reader = self.reread_anchor().await?;
+        race(self.read_on(reader), race(self.check_required(), self.keep_rereading())).await
+    }
+
+    async fn read_on(self, mut reader: Box<dyn LogReader>) -> Result<Infallible, Loss> {
+        let mut failed_at = None;
+        loop {
+            let has_room = |followed: &Followed| followed.unsynced_bytes < UNSYNCED_BYTES_MAX;
+            self.witness.known.until(|it| (has_room(&it.logs[self.log]) || !it.is_sound()).then_some(())).await;
+            let error = match reader.next().await {
+                Ok(entry) => {
+                    self.take(entry);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            // A record that a new reader cannot read either is trimmed or damaged, which is no sign of another log.
+            let next = self.with(|followed| followed.chain.end() + 1);
+            if failed_at.replace(next) == Some(next) && self.log().end().await.is_ok_and(|end| end >= next) {
+                let trimmed =
+                    matches!(error, LogError::Trimmed(_)).then(|| self.control.read(|it| self.oldest_needed(it)));
+                self.update(|followed| followed.chain.skip_to(next.max(trimmed.unwrap_or(0))));
+            }
+            self.sleep(RETRY_PAUSE).await;
+            reader = self.reread_anchor().await?;
+        }
+    }
+
+    fn take(self, Entry { position, payload }: Entry) {
+        let record = Landmark::new(position, &payload);
+        self.update(|followed| {
+            // It may have to read far before it may sync. Other witnesses have these records, so its copy may have a gap.
+            if followed.unsynced_bytes >= UNSYNCED_BYTES_MAX {
+                (followed.unsynced, followed.unsynced_bytes) = (Vec::new(), 0);
+            }
+            followed.unsynced_bytes += payload.len();
+            followed.unsynced.push(WitnessedRecord { anchor: followed.chain.push(record), payload });
+        });
+    }
+
+    /// Compares the log with each anchor that it must contain. The log is sound once none is left.
+    async fn check_required(self) -> Result<Infallible, Loss> {
+        let known = &self.witness.known;
+        loop {
+            self.update(|followed| {
+                if followed.required.is_empty() {
+                    followed.trust = Trust::Sound;
+                }
+            });
+            let (range, holder) = known.until(|known| known.logs[self.log].required.front().cloned()).await;
+            let comparing = known.until(|known| known.logs[self.log].chain.compare(range));
+            let ending_early = async {
+                self.await_shortfall(range.until).await;
+                Err(Objection::Differs)
+            };
+            if race(comparing, ending_early).await == Err(Objection::Differs) {
+                return Err(Loss { record: range.last_record(), holder });
+            }
+            self.update(|followed| followed.required.pop_front());
+        }
+    }
+
+    /// A reader may not notice that records behind it have changed. A leader does, when it asks for votes on what it has
+    /// read. So this looks again after such a vote has failed, and at the records that no leader has taken for a while.
+    async fn keep_rereading(self) -> Result<Infallible, Loss> {
+        if self.log == LogName::Control {
+            return std::future::pending().await;
+        }
+        let mut reread_until: Position = 0;
+        loop {
+            let end = self.with(|followed| followed.chain.end());
+            let suspecting = self.witness.known.until(|known| known.logs.updates.is_suspect.then_some(()));
+            if self.control.host().runtime.within(REREAD_INTERVAL, suspecting).await.is_some() {
+                self.reread_anchor().await?;
+                self.update(|followed| followed.is_suspect = false);
+            } else if let Some(cutoff) = self.control.read(|it| Some(it.declared.cutoff).filter(|&it| it < end)) {
+                self.reread(cutoff.max(reread_until.saturating_sub(1))).await?;
+                reread_until = end;
+            }
+            self.log_found_writes().await;
+        }
+    }
+
+    async fn reread_anchor(self) -> Result<Box<dyn LogReader>, Loss> {
+        let (end, on_disk) = self.witness.known.with(|known| (known.logs[self.log].chain.end(), known.on_disk));
+        let synced = on_disk.map(|anchors| anchors.ranges[self.log]).filter(|range| range.until > 0);
+        let after = synced.map_or_else(|| self.control.read(|it| anchored_after(it, self.log, end)), |it| it.after);
+        self.reread(after).await
+    }
+
+    /// Compares the log with the chain from a position to its end, and returns a reader that goes on from there.
+    async fn reread(self, after: Position) -> Result<Box<dyn LogReader>, Loss> {
+        let (start, end) = self.with(|followed| (followed.chain.start(), followed.chain.end()));
+        let mut position = after.clamp(start, end);
+        let mut reader = self.log().read_after(position);
+        while position < end {
+            let next = position + 1;
+            let own = self.with(|followed| followed.chain.record(next));
+            let lost =
+                || Loss { record: own.unwrap_or(LogRange::empty(next).last_record()), holder: THIS_WITNESS.into() };
+            let reading = async {
+                loop {
+                    match reader.next().await {
+                        Ok(entry) => return Some(Ok(Landmark::new(entry.position, &entry.payload))),
+                        Err(error) if self.log().end().await.is_ok_and(|end| end >= next) => return Some(Err(error)),
+                        Err(_) => self.sleep(LOOK_PAUSE).await,
+                    }
+                    reader = self.log().read_after(position);
+                }
+            };
+            let ending_early = async {
+                self.await_shortfall(next).await;
+                None
+            };
+            match race(reading, ending_early).await.ok_or_else(lost)? {
+                Ok(found) if own.is_some_and(|own| own != found) => return Err(lost()),
+                Ok(_) => position = next,
+                Err(error) => {
+                    position += if matches!(error, LogError::Trimmed(_)) { (end - position).div_ceil(2) } else { 1 };
+                    reader = self.log().read_after(position);
+                }
+            }
+        }
+        Ok(reader)
+    }
+
+    /// Returns if the log is found to end before `position`.
+    async fn await_shortfall(self, position: Position) {
+        let mut short_looks = 0;
+        while short_looks < SHORT_LOOKS_MAX {
+            self.sleep(LOOK_PAUSE).await;
+            // Only an append proves where a log ends, and none may take a lost update's place.
+            let end = match self.log {
+                LogName::Control => match self.log().proven_end(ControlRecord::Marker.encode()).await {
+                    Ok(end) if end < position => return,
+                    Ok(_) => return std::future::pending().await,
+                    failure => failure,
+                },
+                LogName::Updates => self.log().end().await,
+            };
+            let is_short = end.map_or_else(|error| matches!(error, LogError::Untrustworthy(_)), |end| end < position);
+            short_looks = if is_short { short_looks + 1 } else { 0 };
+        }
+    }
+
+    /// Halts every replica. If the log lacks what has been served too, leaders halt by themselves, and no operator's word
+    /// would let them go on.
+    async fn log_loss(self, record: Landmark) -> Result<(), ControlError> {
+        let (served, is_halted) = self.control.read(|state| (state.declared, state.lost_writes.halt().is_some()));
+        if is_halted || !self.log().end().await.is_ok_and(|end| end >= served.cutoff) {
+            return Ok(());
+        }
+        if let Some(landmark) = served.landmark
+            && matches!(self.look_up(landmark).await, None | Some(Ok(false)))
+        {
+            return Ok(());
+        }
+        self.control.propose(&ControlRecord::Lost(record)).await
+    }
+
+    /// Ends a halt once the log has been put back.
+    async fn log_found_writes(self) {
+        for write in self.control.read(|state| Vec::from_iter(state.lost_writes.open())) {
+            if self.with(|followed| followed.trust == Trust::Sound) && self.look_up(write).await == Some(Ok(true)) {
+                tracing::info!(write.position, "the update log has the lost record again");
+                // The control log remembers a failure, and the coordinator ends on it.
+                drop(self.control.propose(&ControlRecord::Found(write)).await);
+            }
+        }
+    }
+
+    async fn look_up(self, record: Landmark) -> Option<Result<bool, LogError>> {
+        self.control.host().runtime.within(LOOK_LIMIT, record.is_in(self.log())).await
+    }
+
+    fn describe(self, Loss { record, holder }: &Loss) -> String {
+        let position = record.position;
+        match self.log {
+            LogName::Updates => format!(
+                "the update log is not what it was: it lacks what {holder} had anchored at position {position}. Put the \
+                 newer log back, run `tidewater rebuild`, or restore a backup"
+            ),
+            LogName::Control => {
+                format!("the control log lacks what {holder} had anchored at position {position}: {ADVICE}")
+            }
+        }
+    }
+
+    /// The position after which the cluster has its own records. Earlier updates came with a backup.
+    fn first(self, state: &ControlState) -> Position {
+        if self.log == LogName::Updates { state.restored_cutoff() } else { 0 }
+    }
+
+    /// The position after which the log is never trimmed.
+    fn oldest_needed(self, state: &ControlState) -> Position {
+        match self.log {
+            LogName::Updates => state.checkpoints().map(|kept| kept.cutoff).max().unwrap_or(0),
+            LogName::Control => state.snapshot_position,
+        }
+    }
+
+    fn log(&self) -> &dyn Log {
+        log_of(self.control.host(), self.log)
+    }
+
+    fn with<R>(self, look: impl FnOnce(&Followed) -> R) -> R {
+        self.witness.known.with(|known| look(&known.logs[self.log]))
+    }
+
+    fn update<R>(self, change: impl FnOnce(&mut Followed) -> R) -> R {
+        self.witness.known.update(|known| change(&mut known.logs[self.log]))
+    }
+
+    async fn sleep(self, duration: Duration) {
+        self.control.host().runtime.sleep(duration).await;
+    }
+}
+
+/// What to say of a control log that lacks something.
+pub(super) const ADVICE: &str = "it was wiped or rolled back, or `log` names an old copy. Put the newer logs back and \
+    restart every node, run `tidewater rebuild`, or restore a backup. To go back to a cold copy, put back its store too, \
+    and empty every coordinator's `dir`";

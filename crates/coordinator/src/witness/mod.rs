@@ -1,0 +1,218 @@
+//! A coordinator as a witness: it follows both logs, syncs what it reads, and votes for records that it holds.
+//!
+//! It moves its anchors only along logs that contain its old ones and those of the other witnesses. So a log that has
+//! lost an acknowledged or shown record gets no vote from it, whatever has taken that record's place.
+
+mod catch_up;
+mod chain;
+pub(crate) mod disk;
+mod follower;
+pub(crate) mod release_0_1;
+mod store;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::select_all;
+use futures::{FutureExt, TryFutureExt};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::store::SharedStore;
+use tidewater_host::{Address, Host, LogName, PerLog, Watched, WitnessedRecord, race};
+use tidewater_model::Position;
+use tidewater_protocol::anchor::{Anchors, Depth, LogRange, Motion, Objection, Vote};
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::error::ControlError;
+use tidewater_protocol::landmark::Landmark;
+
+use self::chain::Chain;
+use self::follower::Follower;
+
+/// How long a vote waits for the records to be read and synced.
+const VOTE_LIMIT: Duration = Duration::from_secs(2);
+/// An anchor covers at least this many records, since the last few may be ones that any log could have.
+const ANCHORED_RECORDS_MIN: Position = 64;
+
+pub(crate) struct Witness {
+    id: u64,
+    address: Address,
+    known: Watched<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    logs: PerLog<Followed>,
+    /// What its disk holds. `None` until that has been read.
+    on_disk: Option<Anchors>,
+    /// How far its anchors in the store reach, and how far votes are waiting for them to.
+    in_store: PerLog<Position>,
+    wanted_in_store: PerLog<Position>,
+}
+
+/// What a witness knows of one log.
+#[derive(Default)]
+struct Followed {
+    chain: Chain,
+    trust: Trust,
+    /// Whether something suggests that the log has changed behind its reader. It does not vote until it has looked.
+    is_suspect: bool,
+    /// Anchors that the log has yet to be compared with, each with whose it is.
+    required: VecDeque<(LogRange, String)>,
+    unsynced: Vec<WitnessedRecord>,
+    unsynced_bytes: usize,
+}
+
+#[derive(Clone, Default, PartialEq)]
+enum Trust {
+    #[default]
+    Unchecked,
+    Sound,
+    /// The log lacks an anchor, and this is what to say of that.
+    Lost(String),
+}
+
+impl Known {
+    fn is_sound(&self) -> bool {
+        LogName::BOTH.iter().all(|&log| self.logs[log].trust == Trust::Sound)
+    }
+
+    fn loss(&self, log: LogName) -> Option<&String> {
+        if let Trust::Lost(reason) = &self.logs[log].trust { Some(reason) } else { None }
+    }
+
+    /// Has the logs compared with these anchors.
+    fn require(&mut self, ranges: PerLog<LogRange>, holder: &str) {
+        for log in LogName::BOTH {
+            let Followed { required, .. } = &mut self.logs[log];
+            if required.iter().all(|(range, _)| *range != ranges[log]) {
+                required.push_back((ranges[log], holder.into()));
+            }
+        }
+    }
+
+    /// `None` while it has to wait for a record, a check or a sync.
+    fn judge(&mut self, motion: Motion) -> Option<Result<(), Objection>> {
+        let concerns = |log: &LogName| motion.ranges[*log].is_some() || motion.depth > Depth::Read;
+        let concerned = || LogName::BOTH.into_iter().filter(concerns);
+        if let Some(reason) = self.loss(LogName::Control).or_else(|| concerned().find_map(|log| self.loss(log))) {
+            return Some(Err(Objection::Halted(reason.clone())));
+        }
+        if concerned().any(|log| self.logs[log].trust != Trust::Sound || self.logs[log].is_suspect) {
+            return None;
+        }
+        let ranges = || LogName::BOTH.into_iter().filter_map(|log| Some((log, motion.ranges[log]?)));
+        for (log, range) in ranges() {
+            match self.logs[log].chain.compare(range)? {
+                Err(Objection::TooOld) if motion.may_be_old => {}
+                Err(objection) => return Some(Err(objection)),
+                Ok(()) => {}
+            }
+        }
+        let reached = |log| match motion.depth {
+            Depth::Read => Position::MAX,
+            Depth::Disk => self.on_disk.map_or(0, |anchors| anchors.ranges[log].until),
+            Depth::Store => self.in_store[log],
+        };
+        ranges().all(|(log, range)| reached(log) >= range.until).then_some(Ok(()))
+    }
+}
+
+impl Witness {
+    pub(crate) fn new(id: u64, address: Address) -> Self {
+        Self { id, address, known: Watched::default() }
+    }
+
+    /// Whether both logs are known to hold all that has been anchored.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.known.with(|known| known.is_sound())
+    }
+
+    /// The same for the control log alone. An epoch may then be claimed, whose leader judges the update log too.
+    pub(crate) fn trusts_control_log(&self) -> bool {
+        self.known.with(|known| known.logs.control.trust == Trust::Sound)
+    }
+
+    pub(crate) fn has_lost_control_log(&self) -> bool {
+        self.known.with(|known| known.loss(LogName::Control).is_some())
+    }
+
+    /// Its id and what its disk holds, for a witness that is catching up. `None` until it has read its disk.
+    pub(crate) fn recall(&self) -> Option<(u64, Anchors)> {
+        self.known.with(|known| Some((self.id, known.on_disk?)))
+    }
+
+    /// The record that it has read at a position of the update log, if it remembers one and that log is sound.
+    pub(crate) fn look_up(&self, position: Position) -> Option<Landmark> {
+        self.known.with(|known| known.logs.updates.chain.record(position).filter(|_| known.is_sound()))
+    }
+
+    pub(crate) async fn vote(&self, control: &Control, motion: Motion) -> Result<Vote, Objection> {
+        let logged_loss = control.read(|state| state.lost_writes.halt().map(|halt| halt.reason.clone()));
+        if let Some(reason) = logged_loss.filter(|_| motion.ranges.updates.is_some()) {
+            return Err(Objection::Halted(reason));
+        }
+        if motion.depth == Depth::Store {
+            self.known.update(|known| {
+                for log in LogName::BOTH {
+                    let wanted = motion.ranges[log].map_or(0, |range| range.until).min(known.logs[log].chain.end());
+                    known.wanted_in_store[log] = known.wanted_in_store[log].max(wanted);
+                }
+            });
+        }
+        let judging = self.known.until(|known| known.judge(motion));
+        let outcome = control.host().runtime.within(VOTE_LIMIT, judging).await.unwrap_or(Err(Objection::Silent));
+        // The log may have lost a record that this witness has read, and have given its position to the asker.
+        if outcome == Err(Objection::Differs) && motion.ranges.updates.is_some() {
+            self.known.update(|known| known.logs.updates.is_suspect = true);
+        }
+        outcome.map(|()| Vote { witness: self.id, control_end: self.known.with(|it| it.logs.control.chain.end()) })
+    }
+
+    /// Runs until the control log fails.
+    pub(crate) async fn run(&self, control: &Control, store: &SharedStore) -> Result<Infallible, ControlError> {
+        loop {
+            let losses_accepted = control.read(|state| state.lost_writes.accepted_count());
+            let accepting = control.until(|state| (state.lost_writes.accepted_count() > losses_accepted).then_some(()));
+            race(accepting, self.serve(control, store, losses_accepted).map_ok(|never| match never {})).await?;
+        }
+    }
+
+    /// Serves as a witness until an operator gives its anchors up.
+    async fn serve(
+        &self,
+        control: &Control,
+        store: &SharedStore,
+        losses_accepted: usize,
+    ) -> Result<Infallible, ControlError> {
+        self.known.update(|known| *known = Known::default());
+        let has_memory = self.read_disk(control).await;
+        self.catch_up(control, has_memory).boxed().await?;
+        let follow = |log| Follower { witness: self, control, log }.run();
+        let duties = [
+            follow(LogName::Updates).boxed(),
+            follow(LogName::Control).boxed(),
+            self.keep_syncing(control, losses_accepted).boxed(),
+            self.keep_storing(control, store).boxed(),
+            self.keep_trimming(control).boxed(),
+            self.enrol(control).boxed(),
+        ];
+        select_all(duties).await.0
+    }
+}
+
+/// The position after which an anchor at `end` covers a log. A recovery checks the earlier updates against the last
+/// declaration, and a snapshot stands for the earlier control records.
+fn anchored_after(state: &ControlState, log: LogName, end: Position) -> Position {
+    let checked = match log {
+        LogName::Updates => state.declared.landmark.map_or(0, |landmark| landmark.position.saturating_sub(1)),
+        LogName::Control => state.snapshot_position,
+    };
+    checked.min(end.saturating_sub(ANCHORED_RECORDS_MIN)).max(end.saturating_sub(chain::RECORDS_MAX as Position / 2))
+}
+
+fn log_of(host: &Host, log: LogName) -> &dyn tidewater_host::Log {
+    match log {
+        LogName::Updates => &*host.updates,
+        LogName::Control => &*host.control,
+    }
+}

@@ -1,0 +1,270 @@
+//! Everything that a coordinator knows of the workers as one replica sees them, and the one place that says which of
+//! them are well.
+//!
+//! A worker can be unwell in three ways, each with its own evidence: it is *silent* (the failure detector), *sick* (its
+//! checks are worse than its peers'), or *quarantined* (epochs with it keep failing).
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use tidewater_protocol::control::{ControlState, ReplicaState, WorkerStatus, WorkerStatuses};
+use tidewater_protocol::epoch::{Epoch, Member};
+use tidewater_protocol::messages::{Heartbeat, Trouble};
+use tidewater_protocol::sickness::{FAILED, Sickness};
+
+use crate::diagnosis::{Diagnoses, Excuses, Report};
+use crate::failure_detector::FailureDetector;
+use crate::quarantine::{Failure, Quarantine};
+use crate::roster::names;
+
+/// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
+pub(crate) const GATHERING: Duration = Duration::from_secs(1);
+
+/// How much use a responsive worker would be in an epoch, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fitness {
+    /// It is quarantined, or there is something that it cannot do at all.
+    Unfit,
+    /// It can do everything, given time.
+    Slow,
+    Well,
+}
+
+#[derive(Debug)]
+pub(crate) struct WorkerPool {
+    replica: usize,
+    detector: FailureDetector,
+    diagnoses: Diagnoses,
+    quarantine: Quarantine,
+}
+
+impl WorkerPool {
+    pub(crate) fn new(replica: usize, failure_timeout: Duration, now: Duration) -> Self {
+        let (diagnoses, quarantine) = Default::default();
+        Self { replica, detector: FailureDetector::new(failure_timeout, now), diagnoses, quarantine }
+    }
+
+    pub(crate) fn replica(&self) -> usize {
+        self.replica
+    }
+
+    pub(crate) fn detector(&self) -> &FailureDetector {
+        &self.detector
+    }
+
+    pub(crate) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
+        if heartbeat.replica == self.replica {
+            self.detector.note_pace(heartbeat.pace, now);
+        }
+        self.detector.hear(heartbeat, now);
+    }
+
+    /// Notes how many workers a standby coordinator hears.
+    pub(crate) fn note_second_opinion(&mut self, workers_heard: usize, now: Duration) {
+        self.detector.note_second_opinion(workers_heard, now);
+    }
+
+    /// Must be called often: see [`FailureDetector::note_running`].
+    pub(crate) fn note_running(&mut self, now: Duration) {
+        self.detector.note_running(now);
+    }
+
+    /// Compares the checks of the members, and of every idle worker, with the members'. They count as having held for
+    /// the time `elapsed`.
+    pub(crate) fn examine(&mut self, state: &ControlState, is_recovering: bool, elapsed: Duration, now: Duration) {
+        let members = names(state.replica(self.replica).members());
+        let elsewhere = &names(state.members()) - &members;
+        self.diagnoses.forget_all_but(|name| self.detector.latest(name).is_some() && !elsewhere.contains(name));
+        // Workers check the network against members, so the results mean little while some of those are gone.
+        if members.iter().any(|name| self.detector.is_silent(name, now)) {
+            return;
+        }
+        let reports = self.detector.responsive(now).map(|Heartbeat { member, checks, .. }| Report {
+            name: &member.name,
+            machine: &member.machine,
+            incarnation: member.incarnation,
+            is_member: members.contains(&*member.name),
+            checks: *checks,
+        });
+        let reports = Vec::from_iter(reports.filter(|report| !elsewhere.contains(report.name)));
+        let excuses = Excuses { is_recovering, is_store_suspect: self.is_store_suspect(now) };
+        self.diagnoses.examine(&reports, excuses, elapsed, now);
+    }
+
+    /// Whether the store is a likelier cause of a failed check than the worker is. It is if it fails workers on several
+    /// machines, and if a worker is silent, since that one's machine may have served a part of the store.
+    fn is_store_suspect(&self, now: Duration) -> bool {
+        let failing = self.detector.responsive(now).filter(|heartbeat| heartbeat.checks.has_store_failed());
+        !failing.map(|heartbeat| &heartbeat.member.machine).all_equal()
+            || self.detector.known().any(|heartbeat| self.detector.is_silent(&heartbeat.member.name, now))
+    }
+
+    /// Notes that this worker ended an epoch.
+    pub(crate) fn blame(&mut self, epoch: u64, name: &str, failure: Failure, now: Duration) {
+        self.quarantine.blame(epoch, name, failure, now);
+    }
+
+    /// What takes most workers down at once is not the fault of the one that was noticed first.
+    pub(crate) fn excuse_shared_restart(&mut self, now: Duration) {
+        if self.detector.have_most_just_started(self.replica, now) {
+            self.quarantine.forget_absences();
+        }
+    }
+
+    pub(crate) fn extend_quarantines(&mut self, time: Duration) {
+        self.quarantine.disregard(time);
+    }
+
+    pub(crate) fn is_examined(&self, member: &Member) -> bool {
+        self.diagnoses.is_examined(&member.name, member.incarnation)
+    }
+
+    pub(crate) fn sickness(&self, member: &Member) -> Option<Sickness> {
+        self.diagnoses.sickness(&member.name, member.incarnation)
+    }
+
+    pub(crate) fn fitness(&self, member: &Member, now: Duration) -> Fitness {
+        match self.sickness(member) {
+            _ if self.quarantine.holds(&member.name, now) => Fitness::Unfit,
+            None => Fitness::Well,
+            Some(sickness) if sickness.is_slowness() => Fitness::Slow,
+            Some(_) => Fitness::Unfit,
+        }
+    }
+
+    /// Whether it failed its last check of the store, as all workers may have, in which case none is sick.
+    pub(crate) fn lacks_store(&self, member: &Member) -> bool {
+        self.detector.latest(&member.name).is_some_and(|heartbeat| heartbeat.checks.store == Some(FAILED))
+    }
+
+    /// Whether `count` workers could hold what `members` do, and stay under this share of their memory limits.
+    pub(crate) fn has_memory(&self, members: &[Member], count: usize, percent: u64) -> bool {
+        let heartbeats = members.iter().filter_map(|member| self.detector.latest(&member.name));
+        let needed = heartbeats.map(|heartbeat| heartbeat.checks.graph_percent).max().unwrap_or(0);
+        count >= members.len() || needed <= percent * count as u64
+    }
+
+    /// The members that have given up the present epoch.
+    pub(crate) fn troubles<'a>(&'a self, replica: &'a ReplicaState) -> impl Iterator<Item = (&'a Member, &'a Trouble)> {
+        replica.members().iter().filter_map(|member| {
+            let heartbeat = self.detector.latest(&member.name)?;
+            let is_current = heartbeat.member == *member && heartbeat.epoch == replica.epoch_number();
+            Some((member, heartbeat.trouble.as_ref().filter(|_| is_current)?))
+        })
+    }
+
+    /// Whether something is known that stops a replica's supersteps.
+    pub(crate) fn has_stopped(&self, replica: &ReplicaState, now: Duration) -> bool {
+        let is_lost = |member: &Member| {
+            self.detector.is_silent(&member.name, now)
+                || self.detector.has_restarted(member)
+                || self.sickness(member).is_some_and(Sickness::stops_supersteps)
+        };
+        !replica.is_running(replica.epoch_number())
+            || self.troubles(replica).next().is_some()
+            || replica.members().iter().any(is_lost)
+    }
+
+    /// Whether all of a replica's workers have been heard lately, and it has not stopped.
+    pub(crate) fn is_at_work(&self, replica: &ReplicaState, now: Duration) -> bool {
+        let is_heard = |member: &Member| self.detector.is_responsive(&member.name, now);
+        replica.members().iter().all(is_heard) && !self.has_stopped(replica, now)
+    }
+
+    /// Whether its build is not that of any replica that it is meant for.
+    fn has_other_build(&self, worker: &Heartbeat, state: &ControlState) -> bool {
+        let build_of = |epoch: &Epoch| {
+            epoch
+                .members
+                .iter()
+                .find_map(|it| Some(self.detector.latest(&it.name).filter(|last| last.member == *it)?.build))
+        };
+        let epochs = state.epochs().filter(|epoch| worker.is_meant_for(epoch.replica));
+        let builds = Vec::from_iter(epochs.filter_map(|epoch| build_of(epoch)));
+        !builds.is_empty() && !builds.contains(&worker.build)
+    }
+
+    /// What to tell operators. `None` until this coordinator has listened for long enough to know.
+    pub(crate) fn statuses(&self, state: &ControlState, now: Duration) -> Option<WorkerStatuses> {
+        let at_work = names(state.members());
+        let describe = |heartbeat @ Heartbeat { member, .. }: &Heartbeat| {
+            let name = &member.name;
+            let status = match self.sickness(member) {
+                _ if state.orders.retired.contains(name) => WorkerStatus::Retired,
+                _ if self.detector.is_silent(name, now) => WorkerStatus::Silent,
+                Some(sickness) => WorkerStatus::Sick(sickness),
+                None if at_work.contains(&**name) => return None,
+                None if self.quarantine.holds(name, now) => WorkerStatus::Quarantined,
+                None if self.has_other_build(heartbeat, state) => WorkerStatus::OtherBuild,
+                None => WorkerStatus::Standby,
+            };
+            Some((name.clone(), status))
+        };
+        // The replica that has a worker at work knows it best, and otherwise the one that it was started for.
+        let members = names(state.replica(self.replica).members());
+        let known_best = self.detector.known().filter(|heartbeat| {
+            let name = &*heartbeat.member.name;
+            if at_work.contains(name) { members.contains(name) } else { heartbeat.is_meant_for(self.replica) }
+        });
+        let namesakes = self.detector.namesakes(now).filter(|(kept, _)| kept.is_meant_for(self.replica));
+        let namesakes = namesakes
+            .map(|(kept, address)| (format!("{} at {address}", kept.member.name), WorkerStatus::DuplicateName));
+        // A skip must know which replicas are down, though they were lost before this coordinator began.
+        let is_skip_awaited = state.replicas.iter().any(|replica| replica.unreadable().is_some());
+        let is_lost = |name: &str| self.detector.latest(name).is_none() && self.detector.is_silent(name, now);
+        let lost = members.iter().filter(|name| is_skip_awaited && is_lost(name));
+        let lost = lost.map(|name| (name.to_string(), WorkerStatus::Silent));
+        let statuses = known_best.filter_map(describe).chain(namesakes).chain(lost);
+        (self.detector.listened_for(now) >= GATHERING).then(|| statuses.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::control::ControlRecord;
+    use tidewater_protocol::sickness::CheckResults;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn member(name: &str) -> Member {
+        Member { name: name.into(), machine: name.into(), address: name.into(), incarnation: 0 }
+    }
+
+    #[test]
+    fn a_slow_worker_is_fitter_than_one_that_is_unreachable_or_quarantined() {
+        let (mut pool, quick) = (WorkerPool::new(0, 2 * SECOND, Duration::ZERO), Some(Duration::ZERO));
+        let networks =
+            [("well", Duration::ZERO), ("slow", SECOND), ("unreachable", FAILED), ("blamed", Duration::ZERO)];
+        for (name, network) in networks {
+            let checks =
+                CheckResults { processor: quick, network: Some(network), store: quick, logs: quick, graph_percent: 0 };
+            let (member, pace) = (member(name), Duration::ZERO);
+            let own_replica = Some(0);
+            pool.hear(
+                Heartbeat {
+                    unix_time: Duration::ZERO,
+                    member,
+                    build: 0,
+                    own_replica,
+                    replica: 0,
+                    epoch: 1,
+                    trouble: None,
+                    has_regained_object: false,
+                    has_read_store: true,
+                    pace,
+                    checks,
+                },
+                SECOND,
+            );
+        }
+        let mut state = ControlState::default();
+        let epoch = Epoch { members: vec![member("well"), member("blamed")], ..Epoch::on_machines([0]) };
+        state.apply(1, ControlRecord::Claim(epoch.into()));
+        pool.examine(&state, false, SECOND, SECOND);
+        pool.blame(1, "blamed", Failure::Unreachable, SECOND);
+        let fitness = networks.map(|(name, _)| pool.fitness(&member(name), SECOND));
+        assert_eq!(fitness, [Fitness::Well, Fitness::Slow, Fitness::Unfit, Fitness::Unfit]);
+    }
+}

@@ -1,0 +1,8 @@
+//! The present time, as several machines' clocks tell it.
+
+mod clocks;
+mod cluster_clock;
+
+pub use self::clocks::WrongClock;
+pub(crate) use self::cluster_clock::ClusterClock;
+pub use self::cluster_clock::Present;

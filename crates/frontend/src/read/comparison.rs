@@ -1,0 +1,42 @@
+//! Holding a shadow and a serving replica at one cutoff, which under a stream only a meeting can be.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use tidewater_host::race;
+use tidewater_model::Record;
+use tidewater_protocol::results::PinMoment;
+
+use super::pin::Pin;
+use super::{ReadError, ReaderState};
+
+/// Long enough for both leaders to have the request before the meeting is called.
+const CALL_PAUSE: Duration = Duration::from_millis(500);
+/// Each attempt fails if one of the two was still short of an earlier meeting.
+const ATTEMPTS_MAX: usize = 5;
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
+
+/// Pins of the serving replica that is ahead and of the shadow, in that order.
+pub(super) async fn pin_both(reader: &ReaderState, shadow: usize) -> Result<[Pin; 2], ReadError> {
+    let ReaderState { host, control, selector, .. } = reader;
+    for _ in 0..ATTEMPTS_MAX {
+        let served = selector.view().latest().filter(|it| it.number() != shadow).ok_or(ReadError::Unavailable)?;
+        let shadow = selector.view().of(shadow).ok_or(ReadError::Unavailable)?;
+        let pin = |layout| Pin::request(host, control, selector, Arc::clone(layout), PinMoment::Meeting);
+        let calling = async {
+            loop {
+                host.runtime.sleep(CALL_PAUSE).await;
+                // A failure costs only this turn.
+                drop(host.updates.append(Record::Meeting.encode()).await);
+            }
+        };
+        let pinning = race(join(pin(served.layout()), pin(shadow.layout())), calling);
+        if let Some((Some(served), Some(shadow))) = host.runtime.within(ATTEMPT_LIMIT, pinning).await
+            && served.stamp().cutoff == shadow.stamp().cutoff
+        {
+            return Ok([served, shadow.of_shadow()]);
+        }
+    }
+    Err(ReadError::Unavailable)
+}

@@ -1,0 +1,466 @@
+//! Reading results, for a gateway: always from one completed superstep, and never from an earlier one than before.
+//!
+//! A reader starts by learning the last superstep that was ever declared, and answers from nothing older, so not even
+//! its own restart can take it back. After that its floor is whatever it last answered from. A read that brings no floor
+//! of its own gets one that holds across gateways, from `common_floor.rs`.
+//!
+//! All replicas share that one floor. `selector.rs` chooses among them, and `serving.rs` says which may be shown at all.
+
+mod advance;
+mod common_floor;
+mod comparison;
+mod pin;
+mod replica;
+mod selector;
+mod serving;
+mod view;
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{join, join_all, join3};
+use tidewater_cluster::control::Control;
+use tidewater_cluster::log::Appends;
+use tidewater_cluster::quorum::await_majority;
+use tidewater_cluster::store::SharedStore;
+use tidewater_host::{Host, Log, LogError, Semaphore, Store, StoreError, Task};
+use tidewater_model::{BulkChunk, Position, Rank, Record, Superstep, Time, VertexId};
+use tidewater_programs::Row;
+use tidewater_protocol::anchor::{Depth, Motion, Objection};
+use tidewater_protocol::control::{REPLICAS_MAX, SwitchOff};
+use tidewater_protocol::error::ControlError;
+use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::messages::to_worker;
+use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Stamped, Summary, VertexResult};
+use tidewater_protocol::rpc::Request;
+use tidewater_protocol::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
+
+pub(crate) use self::advance::Advance;
+use self::common_floor::{CommonFloor, keep_up_with_completions};
+pub use self::pin::{Pages, Pin};
+pub(crate) use self::selector::LAG_MAX;
+use self::selector::ReplicaSelector;
+pub(crate) use self::view::{ReplicaView, View};
+use crate::clock::{ClusterClock, Present, WrongClock};
+use crate::write::{Unvouched, WitnessedLog};
+
+const READ_LIMIT: Duration = Duration::from_secs(1);
+const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// Requests for pins that one leader has yet to answer, whether or not anyone still wants them.
+const PIN_REQUESTS_MAX: usize = 16;
+
+/// How recent an answer must be.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Wanted {
+    /// Its least superstep.
+    pub min_superstep: Superstep,
+    /// Its least cutoff.
+    pub min_cutoff: Position,
+    /// How long to wait for such a superstep, or for the workers that have it.
+    pub wait: Duration,
+}
+
+impl Wanted {
+    fn is_met_by(&self, stamp: Stamp) -> bool {
+        stamp.superstep >= self.min_superstep && stamp.cutoff >= self.min_cutoff
+    }
+}
+
+/// Something read from one completed superstep.
+#[derive(Clone, Debug)]
+pub struct Answer<T> {
+    /// The superstep.
+    pub stamp: Stamp,
+    /// The programs and workers that it had.
+    pub layout: Arc<Layout>,
+    /// What was read.
+    pub value: T,
+}
+
+/// Why there is no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The wait ran out before there was a superstep as recent as was wanted.
+    #[error("no superstep that recent has completed yet")]
+    NotYet,
+    /// The control log's end could not be found in time.
+    #[error(
+        "the control log does not confirm that no other gateway has answered from a later superstep, and this read \
+         brought no min_superstep (0 takes whatever this gateway has)"
+    )]
+    Unconfirmed,
+    /// The end of a control log that is not the cluster's says nothing of what other gateways have shown.
+    #[error("{0}. This read brought no min_superstep (0 takes whatever this gateway has)")]
+    Unvouched(#[from] Unvouched),
+    /// The workers that have the answer did not give it.
+    #[error("the workers that hold these results cannot be reached, or are recovering")]
+    Unavailable,
+    /// A worker no longer holds the pinned superstep.
+    #[error("this superstep is no longer held, because a worker was lost or its memory is short")]
+    PinLost,
+    /// The cluster does not run this program.
+    #[error("this cluster does not run the program \"{0}\"")]
+    UnknownProgram(String),
+    /// The cluster has switched this program off.
+    #[error("{0}, and is switched off")]
+    SwitchedOff(SwitchOff),
+}
+
+/// Refuses the program with this number if it is switched off. Whoever shows a program's results asks this first.
+pub fn ensure_on(control: &Control, layout: &Layout, program: usize) -> Result<(), ReadError> {
+    let why = layout.epoch.settings.programs.get(program).and_then(|spec| control.read(|state| state.why_off(spec)));
+    why.map_or(Ok(()), |why| Err(ReadError::SwitchedOff(why)))
+}
+
+/// One gateway's way of reading. Clones share its floor.
+///
+/// ```
+/// use std::time::Duration;
+/// use tidewater_frontend::{Reader, Wanted};
+/// use tidewater_testkit::example_cluster;
+/// use tidewater_model::{Batch, Change, Edge, Record, Source};
+///
+/// let cluster = example_cluster(3);
+/// let host = cluster.host();
+/// let insert = Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: 0 });
+/// let record = Record::Batch(Batch::numbered(Source::new("example")?, 0, [insert]));
+/// let position = cluster.block_on(host.updates.append(record.encode()))?;
+///
+/// // To read one's own write, ask for a superstep whose cutoff has reached it.
+/// let reader = cluster.block_on(Reader::connect(host))?;
+/// let wanted = Wanted { min_cutoff: position, wait: Duration::from_secs(10), ..Wanted::default() };
+/// let answer = cluster.block_on(reader.vertex(2, wanted))?;
+/// assert_eq!((answer.stamp.vertices, answer.value.map(|vertex| vertex.id)), (2, Some(2)));
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+#[derive(Clone)]
+pub struct Reader(pub(crate) Arc<ReaderState>);
+
+pub(crate) struct ReaderState {
+    pub(crate) host: Host,
+    pub(crate) control: Control,
+    store: SharedStore,
+    pub(crate) selector: Arc<ReplicaSelector>,
+    clock: Arc<ClusterClock>,
+    pin_requests: [Semaphore; REPLICAS_MAX],
+    updates: Arc<WitnessedLog>,
+    _vouching: Task,
+    common_floor: Arc<CommonFloor>,
+    /// They keep `selector`, `clock` and `common_floor` up to date.
+    _tasks: [Task; 3],
+}
+
+impl Reader {
+    /// Waits, through any outage, until it has caught up with the control log.
+    pub async fn connect(host: Host) -> Result<Self, ControlError> {
+        let control = Control::connect(&Appends::observe(host).0).await?;
+        let host = control.host().clone();
+        let selector = Arc::new(ReplicaSelector::new(&host.runtime, &control));
+        let clock = Arc::new(ClusterClock::new(&host, &control));
+        let common_floor = Arc::new(CommonFloor::default());
+        let stream_time = {
+            let selector = Arc::clone(&selector);
+            move || Some(selector.view().latest()?.into_summary().value.stream_time.time)
+        };
+        let _tasks = [
+            Task::spawn(&*host.runtime, Arc::clone(&common_floor).keep_searching(control.clone())),
+            Task::spawn(&*host.runtime, follow_replicas(host.clone(), control.clone(), Arc::clone(&selector))),
+            Task::spawn(&*host.runtime, Arc::clone(&clock).keep_reading(stream_time)),
+        ];
+        let store = SharedStore::following(&host, &control);
+        let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
+        let updates = Arc::new(WitnessedLog::new(&control));
+        let asking = Arc::clone(&updates);
+        // The control log remembers a failure, and the gateway ends on it.
+        let _vouching = Task::spawn(&*host.runtime, async move { drop(asking.run().await) });
+        Ok(Self(Arc::new(ReaderState {
+            host,
+            control,
+            store,
+            selector,
+            clock,
+            pin_requests,
+            common_floor,
+            updates,
+            _vouching,
+            _tasks,
+        })))
+    }
+
+    /// The control log: the settings, whether the cluster has halted, and the operators' orders.
+    pub fn control(&self) -> &Control {
+        &self.0.control
+    }
+
+    /// The update log, for writes. What it acknowledges has been anchored by a majority of the witnesses.
+    pub fn updates(&self) -> &dyn Log {
+        &*self.0.updates
+    }
+
+    /// Whether another node has shown that this one's logs are not the cluster's.
+    pub(crate) fn has_foreign_logs(&self) -> bool {
+        self.0.updates.is_foreign()
+    }
+
+    /// Whether the update log has this very record, at a position that some superstep has reached.
+    pub async fn has_record(&self, record: Landmark) -> Result<bool, LogError> {
+        self.0.updates.contains(record).await
+    }
+
+    /// Waits until a majority of the witnesses has anchored all that this reader has read of the control log, as it has
+    /// any order that was given through it. Returns false if they have another log.
+    pub async fn await_anchored_orders(&self) -> bool {
+        await_majority(&self.0.control, Motion::on_control(self.0.control.last_record(), Depth::Disk)).await.is_ok()
+    }
+
+    /// Why the witnesses would not anchor a write just now, if they would not.
+    pub(crate) fn objection_of_witnesses(&self) -> Option<Objection> {
+        self.0.updates.objection()
+    }
+
+    /// The store, for imports. What is put there is in the store that the workers read.
+    pub fn store(&self) -> &SharedStore {
+        &self.0.store
+    }
+
+    /// The generation under which a chunk is to be stored now.
+    pub fn chunk_generation(&self) -> u64 {
+        self.0.control.read(|state| state.chunks.generation)
+    }
+
+    /// Keeps a stored chunk from being collected as never logged. This must succeed before the chunk is logged.
+    pub async fn keep_chunk(&self, chunk: &BulkChunk) -> Result<(), StoreError> {
+        let (cluster, chunks) = self.0.control.read(|state| (state.cluster, state.chunks));
+        match cluster {
+            Some(cluster) if chunks.open().contains(&chunk.generation) => {
+                self.0.store.put(&chunk.marker_key(cluster), bytes::Bytes::new()).await
+            }
+            _ => Err(StoreError::Unavailable("the chunk was stored too long ago".into())),
+        }
+    }
+
+    /// Whether a chunk that has just been logged may be acknowledged. If not, it may be collected before it is applied.
+    pub async fn is_chunk_kept(&self, chunk: &BulkChunk) -> Result<bool, ControlError> {
+        self.0.control.catch_up().await?;
+        Ok(self.0.control.read(|state| state.chunks.open().contains(&chunk.generation)))
+    }
+
+    /// The newest summary that has come, without waiting. It is for gauges and back-pressure: unlike an answer, it may
+    /// be older than something already read.
+    pub fn latest(&self) -> Option<Answer<Arc<Summary>>> {
+        self.0.selector.view().latest().map(ReplicaView::into_summary)
+    }
+
+    /// The same from the first replica that keeps up. Replicas overtake each other all the time, and each has counters
+    /// of its own, so a series of figures must not come from whichever is ahead.
+    pub fn steady(&self) -> Option<Answer<Arc<Summary>>> {
+        self.0.selector.view().steady().map(ReplicaView::into_summary)
+    }
+
+    /// The same for one replica, unless that is from before anything that this reader may answer from.
+    pub fn latest_of(&self, replica: usize) -> Option<Answer<Arc<Summary>>> {
+        self.0.selector.latest_of(replica)
+    }
+
+    /// What a read that brings no floor must want, so that it is no older than any gateway's earlier answers. It has
+    /// what is left of the wait.
+    pub async fn with_common_floor(&self, wanted: Wanted) -> Result<Wanted, ReadError> {
+        let ReaderState { host, control, selector, common_floor, updates, .. } = &*self.0;
+        let began = host.runtime.now();
+        let left_of = |limit: Duration| (began + limit).saturating_sub(host.runtime.now());
+        // Even a read that wants no wait is given time to find the floor, and to hear of a superstep that is complete.
+        let limit = wanted.wait.max(READ_LIMIT);
+        let (floor, vouching) =
+            join(host.runtime.within(limit, common_floor.find(control)), updates.ensure_own(limit)).await;
+        let floor = floor.ok_or(ReadError::Unconfirmed)?;
+        vouching?;
+        drop(selector.summary(Wanted { min_superstep: floor, min_cutoff: 0, wait: left_of(READ_LIMIT) }).await);
+        Ok(Wanted { min_superstep: wanted.min_superstep.max(floor), wait: left_of(wanted.wait), ..wanted })
+    }
+
+    /// A superstep's figures.
+    pub async fn summary(&self, wanted: Wanted) -> Result<Answer<Arc<Summary>>, ReadError> {
+        self.0.selector.summary(wanted).await
+    }
+
+    /// One vertex's results; `None` if it is not in the graph. This works through the loss of any one machine.
+    pub async fn vertex(&self, id: VertexId, wanted: Wanted) -> Result<Answer<Option<VertexResult>>, ReadError> {
+        let question = |replica: &ReplicaView| {
+            Ok((replica.layout().epoch.homes().of(id), to_worker::Vertex { proof: replica.proof(), id }))
+        };
+        self.read(wanted, question).await
+    }
+
+    /// The summaries of a program's highest-ranked groups. This too works through the loss of any one machine.
+    pub async fn ranking(&self, program: &str, limit: usize, wanted: Wanted) -> Result<Answer<Vec<Row>>, ReadError> {
+        let question = |replica: &ReplicaView| {
+            let program = replica.layout().program(program).ok_or_else(|| ReadError::UnknownProgram(program.into()))?;
+            ensure_on(&self.0.control, replica.layout(), program)?;
+            Ok((replica.layout().epoch.ranking_home(), to_worker::Ranking { proof: replica.proof(), program, limit }))
+        };
+        self.read(wanted, question).await
+    }
+
+    /// Has the workers run a superstep, and keep it.
+    pub async fn pin(&self, wanted: Wanted) -> Result<Pin, ReadError> {
+        self.pin_any(self.0.selector.view().replicas(), wanted, PinMoment::Next).await
+    }
+
+    /// The same from one replica, for a check of that one.
+    pub async fn pin_of(&self, replica: usize, wanted: Wanted) -> Result<Pin, ReadError> {
+        self.pin_any(replica..replica + 1, wanted, PinMoment::Next).await
+    }
+
+    /// Has a replica compute its last superstep again from scratch. Returns the cutoff, and the digests of the results
+    /// that it was serving and of the new ones. It asks only once, since a second run would find nothing wrong.
+    pub async fn recompute(&self, replica: usize) -> Result<(Position, [Digests; 2]), ReadError> {
+        let layout = Arc::clone(self.0.selector.view().shown(replica).ok_or(ReadError::Unavailable)?.layout());
+        let (stamp, pin) = self.request_pin(layout, PinMoment::FullRun).await.ok_or(ReadError::Unavailable)?;
+        let replaced = pin.replaced_digest().await?.ok_or(ReadError::Unavailable)?;
+        Ok((stamp.cutoff, [replaced, pin.digest().await?]))
+    }
+
+    /// Like [`Reader::pin`], but that superstep is computed from scratch, as a check on the incremental ones.
+    pub async fn pin_full_run(&self, wanted: Wanted) -> Result<Pin, ReadError> {
+        // A full run holds up the replica that makes it, so it is asked of one that has just shown that it works.
+        let is_alone = self.0.selector.view().replicas().len() == 1;
+        let replica = if is_alone { 0 } else { self.pin(wanted).await?.layout().epoch.replica };
+        self.pin_any(replica..replica + 1, wanted, PinMoment::FullRun).await
+    }
+
+    /// Pins a serving replica and this shadow at one cutoff, and returns them in that order.
+    pub async fn pin_beside_shadow(&self, shadow: usize) -> Result<[Pin; 2], ReadError> {
+        comparison::pin_both(&self.0, shadow).await
+    }
+
+    /// Whether a write may be made, as of `position` or later. The leader answers as soon as it has read that far,
+    /// without waiting for the superstep.
+    pub async fn judge(
+        &self,
+        intent: Intent,
+        budgets: SourceBudgets,
+        position: Position,
+        wait: Duration,
+    ) -> Result<Verdict, ReadError> {
+        Ok(self.ask_leader(to_worker::Judge { position, intent, budgets }, wait).await?.1)
+    }
+
+    /// A page of the list of sources, and the position that it is as of: this one or a later one.
+    pub async fn sources(
+        &self,
+        page: SourcePage,
+        position: Position,
+        wait: Duration,
+    ) -> Result<(Position, Vec<SourceReport>), ReadError> {
+        self.ask_leader(to_worker::Sources { position, page }, wait).await
+    }
+
+    /// The marks in these records that were skipped as seen, once the leader has read them all.
+    pub async fn skipped_marks(
+        &self,
+        positions: RangeInclusive<Position>,
+        wait: Duration,
+    ) -> Result<SkippedMarks, ReadError> {
+        Ok(self.ask_leader(to_worker::SkippedIn { positions }, wait).await?.1)
+    }
+
+    /// `None` if the cluster has not started, or has a window and too few clocks that agree, even after `wait`.
+    pub async fn present(&self, wait: Duration) -> Option<Present> {
+        self.0.host.runtime.within(wait, self.0.clock.present()).await?
+    }
+
+    /// The latest time that an insert may have while there is no [present](Self::present). `None` without a window.
+    pub fn safe_time_max(&self) -> Option<Time> {
+        self.0.clock.safe_time_max(self.latest().map_or(0, |latest| latest.value.stream_time.time))
+    }
+
+    /// The time that the cluster's clocks agree on, if they do.
+    pub fn agreed_time(&self) -> Option<Time> {
+        self.0.clock.agreed_time()
+    }
+
+    /// Whether most machines have outvoted the clock that the cluster went by, and nothing has borne them out yet.
+    pub fn is_present_unproven(&self) -> bool {
+        self.0.clock.is_unproven()
+    }
+
+    /// Takes an operator's word that the clocks are right, for every gateway. Returns their time, if they agree on one.
+    pub async fn confirm_time(&self) -> Result<Option<Time>, ControlError> {
+        self.0.clock.confirm().await
+    }
+
+    /// Which of the workers, the active coordinator and this node differ from it.
+    pub fn wrong_clocks(&self) -> Vec<WrongClock> {
+        self.0.clock.wrong_clocks()
+    }
+
+    /// To be called when an insert is refused for want of memory. It moves the window on in the insert's stead, no
+    /// faster than real time and never past the present.
+    pub async fn advance_window(&self) -> Result<(), LogError> {
+        let due = self.latest().and_then(|latest| {
+            self.0.clock.next_stream_time(latest.value.stream_time.time, latest.layout.epoch.settings.window?)
+        });
+        match due {
+            Some(time) => self.0.host.updates.append(Record::Advance(time).encode()).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Puts a question to a home or its backup, until one of them answers.
+    async fn read<T: Send, R: Request<Response = Option<Stamped<T>>>>(
+        &self,
+        wanted: Wanted,
+        question: impl Fn(&ReplicaView) -> Result<(Rank, R), ReadError>,
+    ) -> Result<Answer<T>, ReadError> {
+        let ask = |replica: &ReplicaView| {
+            let (home, request) = question(replica)?;
+            let epoch = Arc::clone(&replica.layout().epoch);
+            Ok(async move { replica::ask_home(&self.0.host, &epoch, home, &request).await })
+        };
+        self.0.selector.read(wanted, ask).await
+    }
+
+    /// The pins that come later than the first are released.
+    pub(crate) async fn pin_any(
+        &self,
+        replicas: Range<usize>,
+        wanted: Wanted,
+        moment: PinMoment,
+    ) -> Result<Pin, ReadError> {
+        let ask = |replica: &ReplicaView| self.request_pin(Arc::clone(replica.layout()), moment);
+        self.0.selector.race_among(replicas, wanted, ask).await
+    }
+
+    async fn request_pin(&self, layout: Arc<Layout>, moment: PinMoment) -> Option<(Stamp, Pin)> {
+        let permit = self.0.pin_requests[layout.epoch.replica].acquire().await;
+        let (sender, outcome) = oneshot::channel();
+        // A request that has been sent is seen through even if this is dropped, so that its pin is released at once.
+        let state = Arc::clone(&self.0);
+        self.0.host.runtime.spawn(Box::pin(async move {
+            let pin = Pin::request(&state.host, &state.control, &state.selector, layout, moment).await;
+            drop((sender.send(pin), permit));
+        }));
+        outcome.await.ok()?.map(|pin| (pin.stamp(), pin))
+    }
+
+    /// What a leader says follows from the log alone, so any replica's will do.
+    async fn ask_leader<T>(
+        &self,
+        request: impl Request<Response = Option<(Position, T)>>,
+        wait: Duration,
+    ) -> Result<(Position, T), ReadError> {
+        let ask = |replica| replica::ask_leader(&self.0.host, &self.0.control, replica, &request, wait);
+        self.0.selector.ask_any(ask).await
+    }
+}
+
+/// Keeps the selector up to date, for every replica that the cluster has or may come to have.
+async fn follow_replicas(host: Host, control: Control, selector: Arc<ReplicaSelector>) {
+    let view = selector.view();
+    let follow =
+        |number| join(replica::watch(&host, &control, view, number), replica::keep_above_floor(&host, view, number));
+    let completions = keep_up_with_completions(&control, view);
+    join3(selector.keep_judging(), completions, join_all((0..REPLICAS_MAX).map(follow))).await;
+}

@@ -1,0 +1,113 @@
+//! A reader's calls to the workers of one replica. They keep no state of their own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use tidewater_cluster::control::Control;
+use tidewater_host::{Host, race};
+use tidewater_model::Rank;
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::messages::to_worker;
+use tidewater_protocol::results::Stamped;
+use tidewater_protocol::rpc::{Request, ask};
+
+use super::view::{ReplicaView, View};
+use super::{READ_LIMIT, READ_RETRY_PAUSE};
+
+/// For the questions that a worker holds back until it has something to say.
+const LONG_POLL_LIMIT: Duration = Duration::from_millis(1200);
+/// Between two requests to a leader to pass a number.
+const PASS_PAUSE: Duration = Duration::from_millis(50);
+/// A home that has not answered by now may be frozen, so its backup is asked too.
+const HEDGE_DELAY: Duration = Duration::from_millis(25);
+
+/// Hears of each superstep that a replica completes, from one worker of its newest epoch, and moves on to the next if
+/// that fails.
+pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: usize) {
+    let mut attempt = 0;
+    loop {
+        let (claimed, is_dropped) =
+            control.read(|state| (state.replica(replica).epoch.clone(), !state.replica_numbers().contains(&replica)));
+        let known = view.of(replica).filter(|_| !is_dropped);
+        let number = claimed.as_ref().map_or(0, |epoch| epoch.number);
+        let superseded = control.until_claimed(|state| (state.replica(replica).epoch_number() != number).then_some(()));
+        let epochs = claimed.into_iter().chain(known.as_ref().map(|known| Arc::clone(&known.layout().epoch)));
+        let Some(epoch) = epochs.max_by_key(|epoch| epoch.number) else {
+            superseded.await;
+            continue;
+        };
+        let after = known.as_ref().map_or(0, ReplicaView::summarised);
+        let request = to_worker::Watch { after, proof: known.as_ref().map(ReplicaView::proof) };
+        let asking = ask(host, &epoch.members[attempt % epoch.members.len()].address, &request, LONG_POLL_LIMIT);
+        let interrupted = async {
+            superseded.await;
+            Some(None)
+        };
+        let has_failed = match race(asking, interrupted).await {
+            Some(Some(news)) => !view.note_news(replica, news, known),
+            // Another worker may have completed a superstep that this one, cut off or restarted, knows nothing of.
+            Some(None) => {
+                attempt += usize::from(control.read(|state| state.replica(replica).declared.superstep) > after);
+                false
+            }
+            None => true,
+        };
+        if has_failed {
+            attempt += 1;
+            host.runtime.sleep(READ_RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// While no updates come, a replica can have the floor's cutoff under a lower number, and would never pass it unasked.
+pub(super) async fn keep_above_floor(host: &Host, view: &View, replica: usize) {
+    loop {
+        let (epoch, superstep) = view.shortfall(replica).await;
+        ask(host, &epoch.members[Epoch::LEADER].address, &to_worker::Pass { superstep }, READ_LIMIT).await;
+        host.runtime.sleep(PASS_PAUSE).await;
+    }
+}
+
+/// Asks a home, and its backup too if the home is slow or has no answer.
+pub(super) async fn ask_home<T: Send>(
+    host: &Host,
+    epoch: &Epoch,
+    home: Rank,
+    request: &impl Request<Response = Option<Stamped<T>>>,
+) -> Option<Stamped<T>> {
+    let ask = |rank: Rank| {
+        let address = &epoch.members[rank].address;
+        Box::pin(async move { ask(host, address, request, READ_LIMIT).await.flatten().ok_or(()) })
+    };
+    let mut primary = ask(home);
+    let still_asking = match host.runtime.within(HEDGE_DELAY, &mut primary).await {
+        Some(Ok(answer)) => return Some(answer),
+        Some(Err(())) => None,
+        None => Some(primary),
+    };
+    let asking: Vec<_> = still_asking.into_iter().chain(epoch.backup(home).map(ask)).collect();
+    if asking.is_empty() { None } else { select_ok(asking).await.ok().map(|(answer, _)| answer) }
+}
+
+/// Asks the leader of a replica's newest epoch, again and again for as long as `wait`.
+pub(super) async fn ask_leader<T>(
+    host: &Host,
+    control: &Control,
+    replica: usize,
+    request: &impl Request<Response = Option<T>>,
+    wait: Duration,
+) -> Option<T> {
+    let deadline = host.runtime.now() + wait;
+    loop {
+        if let Some(epoch) = control.read(|state| state.replica(replica).epoch.clone())
+            && let Some(Some(answer)) = ask(host, &epoch.members[Epoch::LEADER].address, request, LONG_POLL_LIMIT).await
+        {
+            return Some(answer);
+        }
+        if host.runtime.now() >= deadline {
+            return None;
+        }
+        host.runtime.sleep(READ_RETRY_PAUSE).await;
+    }
+}

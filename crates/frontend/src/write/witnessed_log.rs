@@ -1,0 +1,201 @@
+//! The update log as a gateway appends to it: an append succeeds once a majority of the witnesses has anchored its record.
+//!
+//! An old copy of the logs takes records as readily as the original. So a gateway logs a greeting, and appends nothing, and
+//! takes no floor from the control log, until the witnesses have read that too. It then goes on comparing its log with theirs.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidewater_cluster::control::Control;
+use tidewater_cluster::quorum::{await_majority, put_to_vote};
+use tidewater_host::{Log, LogError, LogReader, RETRY_PAUSE, Semaphore, Watched, race};
+use tidewater_model::Position;
+use tidewater_protocol::anchor::{Depth, LogRange, Motion, Objection};
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::error::ControlError;
+use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::rpc::ask;
+
+/// How long an append waits for the witnesses, both before and after its record is logged.
+const WAIT: Duration = Duration::from_secs(5);
+const RECHECK_PAUSE: Duration = Duration::from_secs(1);
+/// How long this gateway may take to read the control log as far as a witness has.
+const LAG_MAX: Duration = Duration::from_secs(2);
+/// How long a witness may take to say what it remembers.
+const MEMORY_LIMIT: Duration = Duration::from_millis(250);
+/// A look into the log takes a reader of its own, which is dear.
+const LOOK_UPS_MAX: usize = 2;
+const NO_MAJORITY: &str =
+    "most witnesses do not answer: coordinators are down, or this gateway's logs are not the cluster's";
+
+/// Why a gateway does not rely on its logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Unvouched {
+    #[error("too few coordinators have confirmed that this gateway's logs are the cluster's")]
+    Unknown,
+    #[error("this gateway's logs are not the cluster's: they are an old copy, or have gone back. Correct its `log`")]
+    Foreign,
+}
+
+pub(crate) struct WitnessedLog {
+    control: Control,
+    known: Watched<Known>,
+    look_ups: Semaphore,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Whether the logs are the cluster's, once the witnesses have said.
+    is_own: Option<bool>,
+    /// What came of the last vote on the update log.
+    last_vote: Option<Result<(), Objection>>,
+    /// A record that got no majority in time. Appends wait until it has one, or retries would fill the log.
+    unanchored: Option<Landmark>,
+}
+
+impl WitnessedLog {
+    pub(crate) fn new(control: &Control) -> Self {
+        Self { control: control.clone(), known: Watched::default(), look_ups: Semaphore::new(LOOK_UPS_MAX) }
+    }
+
+    pub(crate) fn is_foreign(&self) -> bool {
+        self.known.with(|known| known.is_own == Some(false))
+    }
+
+    /// Why the witnesses would not anchor a write just now, if they would not.
+    pub(crate) fn objection(&self) -> Option<Objection> {
+        self.known.with(|known| known.last_vote.clone()?.err())
+    }
+
+    /// Fails unless the logs are known to be the cluster's, or are found to be within `wait`.
+    pub(crate) async fn ensure_own(&self, wait: Duration) -> Result<(), Unvouched> {
+        let is_own = self.control.host().runtime.within(wait, self.known.until(|known| known.is_own)).await;
+        if is_own.ok_or(Unvouched::Unknown)? { Ok(()) } else { Err(Unvouched::Foreign) }
+    }
+
+    /// Whether the log has this very record, which it must have reached. Witnesses remember the recent ones.
+    pub(crate) async fn contains(&self, record: Landmark) -> Result<bool, LogError> {
+        let (host, request) = (self.control.host(), to_coordinator::LookUp { position: record.position });
+        for witness in self.control.read(ControlState::witnesses) {
+            if let Some(Some(known)) = ask(host, &witness, &request, MEMORY_LIMIT).await {
+                return Ok(known == record);
+            }
+        }
+        let reading = async {
+            let _permit = self.look_ups.acquire().await;
+            record.is_in(&*host.updates).await
+        };
+        let outcome = host.runtime.within(WAIT, reading).await;
+        outcome.unwrap_or_else(|| Err(LogError::Unavailable(format!("it does not give position {}", record.position))))
+    }
+
+    /// Runs until the control log fails.
+    pub(crate) async fn run(&self) -> Result<(), ControlError> {
+        self.control.until(|state| state.witnesses().first().map(drop)).await?;
+        race(self.keep_comparing_control_log(), self.keep_testing_witnesses()).await
+    }
+
+    async fn keep_comparing_control_log(&self) -> Result<(), ControlError> {
+        let (control, runtime) = (&self.control, &self.control.host().runtime);
+        let mut greeting = control.greet().await?;
+        loop {
+            let was_own = self.known.with(|known| known.is_own);
+            let motion = match was_own {
+                Some(true) => Motion::on_control(control.last_record(), Depth::Read),
+                _ => Motion { may_be_old: false, ..Motion::on_control(greeting, Depth::Read) },
+            };
+            match put_to_vote(control, motion).await {
+                Ok(their_end) => {
+                    self.known.update(|known| known.is_own = Some(true));
+                    // If the cluster has gone on in a copy of this log, a record of its own here shows the difference.
+                    if runtime.within(LAG_MAX, control.read_until(their_end)).await.is_none() {
+                        control.greet().await?;
+                        continue;
+                    }
+                }
+                Err(Objection::Differs) if was_own != Some(false) => {
+                    tracing::error!("{}", Unvouched::Foreign);
+                    self.known.update(|known| known.is_own = Some(false));
+                    // The first greeting may be in both logs.
+                    greeting = control.greet().await?;
+                }
+                Err(Objection::TooOld) => greeting = control.greet().await?,
+                Err(_) => {}
+            }
+            runtime
+                .sleep(if self.known.with(|known| known.is_own.is_none()) { RETRY_PAUSE } else { RECHECK_PAUSE })
+                .await;
+        }
+    }
+
+    async fn keep_testing_witnesses(&self) -> Result<(), ControlError> {
+        let runtime = &self.control.host().runtime;
+        loop {
+            let unanchored = self.known.with(|known| known.unanchored);
+            let range = unanchored.map_or(LogRange::empty(0), LogRange::of);
+            let outcome = put_to_vote(&self.control, Motion::on_updates(range, Depth::Disk)).await.map(drop);
+            self.known.update(|known| {
+                if matches!(outcome, Ok(()) | Err(Objection::Differs)) {
+                    known.unanchored.take_if(|record| Some(*record) == unanchored);
+                }
+                known.last_vote = Some(outcome.clone());
+            });
+            let pause = if outcome.is_ok() { RECHECK_PAUSE } else { RETRY_PAUSE };
+            let failing = self.known.until(|known| known.unanchored.filter(|_| outcome.is_ok()));
+            runtime.within(pause, failing).await;
+        }
+    }
+
+    /// Waits until an append is likely to be anchored.
+    async fn await_witnesses(&self) -> Result<(), LogError> {
+        let verdict = |known: &mut Known| match (known.is_own, &known.last_vote) {
+            (_, Some(Err(Objection::Halted(reason)))) => Some(Err(LogError::Untrustworthy(reason.clone()))),
+            (Some(false), _) => Some(Err(LogError::Untrustworthy(Unvouched::Foreign.to_string()))),
+            (Some(true), Some(Ok(()))) if known.unanchored.is_none() => Some(Ok(())),
+            _ => None,
+        };
+        let outcome = self.control.host().runtime.within(WAIT, self.known.until(verdict)).await;
+        outcome.unwrap_or_else(|| Err(LogError::Unavailable(NO_MAJORITY.into())))
+    }
+}
+
+#[async_trait]
+impl Log for WitnessedLog {
+    async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+        self.await_witnesses().await?;
+        let host = self.control.host();
+        let record = Landmark::new(host.updates.append(payload.clone()).await?, &payload);
+        let motion = Motion { may_be_old: false, ..Motion::on_updates(LogRange::of(record), Depth::Disk) };
+        let outcome = host.runtime.within(WAIT, await_majority(&self.control, motion)).await;
+        if outcome != Some(Ok(())) {
+            self.known.update(|known| known.unanchored = Some(record));
+        }
+        match outcome {
+            Some(Ok(())) => Ok(record.position),
+            Some(Err(_)) => Err(LogError::Unavailable(format!(
+                "it gave this write position {}, which the witnesses have seen given out before",
+                record.position
+            ))),
+            None => Err(LogError::Unavailable(NO_MAJORITY.into())),
+        }
+    }
+
+    async fn end(&self) -> Result<Position, LogError> {
+        self.control.host().updates.end().await
+    }
+
+    async fn check_appends(&self) -> Result<(), LogError> {
+        self.control.host().updates.check_appends().await
+    }
+
+    fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+        self.control.host().updates.read_after(position)
+    }
+
+    async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+        self.control.host().updates.trim_before(position).await
+    }
+}

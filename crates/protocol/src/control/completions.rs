@@ -1,0 +1,75 @@
+//! Which superstep is the highest that any reader can have been shown.
+//!
+//! A declaration does not say: its superstep may never complete, and the worker that showed it may be the one that is
+//! lost. So a leader logs each superstep again once every worker has staged it, and nobody shows it before that.
+
+use serde::{Deserialize, Serialize};
+use tidewater_host::Address;
+use tidewater_model::Superstep;
+
+use super::state::ControlState;
+use crate::epoch::Epoch;
+
+/// A superstep that every worker of its epoch has staged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Completion {
+    pub replica: usize,
+    pub epoch: u64,
+    pub superstep: Superstep,
+    /// Two of those workers, on different machines if there are any. The epoch may have been replaced since.
+    pub witnesses: Vec<Address>,
+}
+
+impl ControlState {
+    /// No reader has been shown a later superstep, as of this state's position.
+    pub fn highest_completed(&self) -> Superstep {
+        self.completed.as_ref().map_or(0, |completion| completion.superstep)
+    }
+
+    /// A shadow's supersteps are shown to nobody. A disputed replica's count, since a gateway may not know of that yet.
+    pub(super) fn complete(&mut self, epoch: u64, superstep: Superstep) {
+        self.note_ready(epoch);
+        let replica = self.replicas.iter().find(|it| it.is_running(epoch) && it.declared.superstep == superstep);
+        let Some(epoch) = replica.filter(|it| !it.is_shadow()).and_then(|it| it.epoch.as_ref()) else { return };
+        if superstep > self.highest_completed() {
+            let witnesses = match self.completed.take() {
+                Some(last) if last.epoch == epoch.number => last.witnesses,
+                _ => epoch.addresses([Epoch::LEADER].into_iter().chain(epoch.backup(Epoch::LEADER))),
+            };
+            self.completed = Some(Completion { replica: epoch.replica, epoch: epoch.number, superstep, witnesses });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::control::replica::Declaration;
+    use crate::control::state::ControlRecord;
+
+    #[test]
+    fn only_the_declared_superstep_of_a_running_epoch_completes() {
+        let claim = |number| ControlRecord::Claim(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
+        let declare = |superstep| ControlRecord::Declare {
+            epoch: 1,
+            declaration: Declaration { superstep, ..Declaration::default() },
+        };
+        let complete = |superstep| ControlRecord::Complete { epoch: 1, superstep };
+        let mut state = ControlState::default();
+        for (record, highest) in [
+            (claim(1), 0),
+            (declare(1), 0),
+            (complete(2), 0),
+            (complete(1), 1),
+            (declare(2), 1),
+            (claim(2), 1),
+            (complete(2), 1),
+        ] {
+            state.apply(state.position + 1, record);
+            assert_eq!(state.highest_completed(), highest, "at position {}", state.position);
+        }
+    }
+}

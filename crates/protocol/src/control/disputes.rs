@@ -1,0 +1,133 @@
+//! What follows when serving replicas have different digests at a meeting.
+//!
+//! One of them is wrong, and only a majority can say which. Every replica outside the majority is *disputed*: readers
+//! refuse it, and it recomputes from its own checkpoint. It is served again once it agrees with another at a later
+//! meeting, and it halts if it differs a second time.
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::Position;
+
+use super::meetings::{Arrival, Meeting};
+use super::replica::{Dismissal, Halt, ReplicaState};
+use super::state::ControlState;
+
+/// A replica's results have differed from another's, and it has not agreed with any since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dispute {
+    /// The epoch whose results differed.
+    pub epoch: u64,
+    /// The meeting at which they did.
+    pub cutoff: Position,
+    /// Whether that epoch was itself a recomputation after an earlier difference.
+    pub is_repeated: bool,
+}
+
+/// Why an operator's word is not taken for a replica.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum TrustError {
+    #[error("replica {0} is not disputed; see `tidewater status`")]
+    NotDisputed(usize),
+    #[error("other replicas have agreed against replica {0}; restart one of its workers, and it starts from theirs")]
+    Outvoted(usize),
+}
+
+impl ControlState {
+    pub(super) fn note_arrival(&mut self, cutoff: Position, arrival: Arrival) {
+        let is_shadow = self.replica(arrival.replica).is_shadow();
+        let Some(replica) = self.replicas.get_mut(arrival.replica).filter(|it| it.is_running(arrival.epoch)) else {
+            return;
+        };
+        replica.met = replica.met.max(cutoff);
+        // An epoch that is known to differ would otherwise count against the other side's recomputation.
+        if !self.refused_epochs.contains(&arrival.epoch)
+            && let Some(meeting) = self.meetings.note(cutoff, arrival, is_shadow).cloned()
+            && meeting.arrivals.len() > 1
+        {
+            self.compare(&meeting);
+        }
+        self.stop_disputed_epochs();
+    }
+
+    fn compare(&mut self, meeting: &Meeting) {
+        let majority = meeting.majority();
+        let cutoff = meeting.cutoff;
+        for &Arrival { replica, epoch, digest, .. } in &meeting.arrivals {
+            let Some(replica) = self.replicas.get_mut(replica) else { continue };
+            let before = replica.dispute;
+            if Some(digest) != majority {
+                self.refused_through = self.declared.superstep;
+                if self.refused_epochs.insert(epoch) && before.is_none_or(|before| before.epoch < epoch) {
+                    replica.dispute = Some(Dispute { epoch, cutoff, is_repeated: before.is_some() });
+                }
+            } else if before.is_some_and(|before| (before.epoch, before.cutoff) == (epoch, cutoff)) {
+                // A third replica has broken the tie in its favour.
+                self.refused_epochs.remove(&epoch);
+                replica.dispute = None;
+            } else if before.is_some_and(|before| before.epoch < epoch && before.cutoff < cutoff) {
+                replica.dispute = None;
+            }
+            self.revision += u64::from(replica.dispute != before);
+        }
+    }
+
+    /// A disputed epoch runs on, unread, for as long as another replica may yet arrive and take its side.
+    pub(super) fn stop_disputed_epochs(&mut self) {
+        for number in 0..self.replicas.len() {
+            let Some(Dispute { epoch, cutoff, is_repeated }) = self.replicas[number].dispute else { continue };
+            let is_awaited = self.serving().any(|(_, other)| other.epoch.is_some() && other.may_reach(cutoff));
+            let replica = &mut self.replicas[number];
+            if is_awaited || !replica.is_running(epoch) {
+                continue;
+            }
+            if is_repeated {
+                let reason = format!(
+                    "the results of replica {number} differ from another's at position {cutoff}, though it has \
+                     computed them anew; see `tidewater trust --help`"
+                );
+                replica.halted = Some(Halt { reason, unreadable: None, is_shared: false });
+            } else {
+                replica.dismissal = Some(Dismissal::Disputed);
+            }
+        }
+    }
+
+    /// Whether two serving replicas are in step, and so agree with each other.
+    pub(super) fn has_majority(&self) -> bool {
+        self.serving().filter(|&(number, _)| self.is_in_step(number)).count() > 1
+    }
+
+    /// The newest epoch of this replica, if it is in a dispute that no other replica can settle.
+    pub fn may_trust(&self, replica: usize) -> Result<u64, TrustError> {
+        let state = self.replica(replica);
+        if state.dispute.is_none() {
+            Err(TrustError::NotDisputed(replica))
+        } else if self.has_majority() || !state.holds_log() {
+            Err(TrustError::Outvoted(replica))
+        } else {
+            Ok(state.epoch_number())
+        }
+    }
+
+    /// An operator's word ends such a dispute. The others may then borrow the trusted replica's checkpoints.
+    ///
+    /// One that was trusted before is overruled. It would otherwise be served alongside, and lend its graph to the
+    /// replica that was chosen against it.
+    pub(super) fn trust(&mut self, epoch: u64) {
+        let Some(trusted) = self.replica_numbers().find(|&number| self.may_trust(number) == Ok(epoch)) else { return };
+        let is_served = |it: &&mut ReplicaState| it.epoch.is_some() && it.dispute.is_none() && !it.is_shadow();
+        for overruled in self.replicas.iter_mut().filter(is_served) {
+            let epoch = overruled.epoch_number();
+            let reason = format!("an operator has trusted replica {trusted} against it; restart one of its workers");
+            overruled.dispute = Some(Dispute { epoch, cutoff: self.meetings.newest_cutoff(), is_repeated: true });
+            overruled.halted = Some(Halt { reason, unreadable: None, is_shared: false });
+            self.refused_epochs.insert(epoch);
+            self.refused_through = self.declared.superstep;
+        }
+        // The trusted replica may yet reach a meeting at which an overruled one has left its digest.
+        self.meetings.forget_arrivals();
+        self.replicas[trusted].dispute = None;
+        self.replicas[trusted].dismiss(Dismissal::Trusted);
+        self.revision += 1;
+    }
+}

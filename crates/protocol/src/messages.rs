@@ -1,0 +1,206 @@
+//! What nodes can ask of each other. Every type here is part of the formats in `calls.rs`.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater_host::Address;
+use tidewater_model::{Position, Superstep, VertexId};
+use tidewater_programs::Row;
+
+use crate::anchor::{Anchors, Motion, Objection, Vote};
+use crate::control::{EpochAssignment, Halt, SwitchOff};
+use crate::epoch::Member;
+use crate::landmark::Landmark;
+use crate::log_fault::LogFault;
+use crate::results::{News, PinId, PinMoment, PinnedQuery, Proof, Stamped, Summary, Threshold, VertexResult};
+use crate::rpc::{Request, requests};
+use crate::sickness::CheckResults;
+use crate::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
+use crate::store::Finding;
+
+/// A step of an epoch's exchanges. Every worker takes the same steps, so this one number says which superstep and which
+/// round a frame belongs to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Hop {
+    pub epoch: u64,
+    pub number: u64,
+}
+
+requests! {
+    /// What can be asked of a coordinator.
+    enum ToCoordinator in to_coordinator {
+        /// Answered as soon as there is a newer epoch than the worker knows, or else after a short wait.
+        Heartbeat { heartbeat: Box<crate::messages::Heartbeat> } -> HeartbeatReply;
+        /// A standby asks this of the active one, and says how many workers it hears itself.
+        Standing { heard_by_asker: Option<usize> } -> crate::messages::Standing;
+        /// Whether the logs work for it just now, in the way in which they have failed the asker.
+        IsFreeOf { fault: LogFault } -> bool;
+        /// What its clock says, since 1970.
+        UnixTime -> Duration;
+        /// Whom to ask about the store, as of its view of the control log. `None` if it has no view yet.
+        Voters -> Option<crate::store::Voters>;
+        /// What is in its store. `None` if the store does not answer.
+        Search { search: crate::store::Search } -> crate::store::Vote;
+        /// The worker of this name sends no heartbeats, because its store is not the cluster's.
+        ForeignStore { name: String } -> ();
+        /// How many workers the cluster should have, in all its replicas.
+        WorkersWanted -> usize;
+        /// Its vote as a witness. It waits a while for the records to be read and synced.
+        Attest { motion: Motion } -> Result<Vote, Objection>;
+        /// Its id as a witness, and the anchors on its disk. `None` until it has read those.
+        Recall -> Option<(u64, Anchors)>;
+        /// The record that it has read at a position of the update log, if it remembers one and that log is sound.
+        LookUp { position: Position } -> Option<Landmark>;
+    }
+}
+
+/// How much a coordinator could do for the cluster. A standby takes over from one whose standing is lower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standing {
+    /// None count while it could claim no epoch for them.
+    pub workers_heard: usize,
+    /// Only meetings and the collection of chunks need the update log, so this comes second.
+    pub appends_updates: bool,
+}
+
+/// A worker's word that it is alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Heartbeat {
+    pub member: Member,
+    /// See `WorkerConfig::build`.
+    pub build: u64,
+    /// The replica that it was started for. A spare has none.
+    pub own_replica: Option<usize>,
+    /// The replica whose epochs it follows, which is another's while it stands in there.
+    pub replica: usize,
+    /// The newest epoch that it knows.
+    pub epoch: u64,
+    /// Why it has given up that epoch, if it has.
+    pub trouble: Option<Trouble>,
+    /// Whether the store now has an object that it could not read in that epoch, or the log that it halted on has changed.
+    pub has_regained_object: bool,
+    /// Whether it has read anything from the store in that epoch.
+    pub has_read_store: bool,
+    /// How long its supersteps are taking just now.
+    pub pace: Duration,
+    /// What its clock says, since 1970.
+    pub unix_time: Duration,
+    pub checks: CheckResults,
+}
+
+impl Heartbeat {
+    /// Whether the worker is a spare, or one of this replica's own.
+    pub fn is_meant_for(&self, replica: usize) -> bool {
+        self.own_replica.is_none_or(|own| own == replica)
+    }
+}
+
+/// A coordinator's answer to a [`Heartbeat`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// A replica, and a state in which that has a newer epoch than the worker knows.
+    pub assignment: Option<(usize, EpochAssignment)>,
+    /// Whether members should try their processors. All do or none, or their results could not be compared.
+    pub is_trial_wanted: bool,
+}
+
+/// Why a worker has given up an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Trouble {
+    pub reason: String,
+    /// The name of a worker that it could not reach, or its own if it could reach none.
+    pub suspect: Option<String>,
+    /// Set if another epoch would only meet the same.
+    pub ending: Option<Box<Ending>>,
+}
+
+/// What must be logged so that the next epoch does not meet the same trouble.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Ending {
+    Halt(Halt),
+    /// A program is at fault.
+    Failure(SwitchOff),
+}
+
+/// What a worker says of itself to whoever probes it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Pulse {
+    pub incarnation: u64,
+    /// What its clock says, since 1970.
+    pub unix_time: Duration,
+    /// How long its machine had then been up.
+    pub uptime: Duration,
+    /// Whether it takes part in the newest epoch that it knows, or else why not.
+    pub at_work: Result<(), String>,
+}
+
+requests! {
+    /// What can be asked of a worker.
+    enum ToWorker in to_worker {
+        /// The last hop that it has sent. It also repeats that to `asker`, behind any frames still on their way there.
+        Progress { asker: Address, rank: usize } -> Hop;
+        /// Answered once it has sent `asker` that frame again.
+        Resend { asker: Address, asker_rank: usize, hop: Hop } -> ();
+        /// News of a superstep after this one, or `None` after a while.
+        Watch { after: Superstep, proof: Option<Proof> } -> Option<News>;
+        /// A vertex's results. `None` if it has nothing from that epoch which is recent enough.
+        Vertex { proof: Proof, id: VertexId } -> Option<Stamped<Option<VertexResult>>>;
+        /// The head of a program's ranking, or likewise `None`.
+        Ranking { proof: Proof, program: usize, limit: usize } -> Option<Stamped<Vec<Row>>>;
+        /// The crossings up to the proof's superstep, or likewise `None`.
+        Crossings { proof: Proof, threshold: Threshold, after: Superstep } -> Option<crate::results::Crossings>;
+        /// Has the leader run a superstep that every worker pins. `None` if it refuses.
+        Pin { epoch: u64, moment: PinMoment } -> Option<(PinId, Arc<Summary>)>;
+        /// Keeps a pin for a while longer.
+        RenewPin { pin: PinId } -> ();
+        ReleasePin { pin: PinId } -> ();
+        /// `None` if the pin is gone. Otherwise the query has a response of its own, so callers ask with [`AboutPin`].
+        QueryPin { pin: PinId, query: PinnedQuery } -> Option<()>;
+        /// Whether the logs work for it just now, in the way in which they have failed the asker.
+        IsFreeOf { fault: LogFault } -> bool;
+        /// The leader's verdict, as of this position or a later one. `None` after a while.
+        Judge { position: Position, intent: Intent, budgets: SourceBudgets } -> Option<(Position, Verdict)>;
+        /// Likewise a page of the leader's list of sources.
+        Sources { position: Position, page: SourcePage } -> Option<(Position, Vec<SourceReport>)>;
+        /// Likewise the marks that it skipped in these records.
+        SkippedIn { positions: RangeInclusive<Position> } -> Option<(Position, SkippedMarks)>;
+        /// Which run of the worker this is, its clock, and whether it is at work.
+        Probe -> Pulse;
+        /// What is in its store. `None` if the store does not answer.
+        Search { search: crate::store::Search } -> Option<Finding>;
+        /// Whether that run of a worker answers it at that address.
+        CallBack { asker: Address, incarnation: u64 } -> bool;
+        /// Asks the leader for a superstep numbered above this one, even with no updates.
+        Pass { superstep: Superstep } -> ();
+        /// News of a superstep that the control log has as complete, or of a later one of its epoch, with the layout.
+        Completed { proof: Proof } -> Option<News>;
+    }
+}
+
+/// One of the [`PinnedQuery`]s, addressed to a pin.
+#[derive(Clone)]
+#[allow(missing_docs)]
+pub struct AboutPin<Query> {
+    pub pin: PinId,
+    pub query: Query,
+}
+
+impl<T: DeserializeOwned + Send, Query> Request for AboutPin<Query>
+where
+    Query: Request<Envelope = PinnedQuery, Response = Option<T>>,
+{
+    type Envelope = ToWorker;
+    type Response = Option<T>;
+
+    fn into_envelope(self) -> ToWorker {
+        to_worker::QueryPin { pin: self.pin, query: self.query.into_envelope() }.into_envelope()
+    }
+}

@@ -1,0 +1,15 @@
+//! Published results, as workers send them to readers.
+
+mod answer;
+mod crossings;
+mod digests;
+mod pins;
+mod summary;
+
+pub use self::answer::{Layout, News, ProgramSet, Proof, Stamp, Stamped, VertexResult};
+pub use self::crossings::{Crossing, Crossings, HISTORY_MEETINGS, Threshold};
+pub use self::digests::Digests;
+pub use self::pins::{
+    Contact, Contacts, Cursor, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Selection, pinned_query,
+};
+pub use self::summary::{StreamTime, Summary, Traffic, Waiting, WorkerReport};

@@ -1,0 +1,192 @@
+//! Who sends frames to whom.
+//!
+//! An exchange costs its frames far more than its bytes, and sent directly it is a frame for every pair of workers. So
+//! a large cluster passes messages on, in two or three *legs*. On every route there is exactly one path from each
+//! worker to each other, which is what lets sums be added up on the way, and makes the exchange a barrier.
+
+pub(crate) mod host_groups;
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::Rank;
+
+use self::host_groups::HostGroups;
+use crate::epoch::{Epoch, Member};
+
+/// Up to this many workers, passing messages on costs more than the frames that it saves. See `journal/routes.md`.
+const DIRECT_WORKERS_MAX: usize = 16;
+/// Up to this many, a third leg costs more than the frames that it saves, unless it keeps them off the network.
+const GRID_WORKERS_MAX: usize = 32;
+/// Up to this many, large messages go directly. Beyond it, connections between all pairs would cost too much memory.
+const BULK_DIRECT_WORKERS_MAX: usize = 128;
+/// With so many workers, an exchange in which only the leader has much to say goes through the leader. With fewer that
+/// would save hardly a frame, and with more the leader would take too long over its frames.
+const STAR_WORKERS: RangeInclusive<usize> = 8..=64;
+
+/// How workers reach each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Route {
+    /// Whichever suits the number of workers, and how they share machines.
+    #[default]
+    Auto,
+    /// One leg.
+    Direct,
+    /// Two legs: along a row of workers, which is a machine if they share machines, and then along a column.
+    Grid,
+    /// Three legs: to a relay on the same machine, to one on the addressee's, and from there to the addressee. Only
+    /// the second crosses the network, with one frame for each pair of machines.
+    Relays,
+}
+
+/// One worker's part in one leg. It is among both its own receivers and its own senders, or neither.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub struct Leg {
+    /// In order of rank, as the senders are.
+    pub receivers: Vec<Rank>,
+    pub senders: Vec<Rank>,
+    /// By addressee, which of the receivers gets the message. `None` if no such message comes this way.
+    choices: Vec<Option<u16>>,
+}
+
+impl Route {
+    /// The most legs that any route has.
+    pub const LEGS_MAX: u64 = 3;
+
+    /// The route for large messages among so many workers.
+    pub fn for_bulk(self, workers: usize) -> Self {
+        if self == Self::Auto && workers <= BULK_DIRECT_WORKERS_MAX { Self::Direct } else { self }
+    }
+
+    /// The legs of one exchange, for the worker of this rank.
+    pub fn legs(self, members: &[Member], rank: Rank) -> Vec<Leg> {
+        let count = members.len();
+        match self {
+            Self::Auto if count <= DIRECT_WORKERS_MAX => Self::Direct.legs(members, rank),
+            Self::Auto if count <= GRID_WORKERS_MAX && !HostGroups::are_machines(members) => {
+                Self::Grid.legs(members, rank)
+            }
+            Self::Direct => vec![Leg::new(count, Some, 0..count)],
+            Self::Grid => grid(&HostGroups::new(members), rank),
+            Self::Auto | Self::Relays => relays(&HostGroups::new(members), rank),
+        }
+    }
+
+    /// The legs that small outboxes take instead. Where the leader would send a frame to everyone anyway, it may as well
+    /// pass on the others' messages too, and then they send and receive only one frame each.
+    pub fn shortcut(self, count: usize, rank: Rank) -> Option<Vec<Leg>> {
+        (self == Self::Auto && count <= DIRECT_WORKERS_MAX && STAR_WORKERS.contains(&count)).then(|| star(count, rank))
+    }
+
+    /// The legs for an exchange in which workers other than the leader have only sums to give.
+    pub fn legs_by_leader(self, members: &[Member], rank: Rank) -> Vec<Leg> {
+        let is_star = match self {
+            Self::Auto => STAR_WORKERS.contains(&members.len()),
+            Self::Direct => false,
+            Self::Grid | Self::Relays => members.len() <= *STAR_WORKERS.end(),
+        };
+        if is_star { star(members.len(), rank) } else { self.legs(members, rank) }
+    }
+}
+
+impl Leg {
+    fn new(count: usize, next_stop: impl Fn(Rank) -> Option<Rank>, senders: impl Iterator<Item = Rank>) -> Self {
+        let mut receivers: Vec<Rank> = (0..count).filter_map(&next_stop).collect();
+        receivers.sort_unstable();
+        receivers.dedup();
+        let choice = |to| next_stop(to).map(|stop| receivers.partition_point(|&receiver| receiver < stop) as u16);
+        Self { choices: (0..count).map(choice).collect(), receivers, senders: senders.collect() }
+    }
+
+    /// Which of the receivers takes a message on towards `addressee`.
+    pub fn choose(&self, addressee: Rank) -> Option<usize> {
+        self.choices.get(addressee).copied().flatten().map(usize::from)
+    }
+}
+
+/// A row is a host group, so that only the second leg crosses the network. In a row that is too short to have the
+/// addressee's column, the columns wrap around.
+fn grid(rows: &HostGroups, rank: Rank) -> Vec<Leg> {
+    let (count, own) = (rows.worker_count(), rows.of(rank));
+    let corner = |row: usize, to: Rank| {
+        let (workers, column) = (rows.workers(row), to - rows.workers(rows.of(to)).start);
+        workers.start + column % workers.len()
+    };
+    vec![
+        Leg::new(count, |to| Some(corner(own, to)), rows.workers(own)),
+        Leg::new(count, |to| (corner(own, to) == rank).then_some(to), (0..rows.count()).map(|row| corner(row, rank))),
+    ]
+}
+
+/// To the leader and back. The others' frames arrive while it waits for the logs, so they cost no time.
+fn star(count: usize, rank: Rank) -> Vec<Leg> {
+    let is_leader = rank == Epoch::LEADER;
+    vec![
+        Leg::new(count, |_| Some(Epoch::LEADER), 0..if is_leader { count } else { 0 }),
+        Leg::new(count, |to| is_leader.then_some(to), std::iter::once(Epoch::LEADER)),
+    ]
+}
+
+fn relays(groups: &HostGroups, rank: Rank) -> Vec<Leg> {
+    let (count, own) = (groups.worker_count(), groups.of(rank));
+    let (is_relay, group_members) = (groups.relays(own).any(|relay| relay == rank), groups.workers(own));
+    let counterpart = |other| (groups.relay(own, other) == rank).then(|| groups.relay(other, own));
+    vec![
+        Leg::new(count, |to| Some(groups.relay(own, groups.of(to))), group_members.clone().filter(|_| is_relay)),
+        Leg::new(count, |to| counterpart(groups.of(to)), (0..groups.count()).filter_map(counterpart)),
+        Leg::new(count, |to| (is_relay && group_members.contains(&to)).then_some(to), groups.relays(own)),
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::route::host_groups::tests::members;
+
+    proptest! {
+        #[test]
+        fn every_worker_reaches_every_other_by_exactly_one_path(
+            machines in prop_oneof![vec(1..3_usize, 1..40), vec(1..12_usize, 1..12), vec(1..70_usize, 1..3)],
+            route in prop::sample::select(&[Route::Direct, Route::Grid, Route::Relays]),
+            is_by_leader: bool,
+        ) {
+            let members = members(&machines);
+            let everyone: Vec<Rank> = (0..members.len()).collect();
+            let legs_of = if is_by_leader { Route::legs_by_leader } else { Route::legs };
+            let legs: Vec<Vec<Leg>> = everyone.iter().map(|&rank| legs_of(route, &members, rank)).collect();
+            let numbers = 0..legs[0].len();
+            for &from in &everyone {
+                let onward = |stops: Vec<Rank>, leg: usize| {
+                    stops.into_iter().flat_map(|stop| legs[stop][leg].receivers.clone()).collect()
+                };
+                let mut reached = numbers.clone().fold(vec![from], onward);
+                reached.sort_unstable();
+                prop_assert_eq!(&reached, &everyone);
+
+                for &to in &everyone {
+                    let next = |stop: Rank, leg: usize| Some(legs[stop][leg].receivers[legs[stop][leg].choose(to)?]);
+                    prop_assert_eq!(numbers.clone().try_fold(from, next), Some(to));
+                }
+                for leg in numbers.clone() {
+                    let sending = everyone.iter().copied().filter(|&sender| legs[sender][leg].receivers.contains(&from));
+                    prop_assert_eq!(&sending.collect::<Vec<_>>(), &legs[from][leg].senders);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn relays_send_one_frame_for_each_pair_of_machines() {
+        let members = members(&[14; 42]);
+        let crossing = |rank: Rank| {
+            let receivers = Route::Relays.legs(&members, rank).into_iter().flat_map(|leg| leg.receivers);
+            receivers.filter(|&receiver| members[receiver].machine != members[rank].machine).count()
+        };
+        assert_eq!((0..members.len()).map(crossing).sum::<usize>(), 42 * 41);
+    }
+}

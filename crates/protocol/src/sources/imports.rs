@@ -1,0 +1,188 @@
+//! What importers have said of their sources: which imports are open, and which file each source stands for.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Import, KnownFile, Position, Source, Time};
+
+/// An importer that dies never ends its import, so half are forgotten once there are more than this.
+const OPEN_MAX: usize = 256;
+
+/// An import that has begun and not ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct OpenImport {
+    /// The position of its declaration.
+    pub began: Position,
+    pub rows: u64,
+    pub latest: Option<Time>,
+}
+
+/// The imports that are open, and what is known of imported files.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Imports {
+    open: BTreeMap<Position, OpenImport>,
+    /// The last import of each source, which may have ended. Looking for an import's sources at its end would cost the
+    /// leader a pass over all of these for each tiny record, so they are dropped only when no import is open.
+    by_source: BTreeMap<Source, Position>,
+    files: BTreeMap<Source, Arc<KnownFile>>,
+    /// The files that still have their samples, oldest first.
+    sampled: VecDeque<Source>,
+    files_changed_at: Position,
+}
+
+impl Imports {
+    pub(super) fn begin(&mut self, began: Position, Import { sources, rows, latest }: Import) {
+        for source in sources {
+            if let Some(earlier) = self.by_source.insert(source, began) {
+                self.open.remove(&earlier);
+            }
+        }
+        self.open.insert(began, OpenImport { began, rows, latest });
+    }
+
+    /// Keeps each token's newest imports, so that one which declares many cannot push out another's. It takes a pass
+    /// over all their sources, and so makes room for many at a time.
+    pub(super) fn forget_surplus<'a>(&mut self, owner_of: impl Fn(&Source) -> Option<&'a str>) {
+        if self.open.len() <= OPEN_MAX {
+            return;
+        }
+        let sources = BTreeMap::from_iter(self.by_source.iter().map(|(source, &began)| (began, source)));
+        let mut newer = BTreeMap::<_, usize>::new();
+        let mut ranked = Vec::from_iter(self.open.keys().rev().map(|&began| {
+            let owner = sources.get(&began).and_then(|source| owner_of(source));
+            (*newer.entry(owner).and_modify(|count| *count += 1).or_default(), Reverse(began))
+        }));
+        ranked.sort_unstable();
+        for (_, Reverse(began)) in &ranked[OPEN_MAX / 2..] {
+            self.open.remove(began);
+        }
+    }
+
+    pub(super) fn end(&mut self, began: Position) {
+        self.open.remove(&began);
+        if self.open.is_empty() {
+            self.by_source.clear();
+        }
+    }
+
+    /// Whether the import that began at this position has yet to end.
+    pub fn is_open(&self, began: Position) -> bool {
+        self.open.contains_key(&began)
+    }
+
+    /// The open import that a source is part of.
+    pub fn of(&self, source: &Source) -> Option<OpenImport> {
+        self.open.get(self.by_source.get(source)?).copied()
+    }
+
+    /// Does nothing if any file has changed since `based_on`, because the importer has not compared its own with that.
+    pub(super) fn note_files(&mut self, position: Position, based_on: Position, files: Vec<(Source, KnownFile)>) {
+        if based_on < self.files_changed_at {
+            return;
+        }
+        self.files_changed_at = position;
+        let files = BTreeMap::from_iter(files);
+        self.sampled.retain(|source| !files.contains_key(source));
+        for (source, mut file) in files {
+            file.samples.iter_mut().for_each(|samples| samples.runs = Vec::new());
+            self.sampled.push_back(source.clone());
+            self.files.insert(source, Arc::new(file));
+        }
+        for source in self.sampled.drain(..self.sampled.len().saturating_sub(KnownFile::SAMPLED_MAX)) {
+            self.files.entry(source).and_modify(|file| Arc::make_mut(file).forget_samples());
+        }
+    }
+
+    /// Takes note that a source's ids are about to be closed below `below`. Its file's rows must not pass for applied.
+    pub(super) fn note_closing(&mut self, position: Position, source: &Source, lowest_open: Option<u64>, below: u64) {
+        if let Some(lowest_open) = lowest_open.filter(|&lowest_open| lowest_open < below)
+            && let Some(claim) = self.files.get_mut(source).and_then(|file| Arc::make_mut(file).claim.as_mut())
+        {
+            claim.revoke(lowest_open, below);
+            self.files_changed_at = position;
+        }
+    }
+
+    pub(super) fn file(&self, source: &Source) -> Option<Arc<KnownFile>> {
+        self.files.get(source).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_model::{FileSamples, RowClaim};
+
+    use super::*;
+
+    fn source(number: u64) -> Source {
+        Source::new(number.to_string()).unwrap()
+    }
+
+    fn file(number: u64) -> Vec<(Source, KnownFile)> {
+        let samples = Some(FileSamples::default());
+        let claim = Some(RowClaim { rows: 100, ..RowClaim::default() });
+        vec![(source(number), KnownFile { name: "calls".into(), versions: vec![], samples, index: None, claim })]
+    }
+
+    #[test]
+    fn imports_that_never_end_are_replaced_or_forgotten() {
+        let mut imports = Imports::default();
+        let import =
+            |numbers: &[u64]| Import { sources: numbers.iter().copied().map(source).collect(), rows: 1, latest: None };
+        imports.begin(1, import(&[1, 2]));
+        imports.begin(2, import(&[2, 2]));
+        assert_eq!([1, 2].map(|number| imports.of(&source(number)).map(|import| import.began)), [None, Some(2)]);
+        imports.end(2);
+        assert_eq!(imports.of(&source(2)), None);
+        for position in 3..1_000 {
+            imports.begin(position, import(&[position]));
+            imports.forget_surplus(|_| None);
+            assert!(imports.open.len() <= OPEN_MAX);
+        }
+        let open = Vec::from_iter((0..1_000).filter(|&number| imports.of(&source(number)).is_some()));
+        assert!(open.len() >= OPEN_MAX / 2 && open == Vec::from_iter(1_000 - imports.open.len() as u64..1_000));
+        (3..1_000).for_each(|position| imports.end(position));
+        assert!(imports.by_source.is_empty());
+    }
+
+    #[test]
+    fn of_two_importers_that_saw_the_same_files_only_the_first_adds_its_own() {
+        let mut imports = Imports::default();
+        imports.note_files(5, 4, file(1));
+        imports.note_files(6, 4, file(2));
+        assert_eq!([1, 2].map(|number| imports.file(&source(number)).is_some()), [true, false]);
+        imports.note_files(7, 6, file(2));
+        assert!(imports.file(&source(2)).is_some());
+    }
+
+    #[test]
+    fn only_the_files_that_changed_last_keep_their_samples() {
+        let mut imports = Imports::default();
+        for position in 1..1_500 {
+            imports.note_files(position, position, [file(position), file(0)].concat());
+        }
+        let is_sampled = |number| imports.file(&source(number)).unwrap().samples.is_some();
+        assert_eq!((0..1_500).filter(|&number| is_sampled(number)).count(), KnownFile::SAMPLED_MAX);
+        assert_eq!([0, 1, 1_499].map(is_sampled), [true, false, true]);
+    }
+
+    #[test]
+    fn closing_a_files_ids_revokes_its_claim_to_the_rows_that_are_not_applied() {
+        let mut imports = Imports::default();
+        let claim = |imports: &Imports| {
+            imports.file(&source(1)).unwrap().claim.as_ref().map(|claim| (claim.rows, claim.seq_offset)).unwrap()
+        };
+        imports.note_files(5, 4, file(1));
+        imports.note_closing(6, &source(1), Some(30), 1_000);
+        assert_eq!(claim(&imports), (30, 970));
+        // An importer that has not seen the closing cannot claim more, and the closing may come twice.
+        imports.note_files(7, 5, file(1));
+        imports.note_closing(8, &source(1), Some(1_000), 1_000);
+        assert_eq!(claim(&imports), (30, 970));
+        imports.note_files(9, 6, file(2));
+        assert!(imports.file(&source(2)).is_some());
+    }
+}

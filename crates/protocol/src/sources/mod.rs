@@ -1,0 +1,402 @@
+//! What the log has said of each source: the ids that it has used, and the token that owns it.
+//!
+//! This is a pure function of the log, and part of every checkpoint. It refuses nothing that may have been
+//! acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
+
+mod feeds;
+mod heirs;
+mod imports;
+mod name;
+mod seen;
+mod skipped_marks;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeInclusive};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Record, Source, SourceChange, reserved_ids};
+
+use self::feeds::{AnnouncedFeeds, signs_of_a_feed, topic_of_sign};
+use self::heirs::Heirs;
+pub use self::imports::{Imports, OpenImport};
+use self::name::Name;
+use self::seen::Seen;
+pub use self::skipped_marks::SkippedMarks;
+pub use self::verdict::{Intent, Verdict};
+
+/// What writers may make the leader remember.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceBudgets {
+    /// A source with more gaps than this may open no more. It is at least [`SourceBudgets::GAPS_MIN`].
+    pub gaps_per_source: u64,
+    /// Writers without a token count as one.
+    pub sources_per_token: u64,
+}
+
+impl SourceBudgets {
+    /// The least budget of gaps. A writer that closes them between batches, as the feed does, never reaches it.
+    pub const GAPS_MIN: u64 = 2 * BATCH_UPDATES_MAX as u64;
+
+    /// A token with more gaps than this, in all its sources together, may open no more.
+    pub fn gaps_per_token(self) -> u64 {
+        self.gaps_per_source.max(1_000_000)
+    }
+}
+
+impl Default for SourceBudgets {
+    fn default() -> Self {
+        Self { gaps_per_source: 100_000, sources_per_token: 100_000 }
+    }
+}
+
+/// All sources as of a cutoff. The counts are of the whole log, and no recovery resets them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceFigures {
+    /// How many there are.
+    pub count: u64,
+    /// How many of them have no owner.
+    pub unowned: u64,
+    /// Their gaps.
+    pub gaps: u64,
+    /// The updates that were skipped as seen.
+    pub repeats: u64,
+    /// How often one was handed over, which is the only way for a token to lose it.
+    pub handovers: u64,
+    /// Those that have passed their budget of gaps, in order.
+    pub over_budget: Vec<Source>,
+    /// The tokens that have passed theirs. `None` stands for all writers without one.
+    pub tokens_over_budget: Vec<Option<Arc<str>>>,
+}
+
+/// One source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceReport {
+    /// Its name.
+    pub source: Source,
+    /// The name of its token.
+    pub owner: Option<Arc<str>>,
+    /// The lowest number that would be new, unless there is none.
+    pub lowest_open: Option<u64>,
+    /// The highest that is seen.
+    pub highest: Option<u64>,
+    /// The stretches of unseen numbers below that.
+    pub gaps: u64,
+    /// Its updates that were skipped as seen.
+    pub repeats: u64,
+    /// The file that it stands for, if an importer has said so.
+    pub file: Option<Arc<KnownFile>>,
+}
+
+/// A page of the list of sources, which is in the order of their names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourcePage {
+    /// Only names that begin with this.
+    pub prefix: Option<Source>,
+    /// Only names after this.
+    pub after: Option<Source>,
+    /// Only this token's sources.
+    pub owner: Option<Arc<str>>,
+    /// The most to list.
+    pub limit: usize,
+}
+
+/// Each source's ids and owner, and the imports, as the update log has them up to some position.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sources {
+    entries: BTreeMap<Name, Entry>,
+    by_token: BTreeMap<Arc<str>, Holdings>,
+    /// The sources that could be over a budget of gaps, so that no superstep has to look at the rest.
+    with_many_gaps: BTreeSet<Source>,
+    gaps: u64,
+    repeats: u64,
+    handovers: u64,
+    #[serde(skip)]
+    skipped_marks: SkippedMarks,
+    imports: Imports,
+    heirs: Heirs,
+    feeds: AnnouncedFeeds,
+}
+
+/// What one token has.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Holdings {
+    sources: u64,
+    gaps: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Entry {
+    owner: Option<Arc<str>>,
+    seen: Seen,
+    repeats: u64,
+}
+
+impl Sources {
+    /// Every run of ids that has been applied or closed, with its source.
+    pub fn seen(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>)> {
+        self.entries.iter().flat_map(|(source, entry)| {
+            entry.seen.runs_down_from(u64::MAX).map(move |(first, last)| (source.get(), first..=last))
+        })
+    }
+
+    /// The handovers that still decide whose records count: the source, the position, the token, and whether the earlier
+    /// owners have been shut out.
+    pub fn handovers(&self) -> impl Iterator<Item = (&Source, Position, &str, bool)> {
+        self.heirs.handovers()
+    }
+
+    /// Whether a record of this token's would have no effect if it came next.
+    pub fn is_shut_out(&self, token: &str, record: &Record) -> bool {
+        self.heirs.is_shut_out(token, record)
+    }
+
+    /// Likewise for a record that yields to feeds.
+    pub fn meets_a_feed(&self, record: &Record) -> bool {
+        self.feeds.meet(record)
+    }
+
+    /// The sources by which Kafka feeds have announced themselves.
+    pub fn announced_feeds(&self) -> impl Iterator<Item = &Source> {
+        self.feeds.signs()
+    }
+
+    /// Takes note of the ids of some updates. Returns the numbers that are not new, in order.
+    pub fn admit(&mut self, source: &Source, seqs: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+        let (repeats, count) = self.edit(source, |entry| {
+            let repeats = entry.seen.insert(seqs);
+            let count: u64 = repeats.iter().map(|run| run.end() - run.start() + 1).sum();
+            entry.repeats += count;
+            (repeats, count)
+        });
+        self.repeats += count;
+        repeats
+    }
+
+    /// Takes note of the marks that the batch at `position` repeated, by their indexes in it.
+    pub fn note_skipped_marks(&mut self, position: Position, indexes: Vec<u32>, kept_max: usize) {
+        self.skipped_marks.note(position, indexes, kept_max);
+    }
+
+    /// The recent flags, clears and unflags that were dropped as duplicates.
+    pub fn skipped_marks(&self) -> &SkippedMarks {
+        &self.skipped_marks
+    }
+
+    /// Takes in the change that the update log has at this position.
+    pub fn apply(&mut self, position: Position, change: SourceChange) {
+        match change {
+            SourceChange::Close { source, below } => {
+                let lowest_open = self.entries.get(&source).and_then(|entry| entry.seen.lowest_open());
+                self.imports.note_closing(position, &source, lowest_open, below);
+                self.edit(&source, |entry| below.checked_sub(1).map(|last| entry.seen.insert(0..=last)));
+                self.feeds.note_closing(&source);
+            }
+            SourceChange::CloseRuns { source, runs } => self.edit(&source, |Entry { seen, .. }| {
+                runs.into_iter().filter(|run| !run.is_empty()).for_each(|run| _ = seen.insert(run));
+            }),
+            SourceChange::Reserve { source, count } => self.edit(&source, |Entry { seen, .. }| {
+                let ids = reserved_ids(position, count);
+                let above_highest = seen.highest().map_or(0, |highest| highest.saturating_add(1));
+                if above_highest < ids.start {
+                    seen.insert(above_highest..=ids.start - 1);
+                }
+                seen.insert(ids.end..=ids.end);
+            }),
+            SourceChange::Claim { token, sources, sources_max } => {
+                if let Some(Verdict::Unclaimed(_)) = self.judge_ownership(token.as_deref(), &sources, sources_max) {
+                    sources.iter().for_each(|source| self.give(source, token.as_deref()));
+                }
+            }
+            SourceChange::HandOver { source, token } => {
+                self.give(&source, Some(&token));
+                self.handovers += 1;
+                self.heirs.hand_over(source, position, token);
+            }
+            SourceChange::ShutOut { source, handed_over } => self.heirs.shut_out(&source, handed_over),
+            SourceChange::BeginImport(import) => {
+                // Every source that is remembered in any way must count against its token's budget.
+                import.sources.iter().for_each(|source| self.give(source, None));
+                self.imports.begin(position, import);
+                self.imports.forget_surplus(|source| self.entries.get(source)?.owner.as_deref());
+            }
+            SourceChange::EndImport { began } => self.imports.end(began),
+            SourceChange::Files { based_on, files } => {
+                files.iter().for_each(|(source, _)| self.give(source, None));
+                self.imports.note_files(position, based_on, files);
+            }
+        }
+    }
+
+    /// The open imports, and the files that have been imported.
+    pub fn imports(&self) -> &Imports {
+        &self.imports
+    }
+
+    /// What [`admit`](Self::admit) would return, without taking note of anything.
+    pub fn repeats_among(&self, source: &Source, seqs: &RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+        self.entries.get(source).map_or_else(Vec::new, |entry| entry.seen.among(seqs))
+    }
+
+    /// The totals that the status shows, measured against these budgets.
+    pub fn figures(&self, budgets: SourceBudgets) -> SourceFigures {
+        let over_budget =
+            self.with_many_gaps.iter().filter(|source| self.entries[*source].seen.gaps() > budgets.gaps_per_source);
+        let tokens = self.by_token.keys().cloned().map(Some).chain([None]);
+        let tokens_over_budget = tokens.filter(|token| self.held_by(token.as_deref()).gaps > budgets.gaps_per_token());
+        SourceFigures {
+            count: self.entries.len() as u64,
+            unowned: self.held_by(None).sources,
+            gaps: self.gaps,
+            repeats: self.repeats,
+            handovers: self.handovers,
+            over_budget: over_budget.cloned().collect(),
+            tokens_over_budget: tokens_over_budget.collect(),
+        }
+    }
+
+    /// One page of the list of sources.
+    pub fn list(&self, SourcePage { prefix, after, owner, limit }: &SourcePage) -> Vec<SourceReport> {
+        let start = match (prefix, after) {
+            (_, Some(name)) if after >= prefix => Bound::Excluded(name),
+            _ => prefix.as_ref().map_or(Bound::Unbounded, Bound::Included),
+        };
+        let prefix = prefix.as_ref().map_or("", Source::as_str);
+        let entries =
+            self.entries.range::<Source, _>((start, Bound::Unbounded)).map(|(name, entry)| (name.get(), entry));
+        let entries = entries.take_while(|(source, _)| source.as_str().starts_with(prefix));
+        let reports = entries.filter(|(_, entry)| owner.is_none() || entry.owner == *owner).map(|(source, entry)| {
+            let Entry { owner, seen, repeats } = entry.clone();
+            let (lowest_open, highest) = (seen.lowest_open(), seen.highest());
+            let file = self.imports.file(source);
+            SourceReport { source: source.clone(), owner, lowest_open, highest, gaps: seen.gaps(), repeats, file }
+        });
+        reports.take(*limit).collect()
+    }
+
+    /// A source that is over its budget may still repeat itself and fill its gaps, so a retry is never refused.
+    pub fn judge(&self, intent: &Intent, budgets: SourceBudgets) -> Verdict {
+        if let Some(source) = intent.fed_source(|sign| self.entries.contains_key(sign)) {
+            return Verdict::Fed(source.clone());
+        }
+        let (sources_max, gaps_max) = intent.token_budgets(budgets);
+        let ownership = self.judge_ownership(intent.token(), intent.runs().keys(), sources_max);
+        if let Some(refusal @ (Verdict::Foreign(_) | Verdict::TooManySources { .. })) = ownership {
+            return refusal;
+        }
+        let token_gaps = self.held_by(intent.token()).gaps;
+        let too_many_gaps = intent.runs().iter().find_map(|(source, runs)| {
+            let seen = self.entries.get(source).map_or(&Seen::Nothing, |entry| &entry.seen);
+            let refusal = if seen.gaps() > budgets.gaps_per_source {
+                Verdict::TooManyGaps { source: source.clone(), gaps: seen.gaps() }
+            } else if token_gaps > gaps_max {
+                Verdict::TooManyGapsInAll { gaps: token_gaps }
+            } else {
+                return None;
+            };
+            seen.would_grow(runs).then_some(refusal)
+        });
+        too_many_gaps.or(ownership).unwrap_or(Verdict::Granted { handovers: self.handovers })
+    }
+
+    /// `None` if all are the token's already. A gateway without tokens lets anyone write any source.
+    fn judge_ownership<'a>(
+        &self,
+        token: Option<&str>,
+        sources: impl IntoIterator<Item = &'a Source>,
+        sources_max: u64,
+    ) -> Option<Verdict> {
+        let mut new = BTreeSet::new();
+        for source in sources {
+            match (self.entries.get(source).map(|entry| entry.owner.as_deref()), token) {
+                (Some(Some(owner)), Some(token)) if owner != token => return Some(Verdict::Foreign(source.clone())),
+                (None, _) | (Some(None), Some(_)) => _ = new.insert(source),
+                _ => {}
+            }
+        }
+        if let Some(source) = token.and_then(|token| new.iter().find_map(|sign| self.barred_by(sign, token))) {
+            return Some(Verdict::Foreign(source.clone()));
+        }
+        let held = self.held_by(token).sources;
+        if new.is_empty() {
+            None
+        } else if held + new.len() as u64 > sources_max {
+            Some(Verdict::TooManySources { held, new: new.len() as u64 })
+        } else {
+            Some(Verdict::Unclaimed(new.into_iter().cloned().collect()))
+        }
+    }
+
+    /// Another token's source that would become a feed's, if this is a feed's sign and this token made it. A topic that
+    /// has a sign already bars nobody anew.
+    fn barred_by(&self, sign: &Source, token: &str) -> Option<&Source> {
+        let topic = Source::new(topic_of_sign(sign)?).ok()?;
+        if signs_of_a_feed(&topic)
+            .any(|it| topic_of_sign(&it) == Some(topic.as_str()) && self.entries.contains_key(&it))
+        {
+            return None;
+        }
+        let partitions = format!("{topic}:");
+        let entries = self.entries.range(Source::new(&*partitions).ok()?..);
+        let entries = entries.take_while(|(source, _)| source.get().as_str().starts_with(&partitions));
+        let entries = self.entries.get_key_value(&topic).into_iter().chain(entries);
+        let mut entries = entries.map(|(name, entry)| (name.get(), entry));
+        let barred = entries.find(|(source, entry)| {
+            entry.owner.as_deref().is_some_and(|owner| owner != token) && signs_of_a_feed(source).any(|it| it == *sign)
+        });
+        barred.map(|(source, _)| source)
+    }
+
+    fn held_by(&self, token: Option<&str>) -> Holdings {
+        if let Some(token) = token {
+            return self.by_token.get(token).copied().unwrap_or_default();
+        }
+        let all = Holdings { sources: self.entries.len() as u64, gaps: self.gaps };
+        self.by_token.values().fold(all, |rest, owned| Holdings {
+            sources: rest.sources - owned.sources,
+            gaps: rest.gaps.saturating_sub(owned.gaps),
+        })
+    }
+
+    /// Creates the source if need be. Without a token, it keeps any owner that it has.
+    fn give(&mut self, source: &Source, token: Option<&str>) {
+        let entry = self.entries.entry(Name::new(source.clone())).or_default();
+        let Some(token) = token else { return };
+        let (holdings, gaps) = (self.by_token.entry(token.into()), entry.seen.gaps());
+        let previous = entry.owner.replace(Arc::clone(holdings.key()));
+        let holdings = holdings.or_default();
+        holdings.sources += 1;
+        holdings.gaps += gaps;
+        if let Some(holdings) = previous.and_then(|previous| self.by_token.get_mut(&previous)) {
+            holdings.sources -= 1;
+            holdings.gaps = holdings.gaps.saturating_sub(gaps);
+            self.by_token.retain(|_, holdings| holdings.sources > 0);
+        }
+    }
+
+    /// Creates the source if need be, and keeps the count of gaps in step with what `change` does to it.
+    fn edit<T>(&mut self, source: &Source, change: impl FnOnce(&mut Entry) -> T) -> T {
+        let entry = match self.entries.get_mut(source) {
+            Some(entry) => entry,
+            None => self.entries.entry(Name::new(source.clone())).or_default(),
+        };
+        let before = entry.seen.gaps();
+        let outcome = change(entry);
+        let after = entry.seen.gaps();
+        self.gaps = self.gaps.saturating_sub(before).saturating_add(after);
+        if before != after
+            && let Some(holdings) = entry.owner.as_ref().and_then(|owner| self.by_token.get_mut(owner))
+        {
+            holdings.gaps = holdings.gaps.saturating_sub(before).saturating_add(after);
+        }
+        match [before, after].map(|gaps| gaps > SourceBudgets::GAPS_MIN) {
+            [false, true] => _ = self.with_many_gaps.insert(source.clone()),
+            [true, false] => _ = self.with_many_gaps.remove(source),
+            _ => {}
+        }
+        outcome
+    }
+}

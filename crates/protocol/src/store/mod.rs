@@ -1,0 +1,8 @@
+//! What nodes ask each other about the object store, and the keys of its objects.
+
+pub mod checkpoint_keys;
+mod vote;
+mod voters;
+
+pub use self::vote::{Finding, Search, Vote, decide};
+pub use self::voters::Voters;

@@ -1,0 +1,173 @@
+//! Deciding whether the cluster's store holds an object, from what a few nodes see in theirs.
+//!
+//! The cluster's store is the one that most machines use, provided that no other holds a newer checkpoint. Where the
+//! two disagree, nothing counts as saved. A machine has one vote however many nodes it runs, since they share a mount.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidewater_host::Store;
+
+/// What a voter is asked to look for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Search {
+    pub key: String,
+    pub checkpoint_keys: Vec<String>,
+}
+
+/// What it finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Finding {
+    pub has_object: bool,
+    /// How many of the checkpoint keys it lacks before the first that it has.
+    pub lag: usize,
+}
+
+/// One node's answer, which is `None` while it or its store is silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Vote {
+    pub machine: String,
+    pub finding: Option<Finding>,
+}
+
+impl Search {
+    /// `None` if the store does not answer, or changes meanwhile.
+    ///
+    /// A share can come or go between two looks. So the checkpoint that tells which store this is must be there both
+    /// before and after the look for the object.
+    pub async fn run(&self, store: &dyn Store) -> Option<Finding> {
+        let mut lag = 0;
+        while lag < self.checkpoint_keys.len() && !store.contains(&self.checkpoint_keys[lag]).await.ok()? {
+            lag += 1;
+        }
+        let has_object = store.contains(&self.key).await.ok()?;
+        if let Some(checkpoint_key) = self.checkpoint_keys.get(lag)
+            && !store.contains(checkpoint_key).await.ok()?
+        {
+            return None;
+        }
+        Some(Finding { has_object, lag })
+    }
+}
+
+/// What most machines find, unless a node holds a newer checkpoint than they do, or one that is silent might.
+pub fn decide(votes: &[Vote]) -> Option<Finding> {
+    let lag = votes.iter().filter_map(|vote| Some(vote.finding?.lag)).min()?;
+    if lag > 0 && votes.iter().any(|vote| vote.finding.is_none()) {
+        return None;
+    }
+    let mut machines = BTreeMap::<&str, Vec<Option<Finding>>>::new();
+    for vote in votes {
+        machines.entry(&vote.machine).or_default().push(vote.finding);
+    }
+    // A machine whose nodes have all answered, and disagree evenly, abstains.
+    let voting = machines.values().filter(|nodes| nodes.contains(&None) || majority(nodes).is_some());
+    majority(&Vec::from_iter(voting.map(|nodes| majority(nodes)))).filter(|finding| finding.lag == lag)
+}
+
+fn majority(findings: &[Option<Finding>]) -> Option<Finding> {
+    let count = |finding: Finding| findings.iter().filter(|other| **other == Some(finding)).count();
+    findings.iter().flatten().copied().find(|&finding| count(finding) * 2 > findings.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use futures::FutureExt;
+    use tidewater_host::StoreError;
+
+    use super::*;
+
+    /// Holds only the first key for so many looks, and from then on only the second.
+    struct Remounted([&'static str; 2], usize, AtomicUsize);
+
+    #[async_trait]
+    impl Store for Remounted {
+        async fn contains(&self, key: &str) -> Result<bool, StoreError> {
+            let Self(keys, looks_before, looks) = self;
+            Ok(key == keys[usize::from(looks.fetch_add(1, Ordering::Relaxed) >= *looks_before)])
+        }
+
+        async fn put(&self, _: &str, _: Bytes) -> Result<(), StoreError> {
+            unreachable!("a search only looks")
+        }
+
+        async fn get(&self, _: &str) -> Result<Bytes, StoreError> {
+            unreachable!("a search only looks")
+        }
+
+        async fn list(&self, _: &str) -> Result<Vec<String>, StoreError> {
+            unreachable!("a search only looks")
+        }
+
+        async fn delete(&self, _: &str) -> Result<(), StoreError> {
+            unreachable!("a search only looks")
+        }
+    }
+
+    #[test]
+    fn one_stores_checkpoint_does_not_vouch_for_another_stores_object() {
+        let search = Search { key: "object".into(), checkpoint_keys: vec!["checkpoint".into()] };
+        for keys in [["object", "checkpoint"], ["checkpoint", "object"]] {
+            for looks in 0..4 {
+                let finding = search.run(&Remounted(keys, looks, AtomicUsize::new(0))).now_or_never().unwrap();
+                assert_ne!(finding, Some(Finding { has_object: true, lag: 0 }), "{keys:?}, after {looks} looks");
+            }
+        }
+    }
+
+    /// A letter for each voter: `y` or `n`, in capitals if its store lacks the newest checkpoint, or `?`.
+    fn outcome(voters: &str) -> Option<bool> {
+        by_machine(Vec::from_iter(voters.chars().map(String::from)))
+    }
+
+    /// The same, with the letters of each machine's nodes together.
+    fn by_machine(machines: impl IntoIterator<Item = impl AsRef<str>>) -> Option<bool> {
+        let finding = |letter: char| Finding { has_object: "yY".contains(letter), lag: letter.is_uppercase().into() };
+        let mut votes = Vec::new();
+        for (machine, letters) in machines.into_iter().enumerate() {
+            let vote =
+                |letter| Vote { machine: machine.to_string(), finding: (letter != '?').then(|| finding(letter)) };
+            votes.extend(letters.as_ref().chars().map(vote));
+        }
+        decide(&votes).map(|finding| finding.has_object)
+    }
+
+    #[test]
+    fn a_machine_has_one_vote_which_most_of_its_nodes_decide() {
+        assert_eq!(by_machine(["yyy", "n", "n"]), Some(false));
+        assert_eq!(by_machine(["yyyy", "n"]), None);
+        assert_eq!(by_machine(["ynnn"]), Some(false));
+        assert_eq!(by_machine(["yn", "n"]), Some(false));
+        assert_eq!(by_machine(["y?", "n"]), None);
+    }
+
+    #[test]
+    fn most_voters_decide() {
+        assert_eq!(outcome("ynn"), Some(false));
+        assert_eq!(outcome("Nyy"), Some(true));
+        assert_eq!(outcome("NYY"), Some(true));
+        assert_eq!(outcome("ynny"), None);
+    }
+
+    /// Either most of them have a stale copy, or the one has a fresh copy of a store that has since lost an object.
+    #[test]
+    fn nothing_is_decided_between_a_majority_and_the_newest_checkpoint() {
+        assert_eq!(outcome("YYYYn"), None);
+        assert_eq!(outcome("NNy"), None);
+        assert_eq!(outcome("YYYY?"), None);
+    }
+
+    #[test]
+    fn silent_voters_are_waited_for_only_if_they_matter() {
+        assert_eq!(outcome("?yy?y"), Some(true));
+        assert_eq!(outcome("?yy?n"), None);
+        assert_eq!(outcome("??"), None);
+    }
+}

@@ -1,0 +1,238 @@
+//! One worker's side of saving. The superstep pays for a clone of page tables; the rest happens in the background.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use serde::Serialize;
+use tidewater_cluster::store::mark_key;
+use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
+use tidewater_compute::shard::Shard;
+use tidewater_graph::{Graph, Journal};
+use tidewater_host::{Host, Task};
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin};
+
+use super::plan::Barrier;
+use super::upload::{Upload, Writer};
+
+/// Roughly what a base takes for each vertex and each end of an edge. A journal that is larger gives way to a base.
+const BYTES_PER_LOAD: usize = 2;
+
+/// How far the workers are with their checkpoints. Each field counts workers.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct SaveProgress {
+    /// Those whose last delta is still on its way.
+    pub unsaved_deltas: u64,
+    /// Those whose last base is.
+    pub unsaved_bases: u64,
+    /// Those whose last attempt the store refused.
+    pub failing: u64,
+    /// Those that had no delta at the last barrier, because their journals had overflowed.
+    pub gaps: u64,
+    /// Those whose deltas have grown larger than their bases.
+    pub outgrown_bases: u64,
+}
+
+impl Aggregate for SaveProgress {
+    const TAG: [u8; 4] = *b"save";
+}
+
+/// Saves a worker's shard at each barrier, and says how far that has come.
+///
+/// ```
+/// use tidewater_worker::checkpoint::{Barrier, Checkpointer, SaveProgress, Urgency};
+/// use tidewater_compute::exchange::Outbox;
+/// use tidewater_compute::exchange as peers;
+/// use tidewater_compute::shard::Shard;
+/// use tidewater_protocol::settings::Settings;
+///
+/// let objects = peers::in_memory(2, Settings::default(), async |mut peers| {
+///     let (mut shard, mut checkpointer) = (Shard::empty(&peers), Checkpointer::new(&peers));
+///     checkpointer.save(Barrier { number: 1, base: Some(Urgency::Urgent) }, &mut shard, None::<()>);
+///     loop {
+///         let mut outbox = Outbox::default();
+///         checkpointer.report(&mut shard, &mut outbox);
+///         if peers.exchange(outbox).await?.sum::<SaveProgress>().unsaved_bases == 0 {
+///             return Ok(peers.host().store.list("checkpoints").await?);
+///         }
+///     }
+/// })?;
+/// assert!(objects[0].iter().any(|key| key.ends_with("/1.base-1")));
+/// # Ok::<(), tidewater_protocol::error::EpochError>(())
+/// ```
+pub struct Checkpointer {
+    host: Host,
+    epoch: Arc<Epoch>,
+    delta: Option<Upload>,
+    base: Option<Upload>,
+    has_gap: bool,
+    delta_bytes_since_base: usize,
+    /// The cache holds nothing that is older than this barrier.
+    cache_cleared_before: u64,
+    clearing: Option<Task>,
+}
+
+impl Checkpointer {
+    /// Saves to the store and the cache of `peers`' host.
+    pub fn new(peers: &Peers) -> Self {
+        Self {
+            host: peers.host().clone(),
+            epoch: Arc::clone(peers.epoch()),
+            delta: None,
+            base: None,
+            has_gap: false,
+            delta_bytes_since_base: 0,
+            cache_cleared_before: 0,
+            clearing: None,
+        }
+    }
+
+    /// Starts to save a shard that has been committed, and on the leader the sequencer's state.
+    pub fn save(&mut self, barrier: Barrier, shard: &mut Shard, sequencer: Option<impl Serialize + Send + 'static>) {
+        // From the graph, since the last base may be from before an import, or not yet encoded.
+        let counts = shard.partition().counts();
+        let graph_bytes = counts.load() as usize * BYTES_PER_LOAD;
+        let mut journal = shard.journal().restart(self.epoch.settings.limits.journal_bytes_min.max(graph_bytes));
+        self.has_gap = journal.is_none();
+        self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
+        journal.iter_mut().for_each(|parts| parts.push(Journal::closing_part(&counts)));
+        let writer = || Writer::new(&self.host, &self.epoch, barrier);
+        self.delta = Some(Upload::of_delta(writer(), shard.partition().rank(), journal, sequencer));
+        if barrier.base.is_some() {
+            self.base = Some(Upload::of_base(writer(), Graph::clone(shard.partition()), counts.seal()));
+            self.delta_bytes_since_base = 0;
+        }
+    }
+
+    /// Fails if saving a base has shown that the graph is not what was written to it. The next epoch loads a sound one.
+    pub fn check(&self) -> Result<(), EpochError> {
+        if self.base.as_ref().is_some_and(Upload::is_spoilt) { Err(EpochError::SpoiltGraph) } else { Ok(()) }
+    }
+
+    /// Adds this worker's share of the [`SaveProgress`].
+    pub fn report(&self, shard: &mut Shard, outbox: &mut Outbox) {
+        // By then the deltas take about as long to replay as the base does to read. The next one counts too, so that
+        // the first barrier after placement has been built has a base.
+        let base_bytes = self.base.as_ref().map_or(0, Upload::encoded_bytes);
+        let is_outgrown = shard.journal().length().is_none_or(|bytes| self.delta_bytes_since_base + bytes > base_bytes);
+        outbox.add(SaveProgress {
+            unsaved_deltas: self.delta.as_ref().is_some_and(Upload::is_pending).into(),
+            unsaved_bases: self.base.as_ref().is_some_and(Upload::is_pending).into(),
+            failing: self.delta.iter().chain(&self.base).any(Upload::is_failing).into(),
+            gaps: self.has_gap.into(),
+            outgrown_bases: is_outgrown.into(),
+        });
+    }
+
+    /// Clears the cache of all that this cluster put there before the newest committed base.
+    pub fn clear_cache_before(&mut self, base: u64) {
+        if base <= self.cache_cleared_before {
+            return;
+        }
+        self.cache_cleared_before = base;
+        let cache = Arc::clone(&self.host.cache);
+        let Epoch { cluster, nonce, .. } = *self.epoch;
+        self.clearing = Some(Task::spawn(&*self.host.runtime, async move {
+            // A worker's folder may be the store's, by mistake. What is stale in a cache is still needed there.
+            if cache.contains(&mark_key(cluster)).await != Ok(false) {
+                return;
+            }
+            let is_stale = |key: &String| {
+                Origin::of(key).is_some_and(|it| it.cluster == cluster && (it.nonce != nonce || it.barrier < base))
+            };
+            for key in cache.list(FOLDER).await.unwrap_or_default().into_iter().filter(is_stale) {
+                if let Err(error) = cache.delete(&key).await {
+                    tracing::debug!("could not clear the cache: {error}");
+                }
+            }
+        }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewater_compute::exchange::in_memory;
+    use tidewater_compute::shard::fixtures::{cycle, insert};
+    use tidewater_protocol::control::Checkpoint;
+    use tidewater_protocol::settings::Settings;
+
+    use super::*;
+    use crate::checkpoint::load::Loader;
+    use crate::checkpoint::plan::Urgency;
+    use crate::checkpoint::restore::Restored;
+    use crate::leader::Sequencer;
+
+    #[test]
+    fn a_cache_that_is_the_clusters_store_is_not_cleared() {
+        for is_the_store in [false, true] {
+            let outcome = in_memory(1, Settings::default(), async move |peers| {
+                let (host, old) = (
+                    peers.host(),
+                    tidewater_protocol::store::checkpoint_keys::key(
+                        peers.epoch(),
+                        1,
+                        tidewater_protocol::store::checkpoint_keys::Kind::Sequencer,
+                    ),
+                );
+                host.cache.put(&old, "".into()).await?;
+                if is_the_store {
+                    host.cache.put(&mark_key(peers.epoch().cluster), "".into()).await?;
+                }
+                let mut checkpointer = Checkpointer::new(&peers);
+                checkpointer.clear_cache_before(2);
+                host.runtime.sleep(Duration::from_secs(1)).await;
+                Ok(host.cache.contains(&old).await?)
+            });
+            assert_eq!(outcome.unwrap(), [is_the_store]);
+        }
+    }
+
+    #[test]
+    fn a_base_that_lacks_its_seal_is_never_finished_and_ends_the_epoch() {
+        for is_spoilt in [false, true] {
+            let outcome = in_memory(1, Settings::default(), async move |mut peers| {
+                let (shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
+                let barrier = Barrier { number: 1, base: Some(Urgency::Urgent) };
+                let (host, seal) = (peers.host(), shard.partition().counts().seal() ^ u64::from(is_spoilt));
+                let writer = Writer::new(host, peers.epoch(), barrier);
+                checkpointer.base = Some(Upload::of_base(writer, Graph::clone(shard.partition()), seal));
+                host.runtime.sleep(Duration::from_secs(60)).await;
+                let first_part = tidewater_protocol::store::checkpoint_keys::key(
+                    peers.epoch(),
+                    1,
+                    tidewater_protocol::store::checkpoint_keys::Kind::Base(0, 0),
+                );
+                Ok((checkpointer.check().is_ok(), host.store.contains(&first_part).await?))
+            });
+            assert_eq!(outcome.unwrap(), [(!is_spoilt, !is_spoilt)]);
+        }
+    }
+
+    #[test]
+    fn a_base_and_the_delta_after_it_read_back_as_the_graph() {
+        let outcome = in_memory(3, Settings::default(), async |mut peers| {
+            let (mut shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
+            for (number, base) in [(1, Some(Urgency::Paced)), (2, None)] {
+                shard.apply_changes(&mut peers, [insert(number, 100)]).await?;
+                shard.commit();
+                checkpointer.save(Barrier { number, base }, &mut shard, peers.is_leader().then(Sequencer::default));
+                peers.host().runtime.sleep(Duration::from_secs(1)).await;
+            }
+            let mut outbox = Outbox::default();
+            checkpointer.report(&mut shard, &mut outbox);
+            let progress: SaveProgress = peers.exchange(outbox).await?.sum();
+            assert_eq!([progress.unsaved_deltas, progress.unsaved_bases, progress.gaps], [0; 3]);
+
+            let checkpoint = Checkpoint { epoch: Arc::clone(peers.epoch()), base: 1, head: 2, cutoff: 0 };
+            let Restored { graph, .. } =
+                Restored::read(&Loader::new(peers.host(), peers.memory()), &checkpoint, &peers, drop).await?;
+            assert_eq!(Shard::new(&peers, graph).partition().counts(), shard.partition().counts());
+            Ok(())
+        });
+        outcome.unwrap();
+    }
+}

@@ -1,0 +1,195 @@
+//! Sharing out the partitions of a checkpoint that no worker takes over whole.
+//!
+//! Compaction has put neighbours in neighbouring slots, so such a partition is cut into runs of slots, and its
+//! communities stay together. Scattered by a hash, each vertex would bring a mirror for every one of its neighbours.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
+use tidewater_compute::shard::Shard;
+use tidewater_graph::{Graph, Place, Slot, VertexRef};
+use tidewater_model::Rank;
+use tidewater_protocol::epoch::Homes;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::memory::PACKED_VERTEX_BYTES;
+
+/// Packed vertices are larger than the graph that they come from, so they are sent in up to this many turns.
+const TURNS: usize = 16;
+/// In each turn, a partition gives up this many runs of slots, far apart, so that all of its heirs have work.
+const RUNS_PER_TURN: usize = 64;
+
+/// The partitions that one worker has read on behalf of others. Their vertices' places are where those are to go.
+#[derive(Default)]
+pub(crate) struct Handover {
+    graphs: Vec<Graph>,
+    /// Those places, for the workers that hold mirrors of the vertices.
+    announcements: SendBuffers,
+}
+
+/// The partitions that are left over are laid end to end, and that line is cut into one piece for each worker.
+#[derive(Clone, Copy)]
+pub(super) struct Line {
+    /// Which of them this one is.
+    pub position: usize,
+    pub partitions: usize,
+    pub workers: usize,
+}
+
+impl Line {
+    /// Whose piece has the vertex that comes after `before` of this partition's `total` load.
+    fn owner(self, before: u64, total: u64) -> Rank {
+        ((self.position as u64 * total + before) * self.workers as u64 / (self.partitions as u64 * total)) as Rank
+    }
+}
+
+/// How many workers have vertices for later turns.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Unfinished(u64);
+
+impl Aggregate for Unfinished {
+    const TAG: [u8; 4] = *b"hand";
+}
+
+impl Handover {
+    /// Adds a partition whose vertices all go to their homes, as every other's do.
+    pub(super) fn add_by_homes(&mut self, mut graph: Graph, homes: Homes) {
+        for slot in Vec::from_iter(graph.index().slots_from(0)) {
+            graph.set_place(slot, Place::new(homes.of(graph.id(slot)), false));
+        }
+        self.graphs.push(graph);
+    }
+
+    /// Adds a partition that is left over. `readers` says who has read each old partition, and `new_owner` what
+    /// becomes of a mirror, unless another handover announces otherwise.
+    pub(super) fn add_in_pieces(
+        &mut self,
+        mut graph: Graph,
+        line: Line,
+        readers: &[Rank],
+        new_owner: impl Fn(VertexRef) -> Rank,
+    ) {
+        let total = graph.owned().map(|slot| graph.load(slot)).sum();
+        let mut before = 0;
+        let mut places = Vec::new();
+        let mut audience = Vec::new();
+        for slot in graph.owned() {
+            let place = Place::new(line.owner(before, total), false);
+            before += graph.load(slot);
+            places.push((slot, place));
+
+            let mirrors = graph.neighbours(slot).map(|(other, _)| other).filter(|&other| !graph.owns(other));
+            audience.extend(mirrors.filter_map(|mirror| readers.get(graph.place(mirror).owner()).copied()));
+            audience.sort_unstable();
+            audience.dedup();
+            audience
+                .drain(..)
+                .for_each(|rank| self.announcements.write(rank, &VertexRef { id: graph.id(slot), place }));
+        }
+        graph.reassign(graph.rank(), new_owner);
+        places.into_iter().for_each(|(slot, place)| graph.set_place(slot, place));
+        self.graphs.push(graph);
+    }
+
+    /// Tells everyone where the vertices go, and sends them there. Every worker calls this, and `shard` gets its share.
+    pub(crate) async fn carry_out(self, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
+        let Self { mut graphs, announcements } = self;
+        let inbox = peers.exchange(Outbox::of(Channel::Moves, announcements)).await?;
+        shard.absorb_places(Channel::Moves, &inbox)?;
+        for graph in &mut graphs {
+            for item in inbox.items(Channel::Moves) {
+                let (_, VertexRef { id, place }) = item?;
+                graph.index().slot(id).into_iter().for_each(|slot| graph.set_place(slot, place));
+            }
+        }
+        drop(inbox);
+
+        let owned = Vec::from_iter(graphs.iter().map(|graph| Vec::<Slot>::from_iter(graph.owned())));
+        let bytes = owned.iter().map(Vec::len).sum::<usize>() * PACKED_VERTEX_BYTES;
+        let turns = bytes.div_ceil(peers.epoch().settings.limits.instalment_bytes_max).min(TURNS);
+        for turn in 0.. {
+            let mut buffers = SendBuffers::default();
+            for (graph, owned) in graphs.iter().zip(&owned).take_while(|_| turn < turns) {
+                for run in owned.chunks(owned.len() / (turns * RUNS_PER_TURN) + 1).skip(turn).step_by(turns) {
+                    for slot in graph.prefetching(run, |slot| graph.index().prefetch_id(slot)) {
+                        buffers.write(graph.place(slot).owner(), &graph.pack_vertex(slot));
+                    }
+                }
+            }
+            let mut outbox = Outbox::of(Channel::MigratedEdges, buffers);
+            outbox.add(Unfinished((turn + 1 < turns).into()));
+            let inbox = peers.exchange(outbox).await?;
+            shard.receive_vertices(&inbox)?;
+            if inbox.sum::<Unfinished>().0 == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use tidewater_compute::exchange::in_memory;
+    use tidewater_compute::shard::Checksums;
+    use tidewater_compute::shard::fixtures::reports;
+    use tidewater_model::VertexId;
+    use tidewater_protocol::control::Checkpoint;
+    use tidewater_protocol::epoch::Epoch;
+    use tidewater_protocol::settings::{Limits, Settings};
+
+    use super::*;
+    use crate::checkpoint::checkpointer::Checkpointer;
+    use crate::checkpoint::load::Loader;
+    use crate::checkpoint::plan::{Barrier, Urgency};
+    use crate::checkpoint::restore::Restored;
+    use crate::leader::Sequencer;
+
+    #[test]
+    fn a_line_gives_every_worker_one_piece_of_equal_load() {
+        let owners = |position| (0..3).map(move |before| Line { position, partitions: 2, workers: 3 }.owner(before, 3));
+        assert!(owners(0).chain(owners(1)).eq([0, 0, 1, 1, 2, 2]));
+    }
+
+    /// Five workers held a cycle of 500 vertices, a hundred in a row each, and two are left.
+    #[test]
+    fn neighbours_stay_together_and_every_mirror_knows_its_new_owner() {
+        let limits = Limits { instalment_bytes_max: 4_000, ..Limits::default() };
+        let held = in_memory(2, Settings { limits, ..Settings::default() }, async |mut peers| {
+            let mut members = peers.epoch().members.clone();
+            members.extend(Epoch::on_machines(0..3).members);
+            let epoch = Arc::new(Epoch { members, ..Epoch::clone(peers.epoch()) });
+            let checkpoint = Checkpoint { epoch, base: 1, head: 1, cutoff: 0 };
+            let place = |id: VertexId| Place::new(id as usize / 100, false);
+            for rank in 0..5 {
+                let mut partition = tidewater_graph::Partition::new(Graph::new(rank), None);
+                for (src, dst) in (0..500).map(|src| (src, (src + 1) % 500)) {
+                    partition.add_calls(tidewater_model::Edge { src, dst, weight: 1, time: 0 }, place(src), place(dst));
+                }
+                partition.commit();
+                let mut shard = Shard::new(&peers, Graph::clone(&partition));
+                let writer = Peers::new(peers.host(), &checkpoint.epoch, 0, &Arc::default());
+                let mut checkpointer = Checkpointer::new(&writer);
+                let barrier = Barrier { number: 1, base: Some(Urgency::Urgent) };
+                checkpointer.save(barrier, &mut shard, Some(Sequencer::default()));
+                peers.host().runtime.sleep(Duration::from_secs(1)).await;
+            }
+
+            let loader = Loader::new(peers.host(), peers.memory());
+            let Restored { graph, handover, .. } = Restored::read(&loader, &checkpoint, &peers, drop).await?;
+            drop(loader);
+            let mut shard = Shard::new(&peers, graph);
+            handover.unwrap().carry_out(&mut peers, &mut shard).await?;
+            shard.build_directory(&mut peers).await?;
+            reports(&mut peers, &mut shard).await?.sum::<Checksums>().verify()?;
+            let partition = shard.partition();
+            for slot in partition.index().slots_from(0) {
+                assert_eq!(partition.place(slot).owner() == peers.rank(), partition.owns(slot));
+            }
+            Ok((partition.counts().vertices, partition.counts().edges_cut))
+        });
+        assert_eq!(held.unwrap(), [(250, 2); 2]);
+    }
+}

@@ -1,0 +1,80 @@
+//! A checkpoint outside its cluster: in a backup, or on the machine that verifies.
+//!
+//! There an object has only the last part of its key, its *name*. An object holds its own key, so it is sealed anew on the
+//! way out and on the way in. Its contents stay as they are.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewater_model::format::FormatError;
+use tidewater_model::{Change, Time, Window};
+use tidewater_protocol::control::Checkpoint;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::store::checkpoint_keys::{Kind, name};
+
+use super::load::{Stored, split_part};
+use super::{OBJECT, open, open_envelope, seal_envelope, without_key};
+use crate::leader::Sequencer;
+
+/// Checks an object from the store. Returns it sealed under its name, and the names of any further parts.
+pub fn take_out(
+    checkpoint: &Checkpoint,
+    object_name: &str,
+    stored: &[u8],
+) -> Result<(Bytes, Vec<String>), FormatError> {
+    let key = checkpoint.key_of(object_name);
+    let mut further = Vec::new();
+    let is_first_part = |&rank: &usize| object_name == name(checkpoint.base, Kind::Base(rank, 0));
+    if let Some(rank) = object_name.rsplit('-').next().and_then(|rank| rank.parse().ok()).filter(is_first_part) {
+        let (parts, _) = split_part(&open(&key, stored)?)?;
+        further.extend((1..parts).map(|part| name(checkpoint.base, Kind::Base(rank, part))));
+    }
+    Ok((rename(stored, &key, object_name)?, further))
+}
+
+/// The inverse of [`take_out`]: the object as it is to be stored under [`Checkpoint::key_of`].
+pub fn take_in(checkpoint: &Checkpoint, name: &str, object: &[u8]) -> Result<Bytes, FormatError> {
+    rename(object, name, &checkpoint.key_of(name))
+}
+
+/// Reads the object that was taken out under [`Checkpoint::sequencer_name`].
+pub fn read_sequencer(checkpoint: &Checkpoint, object: &[u8]) -> Result<Sequencer, FormatError> {
+    let sequencer = Sequencer::decode(open(&checkpoint.sequencer_name(), object)?)?;
+    if sequencer.position() == checkpoint.cutoff { Ok(sequencer) } else { Err(FormatError::Malformed(OBJECT.name)) }
+}
+
+/// Gives `visit` changes that make its graph, from all the objects that were taken out.
+pub fn changes(
+    checkpoint: &Checkpoint,
+    objects: &BTreeMap<String, Bytes>,
+    window: Option<Time>,
+    mut visit: impl FnMut(Change),
+) -> Result<(), EpochError> {
+    let window = window.map(Window::new);
+    let sequencer = objects.get(&checkpoint.sequencer_name()).ok_or(FormatError::Malformed(OBJECT.name))?;
+    let now = read_sequencer(checkpoint, sequencer)?.stream_time();
+    let read = |barrier, kind| {
+        let name = name(barrier, kind);
+        open(&name, objects.get(&name).ok_or(FormatError::Malformed(OBJECT.name))?)
+    };
+    for rank in 0..checkpoint.epoch.members.len() {
+        let (parts, _) = split_part(&read(checkpoint.base, Kind::Base(rank, 0))?)?;
+        let base = (0..parts).map(|part| read(checkpoint.base, Kind::Base(rank, part))).collect::<Result<_, _>>()?;
+        let deltas = (checkpoint.base + 1..=checkpoint.head).map(|barrier| read(barrier, Kind::Delta(rank)));
+        let graph = Stored { rank, base, deltas: deltas.collect::<Result<_, _>>()? }.into_graph(|_| Ok(()), drop)?;
+        for slot in graph.owned() {
+            let calls = graph.edge_pairs(slot).flat_map(|neighbour| graph.calls(slot, neighbour, window, now));
+            calls.map(Change::Insert).for_each(&mut visit);
+            if graph.is_flagged(slot) {
+                visit(Change::Flag(graph.id(slot)));
+            } else if graph.is_cleared(slot) {
+                visit(Change::Clear(graph.id(slot)));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn rename(object: &[u8], old: &str, new: &str) -> Result<Bytes, FormatError> {
+    Ok(seal_envelope(new, without_key(old, &open_envelope(object)?)?))
+}

@@ -1,0 +1,208 @@
+//! Encoding and storing a delta or a base in the background, at a pace that spares the supersteps.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::channel::mpsc;
+use futures::future::{OptionFuture, join, join_all};
+use futures::{FutureExt, StreamExt};
+use serde::Serialize;
+use tidewater_graph::Graph;
+use tidewater_host::{Host, RETRY_PAUSE, StoreError, Task};
+use tidewater_model::Rank;
+use tidewater_model::format::append;
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::store::checkpoint_keys::{Kind, key};
+
+use super::plan::{Barrier, Urgency};
+use super::seal;
+
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
+
+/// A base shares its links and disks with supersteps and the log. So after each part a worker rests, for long enough
+/// that its machine spends only one part in this many of the time on bases, however slow they are to store.
+const TIME_PER_STORING: u32 = 4;
+/// Every worker encodes its base at once. A low priority is not enough: with no core idle, some worker is kept waiting
+/// at each exchange. Longer rests would cost memory, since pages that change meanwhile exist twice.
+const TIME_PER_ENCODING: u32 = 6;
+/// A graph with more slots than this rests no longer in all, or a third of its pages would come to exist twice. A worker
+/// of that size has a core to itself, with others to spare.
+const RESTING_SLOTS_MAX: u32 = 2 << 20;
+/// A store that is slow to answer is no reason to take many minutes. Much less would not spare a slow link.
+const REST_MAX: Duration = Duration::from_secs(4);
+
+/// A delta or a base on its way. Dropping it stops the work.
+pub(super) struct Upload {
+    progress: Arc<Progress>,
+    _task: Task,
+}
+
+#[derive(Default)]
+struct Progress {
+    bytes: AtomicUsize,
+    is_done: AtomicBool,
+    is_failing: AtomicBool,
+    is_spoilt: AtomicBool,
+}
+
+impl Upload {
+    /// There is no journal if it overflowed, and no sequencer except on the leader.
+    pub(super) fn of_delta(
+        writer: Writer,
+        rank: Rank,
+        journal: Option<Vec<Vec<u8>>>,
+        sequencer: Option<impl Serialize + Send + 'static>,
+    ) -> Self {
+        Self::spawn(writer, async move |writer| writer.save_delta(rank, journal, sequencer).await)
+    }
+
+    /// It is never finished unless the graph turns out to have this seal.
+    pub(super) fn of_base(writer: Writer, graph: Graph, seal: u64) -> Self {
+        Self::spawn(writer, async move |writer| writer.save_base(graph, seal).await)
+    }
+
+    pub(super) fn is_pending(&self) -> bool {
+        !self.progress.is_done.load(Ordering::Acquire)
+    }
+
+    /// Whether the store refused the last attempt.
+    pub(super) fn is_failing(&self) -> bool {
+        self.progress.is_failing.load(Ordering::Relaxed)
+    }
+
+    /// Whether the graph was found to have changed in memory.
+    pub(super) fn is_spoilt(&self) -> bool {
+        self.progress.is_spoilt.load(Ordering::Relaxed)
+    }
+
+    /// The size of a base's parts, or 0 until that is known.
+    pub(super) fn encoded_bytes(&self) -> usize {
+        self.progress.bytes.load(Ordering::Relaxed)
+    }
+
+    fn spawn<Work: Future<Output = ()> + Send + 'static>(writer: Writer, work: impl FnOnce(Writer) -> Work) -> Self {
+        let (runtime, progress) = (Arc::clone(&writer.host.runtime), Arc::clone(&writer.progress));
+        let finished = Arc::clone(&progress);
+        let task = Task::spawn(&*runtime, work(writer).map(move |()| finished.is_done.store(true, Ordering::Release)));
+        Self { progress, _task: task }
+    }
+}
+
+/// Writes the objects of one barrier to the cache and the store.
+pub(super) struct Writer {
+    host: Host,
+    epoch: Arc<Epoch>,
+    barrier: u64,
+    is_urgent: bool,
+    progress: Arc<Progress>,
+}
+
+impl Writer {
+    pub(super) fn new(host: &Host, epoch: &Arc<Epoch>, Barrier { number, base }: Barrier) -> Self {
+        let is_urgent = base == Some(Urgency::Urgent);
+        Self { host: host.clone(), epoch: Arc::clone(epoch), barrier: number, is_urgent, progress: Arc::default() }
+    }
+
+    async fn save_delta(
+        &self,
+        rank: Rank,
+        journal: Option<Vec<Vec<u8>>>,
+        sequencer: Option<impl Serialize + Send + 'static>,
+    ) {
+        let encode = |state| {
+            self.host.runtime.offload(move || {
+                let mut bytes = Vec::new();
+                append(&mut bytes, &state);
+                vec![bytes]
+            })
+        };
+        let objects =
+            [(Kind::Delta(rank), journal), (Kind::Sequencer, OptionFuture::from(sequencer.map(encode)).await)];
+        join_all(objects.into_iter().filter_map(|(kind, contents)| Some(self.save(kind, contents?)))).await;
+    }
+
+    /// Parts are stored while later ones are encoded, so that the whole base is never in memory. Encoding does not wait
+    /// for the store, since the graph's pages would be held, and they are larger.
+    async fn save_base(&self, graph: Graph, seal: u64) {
+        let (rank, members) = (graph.rank(), &self.epoch.members);
+        let on_this_machine = members.iter().filter(|member| member.machine == members[rank].machine).count() as u32;
+        let (sender, mut parts) = mpsc::unbounded();
+        let storing = async {
+            let mut rest = Duration::ZERO;
+            let mut save = async |number: usize, count: usize, part: Vec<u8>| {
+                self.rest(rest).await;
+                let mut heading = Vec::new();
+                append(&mut heading, &(count, part.len()));
+                let took = self.save(Kind::Base(rank, number), vec![heading, part]).await;
+                rest = took * (TIME_PER_STORING * on_this_machine - 1);
+            };
+            let first = parts.next().await.expect("even an empty graph has a part");
+            let mut count = 1;
+            while let Some(part) = parts.next().await {
+                save(count, count + 1, part).await;
+                count += 1;
+            }
+            // The first part goes last, so that no base looks whole before it is.
+            save(0, count, first).await;
+        };
+        join(self.encode(graph, seal, sender), storing).await;
+    }
+
+    async fn encode(&self, graph: Graph, seal: u64, parts: mpsc::UnboundedSender<Vec<u8>>) {
+        let (runtime, part_bytes) = (&self.host.runtime, self.epoch.settings.limits.base_part_bytes);
+        let share = f64::from(RESTING_SLOTS_MAX) / f64::from(graph.index().slot_count().max(RESTING_SLOTS_MAX));
+        let mut began = runtime.now();
+        let mut bytes = 0;
+        let mut encoder = runtime.offload(move || graph.into_parts(part_bytes)).await;
+        loop {
+            self.rest(((runtime.now() - began) * (TIME_PER_ENCODING - 1)).mul_f64(share)).await;
+            began = runtime.now();
+            let (part, rest) = runtime.offload(move || (encoder.next(), encoder)).await;
+            encoder = rest;
+            let Some(part) = part else { break };
+            bytes += part.len();
+            parts.unbounded_send(part).expect("parts are taken until the last");
+        }
+        if encoder.seal() != seal {
+            self.progress.is_spoilt.store(true, Ordering::Relaxed);
+            // While more parts may come, the first is not stored.
+            std::future::pending::<()>().await;
+        }
+        self.progress.bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Even on an idle cluster, since updates may come at any moment: bases at full speed fill every link, and stall
+    /// the next superstep. Only after an import is that the lesser evil.
+    async fn rest(&self, duration: Duration) {
+        if !self.is_urgent {
+            self.host.runtime.sleep(duration.min(REST_MAX)).await;
+        }
+    }
+
+    /// Tries until it succeeds, and returns how long the store took. The cache is only a convenience.
+    async fn save(&self, kind: Kind, pieces: Vec<Vec<u8>>) -> Duration {
+        let Self { host, epoch, barrier, progress, .. } = self;
+        let name = key(epoch, *barrier, kind);
+        let (key, object) = (&name.clone(), host.runtime.offload(move || seal(&name, pieces)).await);
+        if let Err(error) = host.cache.put(key, object.clone()).await {
+            tracing::warn!("could not cache a checkpoint: {error}");
+        }
+        let attempt = async || {
+            host.store.put(key, object.clone()).await?;
+            if epoch.settings.trim_after.is_some() && host.store.get(key).await? != object {
+                return Err(StoreError::Unavailable(format!("{key} did not read back as it was written")));
+            }
+            Ok(())
+        };
+        let (began, mut pause) = (host.runtime.now(), RETRY_PAUSE);
+        while let Err(error) = attempt().await {
+            tracing::warn!("could not save a checkpoint, and will try again: {error}");
+            progress.is_failing.store(true, Ordering::Relaxed);
+            host.runtime.sleep(pause).await;
+            pause = RETRY_PAUSE_MAX.min(pause * 2);
+        }
+        progress.is_failing.store(false, Ordering::Relaxed);
+        host.runtime.now() - began
+    }
+}

@@ -1,0 +1,70 @@
+//! How a worker tells the coordinators that it is alive, and learns of new epochs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use tidewater_cluster::store::SharedStore;
+use tidewater_host::{Address, Host, RETRY_PAUSE};
+use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::rpc::ask;
+
+use crate::WorkerState;
+use crate::checks::SelfChecks;
+use crate::status::EpochStatus;
+
+const LIMIT: Duration = Duration::from_secs(3);
+const STORE_RECHECK_PAUSE: Duration = Duration::from_secs(2);
+
+pub(crate) struct Heartbeats {
+    host: Host,
+    store: Arc<SharedStore>,
+    name: String,
+    build: u64,
+    is_spare: bool,
+    status: Arc<EpochStatus>,
+    checks: Arc<SelfChecks>,
+}
+
+impl Heartbeats {
+    pub(crate) fn new(worker: &WorkerState, checks: &Arc<SelfChecks>) -> Self {
+        Self {
+            host: worker.host.clone(),
+            store: Arc::clone(&worker.store),
+            name: worker.config.member.name.clone(),
+            build: worker.config.build,
+            is_spare: worker.config.is_spare,
+            status: Arc::clone(&worker.status),
+            checks: Arc::clone(checks),
+        }
+    }
+
+    /// The coordinator holds each answer back for a moment, which both paces this and brings a new epoch at once.
+    pub(crate) async fn send_to(self, coordinator: Address) {
+        loop {
+            // A worker with a foreign store falls silent, so that the cluster goes on without it, but says why.
+            while self.store.is_foreign() && self.store.check().await.is_err() {
+                let why = to_coordinator::ForeignStore { name: self.name.clone() };
+                join(
+                    ask(&self.host, &coordinator, &why, STORE_RECHECK_PAUSE),
+                    self.host.runtime.sleep(STORE_RECHECK_PAUSE),
+                )
+                .await;
+            }
+            let heartbeat = Box::new(self.status.heartbeat(self.build, self.is_spare, self.checks.results()));
+            let request = to_coordinator::Heartbeat { heartbeat };
+            let reply = ask(&self.host, &coordinator, &request, LIMIT).await;
+            if reply.is_some() {
+                self.status.note_answer();
+            }
+            if reply.as_ref().is_some_and(|reply| reply.is_trial_wanted) {
+                self.status.request_trial();
+            }
+            match reply.map(|reply| reply.assignment.map(|(replica, state)| (replica, state.open()))) {
+                Some(Some((replica, Ok(control)))) => self.status.adopt(replica, control),
+                Some(None) => {}
+                None | Some(Some((_, Err(_)))) => self.host.runtime.sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+}

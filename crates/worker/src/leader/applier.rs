@@ -1,0 +1,587 @@
+//! From the update log to the workers: which records a superstep takes, and sending them in waves of bounded size.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_compute::exchange::SendBuffers;
+use tidewater_compute::shard::address;
+use tidewater_host::{Host, LogError, RETRY_PAUSE};
+use tidewater_model::{Position, Record, Update};
+use tidewater_protocol::anchor::LogRange;
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::flaw::{Flaw, Stretch};
+use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::results::StreamTime;
+use tidewater_protocol::sources::SourceFigures;
+
+use super::full_run::{FullRun, is_large_backlog};
+use super::log_end::LogEnd;
+use super::plan::{Purpose, Wave};
+use super::preview::{Preview, first_imported};
+use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
+use super::sequencer::Sequencer;
+use super::shared_cutoffs::SharedCutoffs;
+use crate::chunks::read_chunk;
+
+/// A log's end may briefly seem to go back.
+/// One that stays short for this many checks, a second apart, has lost records.
+const SHORT_LOG_CHECKS_MAX: usize = 30;
+
+/// Reads the update log, and divides it into supersteps and waves. It knows nothing of what else a superstep does.
+///
+/// Each superstep is one call of [`begin`](Self::begin), and then [`wave`](Self::wave) and
+/// [`finish`](Self::finish) in turn, with [`gather`](Self::gather) before every wave but the first.
+pub(super) struct LogApplier {
+    host: Host,
+    epoch: Arc<Epoch>,
+    /// The records from the checkpoint to the last superstep that an earlier epoch declared. The first of this epoch must
+    /// reach as far.
+    inherited: Stretch,
+    inherited_landmark: Option<Landmark>,
+    /// The last records that are known to be in the log, and that the next superstep must reach.
+    awaited: Stretch,
+    /// Set while the superstep must go on to the log's end.
+    log_end: Option<LogEnd>,
+    read_ahead: ReadAhead,
+    wave_bytes_max: u64,
+    sequencer: Sequencer,
+    /// The records that have been sent since the last declaration.
+    taken: LogRange,
+    phase: Phase,
+    /// The records that the present superstep has taken and not sent yet.
+    backlog: VecDeque<Logged>,
+    /// Set if the present superstep is a full run.
+    full_run: Option<FullRun>,
+    /// The last record of the import that has been previewed. The superstep that begins it must reach as far.
+    previewed: Position,
+    /// Where the present superstep must end, once the replicas have agreed on that.
+    cutoff: Option<Position>,
+    /// The last meeting that the present superstep has taken.
+    meeting: Option<Position>,
+    /// The last chunk whose rows were read here, to learn how far they move stream time.
+    examined: Position,
+}
+
+/// Where the next wave is to come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// No superstep is under way.
+    Idle,
+    /// From the backlog.
+    Applying,
+    /// From nowhere: the superstep takes no records.
+    InPlace,
+    /// From whatever has been logged by this time.
+    Gathering(Duration),
+}
+
+/// What a superstep has taken from the log.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Applied {
+    pub cutoff: Position,
+    pub log_checksum: u64,
+    pub landmark: Option<Landmark>,
+    pub sources: SourceFigures,
+    pub stream_time: StreamTime,
+    pub is_full_run: bool,
+    /// Whether it is a full run with the rows of an import among its updates.
+    pub has_import: bool,
+    /// Whether replaying it would take about as long as loading the whole graph.
+    pub is_large: bool,
+    /// Whether its last record is a meeting.
+    pub is_meeting: bool,
+    /// Whether it passes over a cutoff that another replica may show.
+    pub is_leap: bool,
+    /// The records that it has taken, without those that an earlier epoch declared.
+    pub taken: LogRange,
+}
+
+impl LogApplier {
+    /// Starts to read the log after the sequencer's position.
+    pub(super) fn start(
+        host: &Host,
+        epoch: &Arc<Epoch>,
+        control: &ControlState,
+        sequencer: Sequencer,
+        read_ahead_bytes_max: u64,
+    ) -> Self {
+        let wave_bytes_max = read_ahead_bytes_max.min(epoch.settings.limits.wave_updates_max * UPDATE_BYTES);
+        let inherited = Stretch {
+            until: control.declared.cutoff,
+            checksum: control.declared.log_checksum,
+            ..Stretch::empty(sequencer.position(), sequencer.log_checksum())
+        };
+        Self {
+            host: host.clone(),
+            epoch: Arc::clone(epoch),
+            inherited,
+            inherited_landmark: control.declared.landmark,
+            awaited: inherited,
+            log_end: None,
+            read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
+            wave_bytes_max,
+            sequencer,
+            taken: LogRange::empty(control.declared.cutoff),
+            phase: Phase::Idle,
+            backlog: VecDeque::new(),
+            full_run: None,
+            previewed: 0,
+            cutoff: None,
+            meeting: None,
+            examined: 0,
+        }
+    }
+
+    /// Its state as of the last record that has been sent.
+    pub(super) fn sequencer(&self) -> &Sequencer {
+        &self.sequencer
+    }
+
+    /// Whether the last superstep has had its last wave.
+    pub(super) fn is_idle(&self) -> bool {
+        self.phase == Phase::Idle
+    }
+
+    /// Logs a record that changes nothing, through any outage, so that the next superstep has a new cutoff.
+    pub(super) async fn move_cutoff(&mut self) -> Result<(), EpochError> {
+        let payload = Record::Advance(0).encode();
+        let position = loop {
+            match self.host.updates.append(payload.clone()).await {
+                Err(LogError::Unavailable(_)) => self.host.runtime.sleep(RETRY_PAUSE).await,
+                outcome => break outcome?,
+            }
+        };
+        if position > self.awaited.until {
+            self.awaited = Stretch::of(Landmark::new(position, &payload));
+        }
+        Ok(())
+    }
+
+    /// Has the next superstep take every record that the log has by then.
+    pub(super) fn take_whole_log(&mut self, log_end: LogEnd) {
+        self.log_end = Some(log_end);
+    }
+
+    /// Fails if no record can follow those that have been taken.
+    pub(super) fn check(&self) -> Result<(), EpochError> {
+        self.read_ahead.check()
+    }
+
+    /// Waits until there is a record to take.
+    pub(super) async fn await_record(&self) -> Result<(), EpochError> {
+        self.read_ahead.wait(Position::MAX).await
+    }
+
+    /// Waits until about so many updates have been read, or as many as a wave takes.
+    pub(super) async fn await_updates(&self, count: u64) {
+        self.read_ahead.wait_for_bytes(self.wave_bytes_max.min(count * UPDATE_BYTES)).await;
+    }
+
+    /// Waits for more of the records that an earlier epoch declared, and tells a slow log from one that has lost them.
+    pub(super) async fn await_declared_records(&self) -> Result<(), EpochError> {
+        let (cutoff, mut short_checks) = (self.awaited.until, 0);
+        loop {
+            if let Some(outcome) = self.host.runtime.within(Duration::from_secs(1), self.read_ahead.wait(cutoff)).await
+            {
+                return outcome;
+            }
+            short_checks =
+                if self.host.updates.end().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
+            if short_checks > SHORT_LOG_CHECKS_MAX {
+                let how = format!("it ends before position {cutoff}, which has been served");
+                return Err(EpochError::LogChanged(how, Flaw::Lacks(self.awaited)));
+            }
+        }
+    }
+
+    /// Reads past the records that come before a log's first calls, such as an import's declaration, so that a replay
+    /// from the start finds the import and previews it.
+    pub(super) async fn await_first_calls(&mut self) -> Result<(), EpochError> {
+        let limits = self.epoch.settings.limits;
+        loop {
+            self.await_declared_records().await?;
+            self.read_ahead.take(&mut self.backlog);
+            let Some(last) = self.backlog.back() else { return Ok(()) };
+            let weight: u64 = self.backlog.iter().map(|logged| 1 + logged.record.updates()).sum();
+            let is_full = self.backlog.iter().map(|logged| logged.bytes).sum::<u64>() >= self.wave_bytes_max;
+            if is_full || last.position >= self.awaited.until || weight >= limits.previewed_rows_min {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Begins a superstep with all that has been read. It is a full run if it must be, or if that is quicker for a
+    /// graph of so many edges. Any other superstep ends at the last meeting among those records.
+    pub(super) fn begin(&mut self, needs_full_run: bool, edges: u64) {
+        self.fill_backlog();
+        let is_large = |count: &dyn Fn(&Record) -> u64| {
+            is_large_backlog(self.backlog.iter().map(|logged| count(&logged.record)).sum(), edges, &self.epoch)
+        };
+        let effective = |record: &Record| self.sequencer.count_effective(record, self.epoch.settings.window);
+        // The first count is nearly free, and spares an ordinary superstep the second.
+        let is_full_run = needs_full_run || (is_large(&Record::updates) && is_large(&effective));
+        self.full_run = is_full_run.then(|| FullRun::new(edges, self.host.runtime.now()));
+        self.meeting = None;
+        let is_meeting = |logged: &Logged| logged.record == Record::Meeting && logged.position >= self.awaited.until;
+        if !is_full_run && let Some(last) = self.backlog.iter().rposition(is_meeting) {
+            self.read_ahead.put_back(self.backlog.split_off(last + 1));
+        }
+    }
+
+    /// Has the superstep that has just begun end at a cutoff that all replicas share. A full run gets one at its end.
+    pub(super) async fn share_cutoff(&mut self, cutoffs: &mut SharedCutoffs) -> Result<(), EpochError> {
+        if let (None, Some(last)) = (&self.full_run, self.backlog.back()) {
+            self.cutoff = Some(cutoffs.next(self.sequencer.position(), last.position, self.host.runtime.now()).await?);
+            self.trim_backlog();
+        }
+        Ok(())
+    }
+
+    /// Begins a full run at the last superstep's cutoff.
+    pub(super) fn begin_in_place(&mut self, edges: u64) {
+        assert!(self.backlog.is_empty(), "the last superstep has sent all that it took");
+        self.full_run = Some(FullRun::new(edges, self.host.runtime.now()));
+        (self.phase, self.meeting) = (Phase::InPlace, None);
+    }
+
+    /// A first reading of the import that the superstep begins with, if there is one that may be worth placing.
+    pub(super) fn preview(&self, control: &ControlState, edges: u64) -> Option<Preview> {
+        let (Self { host, epoch, sequencer, .. }, limits) = (self, self.epoch.settings.limits);
+        if !epoch.places_imports(control, edges) {
+            return None;
+        }
+        let known = first_imported(&self.backlog, sequencer, epoch.settings.window, limits.previewed_rows_min)?;
+        let read_ahead = ReadAhead::start(host, sequencer, control, self.wave_bytes_max);
+        Some(Preview::new(host, epoch, read_ahead, sequencer.clone(), known))
+    }
+
+    /// Makes the superstep a full run that takes in the import up to `position`, without waiting for it again.
+    pub(super) fn take_import(&mut self, position: Position, edges: u64) {
+        (self.previewed, self.full_run) = (position, Some(FullRun::new(edges, self.host.runtime.now())));
+    }
+
+    /// Waits for more records, if this is a full run that has asked for them.
+    pub(super) async fn gather(&mut self) {
+        let (Phase::Gathering(until), runtime) = (self.phase, &self.host.runtime) else { return };
+        // A failure is left for the next superstep, so that this one shows what came before it.
+        if let Some(Err(_)) = runtime.within(until.saturating_sub(runtime.now()), self.await_record()).await {
+            runtime.sleep(until.saturating_sub(runtime.now())).await;
+        }
+        self.fill_backlog();
+    }
+
+    /// Takes one wave from the backlog: a run of batches, and then up to one bulk chunk for each worker. Batches are
+    /// applied before chunks, so only one that touches no edge may follow a chunk.
+    pub(super) fn wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
+        let homes = self.epoch.homes();
+        let (mut chunks, time_before) = (Vec::new(), self.sequencer.stream_time());
+        let is_mark = |update: &Update| update.change.is_mark();
+        let fits = |logged: &Logged, chunks: usize, sequencer: &Sequencer| match &logged.record {
+            Record::Bulk(chunk) => {
+                chunks < homes.count() && (logged.position == self.examined || !sequencer.doubts_latest(chunk))
+            }
+            Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_mark),
+            Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
+        };
+        while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
+            if logged.position > self.taken.until {
+                self.taken = self.taken.and(Landmark { position: logged.position, checksum: logged.checksum });
+            }
+            self.sequencer.enter(&mut logged);
+            if logged.position == self.inherited.until && self.sequencer.log_checksum() != self.inherited.checksum {
+                let how = format!("the records up to position {} differ", logged.position);
+                return Err(EpochError::LogChanged(how, Flaw::Lacks(self.inherited)));
+            }
+            if let Some(full_run) = &mut self.full_run {
+                let effective = self.sequencer.count_effective(&logged.record, self.epoch.settings.window);
+                full_run.note_updates(effective);
+                let import = self.sequencer.import_of(&logged.record).map(|import| import.began);
+                if import.is_some() || matches!(logged.record, Record::Bulk(_)) {
+                    // The preview has done all the waiting that its rows have earned.
+                    let awaited = if logged.position > self.previewed { import } else { None };
+                    full_run.note_import(awaited, effective, self.host.runtime.now());
+                }
+            }
+            if logged.record == Record::Meeting {
+                self.meeting = Some(logged.position);
+            }
+            let apply = |update| address(update, updates, homes);
+            chunks.extend(self.sequencer.admit(logged.record, logged.dating, &self.epoch.settings, apply));
+        }
+        let times = time_before..self.sequencer.stream_time();
+        let (is_full_run, next_chunks) = (self.full_run.is_some(), first_chunks(&self.backlog, homes.count()));
+        Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, next_chunks, times, plan: None })
+    }
+
+    /// Ends the superstep, unless another wave must follow the one that was just taken.
+    pub(super) async fn finish(&mut self, cutoffs: Option<&mut SharedCutoffs>) -> Result<Option<Applied>, EpochError> {
+        if !self.backlog.is_empty() {
+            return self.examine_next_chunk().await.map(|()| None);
+        }
+        let position = self.sequencer.position();
+        let cutoff = match (self.cutoff, &cutoffs) {
+            (Some(cutoff), _) => cutoff,
+            _ if self.take_more().await? => return Ok(None),
+            (None, Some(cutoffs)) => cutoffs.at_or_after(position).await?,
+            (None, None) => position,
+        };
+        if position < cutoff {
+            self.cutoff = Some(cutoff);
+            self.await_record().await?;
+            self.fill_backlog();
+            return Ok(None);
+        }
+        (self.phase, self.cutoff) = (Phase::Idle, None);
+        Ok(Some(Applied { is_leap: cutoffs.is_some_and(|cutoffs| cutoffs.note_cutoff(cutoff)), ..self.applied() }))
+    }
+
+    /// Prepares another wave, if a superstep without an agreed cutoff needs one. Returns whether it does.
+    async fn take_more(&mut self) -> Result<bool, EpochError> {
+        if self.sequencer.position() < self.awaited.until {
+            self.await_declared_records().await?;
+            self.fill_backlog();
+            return Ok(true);
+        }
+        if self.sequencer.position() < self.previewed {
+            self.await_record().await?;
+            self.fill_backlog();
+            return Ok(true);
+        }
+        if let Some(log_end) = &mut self.log_end
+            && log_end.await_record(&self.read_ahead, self.sequencer.position()).await
+        {
+            self.fill_backlog();
+            return Ok(true);
+        }
+        let (now, full_run) =
+            (self.host.runtime.now(), self.full_run.as_mut().filter(|_| self.phase != Phase::InPlace));
+        let until =
+            full_run.and_then(|full_run| full_run.ask_for_more(self.sequencer.sources().imports(), &self.epoch, now));
+        self.phase = until.map_or(Phase::Idle, Phase::Gathering);
+        Ok(until.is_some())
+    }
+
+    /// A chunk's record gives the time of its latest row, which says nothing if that row may be a repeat.
+    async fn examine_next_chunk(&mut self) -> Result<(), EpochError> {
+        if let Some(Logged { position, record: Record::Bulk(chunk), .. }) = self.backlog.front_mut()
+            && self.sequencer.doubts_latest(chunk)
+        {
+            let rows = read_chunk(&self.host, self.epoch.cluster, *position, chunk).await?;
+            (chunk.latest, self.examined) = (self.sequencer.latest_new(chunk, &rows), *position);
+        }
+        Ok(())
+    }
+
+    fn applied(&mut self) -> Applied {
+        self.log_end = None;
+        let (sequencer, full_run) = (&self.sequencer, self.full_run.as_ref());
+        Applied {
+            cutoff: sequencer.position(),
+            log_checksum: sequencer.log_checksum(),
+            landmark: sequencer.landmark().or(self.inherited_landmark),
+            sources: sequencer.sources().figures(self.epoch.settings.source_budgets),
+            stream_time: sequencer.describe_time(),
+            is_full_run: full_run.is_some(),
+            has_import: full_run.is_some_and(FullRun::has_import),
+            is_large: full_run.is_some_and(|full_run| full_run.is_large(&self.epoch)),
+            is_meeting: self.meeting == Some(sequencer.position()),
+            is_leap: false,
+            taken: std::mem::replace(&mut self.taken, LogRange::empty(sequencer.position())),
+        }
+    }
+
+    fn fill_backlog(&mut self) {
+        self.read_ahead.take(&mut self.backlog);
+        self.trim_backlog();
+        self.phase = Phase::Applying;
+    }
+
+    /// Leaves the records beyond an agreed cutoff for the next superstep.
+    fn trim_backlog(&mut self) {
+        if let Some(cutoff) = self.cutoff {
+            let kept = self.backlog.partition_point(|logged| logged.position <= cutoff);
+            self.read_ahead.put_back(self.backlog.split_off(kept));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+    use tidewater_model::{BulkChunk, Change, Import, Source, SourceChange};
+    use tidewater_protocol::control::Declaration;
+
+    use super::*;
+
+    fn chunk(seq: u64) -> Record {
+        Record::Bulk(BulkChunk { rows: 1, ..BulkChunk::pack(Source::new("import").unwrap(), seq, &[]).0 })
+    }
+
+    /// The first superstep of an epoch with two workers: how many chunks each of its waves has, and what it took.
+    fn first_superstep(records: &[Record], inherited: Declaration) -> Result<(Vec<usize>, Applied), EpochError> {
+        let (cluster, mut control) = (MemoryCluster::default(), ControlState::default());
+        let (host, epoch) = (cluster.host(), Arc::new(Epoch::on_machines(["a", "b"])));
+        control.declared = inherited;
+        cluster.block_on(async {
+            for record in records {
+                host.updates.append(record.encode()).await?;
+            }
+            let (mut applier, mut waves) =
+                (LogApplier::start(&host, &epoch, &control, Sequencer::default(), u64::MAX), vec![]);
+            applier.await_declared_records().await?;
+            applier.begin(false, 0);
+            loop {
+                waves.push(applier.wave(&mut SendBuffers::default())?.chunks.len());
+                if let Some(applied) = applier.finish(None).await? {
+                    return Ok((waves, applied));
+                }
+                applier.gather().await;
+            }
+        })
+    }
+
+    /// Whether each of these records takes a new id, with its token's name.
+    fn effects(records: &[(Option<&str>, Record)]) -> Vec<bool> {
+        let (cluster, control) = (MemoryCluster::default(), ControlState::default());
+        let (host, epoch) = (cluster.host(), Arc::new(Epoch::on_machines(["a", "b"])));
+        cluster.block_on(async {
+            let mut applier = LogApplier::start(&host, &epoch, &control, Sequencer::default(), u64::MAX);
+            let seen = |applier: &LogApplier| Vec::from_iter(applier.sequencer().seen().map(|(_, seqs)| seqs));
+            let mut effects = Vec::new();
+            for (token, record) in records {
+                let before = seen(&applier);
+                host.updates.append(record.encode_for(*token)).await.unwrap();
+                applier.await_record().await.unwrap();
+                applier.begin(false, u64::from(u32::MAX));
+                applier.wave(&mut SendBuffers::default()).unwrap();
+                effects.push(seen(&applier) != before);
+            }
+            effects
+        })
+    }
+
+    #[test]
+    fn a_write_counts_unless_its_token_was_shut_out_earlier_in_the_log() {
+        let source = || Source::new("import").unwrap();
+        let hand_over =
+            |token: &str| (None, Record::Source(SourceChange::HandOver { source: source(), token: token.into() }));
+        let shut_out = |handed_over| (None, Record::Source(SourceChange::ShutOut { source: source(), handed_over }));
+        let flag = |seq| Record::Batch(tidewater_model::Batch::numbered(source(), seq, [Change::Flag(1)]));
+        let closing = Record::Source(SourceChange::Close { source: source(), below: 99 });
+        let (records, expected): (Vec<_>, Vec<_>) = [
+            (hand_over("b"), false),
+            ((Some("a"), flag(0)), true),
+            (hand_over("c"), false),
+            (shut_out(1), false),
+            ((Some("a"), flag(1)), false),
+            ((Some("a"), chunk(1)), false),
+            ((Some("a"), closing), false),
+            ((Some("b"), flag(1)), true),
+            ((Some("c"), chunk(2)), true),
+            (shut_out(3), false),
+            // The first handover's gateway has sent this twice.
+            (shut_out(1), false),
+            ((Some("b"), flag(3)), false),
+            ((None, flag(3)), true),
+            (hand_over("a"), false),
+            ((Some("a"), flag(4)), true),
+            ((Some("c"), flag(5)), true),
+        ]
+        .into_iter()
+        .unzip();
+        assert_eq!(effects(&records), expected);
+    }
+
+    #[test]
+    fn a_wave_has_at_most_one_chunk_for_each_worker_and_none_that_was_seen_before() {
+        let (waves, applied) = first_superstep(&[0, 1, 1, 2, 3, 4].map(chunk), Declaration::default()).unwrap();
+        assert_eq!((waves, applied.cutoff), (vec![2, 2, 1], 6));
+    }
+
+    /// For each superstep over a graph of `edges`, its cutoff and whether it is a full run. The log gets each group of
+    /// records a second after the one before.
+    fn supersteps(edges: u64, groups: &[Vec<Record>]) -> Vec<(Position, bool)> {
+        let (cluster, control) = (MemoryCluster::default(), ControlState::default());
+        let (host, epoch) = (cluster.host(), Arc::new(Epoch::on_machines(["a", "b"])));
+        let write = async {
+            for records in groups {
+                for record in records {
+                    host.updates.append(record.encode()).await.unwrap();
+                }
+                host.runtime.sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let read = async {
+            let (mut applier, mut taken) =
+                (LogApplier::start(&host, &epoch, &control, Sequencer::default(), u64::MAX), vec![]);
+            while applier.sequencer().position() < groups.concat().len() as u64 {
+                applier.await_record().await.unwrap();
+                host.runtime.sleep(Duration::from_millis(100)).await;
+                applier.begin(false, edges);
+                while !applier.is_idle() {
+                    applier.gather().await;
+                    applier.wave(&mut SendBuffers::default()).unwrap();
+                    taken.extend(applier.finish(None).await.unwrap().map(|it| (it.cutoff, it.is_full_run)));
+                }
+            }
+            taken
+        };
+        cluster.block_on(futures::future::join(write, read)).1
+    }
+
+    fn large_chunk(number: u64) -> Record {
+        let Record::Bulk(chunk) = chunk(number << 20) else { unreachable!() };
+        Record::Bulk(BulkChunk { rows: 1 << 20, latest: Some(0), ..chunk })
+    }
+
+    fn begin(rows: u64) -> Record {
+        let sources = vec![Source::new("import").unwrap()];
+        Record::Source(SourceChange::BeginImport(Import { sources, rows, latest: None }))
+    }
+
+    #[test]
+    fn three_billion_declared_rows_that_take_fifty_minutes_make_one_full_run() {
+        let mut groups = Vec::from_iter((0..3_000).map(|number| vec![large_chunk(number)]));
+        groups[0].insert(0, begin(3_000 << 20));
+        groups.extend([vec![Record::Source(SourceChange::EndImport { began: 1 })], vec![Record::Advance(1)]]);
+        assert_eq!(supersteps(0, &groups), [(3_002, true), (3_003, false)]);
+    }
+
+    #[test]
+    fn repeated_chunks_neither_begin_a_full_run_nor_hold_one_open() {
+        let groups = [vec![large_chunk(0)], vec![begin(1 << 30), large_chunk(0), large_chunk(0)], vec![large_chunk(0)]];
+        assert_eq!(supersteps(1 << 20, &groups), [(1, true), (4, false), (5, false)]);
+
+        let mut groups = vec![vec![large_chunk(0)]; 60];
+        groups[0].insert(0, begin(1 << 30));
+        assert_eq!(supersteps(0, &groups)[0], (22, true));
+    }
+
+    #[test]
+    fn a_log_that_loses_the_leaders_own_record_is_found_to_lack_just_that() {
+        let (cluster, epoch) = (MemoryCluster::default(), Arc::new(Epoch::on_machines(["a"])));
+        let (host, control) = (cluster.host(), ControlState::default());
+        let mut applier = LogApplier::start(&host, &epoch, &control, Sequencer::default(), u64::MAX);
+        // The append goes to a log that is then gone.
+        applier.host.updates = MemoryCluster::default().host().updates;
+        cluster.block_on(applier.move_cutoff()).unwrap();
+        applier.host = host;
+        let (outcome, own) = (cluster.block_on(applier.await_declared_records()), Record::Advance(0).encode());
+        let wanted = Stretch::of(Landmark::new(1, &own));
+        assert!(matches!(outcome, Err(EpochError::LogChanged(_, Flaw::Lacks(it))) if it == wanted), "{outcome:?}");
+    }
+
+    #[test]
+    fn the_log_must_still_hold_what_an_earlier_epoch_declared() {
+        let Applied { cutoff, log_checksum, .. } =
+            first_superstep(&[0, 1].map(chunk), Declaration::default()).unwrap().1;
+        let declared = Declaration { superstep: 1, cutoff, log_checksum, landmark: None };
+        assert_eq!(first_superstep(&[0, 1, 2].map(chunk), declared).unwrap().1.cutoff, 3);
+        for changed in [&[chunk(0)][..], &[chunk(7), chunk(1)]] {
+            assert!(matches!(first_superstep(changed, declared), Err(EpochError::LogChanged(..))));
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The rule, through the sequencer, for a window of a week.
+
+use std::ops::Range;
+
+use tidewater_model::format::append;
+use tidewater_model::{Batch, BulkChunk, Record, Source};
+use tidewater_protocol::settings::Settings;
+
+use super::*;
+use crate::leader::sequencer::Sequencer;
+
+const DAY: Time = 86_400;
+const WEEK: Time = 7 * DAY;
+const PRESENT: Time = 1_800_000_000;
+const LAST_MONTH: Time = PRESENT - 30 * DAY;
+const WRITER: Dating = Dating { time_max: PRESENT + 3600, basis: TimeBasis::Present, sender: Sender::Writer };
+const OPERATOR: Dating = Dating { sender: Sender::Operator, ..WRITER };
+
+#[derive(Default)]
+struct Log {
+    sequencer: Sequencer,
+    next_seq: u64,
+    applied: u64,
+}
+
+impl Log {
+    /// With a thousand calls of last month.
+    fn replaying() -> Self {
+        let mut log = Self::default();
+        log.send(Some(WRITER), calls(0..1000, LAST_MONTH));
+        log
+    }
+
+    fn send(&mut self, dating: Option<Dating>, changes: impl IntoIterator<Item = Change>) {
+        let batch = Batch::numbered(Source::new("switch").unwrap(), self.next_seq, changes);
+        self.next_seq += batch.updates.len() as u64;
+        self.log(dating, Record::Batch(batch));
+    }
+
+    /// Every record is followed by a checkpoint and a recovery.
+    fn log(&mut self, dating: Option<Dating>, record: Record) {
+        let settings = Settings { window: Some(WEEK), ..Settings::default() };
+        self.sequencer.reach(self.sequencer.position() + 1, 0);
+        self.sequencer.admit(record, dating, &settings, |change| {
+            self.applied += u64::from(matches!(change, Change::Insert(_)));
+        });
+        let mut saved = Vec::new();
+        append(&mut saved, &self.sequencer);
+        self.sequencer = Sequencer::decode(saved).unwrap();
+    }
+
+    /// Stream time, and how many calls have been applied and are waiting.
+    fn state(&self) -> (Time, u64, u64) {
+        let time = self.sequencer.describe_time();
+        (time.time, self.applied, time.waiting.map_or(0, |waiting| waiting.calls))
+    }
+
+    fn kept_leap(&self) -> Option<Position> {
+        self.sequencer.describe_time().kept_leap
+    }
+}
+
+fn calls(callers: Range<u64>, time: Time) -> impl Iterator<Item = Change> {
+    callers.map(move |src| Change::Insert(Edge { src, dst: u64::MAX, weight: 1, time }))
+}
+
+#[test]
+fn early_calls_wait_until_there_is_one_for_every_ten_that_would_end_and_the_graph_before_is_kept_for_a_window() {
+    let mut log = Log::replaying();
+    log.send(Some(WRITER), calls(0..99, PRESENT - 8 * DAY));
+    assert_eq!((log.state(), log.kept_leap()), ((LAST_MONTH, 1000, 99), None));
+    log.send(Some(WRITER), calls(0..1, PRESENT - 8 * DAY));
+    assert_eq!((log.state(), log.kept_leap()), ((PRESENT - 8 * DAY, 1100, 0), Some(3)));
+    for half_days in 1..=14 {
+        assert_eq!(log.kept_leap(), Some(3));
+        log.send(Some(WRITER), calls(0..1, PRESENT - 8 * DAY + half_days * DAY / 2));
+    }
+    assert_eq!(log.kept_leap(), None);
+}
+
+#[test]
+fn a_wrong_date_waits_even_as_the_first_row_of_the_first_batch() {
+    let mut log = Log::default();
+    log.send(Some(WRITER), calls(0..1, PRESENT).chain(calls(0..1000, LAST_MONTH)));
+    assert_eq!(log.state(), (LAST_MONTH, 1000, 1));
+}
+
+#[test]
+fn a_call_counts_once_stream_time_nears_it_unless_its_edge_was_expired_meanwhile() {
+    let mut log = Log::replaying();
+    log.send(Some(WRITER), calls(0..2, LAST_MONTH + 9 * DAY).chain(calls(0..2, LAST_MONTH + 9 * DAY)));
+    log.send(Some(WRITER), [Change::Expire { src: 1, dst: u64::MAX }]);
+    for half_days in 1..=17 {
+        assert_eq!(log.state().2, 2);
+        log.send(Some(WRITER), calls(0..100, LAST_MONTH + half_days * DAY / 2));
+    }
+    assert_eq!(log.state(), (LAST_MONTH + 9 * DAY, 2702, 0));
+}
+
+#[test]
+fn a_leap_that_ends_few_calls_needs_no_evidence() {
+    let mut log = Log::replaying();
+    log.send(Some(WRITER), calls(0..1, LAST_MONTH + 6 * DAY));
+    assert_eq!(log.state(), (LAST_MONTH + 6 * DAY, 1001, 0));
+}
+
+#[test]
+fn only_so_many_calls_wait_however_large_the_graph() {
+    let mut log = Log::replaying();
+    let empty = BulkChunk::pack(Source::new("import").unwrap(), 0, &[]).0;
+    log.log(Some(WRITER), Record::Bulk(BulkChunk { rows: 1 << 40, latest: Some(LAST_MONTH), ..empty }));
+    log.send(Some(WRITER), calls(1..WAITING_CALLS_MAX, PRESENT));
+    assert_eq!(log.state().0, LAST_MONTH);
+    log.send(Some(WRITER), calls(0..1, PRESENT));
+    assert_eq!(log.state(), (PRESENT, 1000 + WAITING_CALLS_MAX, 0));
+}
+
+#[test]
+fn imports_and_undated_records_move_stream_time_at_once() {
+    for dating in [None, Some(Dating { sender: Sender::Importer, ..WRITER })] {
+        let mut log = Log::replaying();
+        log.send(Some(WRITER), calls(0..1, PRESENT - DAY));
+        log.send(dating, calls(0..1, PRESENT));
+        assert_eq!(log.state(), (PRESENT, 1002, 0));
+    }
+}
+
+#[test]
+fn a_stream_that_has_been_at_the_present_follows_it_unless_that_is_unproven() {
+    let then = |basis| Some(Dating { time_max: LAST_MONTH + 3600, basis, ..WRITER });
+    for (before, after, time) in [
+        (TimeBasis::Present, TimeBasis::Present, PRESENT),
+        (TimeBasis::Present, TimeBasis::SurelyReached, PRESENT),
+        (TimeBasis::Present, TimeBasis::Unproven, LAST_MONTH),
+        (TimeBasis::SurelyReached, TimeBasis::Present, LAST_MONTH),
+    ] {
+        let mut log = Log::default();
+        log.send(then(before), calls(0..1000, LAST_MONTH));
+        log.send(Some(Dating { basis: after, ..WRITER }), calls(0..1, PRESENT));
+        assert_eq!(log.state().0, time, "{before:?} {after:?}");
+    }
+}
+
+#[test]
+fn nothing_releases_a_call_that_was_dated_by_clocks_which_have_been_set_back_since() {
+    let next_year = PRESENT + 365 * DAY;
+    let mut log = Log::replaying();
+    log.send(Some(Dating { time_max: next_year, ..WRITER }), calls(0..99, next_year));
+    log.send(Some(WRITER), calls(0..1, PRESENT));
+    assert_eq!(log.state(), (LAST_MONTH, 1000, 100));
+    log.log(Some(OPERATOR), Record::Advance(0));
+    log.send(Some(WRITER), calls(0..1, PRESENT));
+    assert_eq!(log.state(), (PRESENT, 1002, 99));
+}
+
+#[test]
+fn an_operator_ends_the_hold_only_by_confirming_a_time_that_bears_the_leap_out() {
+    let mut log = Log::replaying();
+    log.send(Some(WRITER), calls(0..100, PRESENT));
+    log.log(Some(Dating { time_max: LAST_MONTH, ..OPERATOR }), Record::Advance(0));
+    assert_eq!(log.kept_leap(), Some(2));
+    log.log(Some(OPERATOR), Record::Advance(0));
+    assert_eq!(log.kept_leap(), None);
+}
+
+#[test]
+fn a_graph_from_before_records_were_dated_is_guarded_too() {
+    let mut log = Log::default();
+    log.send(None, calls(0..1000, LAST_MONTH));
+    let mut released_layout = Vec::new();
+    append(&mut released_layout, &log.sequencer);
+    assert_eq!(released_layout.pop(), Some(0));
+    log.sequencer = Sequencer::decode(released_layout).unwrap();
+    log.send(Some(WRITER), calls(0..1, PRESENT));
+    assert_eq!(log.state(), (LAST_MONTH, 1000, 1));
+}

@@ -1,0 +1,48 @@
+//! Taking the whole update log in the first superstep after a leap of the numbers.
+//!
+//! If the control log has gone back together with every witness, supersteps may have been shown that nobody remembers.
+//! The leap puts the next number above theirs, and this puts its cutoff at or beyond theirs.
+
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use tidewater_cluster::control::Control;
+use tidewater_cluster::quorum::await_majority;
+use tidewater_model::{Position, Record};
+use tidewater_protocol::anchor::{Depth, LogRange, Motion};
+
+use super::read_ahead::ReadAhead;
+
+/// How long a record is waited for that no superstep is known to have taken.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+
+/// Where the update log ended when an epoch's first superstep asked.
+pub(super) struct LogEnd {
+    control: Control,
+    position: Option<Position>,
+}
+
+impl LogEnd {
+    pub(super) fn new(control: &Control) -> Self {
+        Self { control: control.clone(), position: None }
+    }
+
+    /// Waits for the record after `reached`, if the log had one. Returns whether it has come.
+    ///
+    /// A log that takes no appends, or has a record that cannot be read, must not keep what came before from being shown.
+    pub(super) async fn await_record(&mut self, read_ahead: &ReadAhead, reached: Position) -> bool {
+        let host = self.control.host();
+        if self.position.is_none() {
+            // The filler must not take a lost write's place. Nobody can object to an empty range.
+            drop(await_majority(&self.control, Motion::on_updates(LogRange::empty(0), Depth::Read)).await);
+            let end = host.updates.proven_end(Record::Advance(0).encode()).or_else(|_| host.updates.end());
+            self.position = Some(end.await.unwrap_or(reached));
+        }
+        let has_come = Some(reached) < self.position
+            && matches!(host.runtime.within(SILENCE_MAX, read_ahead.wait(Position::MAX)).await, Some(Ok(())));
+        if !has_come {
+            self.position = Some(reached);
+        }
+        has_come
+    }
+}

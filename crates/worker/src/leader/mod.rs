@@ -1,0 +1,331 @@
+//! What worker 0 does besides its share of the graph: it turns the update log into supersteps, and declares them.
+//!
+//! The `LogApplier` decides which records a superstep takes, and the `Scheduler` what else it does. The [`Leader`]
+//! passes values between the two, and is alone in writing to the control log and in hearing from readers.
+
+mod applier;
+mod cadence;
+mod catch_up;
+mod company;
+mod declaring;
+mod full_run;
+mod import_wait;
+mod leap_guard;
+mod log_end;
+mod pacing;
+mod plan;
+mod preview;
+mod read_ahead;
+mod requests;
+mod scheduler;
+mod sequencer;
+mod shared_cutoffs;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, TryFutureExt};
+use tidewater_cluster::control::Control;
+use tidewater_compute::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
+use tidewater_host::{Host, Task, race};
+use tidewater_model::Position;
+use tidewater_model::hash::mix_all;
+use tidewater_protocol::control::{Arrival, ControlRecord, ControlState};
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::results::{Stamp, Summary};
+
+use self::applier::{Applied, LogApplier};
+use self::cadence::Cadence;
+use self::declaring::Declaring;
+use self::log_end::LogEnd;
+pub use self::pacing::Placing;
+pub(crate) use self::plan::{Purpose, SuperstepPlan, Wave};
+use self::preview::Preview;
+pub use self::requests::LeaderRequests;
+use self::scheduler::Scheduler;
+pub use self::sequencer::Sequencer;
+use self::shared_cutoffs::SharedCutoffs;
+
+/// How often an idle leader looks for a reason to run a superstep that brings no updates.
+const IDLE_TICK: Duration = Duration::from_millis(250);
+
+/// The leader of one epoch.
+///
+/// In each superstep its worker calls [`next_wave`](Self::next_wave) until a wave brings the plan, and then
+/// [`confirm`](Self::confirm), [`complete`](Self::complete), [`conclude`](Self::conclude) and
+/// [`note_placement`](Self::note_placement).
+///
+/// ```
+/// use std::sync::Arc;
+/// use tidewater_worker::{Leader, Sequencer};
+/// use tidewater_cluster::control::Control;
+/// use tidewater_compute::exchange as peers;
+/// use tidewater_protocol::control::{ControlRecord, ControlState};
+/// use tidewater_protocol::settings::Settings;
+/// use tidewater_model::Record;
+///
+/// peers::in_memory(1, Settings::default(), async |peers| {
+///     let (host, epoch) = (peers.host(), peers.epoch());
+///     host.updates.append(Record::Advance(60).encode()).await?;
+///     host.control.append(ControlRecord::Claim(Arc::clone(epoch)).encode()).await?;
+///     let state = Control::connect(host).await?.read(ControlState::clone);
+///
+///     // So little fits in one wave, which therefore fixes the first superstep's cutoff.
+///     let mut leader = Leader::new(&peers, state, Sequencer::default(), 0, &Arc::default());
+///     leader.next_wave().await?;
+///     leader.confirm().await?;
+///     let declared = Control::connect(host).await?.read(|state| state.declared);
+///     assert_eq!((declared.superstep, declared.cutoff), (1, 1));
+///     Ok(())
+/// })?;
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct Leader {
+    host: Host,
+    epoch: Arc<Epoch>,
+    control: Control,
+    requests: Arc<LeaderRequests>,
+    applier: LogApplier,
+    /// Set while an import is being read for the first time.
+    preview: Option<Preview>,
+    scheduler: Scheduler,
+    cadence: Cadence,
+    /// Set if there are other replicas.
+    cutoffs: Option<SharedCutoffs>,
+    declaring: Option<Declaring>,
+    /// The tasks that are logging the last checkpoint, meeting and hold for a leap.
+    committing: Option<Task>,
+    meeting: Option<Task>,
+    holding: Option<Task>,
+    waited: Duration,
+}
+
+impl Leader {
+    /// Goes on from a checkpoint that had this sequencer, and about so many edges.
+    pub fn new(
+        peers: &Peers,
+        state: ControlState,
+        sequencer: Sequencer,
+        edges: u64,
+        requests: &Arc<LeaderRequests>,
+    ) -> Self {
+        let (host, epoch) = (peers.host(), peers.epoch());
+        requests.open_for(Some(epoch.number));
+        let mut applier = LogApplier::start(host, epoch, &state, sequencer, peers.memory().buffer_bytes_max());
+        let scheduler = Scheduler::new(epoch, &state, edges, host.runtime.now());
+        let follows_leap = state.follows_leap(epoch.number);
+        let control = Control::resume(host, state);
+        if follows_leap {
+            applier.take_whole_log(LogEnd::new(&control));
+        }
+        Self {
+            host: host.clone(),
+            epoch: Arc::clone(epoch),
+            requests: Arc::clone(requests),
+            applier,
+            preview: None,
+            scheduler,
+            cadence: Cadence::new(peers.size()),
+            cutoffs: SharedCutoffs::new(epoch, &control),
+            control,
+            declaring: None,
+            committing: None,
+            meeting: None,
+            holding: None,
+            waited: Duration::ZERO,
+        }
+    }
+
+    /// How long the leader has waited for work and for the control log.
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    /// The last record that has been sent to the workers.
+    pub fn position(&self) -> Position {
+        self.applier.sequencer().position()
+    }
+
+    /// The sequencer's state as of the last cutoff.
+    pub fn sequencer(&self) -> Sequencer {
+        self.applier.sequencer().clone()
+    }
+
+    /// The next wave, and its updates addressed to the homes of their callees. A superstep's first wave waits until
+    /// there is something to do.
+    pub async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
+        let outcome = self.make_wave().await;
+        // A leader that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
+        if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_superseded(&self.epoch).await? {
+            return Err(EpochError::Superseded);
+        }
+        outcome
+    }
+
+    /// Waits until the present superstep's declaration has been read back with no later claim before it.
+    pub async fn confirm(&mut self) -> Result<(), EpochError> {
+        let verdict = |state: &ControlState| match state.has_superseded(&self.epoch) {
+            true => Some(Err(EpochError::Superseded)),
+            false => (state.replica(self.epoch.replica).declared == self.scheduler.declared()).then_some(Ok(())),
+        };
+        let began = self.now();
+        let failing = self.declaring().failure().map(Err);
+        let outcome = race(self.control.until(verdict).err_into(), failing).await?;
+        self.waited += self.now() - began;
+        outcome
+    }
+
+    /// Logs that every worker has staged the confirmed superstep, once that is anchored, and reads the record back with no
+    /// later claim before it.
+    pub async fn complete(&mut self) -> Result<(), EpochError> {
+        let began = self.now();
+        let record =
+            ControlRecord::Complete { epoch: self.epoch.number, superstep: self.scheduler.declared().superstep };
+        let superseded = self.control.until(|state| state.has_superseded(&self.epoch).then_some(()));
+        let completing = self.declaring().anchored().and_then(|()| self.control.propose(&record).err_into());
+        race(superseded.err_into(), completing).await?;
+        self.waited += self.now() - began;
+        self.confirm().await
+    }
+
+    /// Follows up a completed superstep, given the inbox with the workers' reports, and the digest of its results.
+    pub fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox, results_digest: u64) {
+        if summary.is_meeting && self.epoch.replicas > 1 {
+            let Stamp { superstep, cutoff, vertices, .. } = summary.stamp;
+            let digest = mix_all([results_digest, summary.edge_checksum, vertices]);
+            let arrival = Arrival { replica: self.epoch.replica, epoch: self.epoch.number, superstep, digest };
+            self.meeting = Some(self.propose_in_background(ControlRecord::Met { cutoff, arrival }));
+        }
+        if let Some(record) = self.scheduler.conclude(summary, reports.sum()) {
+            self.committing = Some(self.propose_in_background(record));
+        }
+    }
+
+    /// Takes note of what became of migration after the superstep.
+    pub fn note_placement(&mut self, placing: Placing) {
+        self.scheduler.note_placement(placing, self.now());
+    }
+
+    async fn make_wave(&mut self) -> Result<Outbox, EpochError> {
+        let began = self.now();
+        if self.applier.is_idle() {
+            self.cutoffs.iter_mut().for_each(|cutoffs| cutoffs.note_idle(began));
+            self.await_work().await?;
+            let needs_new_cutoff = self.control.read(|state| self.scheduler.needs_new_cutoff(state));
+            if needs_new_cutoff {
+                self.applier.move_cutoff().await?;
+                self.applier.await_declared_records().await?;
+            }
+            let needs_full_run = self.scheduler.begin(self.requests.take(needs_new_cutoff));
+            if needs_full_run && !self.scheduler.is_first() {
+                self.applier.begin_in_place(self.scheduler.edges());
+            } else {
+                self.applier.begin(needs_full_run, self.scheduler.edges());
+            }
+            self.preview = self.control.read(|state| self.applier.preview(state, self.scheduler.edges()));
+            if let (Some(cutoffs), None) = (&mut self.cutoffs, &self.preview) {
+                self.applier.share_cutoff(cutoffs).await?;
+            }
+        } else {
+            self.applier.gather().await;
+        }
+
+        let mut updates = SendBuffers::default();
+        let previewed = self.preview_wave(&mut updates).await;
+        self.waited += self.now() - began;
+        let wave = match previewed {
+            Some(wave) => wave,
+            None => self.applied_wave(&mut updates).await?,
+        };
+        let mut outbox = Outbox::of(Channel::Updates, updates);
+        outbox.broadcast(Channel::Plan, &wave);
+        Ok(outbox)
+    }
+
+    async fn preview_wave(&mut self, updates: &mut SendBuffers) -> Option<Wave> {
+        let preview = self.preview.as_mut()?;
+        preview.gather().await;
+        // The preview is ahead of the applier, and writers whose claims it has read must not wait for its end.
+        self.requests.withdraw_sources();
+        let wave = preview.wave(updates);
+        self.requests.show_sources(preview.sequencer().position(), preview.sequencer().sources());
+        if wave.purpose != Purpose::Preview {
+            self.applier.take_import(preview.position(), self.scheduler.edges());
+            self.preview = None;
+        }
+        Some(wave)
+    }
+
+    async fn applied_wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
+        self.requests.withdraw_sources();
+        let mut wave = self.applier.wave(updates)?;
+        self.requests.show_sources(self.position(), self.applier.sequencer().sources());
+        wave.plan = self.applier.finish(self.cutoffs.as_mut()).await?.map(|applied| self.declare(applied));
+        Ok(wave)
+    }
+
+    /// Waits for a reason to run a superstep: a record, a reader's request, or something that the scheduler has due.
+    async fn await_work(&mut self) -> Result<(), EpochError> {
+        if self.scheduler.is_first() {
+            return self.applier.await_first_calls().await;
+        }
+        self.applier.check()?;
+        while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {
+            let is_due = |superstep| self.control.read(|state| self.scheduler.is_due_to_pass(superstep, state));
+            let request = race(self.requests.wait(), self.requests.await_passing(is_due));
+            let news = race(self.applier.await_record().map_ok(|()| true), request.map(|()| Ok(false)));
+            if let Some(has_record) = self.host.runtime.within(IDLE_TICK, news).await {
+                if has_record? {
+                    self.await_batch().await;
+                }
+                break;
+            }
+            if self.scheduler.is_due_when_idle(self.now()) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Under a thin stream, lets more updates gather. A pin does not wait for that, nor does a listed cutoff.
+    async fn await_batch(&mut self) {
+        let delay = self.cadence.delay(self.now());
+        if !delay.is_zero() {
+            let reason = race(self.applier.await_updates(self.cadence.full_batch()), self.requests.wait());
+            match &self.cutoffs {
+                Some(cutoffs) => self.host.runtime.within(delay, race(reason, cutoffs.await_listed())).await,
+                None => self.host.runtime.within(delay, reason).await,
+            };
+        }
+        self.cadence.note_superstep(self.now());
+    }
+
+    /// Fixes the cutoff. The declaration is logged and anchored while the workers compute.
+    fn declare(&mut self, applied: Applied) -> SuperstepPlan {
+        let (now, taken) = (self.now(), applied.taken);
+        let plan = self.control.read(|state| self.scheduler.plan(applied, state, now));
+        if let Some(record) = self.control.read(|state| state.due_leap_hold(plan.cutoff, plan.stream_time.kept_leap)) {
+            self.holding = Some(self.propose_in_background(record));
+        }
+        let record = ControlRecord::Declare { epoch: self.epoch.number, declaration: self.scheduler.declared() };
+        self.declaring = Some(Declaring::start(&self.control, record, taken));
+        plan
+    }
+
+    fn declaring(&self) -> &Declaring {
+        self.declaring.as_ref().expect("a superstep's last wave declares it")
+    }
+
+    fn propose_in_background(&self, record: ControlRecord) -> Task {
+        let control = self.control.clone();
+        Task::spawn(&*self.host.runtime, async move {
+            // The control log remembers a failure, and `confirm` reports it.
+            drop(control.propose(&record).await);
+        })
+    }
+
+    fn now(&self) -> Duration {
+        self.host.runtime.now()
+    }
+}

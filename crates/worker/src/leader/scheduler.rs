@@ -1,0 +1,276 @@
+//! What each superstep does besides applying updates, and when one is needed without any. It does no I/O.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_model::Superstep;
+use tidewater_protocol::control::{ControlRecord, ControlState, Declaration, Numbering};
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::results::{PinId, PinMoment, Summary};
+
+use super::applier::Applied;
+use super::catch_up::CatchUp;
+use super::company::Company;
+use super::pacing::{Pacing, Placing};
+use super::plan::SuperstepPlan;
+use super::requests::PinRequest;
+use crate::checkpoint::{Planner, SaveProgress};
+
+/// Numbers an epoch's supersteps, and gives each its pins, its checkpoint barrier and its allowance for migration.
+pub(super) struct Scheduler {
+    epoch: u64,
+    replica: usize,
+    numbering: Numbering,
+    /// The number that a lone replica counts on from, if it is higher than the last.
+    leap: Superstep,
+    /// The last superstep that this epoch or an earlier one declared.
+    declared: Declaration,
+    /// The last superstep that this epoch completed.
+    previous: Option<Arc<Summary>>,
+    /// About how many edges the graph had when the epoch began.
+    inherited_edges: u64,
+    /// The requests that the present superstep will answer.
+    pin_requests: Vec<PinRequest>,
+    /// Those that wait for a meeting.
+    meeting_pin_requests: Vec<PinRequest>,
+    pins_granted: u64,
+    checkpoints: Planner,
+    pacing: Pacing,
+    company: Company,
+    catch_up: CatchUp,
+}
+
+impl Scheduler {
+    pub(super) fn new(epoch: &Epoch, control: &ControlState, inherited_edges: u64, now: Duration) -> Self {
+        Self {
+            epoch: epoch.number,
+            replica: epoch.replica,
+            numbering: control.numbering,
+            leap: control.leap_of(epoch.number).filter(|_| control.numbering == Numbering::Counted).unwrap_or(0),
+            declared: control.declared,
+            previous: None,
+            inherited_edges,
+            pin_requests: Vec::new(),
+            meeting_pin_requests: Vec::new(),
+            pins_granted: 0,
+            checkpoints: Planner::new(epoch),
+            pacing: Pacing::new(now),
+            company: Company::default(),
+            catch_up: CatchUp::default(),
+        }
+    }
+
+    pub(super) fn declared(&self) -> Declaration {
+        self.declared
+    }
+
+    /// Whether this epoch has yet to complete a superstep.
+    pub(super) fn is_first(&self) -> bool {
+        self.previous.is_none()
+    }
+
+    pub(super) fn edges(&self) -> u64 {
+        self.previous.as_ref().map_or(self.inherited_edges, |previous| previous.edges())
+    }
+
+    /// Whether a superstep is wanted at once, even with no updates: by migration, or to take a promoted shadow past its
+    /// boundary, below which readers are not shown it.
+    pub(super) fn is_due(&self, control: &ControlState, now: Duration) -> bool {
+        let boundary = control.replica(self.replica).promotion.map(|promotion| promotion.boundary);
+        let is_hidden = !self.company.is_missed(now) && !self.company.is_late(now);
+        boundary.is_some_and(|it| it == self.declared.superstep || self.is_due_to_pass(it, control))
+            || (is_hidden && self.pacing.wants_superstep(control.orders.migration_bytes_per_s, now))
+    }
+
+    /// Whether something that only a superstep can begin, or find finished, calls for one after an idle pause.
+    pub(super) fn is_due_when_idle(&self, now: Duration) -> bool {
+        self.checkpoints.is_due(self.declared.cutoff, now)
+            || self.checkpoints.is_waiting()
+            || self.pacing.is_waiting()
+            || self.previous.as_ref().is_some_and(|previous| previous.is_memory_full)
+    }
+
+    /// Whether only a superstep without updates would take this replica past another's number. If that has a later
+    /// cutoff, updates are on their way.
+    pub(super) fn is_due_to_pass(&self, superstep: Superstep, control: &ControlState) -> bool {
+        let is_at_cutoff = |replica| self.numbering.allows(superstep, self.declared.cutoff, replica);
+        superstep > self.declared.superstep && control.replica_numbers().any(is_at_cutoff)
+    }
+
+    /// Whether this replica, or another, has used up the numbers of the last cutoff.
+    pub(super) fn needs_new_cutoff(&self, control: &ControlState) -> bool {
+        let is_used_up = |last: &Declaration| {
+            last.cutoff == self.declared.cutoff
+                && self.numbering.next(last.superstep, last.cutoff, self.replica).is_none()
+        };
+        [self.declared, control.declared].iter().any(is_used_up)
+    }
+
+    /// Begins a superstep that will grant these pins. Returns whether it must be a full run.
+    pub(super) fn begin(&mut self, pin_requests: Vec<PinRequest>) -> bool {
+        self.pin_requests = pin_requests;
+        self.meeting_pin_requests.retain(|request| !request.reply.is_canceled());
+        self.meeting_pin_requests.extend(self.pin_requests.extract_if(.., |it| it.moment == PinMoment::Meeting));
+        self.is_first() || self.pin_requests.iter().any(|request| request.moment == PinMoment::FullRun)
+    }
+
+    /// Fixes the superstep's number and cutoff, and everything that it is to do.
+    pub(super) fn plan(&mut self, applied: Applied, control: &ControlState, now: Duration) -> SuperstepPlan {
+        let Applied {
+            cutoff,
+            log_checksum,
+            landmark,
+            sources,
+            stream_time,
+            is_full_run,
+            has_import,
+            is_large,
+            is_meeting,
+            is_leap,
+            taken: _,
+        } = applied;
+        let has_news = is_full_run || cutoff > self.declared.cutoff;
+        // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
+        let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
+        let floors = [self.leap.max(control.declared.superstep), control.declared.superstep, 0];
+        let superstep = floors.into_iter().find_map(above).expect("a used-up cutoff is moved on");
+        self.declared = Declaration { superstep, cutoff, log_checksum, landmark };
+        if has_news {
+            self.pacing.note_news(now);
+        }
+        self.company.note_standing(control.is_last_in_step(self.replica), now);
+        if let Some(others) = control.cutoff_of_others(self.replica) {
+            self.company.note_cutoffs(cutoff, others, self.last_duration(), now);
+        }
+        if is_full_run {
+            self.catch_up = CatchUp::BEGUN;
+        }
+        if is_meeting {
+            self.pin_requests.append(&mut self.meeting_pin_requests);
+        }
+        if is_large {
+            self.checkpoints.note_import();
+        }
+        // Migration and checkpoints wait until the cluster has caught up. An import's checkpoint does not, and one full
+        // run after another must not put a checkpoint off for ever.
+        let is_behind = self.catch_up.is_under_way();
+        let may_checkpoint = !is_behind || self.checkpoints.is_urgent() || (is_full_run && !self.is_first());
+        let committed =
+            control.replica(self.replica).checkpoints.first().filter(|newest| newest.epoch.number == self.epoch);
+        SuperstepPlan {
+            superstep: self.declared.superstep,
+            cutoff,
+            sources,
+            stream_time,
+            has_news,
+            has_import,
+            is_meeting,
+            is_leap,
+            pins: self.next_pins().take(self.pin_requests.len()).collect(),
+            barrier: if may_checkpoint { self.checkpoints.barrier(cutoff, now) } else { None },
+            committed_base: committed.map_or(0, |newest| newest.base),
+            load_allowance: if is_behind {
+                0
+            } else {
+                self.pacing.load_allowance(control.orders.migration_bytes_per_s, now)
+            },
+            effort: self.pacing.effort(self.last_duration(), now),
+            is_placement_paused: self.company.is_missed(now) || self.company.is_late(now),
+            overdue_after: self.pacing.overdue_after(),
+        }
+    }
+
+    /// Grants a completed superstep's pins. Returns the record that commits a checkpoint, if a new one is whole.
+    pub(super) fn conclude(&mut self, summary: &Arc<Summary>, saved: SaveProgress) -> Option<ControlRecord> {
+        for (pin, request) in self.next_pins().zip(std::mem::take(&mut self.pin_requests)) {
+            self.pins_granted = pin.number;
+            // A gateway that has died or been cut off leaves its pin to lapse.
+            drop(request.reply.send((pin, Arc::clone(summary))));
+        }
+        self.catch_up.note_superstep(summary.duration);
+        self.previous = Some(Arc::clone(summary));
+        self.checkpoints.observe(saved)
+    }
+
+    pub(super) fn note_placement(&mut self, placing: Placing, now: Duration) {
+        if self.pacing.note(placing, self.last_duration(), now) {
+            self.checkpoints.note_moves();
+        }
+    }
+
+    fn last_duration(&self) -> Duration {
+        self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration)
+    }
+
+    fn next_pins(&self) -> impl Iterator<Item = PinId> + use<> {
+        let epoch = self.epoch;
+        (self.pins_granted + 1..).map(move |number| PinId { epoch, number })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::channel::oneshot;
+    use tidewater_model::Position;
+    use tidewater_protocol::control::ReplicaState;
+
+    use super::*;
+
+    /// An epoch whose predecessor declared superstep 7 at position 10.
+    fn scheduler() -> Scheduler {
+        let declared = Declaration { superstep: 7, cutoff: 10, ..Declaration::default() };
+        Scheduler::new(
+            &Epoch::on_machines(["m"]),
+            &ControlState { declared, ..ControlState::default() },
+            0,
+            Duration::ZERO,
+        )
+    }
+
+    /// Plans and completes a superstep that takes so many milliseconds.
+    fn superstep(scheduler: &mut Scheduler, cutoff: Position, pins: Vec<PinRequest>, took: u64) -> SuperstepPlan {
+        let applied = Applied { cutoff, is_full_run: scheduler.begin(pins), ..Applied::default() };
+        let plan = scheduler.plan(applied, &ControlState::default(), Duration::ZERO);
+        scheduler.conclude(
+            &Arc::new(Summary { duration: Duration::from_millis(took), ..Summary::default() }),
+            SaveProgress::default(),
+        );
+        plan
+    }
+
+    #[test]
+    fn numbers_go_on_from_the_last_epoch_and_only_a_full_run_or_a_later_cutoff_is_news() {
+        let scheduler = &mut scheduler();
+        let plans = [10, 10, 11].map(|cutoff| superstep(scheduler, cutoff, Vec::new(), 0));
+        assert_eq!(plans.map(|plan| (plan.superstep, plan.has_news)), [(8, true), (9, false), (10, true)]);
+    }
+
+    #[test]
+    fn checkpoints_and_migration_wait_until_a_recovery_has_caught_up() {
+        let scheduler = &mut scheduler();
+        let plans = [900, 300, 300, 300].map(|took| superstep(scheduler, 11, Vec::new(), took));
+        assert_eq!(plans.each_ref().map(|plan| plan.barrier.is_some()), [false, false, false, true]);
+        assert_eq!(plans.map(|plan| plan.load_allowance > 0), [false, false, false, true]);
+    }
+
+    #[test]
+    fn the_last_replica_in_step_pauses_placement_and_does_not_make_it_drop_its_plan() {
+        let scheduler = &mut scheduler();
+        let in_step = ReplicaState { epoch: Some(Arc::new(Epoch::on_machines(["m"]))), met: 1, ..Default::default() };
+        let control = ControlState { replicas: vec![in_step, ReplicaState::default()], ..ControlState::default() };
+        let plan = scheduler.plan(Applied::default(), &control, Duration::ZERO);
+        assert!(plan.is_placement_paused && plan.load_allowance > 0);
+    }
+
+    #[test]
+    fn each_request_is_granted_the_pin_that_the_workers_were_told_to_keep() {
+        let scheduler = &mut scheduler();
+        superstep(scheduler, 10, Vec::new(), 0);
+        for (number, moment, is_full_run) in [(1, PinMoment::Next, false), (2, PinMoment::FullRun, true)] {
+            let (reply, mut granted) = oneshot::channel();
+            let plan = superstep(scheduler, 10, vec![PinRequest { moment, reply }], 0);
+            assert_eq!((plan.pins, plan.has_news), (vec![PinId { epoch: 1, number }], is_full_run));
+            assert_eq!(granted.try_recv().unwrap().unwrap().0, PinId { epoch: 1, number });
+        }
+    }
+}

@@ -1,0 +1,338 @@
+//! The two decisions that need the whole order of the log: which updates were seen before, and what time it is.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_graph::CrossChecked;
+use tidewater_model::format::{FormatError, take};
+use tidewater_model::leap::LeapState;
+use tidewater_model::{Batch, BulkChunk, Change, Dating, Edge, Position, Record, Source, SourceChange, Time, Window};
+use tidewater_protocol::flaw::running_checksum;
+use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::results::StreamTime;
+use tidewater_protocol::settings::Settings;
+use tidewater_protocol::sources::{OpenImport, Sources};
+
+use super::leap_guard::LeapGuard;
+use super::read_ahead::Logged;
+
+/// Which calls are inside the window at some stream time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Horizon {
+    pub window: Option<Time>,
+    pub time: Time,
+}
+
+impl Horizon {
+    pub(super) fn counts(self, call: Edge) -> bool {
+        self.window.is_none_or(|length| Window::new(length).counts(call.src, call.time, self.time))
+    }
+
+    /// Whether a call at `time` counts for any caller.
+    fn may_count(self, time: Time) -> bool {
+        let lasts = |length| u64::from(length) + u64::from(Window::new(length).step());
+        self.window.is_none_or(|length| u64::from(time) + lasts(length) > self.time.into())
+    }
+}
+
+/// A bulk chunk, with what the worker that reads it must know of the log before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AdmittedChunk {
+    pub chunk: BulkChunk,
+    pub position: Position,
+    /// The numbers of the rows that were seen before: as a rule none, or one run where an import was interrupted.
+    repeats: Vec<RangeInclusive<u64>>,
+    /// Leaves out nothing, except in a preview.
+    horizon: Horizon,
+}
+
+impl AdmittedChunk {
+    /// Without the calls that are outside the window.
+    pub(super) fn within(self, horizon: Horizon) -> Self {
+        Self { horizon, ..self }
+    }
+
+    /// Those of the chunk's rows that are to be applied.
+    pub(crate) fn sequence(&self, mut rows: Vec<Edge>) -> Vec<Edge> {
+        let mut seqs = self.chunk.seq..=u64::MAX;
+        rows.retain(|&row| {
+            seqs.next().is_some_and(|seq| !is_among(&self.repeats, seq))
+                && row.src != row.dst
+                && self.horizon.counts(row)
+        });
+        rows
+    }
+}
+
+fn new_rows(chunk: &BulkChunk, repeats: &[RangeInclusive<u64>]) -> u64 {
+    chunk.rows - repeats.iter().map(|run| run.end() - run.start() + 1).sum::<u64>()
+}
+
+/// `runs` are in order.
+fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
+    runs.get(runs.partition_point(|run| *run.end() < seq)).is_some_and(|run| run.contains(&seq))
+}
+
+/// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sequencer {
+    position: CrossChecked,
+    /// Of the record at `position`, and of all records up to it.
+    last_checksum: u64,
+    log_checksum: u64,
+    /// The last record that had updates, since the checkpoint. The control log has the one before.
+    #[serde(skip)]
+    landmark: Option<Landmark>,
+    /// The greatest time of any insert that has been applied.
+    stream_time: CrossChecked,
+    /// Where a logged advance last took it.
+    advanced_to: Option<Time>,
+    /// Copied on write, so that a checkpoint costs the superstep only a pointer.
+    sources: Arc<Sources>,
+    /// Only with a window, and from the first dated record on.
+    leap_guard: Option<LeapGuard>,
+}
+
+impl Sequencer {
+    /// Reads the contents of a checkpoint's object.
+    pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
+        // Release 0.1.0's object ends before the last field, for which this byte says `None`. Later ones leave it unread.
+        bytes.push(0);
+        take(&mut &*bytes)
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.position.get()
+    }
+
+    pub(super) fn last_checksum(&self) -> u64 {
+        self.last_checksum
+    }
+
+    pub(super) fn landmark(&self) -> Option<Landmark> {
+        self.landmark
+    }
+
+    /// A running checksum of every record so far.
+    pub fn log_checksum(&self) -> u64 {
+        self.log_checksum
+    }
+
+    pub(super) fn sources(&self) -> &Arc<Sources> {
+        &self.sources
+    }
+
+    /// Every id that has been seen, as runs.
+    pub fn seen(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>)> {
+        self.sources.seen()
+    }
+
+    /// The handovers that still decide whose records count, in order for each source: its name, the position, the token,
+    /// and whether the earlier owners have been shut out.
+    pub fn handovers(&self) -> impl Iterator<Item = (&Source, Position, &str, bool)> {
+        self.sources.handovers()
+    }
+
+    /// The marks by whose closing feeds have announced themselves.
+    pub fn announced_feeds(&self) -> impl Iterator<Item = &Source> {
+        self.sources.announced_feeds()
+    }
+
+    /// The time from which the window is counted.
+    pub fn stream_time(&self) -> Time {
+        self.stream_time.get() as Time
+    }
+
+    /// The calls that wait, and all else that decides whether stream time may leap.
+    pub fn leap_state(&self) -> Option<LeapState> {
+        self.leap_guard.clone().map(Into::into)
+    }
+
+    pub(super) fn describe_time(&self) -> StreamTime {
+        let guard = self.leap_guard.as_ref();
+        StreamTime {
+            time: self.stream_time(),
+            is_advanced: self.advanced_to == Some(self.stream_time()),
+            is_live: guard.is_some_and(LeapGuard::is_live),
+            waiting: guard.and_then(LeapGuard::waiting),
+            kept_leap: guard.and_then(LeapGuard::kept_leap).map(|leap| leap.position),
+        }
+    }
+
+    pub(crate) fn advance(&mut self, time: Time) {
+        if time > self.stream_time() {
+            (self.stream_time, self.advanced_to) = (CrossChecked::new(time.into()), Some(time));
+        }
+    }
+
+    /// Moves on to the next record, whose bytes have this checksum.
+    pub fn reach(&mut self, position: Position, checksum: u64) {
+        (self.position, self.last_checksum) = (CrossChecked::new(position), checksum);
+        self.log_checksum = running_checksum(self.log_checksum, position, checksum);
+    }
+
+    /// Moves on to the next record, and empties it if its writer has been shut out of one of its sources, by a handover
+    /// or by a feed.
+    pub(super) fn enter(&mut self, logged: &mut Logged) {
+        self.reach(logged.position, logged.checksum);
+        if logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record))
+            || (logged.yields_to_feeds && self.sources.meets_a_feed(&logged.record))
+        {
+            (logged.record, logged.dating) = (Record::Advance(0), None);
+        }
+    }
+
+    /// The open import that the next record is part of.
+    pub(super) fn import_of(&self, record: &Record) -> Option<OpenImport> {
+        self.sources.imports().of(record.first_source()?)
+    }
+
+    /// How many of a record's updates would be neither repeats nor outside the window, if it came next.
+    /// A chunk's rows are not known here, so all count as being as late as its latest.
+    pub(super) fn count_effective(&self, record: &Record, window: Option<Time>) -> u64 {
+        let horizon = Horizon { window, time: self.stream_time() };
+        match record {
+            Record::Batch(batch) => {
+                let has_effect = |change| match change {
+                    Change::Insert(call) => call.src != call.dst && horizon.counts(call),
+                    _ => true,
+                };
+                let counts = batch.runs().map(|(source, seqs, run)| {
+                    let repeats = self.sources.repeats_among(source, &seqs);
+                    run.iter().filter(|update| !is_among(&repeats, update.seq) && has_effect(update.change)).count()
+                });
+                counts.sum::<usize>() as u64
+            }
+            Record::Bulk(chunk) if chunk.rows > 0 && chunk.latest.is_some_and(|time| horizon.may_count(time)) => {
+                let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=chunk.seq + (chunk.rows - 1)));
+                new_rows(chunk, &repeats)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Whether a chunk that came next could take stream time to the time of a row that is a repeat. Its `latest` must then
+    /// be replaced by [that of its new rows](Self::latest_new) before it is admitted.
+    pub(super) fn doubts_latest(&self, chunk: &BulkChunk) -> bool {
+        let Some(last) = chunk.seqs().and_then(Iterator::max) else { return false };
+        let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=last));
+        chunk.latest > Some(self.stream_time()) && !repeats.is_empty() && repeats != [chunk.seq..=last]
+    }
+
+    /// The latest time among those of a chunk's rows that would be applied if it came next.
+    pub(super) fn latest_new(&self, chunk: &BulkChunk, rows: &[Edge]) -> Option<Time> {
+        let repeats = self.sources.repeats_among(&chunk.source, &(chunk.seq..=chunk.seqs()?.max()?));
+        let new = rows.iter().zip(chunk.seqs()?).filter(|(row, seq)| row.src != row.dst && !is_among(&repeats, *seq));
+        new.map(|(row, _)| row.time).max()
+    }
+
+    /// Takes in the record that has just been [reached](Self::reach). A batch's new updates go to `apply`, as do
+    /// calls that stop waiting. A chunk with any new row is returned.
+    pub(super) fn admit(
+        &mut self,
+        record: Record,
+        dating: Option<Dating>,
+        settings: &Settings,
+        mut apply: impl FnMut(Change),
+    ) -> Option<AdmittedChunk> {
+        if record.updates() > 0 {
+            self.landmark = Some(Landmark { position: self.position(), checksum: self.last_checksum });
+        }
+        if let Some(window) = settings.window.filter(|_| dating.is_some() && self.leap_guard.is_none()) {
+            self.leap_guard = Some(LeapGuard::new(window, self.stream_time()));
+        }
+        let mut admitted = None;
+        match record {
+            Record::Batch(batch) => self.admit_batch(&batch, dating, settings, &mut apply),
+            Record::Bulk(chunk) => admitted = self.admit_chunk(chunk),
+            Record::Source(change) => self.change_source(change),
+            Record::Advance(time) => self.advance(time),
+            Record::Omitted(_) | Record::Meeting | Record::Restored => {}
+        }
+        if let Some((guard, window)) = self.leap_guard.as_mut().zip(settings.window) {
+            let mut judge = guard.judge(window, self.stream_time.get() as Time, dating);
+            admitted.iter().for_each(|chunk| judge.count_chunk(new_rows(&chunk.chunk, &chunk.repeats)));
+            self.stream_time = CrossChecked::new(judge.finish(self.position.get(), apply).into());
+        }
+        admitted
+    }
+
+    fn admit_batch(
+        &mut self,
+        batch: &Batch,
+        dating: Option<Dating>,
+        settings: &Settings,
+        mut apply: impl FnMut(Change),
+    ) {
+        let mut now = self.stream_time();
+        let guard = self.leap_guard.as_mut().zip(settings.window);
+        let mut judge = guard.map(|(guard, window)| guard.judge(window, now, dating));
+        let sources = Arc::make_mut(&mut self.sources);
+        let mut indexes = 0..;
+        let mut skipped_marks = Vec::new();
+        for (source, seqs, run) in batch.runs() {
+            let repeats = sources.admit(source, seqs);
+            for (update, index) in run.iter().zip(&mut indexes) {
+                if is_among(&repeats, update.seq) {
+                    skipped_marks.extend(update.change.is_mark().then_some(index));
+                    continue;
+                }
+                match update.change {
+                    Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => continue,
+                    Change::Insert(call) if judge.as_mut().is_some_and(|judge| !judge.admit(call)) => continue,
+                    Change::Insert(call) => now = now.max(call.time),
+                    Change::Expire { src, dst } => judge.iter_mut().for_each(|judge| judge.expire(src, dst)),
+                    _ => {}
+                }
+                apply(update.change);
+            }
+        }
+        self.stream_time = CrossChecked::new(now.into());
+        sources.note_skipped_marks(self.position.get(), skipped_marks, settings.limits.skipped_marks_max);
+    }
+
+    /// `None` if every row was seen before.
+    pub(crate) fn admit_chunk(&mut self, chunk: BulkChunk) -> Option<AdmittedChunk> {
+        let seqs = chunk.seqs().expect("decoding checks the numbers of a chunk");
+        let seqs = seqs.start..=seqs.max()?;
+        let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
+        (repeats != [seqs]).then(|| {
+            self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
+            let chunk = chunk.without_sketch();
+            AdmittedChunk { chunk, position: self.position(), repeats, horizon: Horizon::default() }
+        })
+    }
+
+    pub(crate) fn change_source(&mut self, change: SourceChange) {
+        Arc::make_mut(&mut self.sources).apply(self.position.get(), change);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chunk(seq: u64, rows: u64) -> BulkChunk {
+        BulkChunk { rows, ..BulkChunk::pack(Source::new("import").unwrap(), seq, &[]).0 }
+    }
+
+    #[test]
+    #[should_panic = "has changed in memory"]
+    fn a_position_that_has_changed_in_memory_is_no_cutoff() {
+        let mut sequencer = Sequencer::default();
+        sequencer.reach(12, 0);
+        bytemuck::bytes_of_mut(&mut sequencer.position)[..2].iter_mut().for_each(|byte| *byte ^= 2);
+        assert_eq!(sequencer.position(), 12);
+    }
+
+    #[test]
+    fn billions_of_rows_are_remembered_as_ranges() {
+        let mut sequencer = Sequencer::default();
+        let chunks = || (0..5_000).map(|number| chunk(number * 1_000_000, 1_000_000));
+        assert!(chunks().all(|chunk| sequencer.admit_chunk(chunk).unwrap().repeats.is_empty()));
+        assert!(chunks().all(|chunk| sequencer.admit_chunk(chunk).is_none()));
+        assert_eq!(sequencer.admit_chunk(chunk(4_999_999_990, 20)).unwrap().repeats, [4_999_999_990..=4_999_999_999]);
+        assert_eq!(sequencer.sources.figures(tidewater_protocol::sources::SourceBudgets::default()).gaps, 0);
+    }
+}

@@ -1,0 +1,156 @@
+//! Where one of several replicas ends its supersteps: only at the cutoffs that the control log lists.
+//!
+//! A replica that has reached the newest cutoff proposes the next, so the quickest waits for no other. The others take
+//! the listed cutoffs in turn, and *leap* over some if they fall too far behind.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use tidewater_cluster::control::Control;
+use tidewater_host::race;
+use tidewater_model::Position;
+use tidewater_protocol::control::{ControlRecord, ControlState, Cutoffs};
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::EpochError;
+
+/// A replica takes in turn as many of the newest cutoffs as it can in this time, and leaps over the older ones. If the
+/// quickest replica is lost, reads wait this much longer, and a feed that was less far behind has no gap.
+const CATCH_UP_MAX: Duration = Duration::from_millis(500);
+/// The pace is the median of this many supersteps, so that one stall does not cause a leap.
+const SUPERSTEPS_TIMED: usize = 5;
+
+/// One leader's way along the list of cutoffs.
+pub(super) struct SharedCutoffs {
+    epoch: Arc<Epoch>,
+    control: Control,
+    /// The cutoff of this epoch's last superstep.
+    last: Option<Position>,
+    /// When the present superstep was given a new cutoff.
+    began: Option<Duration>,
+    /// How long the last such supersteps took.
+    durations: VecDeque<Duration>,
+}
+
+impl SharedCutoffs {
+    /// `None` for a lone replica, which ends its supersteps where it likes.
+    pub(super) fn new(epoch: &Arc<Epoch>, control: &Control) -> Option<Self> {
+        (epoch.replicas > 1).then(|| Self {
+            epoch: Arc::clone(epoch),
+            control: control.clone(),
+            last: None,
+            began: None,
+            durations: VecDeque::new(),
+        })
+    }
+
+    /// Waits until another replica has listed a cutoff that this one has yet to take.
+    pub(super) async fn await_listed(&self) {
+        // The control log remembers a failure, and the next proposal reports it.
+        drop(self.control.until(|state| (Some(state.cutoffs.newest()) > self.last).then_some(())).await);
+    }
+
+    /// The cutoff for a superstep that starts after `position`, with the log read as far as `read`.
+    pub(super) async fn next(
+        &mut self,
+        position: Position,
+        read: Position,
+        now: Duration,
+    ) -> Result<Position, EpochError> {
+        self.began = Some(now);
+        let in_turn = self.steps_in_turn();
+        self.agree(read, |cutoffs| choose(cutoffs, position, read, in_turn)).await
+    }
+
+    /// The cutoff for a superstep that has already taken the log up to `position`, as a full run does.
+    pub(super) async fn at_or_after(&self, position: Position) -> Result<Position, EpochError> {
+        if position == self.last.unwrap_or(0) {
+            return Ok(position);
+        }
+        self.agree(position, |cutoffs| cutoffs.from(position).next()).await
+    }
+
+    /// Takes note of a superstep's cutoff. Returns whether the superstep leaps.
+    pub(super) fn note_cutoff(&mut self, cutoff: Position) -> bool {
+        let last = self.last.replace(cutoff).filter(|&last| last < cutoff);
+        let is_leap = last.is_some_and(|last| !self.control.read(|state| state.cutoffs.are_consecutive(last, cutoff)));
+        if is_leap {
+            tracing::debug!(name: "leaps", last, cutoff, "this replica has fallen behind, and passes over cutoffs");
+        }
+        is_leap
+    }
+
+    /// Takes note that the last superstep is over, and its migration too.
+    pub(super) fn note_idle(&mut self, now: Duration) {
+        self.durations.extend(self.began.take().map(|began| now - began));
+        if self.durations.len() > SUPERSTEPS_TIMED {
+            self.durations.pop_front();
+        }
+    }
+
+    fn steps_in_turn(&self) -> usize {
+        let median = self.durations.iter().sorted().nth(self.durations.len() / 2);
+        median.map_or(1, |&pace| CATCH_UP_MAX.div_duration_f64(pace).ceil() as usize)
+    }
+
+    /// Proposes `wanted` until `find` has a listed cutoff, which may be another replica's.
+    async fn agree(
+        &self,
+        wanted: Position,
+        find: impl Fn(&Cutoffs) -> Option<Position>,
+    ) -> Result<Position, EpochError> {
+        let verdict = |state: &ControlState| match state.has_superseded(&self.epoch) {
+            true => Some(Err(EpochError::Superseded)),
+            false => find(&state.cutoffs).map(Ok),
+        };
+        let proposing = async {
+            loop {
+                let turn = |state: &ControlState| {
+                    state.may_propose_cutoffs(self.epoch.replica).then(|| state.cutoffs.newest())
+                };
+                let after = self.control.until(turn).await?;
+                self.control
+                    .propose(&ControlRecord::Cutoff { epoch: self.epoch.number, after, cutoff: wanted })
+                    .await?;
+                if let Some(outcome) = self.control.read(verdict) {
+                    return Ok(outcome);
+                }
+            }
+        };
+        match self.control.read(verdict) {
+            Some(outcome) => outcome,
+            None => race(self.control.until(verdict), proposing).await?,
+        }
+    }
+}
+
+/// The next listed cutoff after `position`. If more than `in_turn` are waiting, it is a later one, but only among the
+/// records that have been `read`, which keeps the superstep's size bounded.
+fn choose(cutoffs: &Cutoffs, position: Position, read: Position, in_turn: usize) -> Option<Position> {
+    let mut waiting = cutoffs.from(position + 1);
+    let next = waiting.next()?;
+    let surplus = (waiting.len() + 1).saturating_sub(in_turn);
+    Some(waiting.take(surplus).take_while(|&cutoff| cutoff <= read).last().unwrap_or(next))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_leaps_only_over_the_oldest_cutoffs_and_no_further_than_it_has_read() {
+        let mut cutoffs = Cutoffs::default();
+        (0..5).for_each(|step| cutoffs.propose(10 * step, 10 * step + 10));
+        for (position, read, in_turn, chosen) in [
+            (10, 99, 4, Some(20)),
+            (10, 99, 3, Some(30)),
+            (10, 99, 1, Some(50)),
+            (10, 45, 1, Some(40)),
+            (10, 11, 1, Some(20)),
+            (50, 99, 1, None),
+        ] {
+            assert_eq!(choose(&cutoffs, position, read, in_turn), chosen);
+        }
+    }
+}

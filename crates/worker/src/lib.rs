@@ -1,0 +1,308 @@
+//! A worker owns one partition and computes. It offers itself to the coordinators, and takes part in each epoch that
+//! names it.
+//!
+//! Start reading at `superstep.rs`, then `recovery.rs`. Worker 0 is also the [`Leader`]: it reads the update log, and
+//! declares each superstep.
+
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
+pub mod checkpoint;
+mod checks;
+mod chunks;
+mod heartbeats;
+mod leader;
+mod log_watch;
+mod own_logs;
+mod recovery;
+mod report;
+mod scrubber;
+mod service;
+mod status;
+mod superstep;
+mod timing;
+mod waves;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use tidewater_cluster::control::Control;
+use tidewater_cluster::log::{Appends, Prefix, with_whole_log};
+use tidewater_cluster::store::{Doubts, SharedStore};
+use tidewater_compute::Catalog;
+use tidewater_compute::exchange::{Mailbox, Peers};
+use tidewater_compute::migrate::LastPlan;
+use tidewater_compute::publish::{Pins, ResultVersions};
+use tidewater_graph::Partition;
+use tidewater_host::{Address, Host, Service, Store, Task, race};
+use tidewater_model::{Position, Rank};
+use tidewater_placement::Policy;
+use tidewater_protocol::containment::contain_async;
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::epoch::{Epoch, Member};
+use tidewater_protocol::error::{EpochError, OUT_OF_MEMORY};
+
+pub use self::leader::{Leader, LeaderRequests, Placing, Sequencer};
+use crate::checks::SelfChecks;
+use crate::heartbeats::Heartbeats;
+use crate::service::WorkerService;
+use crate::status::EpochStatus;
+use crate::superstep::Driver;
+
+/// How long a starting worker waits to learn whether its store is the cluster's, before it offers itself regardless.
+const STORE_CHECK_LIMIT: Duration = Duration::from_millis(500);
+
+/// The least time between epochs that run out of memory in a row. More workers, or a restart, end the wait.
+const OUT_OF_MEMORY_PAUSE: Duration = Duration::from_secs(60);
+const CONTROL_LOG_LIMIT: Duration = Duration::from_secs(5);
+
+/// Makes a worker's placement policy, given its rank and a seed.
+pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn Policy<Partition>> + Send + Sync>;
+
+/// What is particular to one worker. Everything else comes with the epoch.
+#[derive(Clone)]
+pub struct WorkerConfig {
+    /// Who it is.
+    pub member: Member,
+    /// Every coordinator.
+    pub coordinators: Vec<Address>,
+    /// A spare joins only to take a lost worker's place.
+    pub is_spare: bool,
+    /// The replica that it works for. A spare joins whichever needs it, and so may a worker whose place a spare has taken.
+    pub replica: usize,
+    /// Near this many resident bytes it has the cluster refuse inserts, and not far beyond them it stops.
+    pub memory_limit: Option<u64>,
+    /// The programs that it can run.
+    pub catalog: Catalog,
+    /// Tells its code from any other. Workers share an epoch only if they have the same, since two builds may compute
+    /// different things under one program's name, and together they would give the results of neither.
+    pub build: u64,
+    /// A policy to use instead of the one that the settings name. Every worker must be given the same.
+    pub policy: Option<PolicyMaker>,
+}
+
+impl WorkerConfig {
+    fn make_policy(&self, peers: &Peers) -> Box<dyn Policy<Partition>> {
+        let (rank, epoch) = (peers.rank(), peers.epoch());
+        match &self.policy {
+            Some(make) => make(rank, epoch.nonce),
+            None => epoch.settings.placement.policy(rank, epoch.nonce),
+        }
+    }
+}
+
+/// What a worker can tell a monitor of itself.
+#[derive(Clone, Debug)]
+pub struct WorkerVitals {
+    /// The newest epoch that it has been told of, or 0.
+    pub epoch: u64,
+    /// Whether it takes part in that epoch.
+    pub is_at_work: bool,
+    /// Its memory.
+    pub resident_bytes: u64,
+    /// Whether it is at work or offering itself to a coordinator, as a spare does, or else why not.
+    pub readiness: Result<(), String>,
+}
+
+/// One worker.
+///
+/// ```
+/// use futures::FutureExt;
+/// use tidewater_cluster::control::Control;
+/// use tidewater_compute::Catalog;
+/// use tidewater_protocol::epoch::Member;
+/// use tidewater_testkit::example_cluster;
+/// use tidewater_worker::{Worker, WorkerConfig};
+/// use tidewater_programs::Cdlp;
+///
+/// let cluster = example_cluster(2);
+/// let config = WorkerConfig {
+///     member: Member { name: "third".into(), machine: "m".into(), address: "third".into(), incarnation: 7 },
+///     coordinators: vec!["coordinator".into()],
+///     is_spare: false,
+///     replica: 0,
+///     memory_limit: None,
+///     catalog: Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 })),
+///     build: 0,
+///     policy: None,
+/// };
+/// let worker = Worker::new(cluster.host(), config);
+/// cluster.serve("third".into(), worker.service());
+/// cluster.host().runtime.spawn(worker.run().map(drop).boxed());
+///
+/// // The coordinator hears its heartbeats, and claims an epoch that has it.
+/// let control = cluster.block_on(Control::connect(&cluster.host()))?;
+/// cluster.block_on(control.until(|state| (state.members().count() == 3).then_some(())))?;
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct Worker {
+    state: Arc<WorkerState>,
+    service: Arc<WorkerService>,
+}
+
+/// What the computing thread shares with the network's. Each part guards its own state, and outlives epochs.
+struct WorkerState {
+    host: Host,
+    /// The host's store.
+    store: Arc<SharedStore>,
+    config: WorkerConfig,
+    status: Arc<EpochStatus>,
+    mailbox: Arc<Mailbox>,
+    leader_requests: Arc<LeaderRequests>,
+    versions: Arc<ResultVersions>,
+    pins: Arc<Pins>,
+    last_plan: LastPlan,
+}
+
+impl Worker {
+    /// A worker that has not started yet.
+    pub fn new(host: Host, config: WorkerConfig) -> Self {
+        let (host, _) = Appends::observe(host);
+        let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
+        let state = Arc::new(WorkerState {
+            status: Arc::new(EpochStatus::new(&host.runtime, &config.member, config.replica)),
+            mailbox: Arc::default(),
+            leader_requests: Arc::default(),
+            versions: Arc::default(),
+            last_plan: LastPlan::default(),
+            pins: Arc::new(Pins::new(&host.runtime, config.memory_limit)),
+            host: Host { store: store.clone(), ..host },
+            store,
+            config,
+        });
+        Self { service: Arc::new(WorkerService::new(&state)), state }
+    }
+
+    /// What to serve at the worker's address. It answers reads and probes however busy [`Worker::run`] is.
+    pub fn service(&self) -> Arc<dyn Service> {
+        self.service.clone()
+    }
+
+    /// A way to look at the worker, however busy [`Worker::run`] is.
+    pub fn vitals(&self) -> impl Fn() -> WorkerVitals + use<> {
+        let state = Arc::clone(&self.state);
+        move || {
+            let is_at_work = state.status.is_at_work().is_ok();
+            let readiness = if state.store.is_foreign() {
+                Err("its store is not the cluster's".into())
+            } else if is_at_work || state.status.is_heard() {
+                Ok(())
+            } else {
+                Err("it is not at work, and no coordinator answers it".into())
+            };
+            let epoch = state.status.epoch().map_or(0, |epoch| epoch.number);
+            WorkerVitals { epoch, is_at_work, resident_bytes: state.host.runtime.resident_bytes(), readiness }
+        }
+    }
+
+    /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.
+    pub async fn run(self) -> Infallible {
+        let WorkerState { host, store, status, leader_requests, .. } = &*self.state;
+        host.runtime.within(STORE_CHECK_LIMIT, store.check()).await;
+        let _tasks = self.spawn_tasks();
+        let mut assigned = status.await_epoch_after(0).await;
+        loop {
+            // A newer epoch ends this one, wherever it has got to.
+            let (epoch, control) = assigned;
+            let doubts = Doubts::about(&host.store);
+            status.note_store(&epoch, &doubts);
+            assigned = race(status.await_epoch_after(epoch.number), async {
+                join(self.take_part(Arc::clone(&epoch), control, doubts.clone()), self.watch(&epoch, &doubts)).await;
+                std::future::pending().await
+            })
+            .await;
+            leader_requests.open_for(None);
+        }
+    }
+
+    /// What goes on beside the network, in an epoch or out of one.
+    fn spawn_tasks(&self) -> Vec<Task> {
+        let (state, runtime) = (&self.state, &*self.state.host.runtime);
+        let checks = Arc::new(SelfChecks::new(state));
+        let heartbeats = |to: &Address| Task::spawn(runtime, Heartbeats::new(state, &checks).send_to(to.clone()));
+        let mut tasks: Vec<Task> = state.config.coordinators.iter().map(heartbeats).collect();
+        tasks.push(Task::spawn(runtime, Arc::clone(&state.pins).expire_leases()));
+        tasks.push(Task::spawn(runtime, checks.run()));
+        tasks
+    }
+
+    /// Tells the coordinators when the store has something that this epoch lacked, so that a halt ends with its cause.
+    async fn watch(&self, epoch: &Epoch, doubts: &Doubts) {
+        let WorkerState { host, status, versions, .. } = &*self.state;
+        let is_serving = || versions.has_completed_in(epoch.number) && status.is_at_work().is_ok();
+        doubts.await_better_answer(&*host.runtime, is_serving).await;
+        status.note_regained_object(epoch);
+    }
+
+    /// Runs an epoch, if it names this worker, until something goes wrong.
+    async fn take_part(&self, epoch: Arc<Epoch>, control: ControlState, store: Arc<dyn Store>) {
+        let state = &*self.state;
+        let rank = epoch.members.iter().position(|member| *member == state.config.member);
+        // As a rule only a leader uses the logs. One that has been found with others looks again, in case it was not at fault.
+        if rank == Some(Epoch::LEADER) || state.status.has_foreign_logs() {
+            state.status.note_foreign_logs(!own_logs::has_claim(&state.host, &epoch, &control).await);
+        }
+        let Some(rank) = rank else { return };
+        if rank == Epoch::LEADER && state.status.has_foreign_logs() {
+            tracing::error!(epoch = epoch.number, "giving up the epoch: {}", EpochError::ForeignLogs);
+            return state.status.give_up(&epoch, &EpochError::ForeignLogs);
+        }
+        tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
+        state.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());
+        let prefix = Prefix::of(&control);
+        let host = with_whole_log(&Host { store, ..state.host.clone() }, move || prefix);
+        let peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
+        let began = state.host.runtime.now();
+        let saved = control.replica(epoch.replica).checkpoints.first().map_or(0, |newest| newest.cutoff);
+        let known = known_end(&control);
+        let outcome = contain_async(Driver::run(state, peers, control)).await;
+        let Err(mut error) = outcome.unwrap_or_else(|failure| Err(failure.into()));
+        // The log is trimmed, and its imports are collected, with no regard for a worker that has missed its epoch's end.
+        if matches!(error, EpochError::Trimmed(_) | EpochError::Unreadable(..)) && has_ended(&state.host, &epoch).await
+        {
+            error = EpochError::Superseded;
+        }
+        tracing::warn!(epoch = epoch.number, "giving up the epoch: {error}");
+        state.leader_requests.open_for(None);
+        if matches!(error, EpochError::OutOfMemory { .. }) {
+            state.pins.release_all();
+            // A new epoch starts from a compact graph with no pins, so the first is worth trying at once. So is the
+            // one after an epoch that has shown results, which during a pause would look stale and not out of memory.
+            if epoch.reason.contains(OUT_OF_MEMORY) && !state.versions.has_completed_in(epoch.number) {
+                let runtime = &state.host.runtime;
+                runtime.sleep((began + OUT_OF_MEMORY_PAUSE).saturating_sub(runtime.now())).await;
+            }
+        }
+        // The next epoch leaves it out, unless others fail too. It looks at its logs again then.
+        if matches!(error, EpochError::CopyOutOfReach(..)) {
+            state.status.note_foreign_logs(true);
+        }
+        state.status.give_up(&epoch, &error);
+        // Writes may have been noted since the epoch began, and other replicas have gone on.
+        let known = async { connect(&state.host).await.map_or(known, |control| control.read(known_end)) };
+        match error {
+            EpochError::LogChanged(_, flaw) => {
+                let applied = state.versions.cutoff().filter(|_| state.versions.has_completed_in(epoch.number));
+                log_watch::await_change(&host, applied.unwrap_or(saved), known.await, flaw).await;
+            }
+            EpochError::Trimmed(position) => log_watch::await_return(&host, position, known.await).await,
+            _ => return,
+        }
+        state.status.note_regained_object(&epoch);
+    }
+}
+
+/// How far the update log is known to have reached.
+fn known_end(control: &ControlState) -> Position {
+    control.declared.cutoff.max(control.acknowledged())
+}
+
+/// False if the control log does not answer in time.
+async fn has_ended(host: &Host, epoch: &Epoch) -> bool {
+    connect(host).await.is_some_and(|it| it.read(|state| !state.replica(epoch.replica).is_running(epoch.number)))
+}
+
+async fn connect(host: &Host) -> Option<Control> {
+    host.runtime.within(CONTROL_LOG_LIMIT, Control::connect(host)).await?.ok()
+}

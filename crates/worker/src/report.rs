@@ -1,0 +1,98 @@
+//! What a worker says about itself in each superstep, and the summary that all the reports make.
+
+use std::time::Duration;
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
+use tidewater_compute::migrate::Moves;
+use tidewater_compute::shard::{Checksums, CompactionVotes};
+use tidewater_placement::LoadReport;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::memory::{FULL_PERCENT, are_slots_full, committed_bytes};
+use tidewater_protocol::results::{ProgramSet, Stamp, Summary, Traffic, WorkerReport};
+
+use crate::checkpoint::SaveProgress;
+use crate::leader::SuperstepPlan;
+
+/// The network and memory that the workers use.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Usage {
+    bytes_sent: [u64; Traffic::ALL.len()],
+    full_workers: u64,
+}
+
+impl Aggregate for Usage {
+    const TAG: [u8; 4] = *b"used";
+}
+
+pub(crate) struct Reporter {
+    epoch_began: Duration,
+}
+
+impl Reporter {
+    pub(crate) fn start(peers: &Peers) -> Self {
+        Self { epoch_began: peers.host().runtime.now() }
+    }
+
+    /// The report goes to every worker, since placement needs each one's load. The rest is only summed.
+    pub(crate) fn report(
+        &self,
+        peers: &Peers,
+        load: LoadReport,
+        marks: u64,
+        waited_as_leader: Duration,
+        outbox: &mut Outbox,
+    ) {
+        let runtime = &peers.host().runtime;
+        let resident_bytes = runtime.resident_bytes();
+        let memory_limit = peers.memory().limit_bytes();
+        let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
+        let report = WorkerReport {
+            share: load,
+            resident_mebibytes: resident_bytes >> 20,
+            limit_mebibytes: memory_limit.map(|limit| limit >> 20),
+            marks,
+            busy_milliseconds: busy.as_millis() as u64,
+        };
+        outbox.broadcast(Channel::Reports, &report);
+        let is_full = are_slots_full(&load)
+            || memory_limit
+                .is_some_and(|limit| committed_bytes(resident_bytes, &load, limit) >= limit / 100 * FULL_PERCENT);
+        outbox.add(Usage { bytes_sent: Traffic::ALL.map(|kind| peers.bytes_sent(kind)), full_workers: is_full.into() });
+    }
+}
+
+/// The superstep in figures, from the inbox with every part's reports.
+pub(crate) fn summarise(
+    peers: &Peers,
+    plan: &SuperstepPlan,
+    inbox: &Inbox,
+    unconverged: ProgramSet,
+    is_placement_settled: bool,
+    duration: Duration,
+) -> Result<Summary, EpochError> {
+    let reports = inbox.items(Channel::Reports).map(|item| item.map(|(_, report)| report));
+    let workers = reports.collect::<Result<Vec<WorkerReport>, _>>()?;
+    if workers.len() != peers.size() {
+        return Err(EpochError::Inconsistent("there is not one report from each worker"));
+    }
+    let (usage, vertices): (Usage, _) = (inbox.sum(), workers.iter().map(|worker| worker.share.vertices).sum());
+    Ok(Summary {
+        stamp: Stamp { superstep: plan.superstep, cutoff: plan.cutoff, vertices, unconverged },
+        is_meeting: plan.is_meeting,
+        is_leap: plan.is_leap,
+        sources: plan.sources.clone(),
+        stream_time: plan.stream_time,
+        edge_checksum: inbox.sum::<Checksums>().edges(),
+        moves: inbox.sum::<Moves>().into(),
+        bytes_sent: usage.bytes_sent,
+        // With no edge left to expire, a refusal would last for ever. Gateways still take only a batch at a time.
+        is_memory_full: usage.full_workers > 0 && workers.iter().any(|worker| worker.share.edges > 0),
+        are_checkpoints_failing: inbox.sum::<SaveProgress>().failing > 0,
+        // Readers are told that placement is at work until the stall of adopting a compacted copy is over.
+        is_placing: !is_placement_settled || inbox.sum::<CompactionVotes>().is_pending(),
+        duration,
+        workers,
+    })
+}

@@ -1,0 +1,145 @@
+//! What a worker answers from the network's thread, whatever its computing thread is doing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidewater_cluster::log::is_free_of;
+use tidewater_host::{Semaphore, SemaphorePermit, Service};
+use tidewater_model::Superstep;
+use tidewater_protocol::messages::{Pulse, ToWorker};
+use tidewater_protocol::results::{News, Proof};
+use tidewater_protocol::rpc::serve;
+
+use crate::WorkerState;
+use crate::checks::call_back;
+
+/// How long a watch is held before the reader is told that there is nothing new.
+const WATCH_HOLD: Duration = Duration::from_millis(500);
+/// A longer ranking is too much work for the network's thread, which supersteps need.
+const INLINE_RANKING_MAX: usize = 1000;
+
+pub(crate) struct WorkerService {
+    worker: Arc<WorkerState>,
+    /// Readers' long questions take one background thread between them, and feeds of alerts another. So neither waits
+    /// for the other, and checkpoints wait for neither.
+    scans: Semaphore,
+    alert_searches: Semaphore,
+}
+
+#[async_trait]
+impl Service for WorkerService {
+    fn receive(&self, message: Bytes) {
+        self.worker.mailbox.receive(&message);
+    }
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        serve(request, |request| self.handle(request)).await
+    }
+}
+
+impl WorkerService {
+    pub(crate) fn new(worker: &Arc<WorkerState>) -> Self {
+        Self { worker: Arc::clone(worker), scans: Semaphore::new(1), alert_searches: Semaphore::new(1) }
+    }
+
+    async fn handle(&self, request: ToWorker) -> Bytes {
+        let WorkerState { host, config, status, mailbox, leader_requests, versions, pins, .. } = &*self.worker;
+        match request {
+            ToWorker::Progress { asker, rank, reply } => {
+                let (sent, message) = mailbox.progress(rank);
+                host.network.send(&asker, message);
+                reply.with(sent)
+            }
+            ToWorker::Resend { asker, asker_rank, hop, reply } => {
+                mailbox.kept(hop, asker_rank).into_iter().for_each(|frame| host.network.send(&asker, frame));
+                reply.with(())
+            }
+            ToWorker::Probe { reply } => reply.with(Pulse {
+                incarnation: config.member.incarnation,
+                unix_time: host.runtime.unix_time(),
+                uptime: host.runtime.uptime(),
+                at_work: status.is_at_work(),
+            }),
+            ToWorker::Search { search, reply } => reply.with(search.run(&*host.store).await),
+            ToWorker::IsFreeOf { fault, reply } => reply.with(is_free_of(host, fault).await),
+            ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
+            ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),
+            ToWorker::Completed { proof, reply } => reply.with(versions.at_least(proof).map(|published| News {
+                summary: Arc::clone(&published.summary),
+                layout: Some(Arc::clone(published.table.layout())),
+            })),
+            ToWorker::Vertex { proof, id, reply } => {
+                reply.with(versions.at_least(proof).map(|published| (published.summary.stamp, published.get(id))))
+            }
+            ToWorker::Ranking { proof, program, limit, reply } => {
+                let permit = if limit > INLINE_RANKING_MAX { Some(self.scans.acquire().await) } else { None };
+                let published = versions.at_least(proof);
+                let list = move || reply.with(published.map(|it| (it.summary.stamp, it.table.ranking(program, limit))));
+                match permit {
+                    Some(permit) => self.in_background(permit, list).await,
+                    None => list(),
+                }
+            }
+            ToWorker::Crossings { proof, threshold, after, reply } => {
+                let permit = self.alert_searches.acquire().await;
+                let history = versions.at_least(proof).map(|published| published.table.history().clone());
+                let search = move || reply.with(history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
+                self.in_background(permit, search).await
+            }
+            ToWorker::Judge { position, intent, budgets, reply } => {
+                let verdict = leader_requests.consult(position, |sources| sources.judge(&intent, budgets));
+                reply.with(host.runtime.within(WATCH_HOLD, verdict).await)
+            }
+            ToWorker::Sources { position, page, reply } => {
+                let reports = leader_requests.consult(position, |sources| sources.list(&page));
+                reply.with(host.runtime.within(WATCH_HOLD, reports).await)
+            }
+            ToWorker::SkippedIn { positions, reply } => {
+                let marks = leader_requests.consult(*positions.end(), |it| it.skipped_marks().part(&positions));
+                reply.with(host.runtime.within(WATCH_HOLD, marks).await)
+            }
+            ToWorker::Pin { epoch, moment, reply } => {
+                reply.with(leader_requests.pin(epoch, moment, pins.count()).await)
+            }
+            ToWorker::Pass { superstep, reply } => {
+                leader_requests.ask_to_pass(superstep);
+                reply.with(())
+            }
+            ToWorker::RenewPin { pin, reply } => {
+                pins.renew(pin);
+                reply.with(())
+            }
+            ToWorker::ReleasePin { pin, reply } => {
+                pins.release(pin);
+                reply.with(())
+            }
+            ToWorker::QueryPin { pin, query, reply } => {
+                // The pin is looked up afterwards, so that a question in the queue does not keep it from being evicted.
+                let permit = self.scans.acquire().await;
+                let Some(pinned) = pins.renew(pin) else { return reply.with(None) };
+                self.in_background(permit, move || pinned.answer(query)).await
+            }
+        }
+    }
+
+    /// The permit is held for as long as the work, even if the caller gives up meanwhile.
+    async fn in_background(&self, permit: SemaphorePermit, work: impl FnOnce() -> Bytes + Send + 'static) -> Bytes {
+        let work = move || {
+            let _permit = permit;
+            work()
+        };
+        self.worker.host.runtime.offload(work).await
+    }
+
+    async fn watch(&self, after: Superstep, proof: Option<Proof>) -> Option<News> {
+        if let Some(proof) = proof {
+            self.worker.versions.complete(proof);
+        }
+        let published = self.worker.host.runtime.within(WATCH_HOLD, self.worker.versions.after(after)).await?;
+        let knows_layout = proof.is_some_and(|proof| proof.epoch == published.proof().epoch);
+        let layout = (!knows_layout).then(|| Arc::clone(published.table.layout()));
+        Some(News { summary: Arc::clone(&published.summary), layout })
+    }
+}

@@ -1,0 +1,209 @@
+//! The newest epoch that a worker has been told of, and how its part in it is going.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_cluster::store::Doubts;
+use tidewater_host::{Runtime, Watched};
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::epoch::{Epoch, Member};
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::messages::{Ending, Heartbeat, Trouble};
+use tidewater_protocol::sickness::{CheckResults, FAILED};
+
+use crate::timing::Pace;
+
+/// A coordinator that is well answers several heartbeats a second.
+const ANSWER_MEMORY: Duration = Duration::from_secs(10);
+
+pub(crate) struct EpochStatus {
+    runtime: Arc<dyn Runtime>,
+    member: Member,
+    /// The replica that it was started for.
+    replica: usize,
+    state: Watched<State>,
+    /// When a coordinator last answered a heartbeat.
+    answered: Mutex<Option<Duration>>,
+    /// Whether its control log lacked the last claim that it looked for.
+    has_foreign_logs: AtomicBool,
+}
+
+/// All of it starts again with each epoch.
+#[derive(Default)]
+struct State {
+    epoch: Option<Arc<Epoch>>,
+    /// The control log as of that epoch.
+    control: ControlState,
+    /// Why this worker has given it up, if it has.
+    trouble: Option<Trouble>,
+    has_regained_object: bool,
+    /// The store as this worker reads it in that epoch.
+    store: Option<Arc<Doubts>>,
+    pace: Pace,
+    /// Whether a coordinator has asked for a trial of the processor since the last one.
+    is_trial_wanted: bool,
+    /// Whether the present superstep is placing and loading a first import.
+    is_importing: bool,
+}
+
+impl State {
+    fn epoch_number(&self) -> u64 {
+        self.epoch.as_ref().map_or(0, |epoch| epoch.number)
+    }
+}
+
+impl EpochStatus {
+    pub(crate) fn new(runtime: &Arc<dyn Runtime>, member: &Member, replica: usize) -> Self {
+        Self {
+            runtime: Arc::clone(runtime),
+            member: member.clone(),
+            replica,
+            state: Watched::default(),
+            answered: Mutex::default(),
+            has_foreign_logs: AtomicBool::new(false),
+        }
+    }
+
+    /// The newest epoch, which need not name this worker.
+    pub(crate) fn epoch(&self) -> Option<Arc<Epoch>> {
+        self.state.with(|state| state.epoch.clone())
+    }
+
+    /// The same, once there is one.
+    pub(crate) async fn await_epoch(&self) -> Arc<Epoch> {
+        self.state.until(|state| state.epoch.clone()).await
+    }
+
+    /// Waits for an epoch after this one, and returns it with the control log as of then.
+    pub(crate) async fn await_epoch_after(&self, number: u64) -> (Arc<Epoch>, ControlState) {
+        let newer =
+            |state: &mut State| Some((state.epoch.clone().filter(|it| it.number > number)?, state.control.clone()));
+        self.state.until(newer).await
+    }
+
+    /// Takes in a coordinator's view of the control log, unless it has no newer epoch for this replica.
+    pub(crate) fn adopt(&self, replica: usize, control: ControlState) {
+        self.state.update(|state| {
+            if control.replica(replica).epoch_number() > state.epoch_number() {
+                *state = State { epoch: control.replica(replica).epoch.clone(), control, ..State::default() };
+            }
+        });
+    }
+
+    /// Notes why this worker has given up `epoch`, and whom it suspects, unless a newer one has come meanwhile.
+    pub(crate) fn give_up(&self, epoch: &Epoch, error: &EpochError) {
+        let suspect = match *error {
+            EpochError::Silent(peer) => Some(epoch.members[peer].name.clone()),
+            EpochError::CutOff | EpochError::ForeignLogs => Some(self.member.name.clone()),
+            _ => None,
+        };
+        self.state.with(|state| {
+            if state.epoch_number() == epoch.number {
+                let ending = error.failure().map(Ending::Failure).or_else(|| error.halt().map(Ending::Halt));
+                state.trouble = Some(Trouble { reason: error.describe(epoch), suspect, ending: ending.map(Box::new) });
+            }
+        });
+    }
+
+    pub(crate) fn note_store(&self, epoch: &Epoch, store: &Arc<Doubts>) {
+        self.state.with(|state| {
+            if state.epoch_number() == epoch.number {
+                state.store = Some(Arc::clone(store));
+            }
+        });
+    }
+
+    pub(crate) fn note_regained_object(&self, epoch: &Epoch) {
+        self.state.with(|state| state.has_regained_object |= state.epoch_number() == epoch.number);
+    }
+
+    /// Whether this worker takes part in the newest epoch, or else why not.
+    pub(crate) fn is_at_work(&self) -> Result<(), String> {
+        self.state.with(|state| match (&state.epoch, &state.trouble) {
+            (_, Some(trouble)) => Err(format!("has given up ({})", trouble.reason)),
+            (Some(epoch), None) if epoch.members.contains(&self.member) => Ok(()),
+            _ => Err("has restarted or been left out".into()),
+        })
+    }
+
+    pub(crate) fn note_importing(&self, is_importing: bool) {
+        self.state.with(|state| state.is_importing = is_importing);
+    }
+
+    pub(crate) fn is_importing(&self) -> bool {
+        self.state.with(|state| state.is_importing)
+    }
+
+    pub(crate) fn note_foreign_logs(&self, are_foreign: bool) {
+        self.has_foreign_logs.store(are_foreign, Ordering::Relaxed);
+    }
+
+    pub(crate) fn has_foreign_logs(&self) -> bool {
+        self.has_foreign_logs.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_answer(&self) {
+        *self.answered.lock() = Some(self.runtime.now());
+    }
+
+    /// Whether any coordinator has answered lately.
+    pub(crate) fn is_heard(&self) -> bool {
+        self.answered.lock().is_some_and(|at| self.runtime.now() < at + ANSWER_MEMORY)
+    }
+
+    pub(crate) fn note_pace(&self, note: fn(&mut Pace, Duration)) {
+        self.state.with(|state| note(&mut state.pace, self.runtime.now()));
+    }
+
+    pub(crate) fn request_trial(&self) {
+        self.state.with(|state| state.is_trial_wanted = true);
+    }
+
+    pub(crate) fn take_trial_request(&self) -> bool {
+        self.state.with(|state| std::mem::take(&mut state.is_trial_wanted))
+    }
+
+    pub(crate) fn heartbeat(&self, build: u64, is_spare: bool, checks: CheckResults) -> Heartbeat {
+        self.state.with(|state| Heartbeat {
+            unix_time: self.runtime.unix_time(),
+            member: self.member.clone(),
+            build,
+            own_replica: if is_spare { None } else { Some(self.replica) },
+            replica: state.epoch.as_ref().map_or(self.replica, |epoch| epoch.replica),
+            epoch: state.epoch_number(),
+            trouble: state.trouble.clone(),
+            has_regained_object: state.has_regained_object,
+            has_read_store: state.store.as_ref().is_some_and(|store| store.has_been_read()),
+            pace: state.pace.at(self.runtime.now()),
+            checks: if self.has_foreign_logs() { CheckResults { logs: Some(FAILED), ..checks } } else { checks },
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+
+    use super::*;
+
+    #[test]
+    fn trouble_lasts_for_its_own_epoch_only() {
+        let [first, second] = [1, 2].map(|number| Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
+        let status = EpochStatus::new(&MemoryCluster::default().host().runtime, &first.members[0], 0);
+        let adopt = |epoch: &Arc<Epoch>| {
+            let mut control = ControlState::default();
+            control.apply(1, tidewater_protocol::control::ControlRecord::Claim(Arc::clone(&first)));
+            control.apply(2, tidewater_protocol::control::ControlRecord::Claim(Arc::clone(epoch)));
+            status.adopt(0, control);
+        };
+        adopt(&first);
+        status.give_up(&first, &EpochError::CutOff);
+        adopt(&first);
+        assert!(status.is_at_work().is_err(), "hearing of the same epoch again is no new start");
+        adopt(&second);
+        status.give_up(&first, &EpochError::CutOff);
+        assert_eq!(status.is_at_work(), Ok(()));
+    }
+}

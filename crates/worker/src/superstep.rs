@@ -1,0 +1,265 @@
+//! One superstep, from top to bottom. Every worker runs this same code, and they meet at each exchange.
+//!
+//! Only the driver sees all the parts. What one phase learns reaches the next as a value.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
+use tidewater_compute::migrate::{Migration, Migrator};
+use tidewater_compute::publish::Publisher;
+use tidewater_compute::rounds::{Programs, Publication};
+use tidewater_compute::shard::{Checksums, CompactionVotes, Shard};
+use tidewater_graph::Renumbering;
+use tidewater_host::race;
+use tidewater_placement::MigrationStep;
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::results::Summary;
+
+use crate::WorkerState;
+use crate::checkpoint::Checkpointer;
+use crate::leader::{Leader, Placing, Purpose, SuperstepPlan};
+use crate::recovery::{Recovered, recover};
+use crate::report::{Reporter, summarise};
+use crate::scrubber::Scrubber;
+use crate::timing::{Pace, PhaseTimer};
+use crate::waves::Waves;
+
+/// How many workers have taken so long over a superstep that no migration step should follow it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Overdue(u64);
+
+impl Aggregate for Overdue {
+    const TAG: [u8; 4] = *b"ovrd";
+}
+
+/// One worker's parts in one epoch. None of them survives a failure, and none needs to.
+pub(crate) struct Driver<'a> {
+    worker: &'a WorkerState,
+    peers: Peers,
+    waves: Waves,
+    shard: Shard,
+    programs: Programs,
+    publisher: Publisher,
+    migrator: Migrator,
+    /// The migration step that ended the last superstep, which the next one publishes.
+    migration: Migration,
+    checkpointer: Checkpointer,
+    scrubber: Scrubber,
+    reporter: Reporter,
+    /// Only on worker 0.
+    leader: Option<Leader>,
+}
+
+impl<'a> Driver<'a> {
+    /// Recovers, and then runs supersteps until something goes wrong.
+    pub(crate) async fn run(
+        worker: &'a WorkerState,
+        mut peers: Peers,
+        control: ControlState,
+    ) -> Result<Infallible, EpochError> {
+        worker.status.note_pace(Pace::begin);
+        let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
+        let reporter = Reporter::start(&peers);
+        let Recovered { shard, leader, fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
+        let mut driver = Self {
+            waves: Waves::new(fallback),
+            programs: Programs::default(),
+            publisher: Publisher::new(&peers, schemas, &worker.versions),
+            migrator: Migrator::new(worker.config.make_policy(&peers)).remembering(&worker.last_plan),
+            migration: Migration::default(),
+            checkpointer: Checkpointer::new(&peers),
+            scrubber: Scrubber::new(&*worker.host.runtime),
+            worker,
+            peers,
+            shard,
+            reporter,
+            leader,
+        };
+        loop {
+            driver.superstep().await?;
+        }
+    }
+
+    async fn superstep(&mut self) -> Result<(), EpochError> {
+        // On an idle cluster, this is where everyone waits.
+        let scrubbing = self.scrubber.run(&*self.worker.host.runtime, self.shard.partition());
+        let first = race(scrubbing, self.waves.next(&mut self.peers, &mut self.leader)).await?;
+        let mut timer = PhaseTimer::start(&self.worker.host.runtime);
+        self.worker.status.note_pace(Pace::begin);
+        self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
+
+        let mut is_full_run = first.wave.is_full_run;
+        if is_full_run {
+            self.begin_full_run().await?;
+        }
+        let mut plan = self.waves.apply(first, &mut self.peers, &mut self.leader, &mut self.shard).await?;
+        if !is_full_run && self.shard.partition().changes().is_everything() {
+            // Too many calls have left the window to follow them one by one.
+            is_full_run = true;
+            self.forget_results()?;
+        }
+        timer.end("apply");
+        if plan.has_import {
+            let compacted = self.shard.compact_before_full_run(&mut self.peers).await?;
+            self.follow_compaction(compacted);
+            timer.end("order");
+        }
+
+        let results =
+            if plan.has_news { self.programs.run(&mut self.peers, &mut self.shard).await? } else { Vec::new() };
+        timer.end("compute");
+
+        let created = self.shard.partition().changes().created.as_slice().len();
+        self.peers.memory().ensure_room_for_step(created, 0)?;
+        let overdue = Overdue(plan.overdue_after.is_some_and(|limit| timer.elapsed() > limit).into());
+        let inbox = self.commit(&plan, results, overdue).await?;
+        plan.is_placement_paused |= inbox.sum::<Overdue>().0 > 0;
+        inbox.sum::<Checksums>().verify()?;
+        let unconverged = self.programs.unconverged();
+        let summary =
+            Arc::new(summarise(&self.peers, &plan, &inbox, unconverged, self.migrator.is_settled(), timer.elapsed())?);
+        self.shard.note_loads(&summary.workers);
+        self.migrator.note_memory(&summary);
+        timer.end("commit");
+
+        if !self.migrator.is_rebuilding() {
+            let compacted = self.shard.compact(inbox.sum()).await?;
+            self.follow_compaction(compacted);
+        }
+        timer.end("compact");
+
+        // A full run's rows are in the table already.
+        self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created }, 0)?;
+        self.publish(&plan, &summary, inbox, is_full_run).await?;
+        timer.end("publish");
+
+        self.migration = self.migrate(&plan, &summary).await?;
+        timer.end("migrate");
+
+        timer.log(&plan);
+        self.worker.status.note_pace(Pace::end);
+        self.worker.status.note_importing(false);
+        Ok(())
+    }
+
+    /// Forgets every result, so that this superstep computes all of them anew.
+    async fn begin_full_run(&mut self) -> Result<(), EpochError> {
+        // Finish compacting first, so that an import need not be replayed into the copy.
+        let compacted = self.shard.finish_compaction().await?;
+        self.follow_compaction(compacted);
+        self.shard.regard_all_as_created();
+        self.forget_results()
+    }
+
+    fn forget_results(&mut self) -> Result<(), EpochError> {
+        let names = &self.peers.epoch().settings.programs;
+        self.programs = Programs::new(&self.worker.config.catalog, names, self.peers.homes())?;
+        self.publisher.clear();
+        self.migrator.reconsider();
+        Ok(())
+    }
+
+    /// Closes the superstep's changes. One exchange takes the results to their homes, and every part's report to all.
+    async fn commit(
+        &mut self,
+        plan: &SuperstepPlan,
+        results: Vec<Publication>,
+        overdue: Overdue,
+    ) -> Result<Inbox, EpochError> {
+        let migration = std::mem::take(&mut self.migration);
+        let Self { peers, shard, programs, publisher, migrator, checkpointer, reporter, leader, .. } = self;
+        let mut outbox = if shard.partition().changes().is_everything() {
+            publisher.deliver_all(peers, shard.partition(), results).await?;
+            Outbox::default()
+        } else {
+            publisher.send(shard.partition(), &migration.arrived, results)
+        };
+        let changed = shard.commit();
+        migrator.notice(shard, changed, migration);
+        checkpointer.check()?;
+        if let Some(barrier) = plan.barrier {
+            checkpointer.save(barrier, shard, leader.as_ref().map(Leader::sequencer));
+        }
+        checkpointer.clear_cache_before(plan.committed_base);
+
+        let waited_as_leader = leader.as_ref().map(Leader::waited).unwrap_or_default();
+        reporter.report(
+            peers,
+            shard.load(migrator.signal()),
+            shard.partition().mark_count(),
+            waited_as_leader,
+            &mut outbox,
+        );
+        checkpointer.report(shard, &mut outbox);
+        migrator.report(&mut outbox);
+        outbox.add(overdue);
+        shard.report(migrator.is_migrating(), &mut outbox);
+        if !programs.continue_compaction(shard.partition(), &peers.epoch().settings.limits) {
+            outbox.add(CompactionVotes::FOLLOWING);
+        }
+        peers.exchange(outbox).await
+    }
+
+    /// Tells every part that keeps slots that they have been numbered anew, if they have.
+    fn follow_compaction(&mut self, compacted: Option<Renumbering>) {
+        if let Some(renumbering) = compacted {
+            self.programs.compact(renumbering, self.shard.partition());
+            self.migrator.forget_slots();
+            self.migration.forget_slots();
+        }
+    }
+
+    /// Makes the results readable, once everyone has them and the control log says so.
+    async fn publish(
+        &mut self,
+        plan: &SuperstepPlan,
+        summary: &Arc<Summary>,
+        inbox: Inbox,
+        is_full_run: bool,
+    ) -> Result<(), EpochError> {
+        let staged = self.publisher.stage(summary, &inbox)?;
+        let replaced = if is_full_run && !plan.pins.is_empty() { self.publisher.check_replaced(&staged) } else { None };
+        self.worker.pins.update(&plan.pins, &staged, self.shard.partition(), replaced);
+        if let Some(leader) = &mut self.leader {
+            leader.confirm().await?;
+        }
+        let digest = self.publisher.await_staged(&mut self.peers, &staged).await?;
+        if let Some(leader) = &mut self.leader {
+            // Once it is logged as complete, any gateway may show it.
+            leader.complete().await?;
+        }
+        self.publisher.complete(&mut self.peers, staged).await?;
+        if let Some(leader) = &mut self.leader {
+            leader.conclude(summary, &inbox, digest);
+        }
+        Ok(())
+    }
+
+    /// Runs a migration step, unless it must wait, and tells the leader which.
+    async fn migrate(&mut self, plan: &SuperstepPlan, summary: &Summary) -> Result<Migration, EpochError> {
+        let SuperstepPlan { load_allowance, effort, .. } = *plan;
+        let (placing, migration) = if self.shard.is_compacting() {
+            (Placing::Compaction, Migration::default())
+        } else if load_allowance == 0 {
+            self.migrator.put_off();
+            (Placing::PutOff, Migration::default())
+        } else if plan.is_placement_paused {
+            (Placing::PutOff, Migration::default())
+        } else {
+            let loads: Vec<_> = summary.workers.iter().map(|worker| worker.share).collect();
+            let step = MigrationStep { rank: self.peers.rank(), loads: &loads, load_allowance, effort };
+            let timer = PhaseTimer::start(&self.worker.host.runtime);
+            let migration = self.migrator.step(&mut self.peers, &mut self.shard, &mut self.programs, step).await?;
+            let Migration { is_at_work, has_moved, .. } = migration;
+            (Placing::Asked { is_at_work, has_moved, took: timer.elapsed() }, migration)
+        };
+        if let Some(leader) = &mut self.leader {
+            leader.note_placement(placing);
+        }
+        Ok(migration)
+    }
+}
