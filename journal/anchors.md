@@ -1,0 +1,55 @@
+# Anchors: coordinators witness both logs
+
+## The problem
+
+A log that loses its end looks like one that never had it. To tell the two apart, release 0.1.0 put a *receipt* for each write and a *milestone* for each superstep in the store.
+If the store took half a second, workers' disks stood in for it. A start asked the store, or else some worker. Those two sets need not meet, and each fix left a narrower case:
+six bugs were open at the end. Every write and superstep also waited for a put.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Mend the cases one by one | Tried for several rounds, as `bugs/` tells. The code grew to 2,463 lines in 18 files |
+| A note on the gateway's own disk | No start can wait for every gateway |
+| A note made beside the append | A crash leaves the same bytes as a loss |
+| Raft in the place of Kafka | It trusts its disks too, so the logs would still need a witness |
+| **A majority of fixed witnesses** | Chosen. Any two majorities meet, so starts, outages and late witnesses need no rules of their own |
+
+## Decisions within it
+
+- **The running checksum is a sum,** of a hash of each position and record. Witnesses begin to read at different places, after a trim or on an empty disk, and a chained hash would need a common origin.
+- **An anchor covers a range,** from the last declared record with updates, and 64 records at least. The last record alone would not do: meetings are all alike, and a retry can land where its original was.
+- **A witness votes from what it has read in one chain.** A trial that looked records up anew vouched for a log that had been swapped.
+- **The declaration is anchored, and the completion is not.** Every later epoch goes on above the highest declaration, so a shown number and cutoff cannot go back. The wait then runs while the workers compute.
+- **A leader has its records confirmed before it declares.** A declaration binds every later epoch, so one made of a lost write's rival would keep the right log from being put back. This vote waits for no sync.
+- **A witness syncs nothing while either log is in doubt.** Otherwise it would anchor the halt itself, and refuse the operator who puts both logs back.
+- **A witness enrols in the control log.** One with an empty disk then knows whether it has forgotten something, and needs a majority without itself, or is new. That one rule starts new, restored and upgraded clusters.
+  An old disk cannot be told from a sound one. To distrust every disk would stop a restart while one of three is down, so such a witness hears a majority and everyone who answers within a second.
+- **A witness that finds a loss stays up,** since the others must hear of its anchors, and `rebuild` needs its records.
+- **Numbers leap by the lower median of the workers' clocks,** and never beyond 2^52. Among replicas a leap ends the other epochs, so it is made only by a coordinator under which nothing has run yet.
+
+## What failed on the way
+
+- The first catch-up ended with the first majority. In one seed of 30, a witness with an old disk and one that lagged agreed on a short log while the third was still reading its disk. Hence the second of patience.
+- Only the epoch that leapt took the whole update log. In one seed of 30, the other replica was first to show a superstep, with a higher number and a lower cutoff.
+- Racing a witness's six loops in nested pairs overflowed the simulator's stack. They are boxed.
+
+## What it costs
+
+Each coordinator reads both logs, and syncs them to its disk. The store gets one put, one listing and one delete a second while anything changes.
+The guards are 2,189 lines where they were 2,463, or 1,887 for 1,992 without their tests. That leaves out the witness's disk, which the rebuild of logs needs.
+
+## What pauses now that did not
+
+- Writes, supersteps and operators' orders, while most witnesses are away. They used to go on with no coordinator at all. Reads go on.
+- With two coordinators and one down, every write and superstep waits for a put and a listing. If that one is frozen, it waits a tenth of a second more.
+- A coordinator that has lost its disk does not vote while another of three is down, or, of two, while the other or the store is.
+- A coordinator's start takes a second longer while another is down, and two while the store hangs.
+
+## What is left
+
+- Logs that go back together with every witness within reach. Only the writer can tell, by the header `Tidewater-Write`.
+- When most witnesses are new or have lost their disks, they go by the store, which is a second behind.
+- At an upgrade the logs are compared with the store's receipts and milestones, and not with those on workers' disks.
+- Among replicas, a stream of over a thousand records a second outruns the clock, and a leap then raises nothing.
