@@ -32,7 +32,7 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 ///
 /// // Whoever connects later has read everything that was logged before.
 /// let another = cluster.block_on(Control::connect(&cluster.host()))?;
-/// assert_eq!(another.read(|state| state.orders.migration_bytes_per_s), Some(0));
+/// assert_eq!(another.read(|state| state.orders().migration_bytes_per_s), Some(0));
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 #[derive(Clone)]
@@ -77,8 +77,8 @@ impl Control {
 
     /// Goes on from a state that someone else has read.
     pub fn resume(host: &Host, state: ControlState) -> Self {
-        let mut reader = host.control.read_after(state.position);
-        let revision = Arc::new(Watched::new(state.revision));
+        let mut reader = host.control.read_after(state.position());
+        let revision = Arc::new(Watched::new(state.revision()));
         let view = Arc::new(Watched::new(View { state, last: Landmark::new(0, b""), failure: None }));
         let (shared, shared_revision) = (Arc::clone(&view), Arc::clone(&revision));
         let follower = Task::spawn(&*host.runtime, async move {
@@ -95,7 +95,7 @@ impl Control {
                     Ok((_, Err(error))) => break error.into(),
                     Err(error) => break error.into(),
                 }
-                let newest = shared.with(|view| view.state.revision);
+                let newest = shared.with(|view| view.state.revision());
                 shared_revision.update_if(|number| std::mem::replace(number, newest) != newest);
             };
             shared.update(|view| view.failure = Some(failure));
@@ -128,7 +128,7 @@ impl Control {
     /// replicas there are and which of them may be read.
     pub async fn until_claimed<R>(&self, check: impl Fn(&ControlState) -> Option<R>) -> R {
         loop {
-            match self.read(|state| check(state).ok_or(state.revision)) {
+            match self.read(|state| check(state).ok_or(state.revision())) {
                 Ok(found) => return found,
                 Err(seen) => self.revision.until(|newest| (*newest > seen).then_some(())).await,
             }
@@ -184,7 +184,7 @@ impl Control {
 
     /// Proposes a record, and returns where it is.
     async fn place(&self, record: &ControlRecord) -> Result<Position, ControlError> {
-        let read = self.read(|state| state.position);
+        let read = self.read(|state| state.position());
         let error = match append(&self.host, record).await {
             Ok(position) if position > read => return self.read_until(position).await.map(|()| position),
             Ok(position) => LogError::Untrustworthy(format!("it has given out position {position} again")),
@@ -210,12 +210,12 @@ impl Control {
     ) -> Result<Result<Orders, E>, ControlError> {
         loop {
             let changed = self.read(|state| {
-                let mut orders = Orders { revision: state.orders.revision + 1, ..state.orders.clone() };
+                let mut orders = Orders { revision: state.orders().revision + 1, ..state.orders().clone() };
                 change(state, &mut orders).map(|()| orders)
             });
             let Ok(orders) = changed else { return Ok(changed) };
             self.propose(&ControlRecord::Orders(orders.clone())).await?;
-            if self.read(|state| state.orders == orders) {
+            if self.read(|state| *state.orders() == orders) {
                 return Ok(Ok(orders));
             }
         }
@@ -235,7 +235,8 @@ impl Control {
     /// Makes a replica a shadow with these programs, in place of any trial that is under way. `None` ends the trial.
     pub async fn order_trial(&self, trial: Option<Trial>) -> Result<Result<(), TrialError>, ControlError> {
         self.catch_up().await?;
-        while let Some(revision) = self.read(|state| (state.served.trial != trial).then_some(state.served.revision)) {
+        while let Some(revision) = self.read(|state| (state.served().trial != trial).then_some(state.served().revision))
+        {
             if let Err(refusal) = self.read(|state| state.may_order(trial.as_ref())) {
                 return Ok(Err(refusal));
             }
@@ -248,13 +249,13 @@ impl Control {
     pub async fn switch(&self, program: &str, is_on: bool) -> Result<Result<(), SwitchError>, ControlError> {
         self.catch_up().await?;
         loop {
-            let revision = match self.read(|state| (state.would_switch(program, is_on), state.served.revision + 1)) {
+            let revision = match self.read(|state| (state.would_switch(program, is_on), state.served().revision + 1)) {
                 (Ok(true), revision) => revision,
                 (outcome, _) => return Ok(outcome.map(drop)),
             };
             self.propose(&ControlRecord::Switch { revision, program: program.into(), is_on }).await?;
             // A program that fails at once may be off again by now, and to try it for ever would be a crash loop.
-            if is_on && self.read(|state| state.served.switched_on_at >= revision) {
+            if is_on && self.read(|state| state.served().switched_on_at >= revision) {
                 return Ok(Ok(()));
             }
         }
@@ -269,7 +270,7 @@ impl Control {
                 Err(refusal) => return Ok(Err(refusal)),
             };
             self.propose(&ControlRecord::Promote { epoch }).await?;
-            let promotions = self.read(|state| Vec::from_iter(state.replicas.iter().filter_map(|it| it.promotion)));
+            let promotions = self.read(|state| Vec::from_iter(state.replicas().iter().filter_map(|it| it.promotion)));
             if let Some(promotion) = promotions.into_iter().find(|promotion| promotion.epoch == epoch) {
                 return Ok(Ok(promotion));
             }
@@ -292,15 +293,15 @@ impl Control {
 
     /// Gives the cluster this name, unless it has one. Returns the one that it then has.
     pub async fn name(&self, name: &str) -> Result<String, ControlError> {
-        if self.read(|state| state.name.is_none()) {
+        if self.read(|state| state.name().is_none()) {
             self.propose(&ControlRecord::Name(name.into())).await?;
         }
-        self.until(|state| state.name.clone()).await
+        self.until(|state| state.name().map(String::from)).await
     }
 
     /// Gives the cluster this name, whatever it had.
     pub async fn rename(&self, name: &str) -> Result<(), ControlError> {
-        if self.read(|state| state.name.as_deref() != Some(name)) {
+        if self.read(|state| state.name() != Some(name)) {
             self.propose(&ControlRecord::Rename(name.into())).await?;
         }
         Ok(())
@@ -309,7 +310,7 @@ impl Control {
     /// Takes or renews a hold on the newest checkpoints. Returns false if there are too many others.
     pub async fn hold(&self, id: u64) -> Result<bool, ControlError> {
         self.propose(&ControlRecord::Hold(id)).await?;
-        Ok(self.read(|state| state.holds.contains_key(&id)))
+        Ok(self.read(|state| state.holds().contains_key(&id)))
     }
 
     /// Ends a hold, and notes the backup that was made with it.
@@ -323,12 +324,12 @@ impl Control {
         let is_logged = |logged: &Restoration| {
             logged.cluster == restoration.cluster && logged.is_complete >= restoration.is_complete
         };
-        Ok(self.read(|state| state.restoration.as_ref().is_some_and(is_logged)))
+        Ok(self.read(|state| state.restoration().is_some_and(is_logged)))
     }
 
     /// Waits until this view has taken in the control log up to `position`.
     pub async fn read_until(&self, position: Position) -> Result<(), ControlError> {
-        self.until(|state| (state.position >= position).then_some(())).await
+        self.until(|state| (state.position() >= position).then_some(())).await
     }
 }
 
@@ -375,7 +376,7 @@ async fn last_snapshot(log: &dyn Log, after: Position, end: Position) -> Result<
 impl Control {
     /// Gives a cluster that is being restored the old one's note. Once the restore is complete, it may have a later one.
     pub async fn restore_time_note(&self, note: TimeNote) -> Result<(), ControlError> {
-        match self.read(|state| state.is_being_restored().then(|| TimeNote::revision_after(state.time_note.as_ref()))) {
+        match self.read(|state| state.is_being_restored().then(|| TimeNote::revision_after(state.time_note()))) {
             Some(revision) => self.propose(&ControlRecord::Time(TimeNote { revision, ..note })).await,
             None => Ok(()),
         }
@@ -395,7 +396,7 @@ mod tests {
         for payload in payloads {
             cluster.block_on(host.control.append(payload)).unwrap();
         }
-        cluster.block_on(Control::connect(&host)).unwrap().read(|state| state.term)
+        cluster.block_on(Control::connect(&host)).unwrap().read(|state| state.term())
     }
 
     fn take_over(term: u64) -> bytes::Bytes {
@@ -405,7 +406,7 @@ mod tests {
     #[test]
     fn nothing_is_proposed_to_a_log_that_has_gone_back() {
         let cluster = MemoryCluster::default();
-        let control = Control::resume(&cluster.host(), ControlState { position: 5, ..ControlState::default() });
+        let control = Control::resume(&cluster.host(), ControlState::default().assuming_position(5));
         assert!(cluster.block_on(control.catch_up()).is_err());
     }
 
@@ -416,7 +417,7 @@ mod tests {
 
     #[test]
     fn a_new_reader_goes_on_from_where_the_newest_snapshot_was_taken() {
-        let snapshot = ControlState { position: 1, term: 7, ..ControlState::default() };
+        let snapshot = ControlState::default().assuming_position(1).assuming_term(7);
         assert_eq!(term_after([take_over(1), take_over(8), ControlRecord::Snapshot(Box::new(snapshot)).encode()]), 8);
     }
 }

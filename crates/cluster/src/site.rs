@@ -48,12 +48,12 @@ pub async fn settle(site: &Site, control: &Control) -> Result<(), SiteError> {
 
 /// The same for one that knows better than by the coordinators which logged site `is_own`.
 pub async fn settle_if(site: &Site, control: &Control, is_own: impl Fn(&Site) -> bool) -> Result<(), SiteError> {
-    if control.read(|state| state.site.is_none()) {
+    if control.read(|state| state.site().is_none()) {
         mark(site, control).await;
         control.propose(&ControlRecord::Settle(site.clone())).await?;
     }
     await_admission(control, is_own).await?;
-    if control.read(|state| state.site.as_ref() != Some(site)) {
+    if control.read(|state| state.site() != Some(site)) {
         mark(site, control).await;
     }
     Ok(impose(site, control).await?)
@@ -75,7 +75,7 @@ async fn mark(site: &Site, control: &Control) {
 
 /// Gives the cluster this site, whatever it had.
 pub async fn impose(site: &Site, control: &Control) -> Result<(), ControlError> {
-    if control.read(|state| state.site.as_ref() != Some(site)) {
+    if control.read(|state| state.site() != Some(site)) {
         control.propose(&ControlRecord::Move(site.clone())).await?;
     }
     Ok(())
@@ -86,7 +86,7 @@ async fn await_admission(control: &Control, is_own: impl Fn(&Site) -> bool) -> R
     let host = control.host();
     let mut next_warning = host.runtime.now() + WARN_EVERY;
     loop {
-        let (logged, voters) = control.until(|state| Some((state.site.clone()?, Voters::of(state)))).await?;
+        let (logged, voters) = control.until(|state| Some((state.site().cloned()?, Voters::of(state)))).await?;
         if is_own(&logged) {
             return Ok(());
         }
@@ -146,10 +146,10 @@ mod tests {
 
             let moved = site(&["c"], "/new");
             assert!(settle(&moved, &other).await.is_err());
-            let adoption = adoption_key(own.read(|state| state.cluster).unwrap());
+            let adoption = adoption_key(own.read(|state| state.cluster()).unwrap());
             elsewhere.store.put(&adoption, "".into()).await.unwrap();
             settle(&moved, &other).await.unwrap();
-            assert_eq!(other.read(|state| state.site.clone()), Some(moved));
+            assert_eq!(other.read(|state| state.site().cloned()), Some(moved));
         });
     }
 

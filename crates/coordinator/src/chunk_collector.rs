@@ -46,8 +46,8 @@ impl ChunkCollector {
         state: &ControlState,
         trimmed: Position,
     ) -> Result<(), CoordinatorError> {
-        let (Some(cluster), Some(settings)) = (state.cluster, state.cluster_settings()) else { return Ok(()) };
-        let (host, generation) = (control.host(), state.chunks.generation);
+        let (Some(cluster), Some(settings)) = (state.cluster(), state.cluster_settings()) else { return Ok(()) };
+        let (host, generation) = (control.host(), state.chunks().generation);
         let period = settings.trim_after.unwrap_or(GENERATION_MAX).clamp(GENERATION_MIN, GENERATION_MAX);
         let now = host.runtime.now();
         self.looked.take_if(|(then, _)| *then != generation);
@@ -56,7 +56,7 @@ impl ChunkCollector {
         }
         let Ok(keys) = host.store.list(&format!("log/{cluster}")).await else { return Ok(()) };
         let objects = Vec::from_iter(keys.iter().filter_map(|key| Object::of(key)));
-        let open = *state.chunks.open().start();
+        let open = *state.chunks().open().start();
 
         // A store may list a new object late, so a marker has a further generation in which to show.
         let mut garbage = never_logged(&objects, open.saturating_sub(1));
@@ -73,8 +73,8 @@ impl ChunkCollector {
 
         let left = || objects.iter().filter(|object| !garbage.contains(object.key));
         let generation = generation + u64::from(left().any(|object| object.generation + 1 >= open));
-        let chunks = Chunks { generation, ..state.chunks };
-        if chunks != state.chunks {
+        let chunks = Chunks { generation, ..state.chunks() };
+        if chunks != state.chunks() {
             control.propose(&ControlRecord::Chunks(chunks)).await?;
         }
         let open = *chunks.open().start();
@@ -115,7 +115,7 @@ mod tests {
         let cluster = example_cluster(1);
         cluster.block_on(async {
             let control = Control::connect(&cluster.host()).await.unwrap();
-            let (id, host) = (control.until(|state| state.cluster).await.unwrap(), control.host());
+            let (id, host) = (control.until(|state| state.cluster()).await.unwrap(), control.host());
             let logged = BulkChunk::pack(Source::new("import").unwrap(), 0, &[]).0;
             let unlogged = BulkChunk { digest: tidewater_model::hash::Digest::of(b"other"), ..logged.clone() };
             for key in [logged.key(id), logged.marker_key(id), unlogged.key(id)] {
@@ -124,8 +124,7 @@ mod tests {
             let mut collector = ChunkCollector::default();
             let mut stored_after = async |generations: u32, trimmed: Position| {
                 for _ in 0..generations {
-                    let mut state = control.read(ControlState::clone);
-                    state.configured.as_mut().unwrap().settings.trim_after = Some(Duration::ZERO);
+                    let state = control.read(ControlState::clone).assuming_trim_after(Duration::ZERO);
                     collector.run(&control, &state, trimmed).await.unwrap();
                     host.runtime.sleep(GENERATION_MIN).await;
                 }

@@ -28,7 +28,7 @@ impl Convener {
     /// it is.
     pub(crate) fn is_meeting_due(&self, state: &ControlState, has_stopped: &[bool], now: Duration) -> bool {
         let called = self.called.map_or(0, |(position, _)| position);
-        if state.replicas.len() < 2 || state.declared.cutoff < called {
+        if state.replicas().len() < 2 || state.declared().cutoff < called {
             return false;
         }
         let is_waiting = |(number, replica): (usize, &ReplicaState)| {
@@ -36,9 +36,9 @@ impl Convener {
             is_at_work && replica.has_recovered() && replica.met <= replica.missed
         };
         let has_waited = |interval| self.called.is_none_or(|(_, time)| now >= time + interval);
-        let has_news = state.declared.cutoff > state.meetings.newest_cutoff();
+        let has_news = state.declared().cutoff > state.meetings().newest_cutoff();
         (has_news && has_waited(MEETING_INTERVAL))
-            || (has_waited(HURRIED_INTERVAL) && state.replicas.iter().enumerate().any(is_waiting))
+            || (has_waited(HURRIED_INTERVAL) && state.replicas().iter().enumerate().any(is_waiting))
     }
 
     pub(crate) fn note_call(&mut self, position: Position, now: Duration) {
@@ -51,7 +51,7 @@ impl Convener {
             self.closed = cutoff;
         }
         // A shadow with cheaper programs may always be first, and must not make the serving replicas late.
-        let newest = state.meetings.newest_served_cutoff();
+        let newest = state.meetings().newest_served_cutoff();
         if self.open.is_none() && newest > self.closed {
             self.open = Some((newest, now));
         }
@@ -63,7 +63,11 @@ impl Convener {
             };
             Some(ControlRecord::Absent { epoch: replica.epoch.as_ref()?.number, cutoff })
         };
-        if state.replicas.len() > 1 { state.replicas.iter().enumerate().filter_map(absence).collect() } else { vec![] }
+        if state.replicas().len() > 1 {
+            state.replicas().iter().enumerate().filter_map(absence).collect()
+        } else {
+            vec![]
+        }
     }
 }
 
@@ -71,7 +75,7 @@ impl Convener {
 mod tests {
     use std::sync::Arc;
 
-    use tidewater_protocol::control::{Arrival, Declaration};
+    use tidewater_protocol::control::{Arrival, Declaration, ReplicaState};
     use tidewater_protocol::epoch::Epoch;
 
     use super::*;
@@ -95,8 +99,13 @@ mod tests {
             for replica in 0..2 {
                 let epoch = Epoch { number: replica as u64 + 1, replica, replicas: 2, ..Epoch::on_machines(["m"]) };
                 scene.state.apply(0, ControlRecord::Claim(Arc::new(epoch)));
-                scene.state.replicas[replica].declarations = 2;
             }
+            let declaring = |replica: &ReplicaState| {
+                let mut replica = replica.clone();
+                replica.declarations = 2;
+                replica
+            };
+            scene.state = scene.state.clone().assuming_replicas(scene.state.replicas().iter().map(declaring).collect());
             scene
         }
 
@@ -117,7 +126,8 @@ mod tests {
                     self.state.apply(0, ControlRecord::Met { cutoff: self.log_end, arrival });
                 }
             }
-            self.state.declared = Declaration { cutoff: self.log_end, ..Declaration::default() };
+            let declared = Declaration { cutoff: self.log_end, ..Declaration::default() };
+            self.state = std::mem::take(&mut self.state).assuming_declared(declared);
             for record in self.convener.absences(&self.state, &self.has_stopped, self.now) {
                 self.state.apply(0, record);
             }

@@ -16,7 +16,7 @@ pub(crate) async fn keep_logging(
     loop {
         control.until(|state| state.undated_events().find(|event| !seen.contains(event))).await?;
         let unix_ms = control.host().runtime.unix_time().as_millis() as u64;
-        let (term, undated) = control.read(|state| (state.term, Vec::from_iter(state.undated_events())));
+        let (term, undated) = control.read(|state| (state.term(), Vec::from_iter(state.undated_events())));
         for &event in undated.iter().filter(|event| !seen.contains(event) && is_active()) {
             control.propose(&ControlRecord::Dated { term, event, unix_ms }).await?;
         }

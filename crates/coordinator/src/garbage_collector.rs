@@ -65,9 +65,8 @@ impl<'a> GarbageCollector<'a> {
     pub(crate) async fn run(&mut self, is_store_shared: bool, has_stopped: &[bool]) -> Result<(), CoordinatorError> {
         let state = self.control.read(ControlState::clone);
         let Some(settings) = state.cluster_settings() else { return Ok(()) };
-        if state.position >= state.snapshot_position + settings.snapshot_records {
-            let snapshot = ControlState { snapshot_position: state.position, ..state.clone() };
-            let snapshot = ControlRecord::Snapshot(Box::new(snapshot));
+        if state.position() >= state.snapshot_position() + settings.snapshot_records {
+            let snapshot = state.to_snapshot();
             match snapshot.encode().len() {
                 ..=RECORD_BYTES_MAX => self.control.propose(&snapshot).await?,
                 // The cluster can do without one, though its nodes then take ever longer to start.
@@ -75,7 +74,7 @@ impl<'a> GarbageCollector<'a> {
             }
         }
         // A snapshot stands in for all of the control log before it, so that is trimmed in every cluster.
-        let needed = self.control.read(|state| state.snapshot_position).saturating_sub(settings.control_records_kept);
+        let needed = self.control.read(|state| state.snapshot_position()).saturating_sub(settings.control_records_kept);
         // Nothing is deleted on the word of control records that could yet be lost unnoticed.
         if put_to_vote(self.control, Motion::on_control(self.control.last_record(), Depth::Disk)).await.is_err() {
             return Ok(());
@@ -110,7 +109,7 @@ impl<'a> GarbageCollector<'a> {
     async fn end_abandoned_holds(&mut self, state: &ControlState) -> Result<(), CoordinatorError> {
         let now = self.host.runtime.now();
         let before = std::mem::take(&mut self.renewals);
-        for (&id, hold) in &state.holds {
+        for (&id, hold) in state.holds() {
             let since = before.get(&hold.renewed).copied().unwrap_or(now);
             self.renewals.insert(hold.renewed, since);
             if now - since >= HOLD_LEASE {
@@ -149,7 +148,7 @@ impl<'a> GarbageCollector<'a> {
 
     /// Whether the store has the checkpoint that each replica would recover from.
     async fn finds_checkpoints(&self, state: &ControlState) -> bool {
-        let newest = state.replicas.iter().filter_map(|replica| replica.checkpoints.first());
+        let newest = state.replicas().iter().filter_map(|replica| replica.checkpoints.first());
         let keys = Vec::from_iter(newest.flat_map(identifying_keys));
         join_all(keys.iter().map(|key| self.host.store.contains(key))).await.into_iter().all(|found| found == Ok(true))
     }
@@ -157,7 +156,7 @@ impl<'a> GarbageCollector<'a> {
     /// Logs the time that has passed for the points that wait, and trims behind those that have waited enough.
     async fn trim_updates(&mut self, state: &ControlState, margin: Duration) -> Result<(), CoordinatorError> {
         // Each replica must be able to recover by itself, so one that has no point holds all of the log.
-        let points = state.replicas.iter().filter(|it| it.holds_log()).map(|it| it.trim_point().unwrap_or(0));
+        let points = state.replicas().iter().filter(|it| it.holds_log()).map(|it| it.trim_point().unwrap_or(0));
         let point = points.min().unwrap_or(0);
         // Until the log has been trimmed, a cluster goes on with a store that has lost its checkpoints.
         if point > self.updates_trimmed && !self.finds_checkpoints(state).await {
@@ -165,12 +164,12 @@ impl<'a> GarbageCollector<'a> {
         }
         let now = self.host.runtime.now();
         // If another coordinator has written a revision, it has counted some of that time.
-        let passed = self.counted.take().filter(|&(revision, _)| revision == state.retention.revision());
+        let passed = self.counted.take().filter(|&(revision, _)| revision == state.retention().revision());
         let passed = passed.map_or(Duration::ZERO, |(_, then)| (now - then).min(COUNTED_MAX));
-        if let Some(next) = state.retention.after(passed, point, margin) {
+        if let Some(next) = state.retention().after(passed, point, margin) {
             self.control.propose(&ControlRecord::Retention(next)).await?;
         }
-        let (revision, due) = self.control.read(|state| (state.retention.revision(), state.retention.due()));
+        let (revision, due) = self.control.read(|state| (state.retention().revision(), state.retention().due()));
         self.counted = Some((revision, self.host.runtime.now()));
         let needed = due.min(point).min(state.held_position().unwrap_or(point));
         if needed > self.updates_trimmed && can_recover(&*self.host.store, state).await {
@@ -186,7 +185,7 @@ async fn can_recover(store: &dyn Store, state: &ControlState) -> bool {
     let listing = store.list(FOLDER).await;
     let listed = BTreeSet::from_iter(listing.iter().flatten());
     let is_whole = |kept: &Checkpoint| kept.first_names().iter().all(|name| listed.contains(&kept.key_of(name)));
-    let mut replicas = state.replicas.iter().filter(|replica| replica.holds_log());
+    let mut replicas = state.replicas().iter().filter(|replica| replica.holds_log());
     let can_recover = replicas.all(|replica| replica.checkpoints.iter().any(is_whole));
     match &listing {
         Err(error) => tracing::warn!("the log is not trimmed, since the checkpoints cannot be listed: {error}"),
@@ -236,7 +235,7 @@ mod tests {
         let (lost, present): (Vec<_>, _) = keys.iter().partition(|key| key.contains("/2.") || key.contains("/5."));
         let replica =
             ReplicaState { epoch: Some(Arc::clone(&kept[0].epoch)), checkpoints: kept, ..ReplicaState::default() };
-        let state = ControlState { replicas: vec![replica], ..ControlState::default() };
+        let state = ControlState::default().assuming_replicas(vec![replica]);
         cluster.block_on(async {
             let control = Control::connect(&host).await.unwrap();
             let mut collector = GarbageCollector::new(&host, &control, &witness);

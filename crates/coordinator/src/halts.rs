@@ -44,7 +44,7 @@ pub(crate) fn reason_to_retry(
     let has_got_past = |(number, other): (usize, &ReplicaState)| {
         other.epoch_number() > replica.epoch_number() && state.is_in_step(number) && !other.is_shadow()
     };
-    state.replicas.iter().enumerate().any(has_got_past).then(|| "another replica has recovered since".into())
+    state.replicas().iter().enumerate().any(has_got_past).then(|| "another replica has recovered since".into())
 }
 
 pub(crate) const CACHES_ARE_BACK: &str = "the workers that saved the newest checkpoint are all back";

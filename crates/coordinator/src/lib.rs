@@ -154,7 +154,7 @@ pub struct CoordinatorVitals {
 ///
 /// // With no other, it becomes the active one. It will claim the first epoch once it hears from workers.
 /// let control = cluster.block_on(Control::connect(&cluster.host()))?;
-/// let active = cluster.block_on(control.until(|state| state.coordinator.clone()))?;
+/// let active = cluster.block_on(control.until(|state| state.coordinator().cloned()))?;
 /// assert_eq!((&*active, control.read(|state| state.epoch_number())), ("coordinator", 0));
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
@@ -232,12 +232,12 @@ impl Coordinator {
     }
 
     fn is_active(&self, control: &Control) -> bool {
-        control.read(|state| state.coordinator.as_ref() == Some(&self.config.address))
+        control.read(|state| state.coordinator() == Some(&self.config.address))
     }
 
     fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
         let configured = self.config.settings.window;
-        let restored = |state: &ControlState| state.restoration.as_ref().map(|restoration| restoration.window);
+        let restored = |state: &ControlState| state.restoration().map(|restoration| restoration.window);
         match control.read(|state| state.cluster_settings().map(|cluster| cluster.window).or(restored(state))) {
             Some(logged) if logged != configured => Err(CoordinatorError::WindowChanged { logged, configured }),
             _ => Ok(()),
@@ -250,10 +250,10 @@ impl Coordinator {
         let replicas = if is_wanted { self.config.replicas } else { self.state.replicas() };
         let target = Target { replicas, workers: self.config.expected_workers };
         let mut membership = Membership::new(replica, target, self.created);
-        let at_start = control.read(|state| (state.epoch_number(), state.declared));
+        let at_start = control.read(|state| (state.epoch_number(), state.declared()));
         loop {
             runtime.sleep(TICK).await;
-            if !is_wanted && control.read(|state| replica >= state.replicas.len()) {
+            if !is_wanted && control.read(|state| replica >= state.replicas().len()) {
                 self.state.forget_replicas(replica);
                 return std::future::pending().await;
             }
@@ -274,11 +274,11 @@ impl Coordinator {
                 Decision::Wait => {}
                 // On a log that has gone back, a new epoch would give old superstep numbers new meanings.
                 Decision::Claim { .. } if !self.state.witness().trusts_control_log() => {}
-                Decision::Claim { .. } if control.read(|state| state.lost_writes.halt().is_some()) => {}
+                Decision::Claim { .. } if control.read(|state| state.lost_writes().halt().is_some()) => {}
                 Decision::Claim { members, reason } => {
                     tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
                     let claim = control.read(|state| self.claim(state, newest + 1, replica, members, reason));
-                    let is_idle = control.read(|state| (state.epoch_number(), state.declared) == at_start);
+                    let is_idle = control.read(|state| (state.epoch_number(), state.declared()) == at_start);
                     self.leap(control, &claim, is_idle).await?;
                     control.propose(&ControlRecord::Claim(Arc::new(claim))).await?;
                     // A claim that lost its number to another replica's is made again at once.
@@ -320,8 +320,8 @@ impl Coordinator {
 
     /// Logs this coordinator's settings, unless they are the cluster's already. Returns whether they are now.
     async fn configure(&self, control: &Control) -> Result<bool, CoordinatorError> {
-        let is_logged = |state: &ControlState| state.configured.as_ref() == Some(&self.configuration);
-        let term = control.read(|state| state.term);
+        let is_logged = |state: &ControlState| state.configured() == Some(&self.configuration);
+        let term = control.read(|state| state.term());
         if self.config.replicas == 1 && !control.read(ControlState::may_go_alone) {
             return Err(CoordinatorError::LoneReplicaDisputed);
         }
@@ -336,10 +336,10 @@ impl Coordinator {
     fn note_promoted_programs(&self, control: &Control) {
         control.read(|state| {
             let is_known =
-                state.configured.as_ref().is_some_and(|it| it.programs_as_written == self.config.programs_as_written);
+                state.configured().is_some_and(|it| it.programs_as_written == self.config.programs_as_written);
             let configured = state.with_switches_kept(self.config.settings.programs.clone());
-            if is_known && state.served.trial.is_none() && state.served.programs != configured {
-                let served = state.served.programs.iter().format(", ");
+            if is_known && state.served().trial.is_none() && state.served().programs != configured {
+                let served = state.served().programs.iter().format(", ");
                 tracing::info!(
                     "the settings ask for nothing new, so the programs and the model that were served stay: {served}"
                 );
@@ -351,7 +351,7 @@ impl Coordinator {
         let role = state.next_role(replica, self.state.is_none_at_work(state));
         let Role { settings, replicas, is_shadow } = role.expect("settings are logged before any claim");
         Epoch {
-            cluster: state.cluster.unwrap_or_else(|| ClusterId::from_seed(self.config.seed)),
+            cluster: state.cluster().unwrap_or_else(|| ClusterId::from_seed(self.config.seed)),
             number,
             replica,
             replicas,
@@ -395,18 +395,18 @@ impl Coordinator {
         control: &Control,
         convener: &Mutex<Convener>,
     ) -> Result<Infallible, CoordinatorError> {
-        let mut refused = control.read(|state| state.refused_epochs.clone());
+        let mut refused = control.read(|state| state.refused_epochs().clone());
         loop {
             self.host.runtime.sleep(CONVENER_TICK).await;
             if self.config.replicas == 1 || !self.is_active(control) {
                 continue;
             }
             let records = control.read(|state| {
-                for epoch in state.refused_epochs.iter().filter(|&&epoch| refused.insert(epoch)) {
+                for epoch in state.refused_epochs().iter().filter(|&&epoch| refused.insert(epoch)) {
                     tracing::error!(epoch, "the replicas' results differ, so readers are refusing this epoch");
                 }
                 let mut records = convener.lock().absences(state, &self.state.stopped(state), self.host.runtime.now());
-                if state.served.trial.as_ref().is_some_and(|trial| trial.is_automatic) {
+                if state.served().trial.as_ref().is_some_and(|trial| trial.is_automatic) {
                     records.extend(state.may_promote().map(|epoch| ControlRecord::Promote { epoch }));
                 }
                 records
@@ -437,7 +437,7 @@ impl Coordinator {
         let (runtime, patience) = (&self.host.runtime, self.config.failure_timeout / 2);
         let (mut last_satisfied, mut backoff) = (runtime.now(), Backoff::default());
         loop {
-            let (term, active) = control.read(|state| (state.term, state.coordinator.clone()));
+            let (term, active) = control.read(|state| (state.term(), state.coordinator().cloned()));
             let is_satisfied = match &active {
                 None => false,
                 Some(active) if *active == self.config.address => true,
@@ -478,8 +478,8 @@ impl Coordinator {
             self.host.runtime.sleep(STATUS_INTERVAL).await;
             let change = control.read(|state| {
                 let worker_statuses = self.state.statuses(state)?;
-                (worker_statuses != state.worker_statuses)
-                    .then_some(ControlRecord::WorkerStatuses { term: state.term, worker_statuses })
+                (worker_statuses != *state.worker_statuses())
+                    .then_some(ControlRecord::WorkerStatuses { term: state.term(), worker_statuses })
             });
             if let Some(record) = change.filter(|_| self.is_active(control)) {
                 control.propose(&record).await?;

@@ -112,7 +112,7 @@ impl Membership {
     ) -> Decision {
         pool.note_running(now);
         // It waits for the claim by which a lone replica makes room for others.
-        if self.replica > 0 && state.replicas.len() == 1 {
+        if self.replica > 0 && state.replicas().len() == 1 {
             return Decision::Wait;
         }
         let replica = state.replica(self.replica);
@@ -172,7 +172,7 @@ impl Membership {
         replica.epoch_number() == self.progress.epoch
             && standing_by <= detector.listened_for(now)
             && !silent.is_empty()
-            && silent.iter().all(|member| state.worker_statuses.get(&member.name) == Some(&WorkerStatus::Silent))
+            && silent.iter().all(|member| state.worker_statuses().get(&member.name) == Some(&WorkerStatus::Silent))
     }
 
     /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker, or be better.
@@ -268,7 +268,7 @@ impl Membership {
             return Some(format!("{name} {what}"));
         }
         if let Some(member) =
-            members.iter().find(|member| !is_last_in_step && state.orders.retired.contains(&member.name))
+            members.iter().find(|member| !is_last_in_step && state.orders().retired.contains(&member.name))
         {
             return Some(format!("{} is retired", member.name));
         }

@@ -39,7 +39,7 @@ pub(crate) async fn check(host: &Host, control: &Control) -> Result<(), Coordina
 fn is_blank(control: &Control) -> Result<bool, CoordinatorError> {
     control.read(|state| match state.is_being_restored() {
         true => Err(CoordinatorError::RestoreUnfinished),
-        false => Ok(state.cluster.is_none()),
+        false => Ok(state.cluster().is_none()),
     })
 }
 

@@ -65,7 +65,7 @@ impl<'a> Roster<'a> {
     pub(crate) fn choose(&self, takes_unexamined: bool) -> Vec<Member> {
         let at_work = names(self.members());
         let is_willing = |member: &Member| {
-            !self.state.orders.retired.contains(&member.name)
+            !self.state.orders().retired.contains(&member.name)
                 && (takes_unexamined || at_work.contains(&*member.name) || self.pool.is_examined(member))
         };
         let at_least = |fitness: Fitness| {
@@ -189,7 +189,7 @@ impl<'a> Roster<'a> {
             let latest = self.pool.detector().latest(name);
             self.target.replicas == 1 || latest.is_some_and(|heartbeat| heartbeat.is_meant_for(replica))
         };
-        let retired_at_work = self.state.orders.retired.difference(&self.state.orders.retired_idle);
+        let retired_at_work = self.state.orders().retired.difference(&self.state.orders().retired_idle);
         self.target.workers.saturating_sub(retired_at_work.filter(is_own).count())
     }
 

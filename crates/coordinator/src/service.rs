@@ -85,7 +85,7 @@ impl CoordinatorState {
     /// From now on it answers from this view of the control log. Returns the store, as checked against that.
     pub(crate) fn connect(&self, control: &Control) -> Arc<SharedStore> {
         let store = Arc::new(SharedStore::following(&self.host, control));
-        self.replicas.store(control.read(|state| state.replicas.len()).max(self.replicas_wanted), Ordering::Relaxed);
+        self.replicas.store(control.read(|state| state.replicas().len()).max(self.replicas_wanted), Ordering::Relaxed);
         *self.connected.lock() = Some((control.clone(), Arc::clone(&store)));
         store
     }
@@ -148,7 +148,7 @@ impl CoordinatorState {
         }
         let mut foreign_stores = self.foreign_stores.lock();
         foreign_stores.retain(|_, until| self.host.runtime.now() < *until);
-        let foreign = foreign_stores.keys().filter(|name| !state.orders.retired.contains(*name));
+        let foreign = foreign_stores.keys().filter(|name| !state.orders().retired.contains(*name));
         all.extend(foreign.map(|name| (name.clone(), WorkerStatus::ForeignStore)));
         Some(all)
     }
@@ -180,7 +180,7 @@ impl CoordinatorState {
     }
 
     pub(crate) fn vitals(&self, address: &Address) -> CoordinatorVitals {
-        let standing = |state: &ControlState| (state.coordinator.as_ref() == Some(address), state.position);
+        let standing = |state: &ControlState| (state.coordinator() == Some(address), state.position());
         let (is_active, control_position) = self.control().map(|control| control.read(standing)).unwrap_or_default();
         let readiness = self.readiness().map_err(Into::into);
         CoordinatorVitals { is_active, workers_heard: self.standing().workers_heard, control_position, readiness }

@@ -190,7 +190,7 @@ impl WorkerPool {
         let describe = |heartbeat @ Heartbeat { member, .. }: &Heartbeat| {
             let name = &member.name;
             let status = match self.sickness(member) {
-                _ if state.orders.retired.contains(name) => WorkerStatus::Retired,
+                _ if state.orders().retired.contains(name) => WorkerStatus::Retired,
                 _ if self.detector.is_silent(name, now) => WorkerStatus::Silent,
                 Some(sickness) => WorkerStatus::Sick(sickness),
                 None if at_work.contains(&**name) => return None,
@@ -210,7 +210,7 @@ impl WorkerPool {
         let namesakes = namesakes
             .map(|(kept, address)| (format!("{} at {address}", kept.member.name), WorkerStatus::DuplicateName));
         // A skip must know which replicas are down, though they were lost before this coordinator began.
-        let is_skip_awaited = state.replicas.iter().any(|replica| replica.unreadable().is_some());
+        let is_skip_awaited = state.replicas().iter().any(|replica| replica.unreadable().is_some());
         let is_lost = |name: &str| self.detector.latest(name).is_none() && self.detector.is_silent(name, now);
         let lost = members.iter().filter(|name| is_skip_awaited && is_lost(name));
         let lost = lost.map(|name| (name.to_string(), WorkerStatus::Silent));

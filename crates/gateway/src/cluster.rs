@@ -48,7 +48,7 @@ impl Cluster {
 
     /// Unknown until this gateway has read the control log, and the cluster has had its first epoch.
     pub fn id(&self) -> Option<ClusterId> {
-        self.reader.get()?.control().read(|state| state.cluster)
+        self.reader.get()?.control().read(|state| state.cluster())
     }
 
     pub fn known_id(&self) -> Result<ClusterId, Refusal> {

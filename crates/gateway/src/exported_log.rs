@@ -19,7 +19,7 @@ pub struct ExportedLog {
 impl ExportedLog {
     /// The host's update log is read for chunks that the store has lost.
     pub fn new(host: &Host, cluster: ClusterId, control: &ControlState) -> Self {
-        Self { host: host.clone(), cluster, skips: Skips::of(control), declared: control.declared.cutoff }
+        Self { host: host.clone(), cluster, skips: Skips::of(control), declared: control.declared().cutoff }
     }
 
     /// The record to send for this entry, and the chunk to send after it. An outage is never taken for a loss.

@@ -61,7 +61,7 @@ impl Metrics {
     pub fn note_checkpoints(&self, state: &ControlState) {
         let cutoff = state.checkpoints().map(|checkpoint| checkpoint.cutoff).max().unwrap_or(0);
         let mut noted = self.checkpoint.lock();
-        if cutoff > noted.0 || cutoff >= state.declared.cutoff {
+        if cutoff > noted.0 || cutoff >= state.declared().cutoff {
             *noted = (cutoff, Instant::now());
         }
     }

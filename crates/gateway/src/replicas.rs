@@ -32,7 +32,7 @@ pub fn describe(reader: &Reader, replica: usize, health: &Health) -> ReplicaStat
         imbalance: summary.imbalance(),
         cut: summary.cut(),
         moves: summary.moves,
-        placing: summary.is_placing && state.orders.migration_bytes_per_s != Some(0),
+        placing: summary.is_placing && state.orders().migration_bytes_per_s != Some(0),
         bytes_by_kind: Traffic::ALL.iter().map(|kind| kind.name().into()).zip(summary.bytes_sent).collect(),
         resident_bytes: summary.workers.iter().map(|worker| worker.resident_mebibytes << 20).sum(),
         busy_ms: summary.workers.iter().map(|worker| worker.busy_milliseconds).sum(),
@@ -48,7 +48,7 @@ fn why_out_of_step(health: &Health) -> String {
 /// The last meeting at which this replica's present epoch had the same digest as another replica.
 fn agreed_cutoff(state: &ControlState, replica: usize) -> Option<u64> {
     let epoch = state.replica(replica).epoch_number();
-    let agreed = state.meetings.iter().rfind(|meeting| {
+    let agreed = state.meetings().iter().rfind(|meeting| {
         let own = meeting.arrivals.iter().chain(&meeting.shadow).find(|arrival| arrival.epoch == epoch);
         own.is_some_and(|own| meeting.arrivals.iter().any(|it| it.replica != replica && it.digest == own.digest))
     });

@@ -171,12 +171,12 @@ impl Anchors {
 
     /// Whether these anchors were made on the logs of the cluster that has this state.
     pub fn is_of_cluster(&self, state: &ControlState) -> bool {
-        self.is_significant() && self.cluster.map_or(state.restoration.is_none(), |own| state.cluster == Some(own))
+        self.is_significant() && self.cluster.map_or(state.restoration().is_none(), |own| state.cluster() == Some(own))
     }
 
     /// Whether the logs with this state must contain these anchors.
     pub fn binds(&self, state: &ControlState) -> bool {
-        self.is_of_cluster(state) && self.losses_accepted >= state.lost_writes.accepted_count()
+        self.is_of_cluster(state) && self.losses_accepted >= state.lost_writes().accepted_count()
     }
 }
 

@@ -67,7 +67,7 @@ impl Epoch {
     pub fn places_imports(&self, control: &ControlState, edges: u64) -> bool {
         matches!(self.settings.placement, Strategy::Adaptive | Strategy::Frozen)
             && self.members.len() > 1
-            && control.orders.migration_bytes_per_s != Some(0)
+            && control.orders().migration_bytes_per_s != Some(0)
             && edges <= self.settings.limits.full_run_updates_min
     }
 

@@ -295,7 +295,7 @@ impl Worker {
 
 /// How far the update log is known to have reached.
 fn known_end(control: &ControlState) -> Position {
-    control.declared.cutoff.max(control.acknowledged())
+    control.declared().cutoff.max(control.acknowledged())
 }
 
 /// False if the control log does not answer in time.

@@ -16,7 +16,7 @@ pub(crate) async fn has_claim(host: &Host, epoch: &Epoch, control: &ControlState
     let is_long_enough = async || loop {
         match host.control.append(ControlRecord::Marker.encode()).await {
             Err(LogError::Unavailable(_)) => host.runtime.sleep(READ_PATIENCE).await,
-            outcome => return outcome.ok().is_none_or(|end| end > control.position),
+            outcome => return outcome.ok().is_none_or(|end| end > control.position()),
         }
     };
     let reading = async {

@@ -68,7 +68,7 @@ async fn append(host: &Host, reader: Option<Reader>, write: &Write, dating: Opti
     };
     let Some((chunk, object)) = &write.object else { return log(&write.record).await };
     let chunk = BulkChunk { generation: reader.chunk_generation(), ..chunk.clone() };
-    reader.store().put(&chunk.key(reader.control().read(|state| state.cluster)?), object.clone()).await.ok()?;
+    reader.store().put(&chunk.key(reader.control().read(|state| state.cluster())?), object.clone()).await.ok()?;
     reader.keep_chunk(&chunk).await.ok()?;
     let acknowledgement = log(&Record::Bulk(chunk.clone())).await?;
     // The gateway may die meanwhile, and with it its view of the control log.

@@ -196,11 +196,11 @@ impl Cluster {
 
     /// Where the cluster keeps a chunk of an import.
     pub(crate) fn key_of(&self, chunk: &BulkChunk) -> String {
-        chunk.key(self.control().cluster.expect("the cluster has started"))
+        chunk.key(self.control().cluster().expect("the cluster has started"))
     }
 
     pub(crate) fn active_coordinator(&self) -> usize {
-        let active = self.control().coordinator;
+        let active = self.control().coordinator().cloned();
         self.coordinators().into_iter().find(|&node| active == Some(address(node, 0))).unwrap_or(COORDINATORS[1])
     }
 

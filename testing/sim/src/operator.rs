@@ -95,7 +95,7 @@ pub(crate) async fn meddle(cluster: &Arc<Cluster>, rng: &mut Rng, patience: Dura
         0 => change_settings(cluster, rng),
         1 => change_replicas(cluster, pick(rng, [1, 2, 2, 3, 3])),
         _ => {
-            let served = cluster.control().served.programs;
+            let served = cluster.control().served().programs.clone();
             let programs = if rng.u8(..3) == 0 { served } else { setup::other_programs(rng, &served) };
             if start_shadow(cluster, programs).await.is_ok() {
                 if rng.u8(..4) == 0 {

@@ -114,7 +114,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A restarted gateway forgets its floor",
         file: "crates/frontend/src/read/selector.rs",
-        find: "first_floor = control.read(|state| state.declared)",
+        find: "first_floor = control.read(|state| state.declared())",
         replace: "first_floor = Declaration::default()",
     },
     Bug {
@@ -439,7 +439,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A restarted gateway takes its floor from one replica",
         file: "crates/frontend/src/read/selector.rs",
-        find: "control.read(|state| state.declared);",
+        find: "control.read(|state| state.declared());",
         replace: "control.read(|state| state.replica(0).declared);",
     },
     Bug {

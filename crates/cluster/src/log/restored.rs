@@ -62,9 +62,9 @@ pub struct Prefix {
 impl Prefix {
     /// The prefix as of this state of the control log.
     pub fn of(state: &ControlState) -> Self {
-        let saved = state.restoration.as_ref().map_or(0, |restoration| restoration.saved);
-        let gone = saved.max(state.chunks.collected);
-        Self { cluster: state.cluster.unwrap_or_default(), saved, cutoff: state.restored_cutoff(), gone }
+        let saved = state.restoration().map_or(0, |restoration| restoration.saved);
+        let gone = saved.max(state.chunks().collected);
+        Self { cluster: state.cluster().unwrap_or_default(), saved, cutoff: state.restored_cutoff(), gone }
     }
 }
 

@@ -74,9 +74,18 @@ impl Scene {
         (0..seconds * 10).filter_map(|_| self.tick(names)).collect()
     }
 
+    fn retire(&mut self, name: &str, is_at_work: bool) {
+        let mut orders = self.state.orders().clone();
+        orders.revision += 1;
+        orders.retire(name, is_at_work);
+        self.state.apply(self.state.position(), ControlRecord::Orders(orders));
+    }
+
     fn tick(&mut self, names: &str) -> Option<String> {
         self.now += TICK;
-        self.state.replicas.iter_mut().for_each(|replica| replica.declarations += u64::from(self.is_serving));
+        let mut replicas = self.state.replicas().to_vec();
+        replicas.iter_mut().for_each(|replica| replica.declarations += u64::from(self.is_serving));
+        self.state = std::mem::take(&mut self.state).assuming_replicas(replicas);
         for name in names.chars() {
             let heartbeat = self.worker(name).clone();
             self.pool.hear(heartbeat, self.now);
@@ -277,14 +286,14 @@ fn a_worker_that_dies_late_in_every_recovery_is_left_out() {
 #[test]
 fn a_retired_worker_is_not_replaced() {
     let mut scene = Scene::running(3, "abcS");
-    scene.state.orders.retired.insert("b".into());
+    scene.retire("b", true);
     assert_eq!(scene.run("abcS", 5), ["ac"]);
 }
 
 #[test]
 fn retiring_a_worker_that_is_not_at_work_leaves_the_spares_their_places() {
     let mut scene = Scene::running(3, "abcS");
-    scene.state.orders.retire("d", false);
+    scene.retire("d", false);
     assert_eq!(scene.run("abdS", 5), ["Sab"]);
 }
 

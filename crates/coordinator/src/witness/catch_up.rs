@@ -90,8 +90,8 @@ impl Witness {
             let others = BTreeMap::from_iter(heard.values().copied());
             let answers = control.read(|state| Answers {
                 listed: listed.len(),
-                enrolled: state.enrolled_witnesses.len(),
-                is_enrolled: state.enrolled_witnesses.contains(&self.address),
+                enrolled: state.enrolled_witnesses().len(),
+                is_enrolled: state.enrolled_witnesses().contains(&self.address),
                 has_memory,
                 others: others.len(),
                 others_with_memory: others.values().filter(|anchors| anchors.binds(state)).count(),
@@ -141,7 +141,7 @@ impl Witness {
     /// Logs that this coordinator has anchors, so that it knows what an empty disk means at a later start.
     pub(super) async fn enrol(&self, control: &Control) -> Result<Infallible, ControlError> {
         self.known.until(|known| known.on_disk.filter(|it| it.is_significant() && known.is_sound())).await;
-        if !control.read(|state| state.enrolled_witnesses.contains(&self.address)) {
+        if !control.read(|state| state.enrolled_witnesses().contains(&self.address)) {
             control.propose(&ControlRecord::Enrol(self.address.clone())).await?;
         }
         release_0_1::delete_notes(control).await;

@@ -57,7 +57,7 @@ impl Witness {
             let ends =
                 self.known.until(|known| is_due(known).then(|| per_log(|log| known.logs[log].chain.end()))).await;
             let (cluster, starts) =
-                control.read(|state| (state.cluster, per_log(|log| anchored_after(state, log, ends[log]))));
+                control.read(|state| (state.cluster(), per_log(|log| anchored_after(state, log, ends[log]))));
             let (ranges, records) = self.known.with(|known| {
                 let ranges = per_log(|log| known.logs[log].chain.range_after(starts[log]));
                 (ranges, per_log(|log| known.logs[log].unsynced.clone()))
@@ -83,7 +83,7 @@ impl Witness {
             let Some(anchors) = self.known.with(|known| known.on_disk.filter(|_| known.is_sound())) else { continue };
             let needed = control.read(|state| {
                 let oldest = state.checkpoints().chain(state.held_checkpoints()).map(|kept| kept.cutoff).min();
-                PerLog { updates: oldest.unwrap_or(0), control: state.snapshot_position }
+                PerLog { updates: oldest.unwrap_or(0), control: state.snapshot_position() }
             });
             // A failure is left to the next time.
             drop(host.witness.trim_before(per_log(|log| needed[log].min(anchors.ranges[log].after))).await);

@@ -63,7 +63,7 @@ impl Follower<'_> {
         let own = self.witness.known.with(|known| known.on_disk.unwrap_or_default().ranges[self.log]);
         let (start, declared, restored) = self.control.read(|state| {
             let needed = self.oldest_needed(state);
-            (anchored_after(state, self.log, needed).max(self.first(state)), state.declared, self.first(state))
+            (anchored_after(state, self.log, needed).max(self.first(state)), state.declared(), self.first(state))
         });
         let chain = match own.until {
             0 => Chain::after(Anchor { position: start, checksum: 0 }),
@@ -156,7 +156,7 @@ impl Follower<'_> {
             if self.control.host().runtime.within(REREAD_INTERVAL, suspecting).await.is_some() {
                 self.reread_anchor().await?;
                 self.update(|followed| followed.is_suspect = false);
-            } else if let Some(cutoff) = self.control.read(|it| Some(it.declared.cutoff).filter(|&it| it < end)) {
+            } else if let Some(cutoff) = self.control.read(|it| Some(it.declared().cutoff).filter(|&it| it < end)) {
                 self.reread(cutoff.max(reread_until.saturating_sub(1))).await?;
                 reread_until = end;
             }
@@ -229,7 +229,7 @@ impl Follower<'_> {
     /// Halts every replica. If the log lacks what has been served too, leaders halt by themselves, and no operator's word
     /// would let them go on.
     async fn log_loss(self, record: Landmark) -> Result<(), ControlError> {
-        let (served, is_halted) = self.control.read(|state| (state.declared, state.lost_writes.halt().is_some()));
+        let (served, is_halted) = self.control.read(|state| (state.declared(), state.lost_writes().halt().is_some()));
         if is_halted || !self.log().end().await.is_ok_and(|end| end >= served.cutoff) {
             return Ok(());
         }
@@ -243,7 +243,7 @@ impl Follower<'_> {
 
     /// Ends a halt once the log has been put back.
     async fn log_found_writes(self) {
-        for write in self.control.read(|state| Vec::from_iter(state.lost_writes.open())) {
+        for write in self.control.read(|state| Vec::from_iter(state.lost_writes().open())) {
             if self.with(|followed| followed.trust == Trust::Sound) && self.look_up(write).await == Some(Ok(true)) {
                 tracing::info!(write.position, "the update log has the lost record again");
                 // The control log remembers a failure, and the coordinator ends on it.
@@ -278,7 +278,7 @@ impl Follower<'_> {
     fn oldest_needed(self, state: &ControlState) -> Position {
         match self.log {
             LogName::Updates => state.checkpoints().map(|kept| kept.cutoff).max().unwrap_or(0),
-            LogName::Control => state.snapshot_position,
+            LogName::Control => state.snapshot_position(),
         }
     }
 

@@ -147,7 +147,7 @@ impl Witness {
     }
 
     pub(crate) async fn vote(&self, control: &Control, motion: Motion) -> Result<Vote, Objection> {
-        let logged_loss = control.read(|state| state.lost_writes.halt().map(|halt| halt.reason.clone()));
+        let logged_loss = control.read(|state| state.lost_writes().halt().map(|halt| halt.reason.clone()));
         if let Some(reason) = logged_loss.filter(|_| motion.ranges.updates.is_some()) {
             return Err(Objection::Halted(reason));
         }
@@ -171,8 +171,9 @@ impl Witness {
     /// Runs until the control log fails.
     pub(crate) async fn run(&self, control: &Control, store: &SharedStore) -> Result<Infallible, ControlError> {
         loop {
-            let losses_accepted = control.read(|state| state.lost_writes.accepted_count());
-            let accepting = control.until(|state| (state.lost_writes.accepted_count() > losses_accepted).then_some(()));
+            let losses_accepted = control.read(|state| state.lost_writes().accepted_count());
+            let accepting =
+                control.until(|state| (state.lost_writes().accepted_count() > losses_accepted).then_some(()));
             race(accepting, self.serve(control, store, losses_accepted).map_ok(|never| match never {})).await?;
         }
     }
@@ -204,8 +205,8 @@ impl Witness {
 /// declaration, and a snapshot stands for the earlier control records.
 fn anchored_after(state: &ControlState, log: LogName, end: Position) -> Position {
     let checked = match log {
-        LogName::Updates => state.declared.landmark.map_or(0, |landmark| landmark.position.saturating_sub(1)),
-        LogName::Control => state.snapshot_position,
+        LogName::Updates => state.declared().landmark.map_or(0, |landmark| landmark.position.saturating_sub(1)),
+        LogName::Control => state.snapshot_position(),
     };
     checked.min(end.saturating_sub(ANCHORED_RECORDS_MIN)).max(end.saturating_sub(chain::RECORDS_MAX as Position / 2))
 }

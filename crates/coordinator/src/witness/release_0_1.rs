@@ -20,7 +20,7 @@ pub(super) struct Notes(Option<Vec<String>>);
 
 impl Notes {
     pub(super) async fn list(control: &Control) -> Result<Self, StoreError> {
-        match control.read(|state| state.cluster.filter(|_| state.enrolled_witnesses.is_empty())) {
+        match control.read(|state| state.cluster().filter(|_| state.enrolled_witnesses().is_empty())) {
             Some(cluster) => Ok(Self(Some(list_keys(control, cluster).await?))),
             None => Ok(Self(None)),
         }
@@ -29,7 +29,7 @@ impl Notes {
     /// The writes that the update log must have, or else what to say of a control log that lacks a milestone.
     pub(super) fn compare(&self, state: &ControlState) -> Result<Vec<LogRange>, String> {
         let Some(keys) = &self.0 else { return Ok(Vec::new()) };
-        let mut writes = Vec::from_iter(state.acknowledged);
+        let mut writes = Vec::from_iter(state.acknowledged_record());
         for key in keys {
             match key.split('-').collect::<Vec<_>>()[..] {
                 [_, position, checksum] => {
@@ -38,7 +38,7 @@ impl Notes {
                 }
                 [_, epoch, _, superstep, _] => {
                     let exceeds = |number: &str, logged: u64| number.parse().is_ok_and(|number: u64| number > logged);
-                    if exceeds(epoch, state.epoch_number()) || exceeds(superstep, state.declared.superstep) {
+                    if exceeds(epoch, state.epoch_number()) || exceeds(superstep, state.declared().superstep) {
                         let milestone = format!("superstep {superstep} of epoch {epoch}");
                         return Err(format!("the store knows of {milestone}, which the control log lacks: {ADVICE}"));
                     }
@@ -46,7 +46,8 @@ impl Notes {
                 _ => {}
             }
         }
-        writes.retain(|&write| !state.lost_writes.is_accepted(write) && !state.skipped.contains_key(&write.position));
+        writes
+            .retain(|&write| !state.lost_writes().is_accepted(write) && !state.skipped().contains_key(&write.position));
         writes.sort();
         Ok(writes.into_iter().map(LogRange::of).collect())
     }
@@ -54,7 +55,7 @@ impl Notes {
 
 /// Deletes the notes, which anchors have replaced. A failure is left to a coordinator's next start.
 pub(super) async fn delete_notes(control: &Control) {
-    let Some(cluster) = control.read(|state| state.cluster) else { return };
+    let Some(cluster) = control.read(|state| state.cluster()) else { return };
     for key in list_keys(control, cluster).await.unwrap_or_default() {
         if control.host().store.delete(&key).await.is_err() {
             return;

@@ -55,7 +55,7 @@ impl Witness {
                 (known.is_sound() && LogName::BOTH.iter().any(is_due)).then_some(())
             };
             let is_wanted = runtime.within(INTERVAL, self.known.until(is_wanted)).await.is_some();
-            let is_active = control.read(|state| state.coordinator.as_ref() == Some(&self.address));
+            let is_active = control.read(|state| state.coordinator() == Some(&self.address));
             let news = self.known.with(|it| it.on_disk.filter(|own| it.is_sound() && ends(own) != it.in_store));
             let Some(anchors) = news.filter(|own| is_wanted || (is_active && own.is_significant())) else { continue };
             // Anchors of a log that the cluster has left would stop the cluster, so it looks before it puts any.

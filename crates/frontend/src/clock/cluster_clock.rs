@@ -109,7 +109,7 @@ impl ClusterClock {
                 return Ok(None);
             };
             self.control.propose(&ControlRecord::Time(note.clone())).await?;
-            if self.control.read(|state| state.time_note.as_ref() == Some(&note)) {
+            if self.control.read(|state| state.time_note() == Some(&note)) {
                 self.recall_note();
                 return Ok(Some(note.time));
             }
@@ -122,7 +122,7 @@ impl ClusterClock {
     }
 
     fn recall_note(&self) {
-        let note = self.control.read(|state| state.time_note.clone());
+        let note = self.control.read(|state| state.time_note().cloned());
         self.clocks.update(|clocks| clocks.recall(note, self.host.runtime.uptime()));
     }
 
@@ -155,7 +155,7 @@ impl ClusterClock {
     }
 
     async fn ask_workers_wanted(&self) {
-        let Some(coordinator) = self.control.read(|state| state.coordinator.clone()) else { return };
+        let Some(coordinator) = self.control.read(|state| state.coordinator().cloned()) else { return };
         if let Some(count) = ask(&self.host, &coordinator, &to_coordinator::WorkersWanted {}, READING_LIMIT).await {
             self.clocks.update(|clocks| clocks.note_workers_wanted(count));
         }
@@ -163,7 +163,7 @@ impl ClusterClock {
 
     async fn read_some_clocks(&self, poll: usize) {
         let (workers, coordinator) =
-            self.control.read(|state| (Vec::from_iter(state.members().cloned()), state.coordinator.clone()));
+            self.control.read(|state| (Vec::from_iter(state.members().cloned()), state.coordinator().cloned()));
         let worker = |member: &Member| Node::Worker { machine: member.machine.clone(), name: member.name.clone() };
         let coordinator = coordinator.map(|address| (Node::Coordinator(address.to_string()), address));
         let members: BTreeSet<Node> =

@@ -217,7 +217,7 @@ impl Prober {
             halted: state.halt_of(replica).map(|halt| halt.reason.clone()).or(found_loss),
             lacks_witnesses: objection.is_some(),
             is_disputed: state.replica(replica).dispute.is_some(),
-            control_position: state.position,
+            control_position: state.position(),
         })
     }
 

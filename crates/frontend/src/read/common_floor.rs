@@ -77,7 +77,7 @@ pub(super) async fn keep_up_with_completions(control: &Control, view: &View) {
     let has_come = |completion: &Completion| {
         view.of(completion.replica).is_some_and(|known| known.summarised() >= completion.superstep)
     };
-    while let Ok(completion) = control.until(|state| state.completed.clone().filter(|it| !has_come(it))).await {
+    while let Ok(completion) = control.until(|state| state.completed().cloned().filter(|it| !has_come(it))).await {
         host.runtime.sleep(NEWS_PATIENCE).await;
         if has_come(&completion) {
             continue;

@@ -227,12 +227,12 @@ impl Reader {
 
     /// The generation under which a chunk is to be stored now.
     pub fn chunk_generation(&self) -> u64 {
-        self.0.control.read(|state| state.chunks.generation)
+        self.0.control.read(|state| state.chunks().generation)
     }
 
     /// Keeps a stored chunk from being collected as never logged. This must succeed before the chunk is logged.
     pub async fn keep_chunk(&self, chunk: &BulkChunk) -> Result<(), StoreError> {
-        let (cluster, chunks) = self.0.control.read(|state| (state.cluster, state.chunks));
+        let (cluster, chunks) = self.0.control.read(|state| (state.cluster(), state.chunks()));
         match cluster {
             Some(cluster) if chunks.open().contains(&chunk.generation) => {
                 self.0.store.put(&chunk.marker_key(cluster), bytes::Bytes::new()).await
@@ -244,7 +244,7 @@ impl Reader {
     /// Whether a chunk that has just been logged may be acknowledged. If not, it may be collected before it is applied.
     pub async fn is_chunk_kept(&self, chunk: &BulkChunk) -> Result<bool, ControlError> {
         self.0.control.catch_up().await?;
-        Ok(self.0.control.read(|state| state.chunks.open().contains(&chunk.generation)))
+        Ok(self.0.control.read(|state| state.chunks().open().contains(&chunk.generation)))
     }
 
     /// The newest summary that has come, without waiting. It is for gauges and back-pressure: unlike an answer, it may

@@ -39,7 +39,7 @@ impl ReplicaSelector {
     /// The floor starts at the highest superstep that any replica has ever declared, since an earlier run of this
     /// gateway may have shown it.
     pub(super) fn new(runtime: &Arc<dyn Runtime>, control: &Control) -> Self {
-        let first_floor = control.read(|state| state.declared);
+        let first_floor = control.read(|state| state.declared());
         let view = View::new(first_floor.superstep, control.read(Serving::of));
         Self { runtime: Arc::clone(runtime), control: control.clone(), first_floor, view }
     }
@@ -155,7 +155,7 @@ impl ReplicaSelector {
     }
 
     async fn rouse_above(&self, superstep: Superstep) {
-        if self.control.until(|state| (state.declared.superstep >= superstep).then_some(())).await.is_ok() {
+        if self.control.until(|state| (state.declared().superstep >= superstep).then_some(())).await.is_ok() {
             self.runtime.sleep(SWITCH_DELAY).await;
             self.view.need(superstep);
         }

@@ -23,7 +23,7 @@ impl Serving {
             replicas: state.replica_numbers(),
             promotions: std::array::from_fn(|replica| state.replica(replica).promotion),
             is_disputed: std::array::from_fn(|replica| state.replica(replica).dispute.is_some()),
-            refused_epochs: state.refused_epochs.clone(),
+            refused_epochs: state.refused_epochs().clone(),
         }
     }
 

@@ -46,7 +46,7 @@ impl Feed {
     ) -> Self {
         // A place does not say which replicas' crossings led to it, so any that was running then may have been among them.
         let refused = reader.0.selector.view().serving().into_refused_epochs();
-        let is_past_them = reader.0.control.read(|state| after > state.refused_through);
+        let is_past_them = reader.0.control.read(|state| after > state.refused_through());
         Self {
             reader: reader.clone(),
             threshold: Box::new(threshold),
@@ -114,14 +114,14 @@ impl Feed {
     async fn has_new_refusal(&mut self, run: &Crossings) -> Result<bool, ReadError> {
         let control = &self.reader.0.control;
         if self.view().replicas().len() > 2 {
-            let reading = control.until(|state| (state.declared.superstep >= run.through).then_some(()));
+            let reading = control.until(|state| (state.declared().superstep >= run.through).then_some(()));
             let read = self.reader.0.host.runtime.within(LAG_MAX, reading).await;
             read.and_then(Result::ok).ok_or(ReadError::Unavailable)?;
         }
         // The view may be a moment behind the log, and until it refuses an epoch the feed may yet tell of that.
         let refused = self.view().serving().into_refused_epochs();
         let before = std::mem::replace(&mut self.past_refusals, refused);
-        Ok(control.read(|state| !state.refused_epochs.is_subset(&before)))
+        Ok(control.read(|state| !state.refused_epochs().is_subset(&before)))
     }
 
     /// After an attempt to leave has failed, the replica is given some time in peace before the next.
@@ -207,7 +207,7 @@ impl Feed {
     /// replica that has since been found to differ.
     fn is_comparable(&self) -> bool {
         self.reader.0.control.read(|state| {
-            self.told > state.served.boundary.max(state.refused_through)
+            self.told > state.served().boundary.max(state.refused_through())
                 && state.replica(Numbering::replica_of(self.told, REPLICAS_MAX)).dispute.is_none()
         })
     }

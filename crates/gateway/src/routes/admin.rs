@@ -68,8 +68,8 @@ fn may_retire(worker: &str, state: &ControlState) -> Result<bool, Refusal> {
     let refuse = |why| Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why));
     let own = state.epochs().find(|epoch| epoch.members.iter().any(|member| member.name == worker));
     let names = own.into_iter().flat_map(|epoch| &epoch.members).map(|member| member.name.as_str());
-    let working: Vec<_> = names.filter(|name| !state.orders.retired.contains(*name)).collect();
-    if state.orders.retired.contains(worker) || state.left_out().any(|(name, _)| name == worker) {
+    let working: Vec<_> = names.filter(|name| !state.orders().retired.contains(*name)).collect();
+    if state.orders().retired.contains(worker) || state.left_out().any(|(name, _)| name == worker) {
         Ok(false)
     } else if !working.contains(&worker) {
         refuse(format!("no worker called {worker} is known; `tidewater status --workers` lists those that are"))
@@ -161,7 +161,7 @@ pub async fn skip(
 pub fn skipped(state: &ControlState) -> Vec<Skipped> {
     let describe =
         |(position, Omission { reason, may_lose_updates, .. })| Skipped { position, reason, may_lose_updates };
-    state.skipped.clone().into_iter().map(describe).collect()
+    state.skipped().clone().into_iter().map(describe).collect()
 }
 
 /// Recompute everything from scratch, and compare
@@ -233,6 +233,6 @@ mod tests {
         let requests = controls.iter().zip(&workers).map(|(control, worker)| order_retirement(control, &worker.name));
         let outcomes = cluster.block_on(futures::future::join_all(requests));
         assert_eq!(Vec::from_iter(outcomes.iter().map(Result::is_ok)), [true, false]);
-        assert_eq!(controls[1].read(|state| state.orders.retired.len()), 1);
+        assert_eq!(controls[1].read(|state| state.orders().retired.len()), 1);
     }
 }

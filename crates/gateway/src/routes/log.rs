@@ -58,7 +58,7 @@ pub async fn log(
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
     let control = caught_up(&cluster).await?;
-    if cutoff > control.read(|state| state.declared.cutoff) && cutoff > cluster.update_log().await?.end().await? {
+    if cutoff > control.read(|state| state.declared().cutoff) && cutoff > cluster.update_log().await?.end().await? {
         cluster.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
     }
     let id = cluster.known_id()?;
@@ -82,7 +82,7 @@ pub async fn log(
     responses((status = OK, description = "Its last position", body = LogEnd)),
 )]
 pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Refusal> {
-    let known = caught_up(&cluster).await?.read(|state| Some((state.cluster_settings()?, state.declared.cutoff)));
+    let known = caught_up(&cluster).await?.read(|state| Some((state.cluster_settings()?, state.declared().cutoff)));
     let (settings, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
     Ok(Json(LogEnd { position: cluster.update_log().await?.end().await?.max(declared), window_s: settings.window }))
 }
@@ -90,7 +90,7 @@ pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Re
 /// The control log with every decision so far. Nothing is appended to make sure, since a full disk calls for a backup.
 pub(super) async fn caught_up(cluster: &Cluster) -> Result<&Control, Refusal> {
     let (control, end) = (cluster.reader(Wanted::LATEST.wait()).await?.control(), cluster.control_log().end().await?);
-    in_time(control.until(|state| (state.position >= end).then_some(()))).await?;
+    in_time(control.until(|state| (state.position() >= end).then_some(()))).await?;
     Ok(control)
 }
 

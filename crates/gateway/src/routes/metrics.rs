@@ -47,7 +47,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge("gateway_lag_seconds", "The age of the oldest acknowledged update that no superstep has", age.as_secs_f64());
     gauge("gateway_lag_updates", "Acknowledged updates that no superstep has", updates as f64);
-    let last_backup = cluster.connected().and_then(|reader| reader.control().read(|state| state.last_backup));
+    let last_backup = cluster.connected().and_then(|reader| reader.control().read(|state| state.last_backup()));
     let backup_time = last_backup.map_or(0, |backup| backup.time);
     gauge("last_backup_timestamp_seconds", "When the last backup was finished, or 0 if none was", backup_time.into());
     let (checkpoint_cutoff, checkpoint_age) = metrics.checkpoint();
@@ -64,7 +64,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     gauge("epoch", "Counts recoveries and changes of workers, as they begin", cluster.claimed_epoch() as f64);
     if let Some(reader) = cluster.connected() {
         gauge("clocks_agree", "1 while enough nodes' clocks agree on the time", reader.agreed_time().is_some().into());
-        let differences = reader.control().read(|state| state.refused_epochs.len());
+        let differences = reader.control().read(|state| state.refused_epochs().len());
         gauge("result_differences", "Epochs whose results have differed from another replica's", differences as f64);
         gauge("wrong_clocks", "Nodes whose clocks differ from that time", reader.wrong_clocks().len() as f64);
     }
@@ -150,7 +150,7 @@ fn describe_replicas(registry: &mut Registry, replicas: &[ReplicaStatus]) {
 /// A panic's message may name a subscriber, so only the status has that.
 fn describe_programs(registry: &mut Registry, state: &ControlState) {
     let family = Family::<[(&str, String); 2], Gauge>::default();
-    for program in &state.served.programs {
+    for program in &state.served().programs {
         let present = state.why_off(program).map(|off| off.cause);
         for cause in Cause::ALL {
             let labels = [("program", label(&program.name)), ("cause", cause.name().into())];
@@ -166,7 +166,7 @@ fn label(name: &str) -> String {
 }
 
 fn describe_workers(registry: &mut Registry, state: &ControlState) {
-    let sick = state.worker_statuses.values().filter(|worker| matches!(worker, WorkerStatus::Sick(_))).count();
+    let sick = state.worker_statuses().values().filter(|worker| matches!(worker, WorkerStatus::Sick(_))).count();
     registry.register("workers_sick", "Workers that are sick, left out or not", ConstGauge::new(sick as f64));
     for (name, help, workers) in [
         ("worker_left_out", "1 for each worker that is not at work", Vec::from_iter(state.left_out())),

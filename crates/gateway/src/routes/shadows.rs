@@ -49,7 +49,7 @@ pub async fn start(
     let order: ShadowOrder = body.receive(BATCH_BODY).await?.json(&headers)?;
     let control = control(&cluster).await?;
     in_time(control.catch_up()).await?;
-    let served = control.read(|state| state.served.programs.clone());
+    let served = control.read(|state| state.served().programs.clone());
     let replica = order.replica.unwrap_or_else(|| control.read(|state| state.replica_numbers().end - 1));
     let programs = offload(move || programs_to_try(order, served, &catalog)).await??;
     in_time(control.order_trial(Some(Trial { replica, programs, is_automatic: false }))).await??;
@@ -185,14 +185,14 @@ fn describe(state: &ControlState) -> Serving {
         let model = spec.model.as_ref().map(|model| format!(" (model {:.DIGEST_DIGITS$})", model.digest()));
         format!("{spec}{}{}", model.unwrap_or_default(), if spec.is_off { Serving::OFF } else { "" })
     };
-    let shadow = state.served.trial.as_ref().map(|trial| Shadow {
+    let shadow = state.served().trial.as_ref().map(|trial| Shadow {
         replica: trial.replica,
         programs: trial.programs.iter().map(name).collect(),
         in_step: state.shadow_in_step().is_ok(),
         halted: state.halt_of(trial.replica).map(|halt| halt.reason.clone()),
         agrees: state.does_shadow_agree(),
     });
-    Serving { programs: state.served.programs.iter().map(name).collect(), boundary: state.served.boundary, shadow }
+    Serving { programs: state.served().programs.iter().map(name).collect(), boundary: state.served().boundary, shadow }
 }
 
 impl From<TrialError> for Refusal {

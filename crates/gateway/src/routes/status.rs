@@ -94,7 +94,7 @@ pub async fn timeline(
     if since.arrivals {
         timeline.measure_arrivals();
     }
-    let history = cluster.connected().map(|reader| reader.control().read(|state| state.history.clone()));
+    let history = cluster.connected().map(|reader| reader.control().read(|state| state.history().to_vec()));
     Json(timeline.since(since.after_ms, history.unwrap_or_default()))
 }
 
@@ -156,23 +156,23 @@ fn describe(
         replica: layout.epoch.replica,
         replicas: Vec::new(),
         replicas_warning: None,
-        differences: control.refused_epochs.len(),
+        differences: control.refused_epochs().len(),
         epoch: layout.epoch.number,
         worker_count: summary.workers.len(),
         resident_bytes: summary.workers.iter().map(|worker| worker.resident_mebibytes << 20).sum(),
         busy_ms: summary.workers.iter().map(|worker| worker.busy_milliseconds).sum(),
         superstep_ms: summary.duration.as_micros() as f64 / 1000.0,
-        placing: summary.is_placing && control.orders.migration_bytes_per_s != Some(0),
+        placing: summary.is_placing && control.orders().migration_bytes_per_s != Some(0),
         placement_passes: summary.workers.iter().map(|worker| worker.share.signal.passes).min().unwrap_or(0),
         memory_full: false,
         checkpoints_failing: summary.are_checkpoints_failing,
-        last_backup: control.last_backup.map(|it| api::LastBackup { cutoff: it.cutoff, time: it.time }),
-        restored_cutoff: control.restoration.as_ref().map(|restoration| restoration.declared.cutoff),
+        last_backup: control.last_backup().map(|it| api::LastBackup { cutoff: it.cutoff, time: it.time }),
+        restored_cutoff: control.restoration().map(|restoration| restoration.declared.cutoff),
         halted: control.halt_in_force().map(|halt| halt.reason.clone()),
         skipped: super::admin::skipped(control),
         left_out: control.left_out().map(|(name, state)| (name.clone(), state.name().into())).collect(),
         sick_at_work: control.sick_at_work().map(|(name, state)| (name.clone(), state.name().into())).collect(),
-        orders: super::admin::describe(&control.orders),
+        orders: super::admin::describe(control.orders()),
         window_s: layout.epoch.settings.window,
         stream_time: summary.stream_time.time,
         stream_time_advanced: summary.stream_time.is_advanced,
@@ -191,7 +191,7 @@ fn describe(
 /// The members of each replica's newest epoch, and then the workers that are left out.
 fn roster(control: &ControlState) -> Vec<RosterEntry> {
     let entry = |name: &String, replica| {
-        let state = control.worker_statuses.get(name).map_or("at_work", |status| status.name());
+        let state = control.worker_statuses().get(name).map_or("at_work", |status| status.name());
         RosterEntry { name: name.clone(), replica, state: state.into() }
     };
     let members =

@@ -177,7 +177,7 @@ pub async fn log_chunk(
 async fn find_chunk(reader: &Reader, cluster: ClusterId, stored: &StoredChunk) -> Result<(BulkChunk, Bytes), Refusal> {
     let mut refusal =
         Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk, or not any more; store it first");
-    for generation in reader.control().read(|state| state.chunks.open()).rev() {
+    for generation in reader.control().read(|state| state.chunks().open()).rev() {
         let chunk = unexamined(stored, generation);
         match reader.store().get(&chunk.key(cluster)).await {
             Ok(object) => return Ok((chunk, object)),

@@ -105,7 +105,7 @@ impl SourceGrants {
         self.cache.lock().note_horizon(horizon);
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
         let outcome = self.cache.lock().consider(intent, latest.stamp.superstep, &latest.sources, budgets);
-        let declared = || reader.control().read(|state| state.declared.cutoff).max(horizon);
+        let declared = || reader.control().read(|state| state.declared().cutoff).max(horizon);
         if outcome == LocalCheck::Allowed {
             // A feed may claim a source at any time, and no figure reports that.
             if intent.may_meet_a_feed()

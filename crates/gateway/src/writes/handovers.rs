@@ -69,7 +69,7 @@ impl Handovers {
             let mut lease = self.lease.lock().await;
             // However old this view is, a handover that it does not show will heed every lease that it does, as far as
             // a sound one can reach.
-            let (revision, leased) = control.read(|state| (state.orders.revision, state.leased));
+            let (revision, leased) = control.read(|state| (state.orders().revision, state.leased()));
             if revision != lease.revision || logged > leased.min(lease.tip + SPAN_MAX) {
                 lease.renew(self.tip.load(Ordering::Relaxed), control, log).await?;
             }
@@ -81,10 +81,10 @@ impl Handovers {
 
 impl Lease {
     async fn renew(&mut self, written: Position, control: &Control, log: &dyn Log) -> Result<(), Refusal> {
-        let (now, tip) = (control.host().runtime.uptime(), control.read(|state| state.declared.cutoff).max(written));
+        let (now, tip) = (control.host().runtime.uptime(), control.read(|state| state.declared().cutoff).max(written));
         control.lease(tip + self.span(now, tip)).await.map_err(Refusal::unavailable)?;
         // A log's end may be out of date, but a handover's position is noted before the orders change.
-        let (revision, noted) = control.read(|state| (state.orders.revision, state.acknowledged()));
+        let (revision, noted) = control.read(|state| (state.orders().revision, state.acknowledged()));
         let horizon = if revision == self.revision { self.horizon } else { log.end().await?.max(noted) };
         *self = Self { ends: Some(now + LEASE), revision, horizon, tip };
         Ok(())
@@ -106,7 +106,7 @@ pub async fn announce(control: &Control, log: &dyn Log, position: Position) -> R
         control.change_orders(|_| ()).await.map_err(Refusal::unavailable)
     })
     .await?;
-    let leased = control.read(|state| state.leased);
+    let leased = control.read(|state| state.leased());
     control.host().runtime.sleep(LEASE_OUTLASTED).await;
     // Other writes have filled what they could meanwhile. An end that is out of date only adds records.
     let end = log.end().await?.max(position);

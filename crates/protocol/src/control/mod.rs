@@ -1,5 +1,6 @@
 //! The control log's records, and the state that they fold into. `state.rs` has the rules that apply to every record.
 
+mod accessors;
 mod asked_programs;
 mod assignment;
 mod backups;
@@ -9,6 +10,7 @@ mod completions;
 pub(crate) mod compression;
 mod cutoffs;
 mod disputes;
+mod fixtures;
 mod history;
 mod leap_hold;
 mod lineage;

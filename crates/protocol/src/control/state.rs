@@ -193,86 +193,86 @@ impl Orders {
 /// let mut state = ControlState::default();
 /// state.apply(1, ControlRecord::TakeOver { term: 1, coordinator: "a:7400".into() });
 /// state.apply(2, ControlRecord::TakeOver { term: 1, coordinator: "b:7400".into() });
-/// assert_eq!((state.position, state.coordinator.as_deref()), (2, Some("a:7400")));
+/// assert_eq!((state.position(), state.coordinator()), (2, Some(&"a:7400".into())));
 /// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlState {
     /// The last record that was taken into account.
-    pub position: Position,
+    pub(super) position: Position,
     /// The cluster's identity, which never changes once the first claim or a restore has given it one.
-    pub cluster: Option<ClusterId>,
+    pub(super) cluster: Option<ClusterId>,
     /// The name that its first node had, where logs can be shared by mistake.
-    pub name: Option<String>,
+    pub(super) name: Option<String>,
     /// What tells its nodes from those of another cluster with that name.
-    pub site: Option<Site>,
+    pub(super) site: Option<Site>,
     /// The backup that it was started from, if any.
-    pub restoration: Option<Restoration>,
+    pub(super) restoration: Option<Restoration>,
     /// What is being kept for backups and verifications, by their ids.
-    pub holds: BTreeMap<u64, Hold>,
+    pub(super) holds: BTreeMap<u64, Hold>,
     /// The checkpoints that are kept from before a leap of stream time.
-    pub leap_hold: LeapHold,
+    pub(super) leap_hold: LeapHold,
     /// How far the collection of imports' chunks has come.
-    pub chunks: Chunks,
+    pub(super) chunks: Chunks,
     /// The backup that goes furthest.
-    pub last_backup: Option<FinishedBackup>,
+    pub(super) last_backup: Option<FinishedBackup>,
     /// The position of the newest snapshot's state.
-    pub snapshot_position: Position,
+    pub(super) snapshot_position: Position,
     /// Each set of workers that runs supersteps, and how far it has come. Empty until the first claim.
-    pub replicas: Vec<ReplicaState>,
+    pub(super) replicas: Vec<ReplicaState>,
     /// The highest superstep that any replica has ever declared. It may never complete.
-    pub declared: Declaration,
+    pub(super) declared: Declaration,
     /// The highest superstep that any serving replica has completed.
-    pub completed: Option<Completion>,
+    pub(super) completed: Option<Completion>,
     /// The last record that a gateway has noted as acknowledged.
-    pub acknowledged: Option<Landmark>,
+    pub(super) acknowledged: Option<Landmark>,
     /// The coordinators that have served as witnesses, latest last.
-    pub enrolled_witnesses: Vec<Address>,
+    pub(super) enrolled_witnesses: Vec<Address>,
     /// The acknowledged writes that the update log has been found to lack.
-    pub lost_writes: LostWrites,
+    pub(super) lost_writes: LostWrites,
     /// How supersteps get their numbers.
-    pub numbering: Numbering,
+    pub(super) numbering: Numbering,
     /// Where several replicas may end their supersteps.
-    pub cutoffs: Cutoffs,
+    pub(super) cutoffs: Cutoffs,
     /// The last leap of the supersteps' numbers to the present.
-    pub leap: Option<Leap>,
+    pub(super) leap: Option<Leap>,
     /// The number of the last epoch that was claimed. Its replica may since have been dropped.
-    pub epochs_claimed: u64,
+    pub(super) epochs_claimed: u64,
     /// The latest claims, oldest first.
-    pub claims: Vec<PastClaim>,
+    pub(super) claims: Vec<PastClaim>,
     /// Rises with each claim, and each other change in which replicas there are and which of them may be read.
-    pub revision: u64,
+    pub(super) revision: u64,
     /// The active coordinator's configuration.
-    pub configured: Option<Configuration>,
+    pub(super) configured: Option<Configuration>,
     /// The programs that readers are answered from, and any that are on trial.
-    pub served: Served,
+    pub(super) served: Served,
     /// Those that were served before.
-    pub past_programs: PastPrograms,
+    pub(super) past_programs: PastPrograms,
     /// The last few cutoffs at which the replicas were compared.
-    pub meetings: Meetings,
+    pub(super) meetings: Meetings,
     /// Every epoch whose results have differed from another replica's. No reader is answered from these.
-    pub refused_epochs: BTreeSet<u64>,
+    pub(super) refused_epochs: BTreeSet<u64>,
     /// No superstep of those epochs is above this one. A client that was shown one may have been told what is not so.
-    pub refused_through: Superstep,
+    pub(super) refused_through: Superstep,
     /// The positions of the update log that operators have skipped.
-    pub skipped: BTreeMap<Position, Omission>,
+    pub(super) skipped: BTreeMap<Position, Omission>,
     /// The stretches of the update log in which every record that Tidewater never wrote is skipped as well.
-    pub skipped_strays: Vec<RangeInclusive<Position>>,
+    pub(super) skipped_strays: Vec<RangeInclusive<Position>>,
     /// Counts the changes of the active coordinator.
-    pub term: u64,
+    pub(super) term: u64,
     /// The active coordinator.
-    pub coordinator: Option<Address>,
+    pub(super) coordinator: Option<Address>,
     /// The operators' orders.
-    pub orders: Orders,
+    pub(super) orders: Orders,
     /// The furthest that any [lease](ControlRecord::Lease) reaches.
-    pub leased: Position,
+    pub(super) leased: Position,
     /// How far the update log may be trimmed.
-    pub retention: Retention,
+    pub(super) retention: Retention,
     /// The newest note of the time that a gateway has logged.
-    pub time_note: Option<TimeNote>,
+    pub(super) time_note: Option<TimeNote>,
     /// The workers that are not at work, or not well.
-    pub worker_statuses: WorkerStatuses,
+    pub(super) worker_statuses: WorkerStatuses,
     /// The latest epochs, oldest first.
-    pub history: Vec<PastEpoch>,
+    pub(super) history: Vec<PastEpoch>,
 }
 
 impl ControlRecord {
@@ -292,6 +292,11 @@ impl ControlState {
     /// One replica, which need not have had an epoch.
     pub fn replica(&self, number: usize) -> &ReplicaState {
         self.replicas.get(number).unwrap_or(ReplicaState::UNSTARTED)
+    }
+
+    /// A record from which a new reader can start with this state.
+    pub fn to_snapshot(&self) -> ControlRecord {
+        ControlRecord::Snapshot(Box::new(Self { snapshot_position: self.position, ..self.clone() }))
     }
 
     /// The numbers of the replicas. Before the first claim, the cluster is taken to have one.

@@ -90,7 +90,7 @@ impl Origin {
     /// may yet commit. Once true it stays true, so it is safe to act on an old view of the control log. Another
     /// cluster's object never is.
     pub fn is_garbage(&self, state: &ControlState) -> bool {
-        if state.cluster != Some(self.cluster) {
+        if state.cluster() != Some(self.cluster) {
             return false;
         }
         let own = || state.checkpoints().chain(state.held_checkpoints()).filter(|it| it.epoch.number == self.epoch);

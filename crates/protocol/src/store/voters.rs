@@ -29,17 +29,17 @@ pub struct Voters {
 impl Voters {
     /// The voters as of this state of the control log.
     pub fn of(state: &ControlState) -> Self {
-        let is_trimmed = state.retention.due() > 0 || state.restoration.as_ref().is_some_and(|it| it.saved > 0);
+        let is_trimmed = state.retention().due() > 0 || state.restoration().is_some_and(|it| it.saved > 0);
         let mut checkpoints = Vec::from_iter(state.checkpoints());
         checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.cutoff));
         // One of two replicas is half of the machines, so the other could save nothing if it had to vote while it is down.
         let is_any_in_step = state.replica_numbers().any(|replica| state.is_in_step(replica));
         let voting = state.epochs().filter(|epoch| !is_any_in_step || state.is_in_step(epoch.replica));
         Self {
-            position: state.position,
-            cluster: state.cluster,
+            position: state.position(),
+            cluster: state.cluster(),
             workers: voting.flat_map(|epoch| sample(&epoch.members)).collect(),
-            coordinator: state.coordinator.clone(),
+            coordinator: state.coordinator().cloned(),
             checkpoint_keys: checkpoints.into_iter().flat_map(identifying_keys).collect(),
             is_only_copy: is_trimmed && state.checkpoints().next().is_some(),
         }

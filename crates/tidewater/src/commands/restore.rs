@@ -95,7 +95,7 @@ pub fn ensure_window(backup: &Backup, given: Option<Time>) -> Result<()> {
 
 /// Passes logs on which nothing has run, and those that hold this very backup and no update since.
 pub async fn ensure_unused(control: &Control, backup: &Backup) -> Result<()> {
-    let (term, begun) = control.read(|state| (state.term, state.restoration.clone()));
+    let (term, begun) = control.read(|state| (state.term(), state.restoration().cloned()));
     let is_same = begun.as_ref().is_some_and(|begun| begun.backup == backup.digest);
     ensure!(is_same || (term == 0 && begun.as_ref().is_none_or(|begun| !begun.is_complete)), USED);
     let restored = begun.map_or(0, |begun| begun.declared.cutoff);
@@ -139,7 +139,7 @@ pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
     for (position, omission) in &manifest.skipped {
         tracing::warn!("position {position} was left out of this backup: {}", omission.reason);
     }
-    let earlier = control.read(|state| state.restoration.clone());
+    let earlier = control.read(|state| state.restoration().cloned());
     let cluster = match &earlier {
         Some(earlier) if earlier.backup == backup.digest => earlier.cluster,
         _ => ClusterId::from_seed(getrandom::u64()?),

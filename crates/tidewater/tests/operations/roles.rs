@@ -65,7 +65,7 @@ impl Site {
         let log = FolderLog::open(&self.folder.path().join("log/control"), &Handle::current()).unwrap();
         let (mut reader, mut state, end) = (log.read_after(0), ControlState::default(), log.end().await.unwrap());
         let reading = async {
-            while state.position < end || !is_so(&state) {
+            while state.position() < end || !is_so(&state) {
                 let entry = reader.next().await.unwrap();
                 state.apply(entry.position, ControlRecord::decode(&entry.payload).unwrap());
             }

@@ -110,21 +110,21 @@ impl LogApplier {
     ) -> Self {
         let wave_bytes_max = read_ahead_bytes_max.min(epoch.settings.limits.wave_updates_max * UPDATE_BYTES);
         let inherited = Stretch {
-            until: control.declared.cutoff,
-            checksum: control.declared.log_checksum,
+            until: control.declared().cutoff,
+            checksum: control.declared().log_checksum,
             ..Stretch::empty(sequencer.position(), sequencer.log_checksum())
         };
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             inherited,
-            inherited_landmark: control.declared.landmark,
+            inherited_landmark: control.declared().landmark,
             awaited: inherited,
             log_end: None,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
             sequencer,
-            taken: LogRange::empty(control.declared.cutoff),
+            taken: LogRange::empty(control.declared().cutoff),
             phase: Phase::Idle,
             backlog: VecDeque::new(),
             full_run: None,
@@ -422,9 +422,9 @@ mod tests {
 
     /// The first superstep of an epoch with two workers: how many chunks each of its waves has, and what it took.
     fn first_superstep(records: &[Record], inherited: Declaration) -> Result<(Vec<usize>, Applied), EpochError> {
-        let (cluster, mut control) = (MemoryCluster::default(), ControlState::default());
+        let cluster = MemoryCluster::default();
+        let control = ControlState::default().assuming_declared(inherited);
         let (host, epoch) = (cluster.host(), Arc::new(Epoch::on_machines(["a", "b"])));
-        control.declared = inherited;
         cluster.block_on(async {
             for record in records {
                 host.updates.append(record.encode()).await?;

@@ -75,7 +75,7 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 ///     let mut leader = Leader::new(&peers, state, Sequencer::default(), 0, &Arc::default());
 ///     leader.next_wave().await?;
 ///     leader.confirm().await?;
-///     let declared = Control::connect(host).await?.read(|state| state.declared);
+///     let declared = Control::connect(host).await?.read(|state| state.declared());
 ///     assert_eq!((declared.superstep, declared.cutoff), (1, 1));
 ///     Ok(())
 /// })?;

@@ -47,7 +47,7 @@ struct Queue {
 
 impl ReadAhead {
     pub(super) fn start(host: &Host, sequencer: &Sequencer, control: &ControlState, bytes_max: u64) -> Self {
-        let decoder = Decoder { skips: Skips::of(control), declared: control.declared.cutoff };
+        let decoder = Decoder { skips: Skips::of(control), declared: control.declared().cutoff };
         let queue = Arc::<Watched<Queue>>::default();
         let shared = Arc::clone(&queue);
         // A record from before a restore was never in this cluster's own log, and so says nothing about it.
@@ -55,7 +55,7 @@ impl ReadAhead {
         let resume = (sequencer.position(), last_checksum);
         let reader = host.updates.read_after(sequencer.position() - u64::from(last_checksum.is_some()));
         let is_earlier = |it: &Landmark| it.position > control.restored_cutoff() && it.position < sequencer.position();
-        let checking = check_landmark(host.clone(), control.declared.landmark.filter(is_earlier));
+        let checking = check_landmark(host.clone(), control.declared().landmark.filter(is_earlier));
         let log = Arc::clone(&host.updates);
         let reader = Task::spawn(&*host.runtime, async move {
             let Err(failure) = checking.and_then(|()| fill(&shared, &*log, reader, &decoder, resume, bytes_max)).await;
@@ -218,6 +218,7 @@ async fn fill(
 mod tests {
     use tidewater_host::MemoryCluster;
     use tidewater_model::{Batch, Change, Source};
+    use tidewater_protocol::control::Declaration;
 
     use super::*;
 
@@ -229,8 +230,8 @@ mod tests {
             sequencer.reach(position, checksum(0, &record.encode()));
             sequencer.admit(record, None, &tidewater_protocol::settings::Settings::default(), drop);
         }
-        let mut control = ControlState::default();
-        control.declared.landmark = sequencer.landmark();
+        let declared = Declaration { landmark: sequencer.landmark(), ..Declaration::default() };
+        let control = ControlState::default().assuming_declared(declared);
         for (first, is_same) in [(flag(1), true), (flag(2), false)] {
             let cluster = MemoryCluster::default();
             let outcome = cluster.block_on(async {

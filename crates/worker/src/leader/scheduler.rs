@@ -45,9 +45,9 @@ impl Scheduler {
         Self {
             epoch: epoch.number,
             replica: epoch.replica,
-            numbering: control.numbering,
-            leap: control.leap_of(epoch.number).filter(|_| control.numbering == Numbering::Counted).unwrap_or(0),
-            declared: control.declared,
+            numbering: control.numbering(),
+            leap: control.leap_of(epoch.number).filter(|_| control.numbering() == Numbering::Counted).unwrap_or(0),
+            declared: control.declared(),
             previous: None,
             inherited_edges,
             pin_requests: Vec::new(),
@@ -79,7 +79,7 @@ impl Scheduler {
         let boundary = control.replica(self.replica).promotion.map(|promotion| promotion.boundary);
         let is_hidden = !self.company.is_missed(now) && !self.company.is_late(now);
         boundary.is_some_and(|it| it == self.declared.superstep || self.is_due_to_pass(it, control))
-            || (is_hidden && self.pacing.wants_superstep(control.orders.migration_bytes_per_s, now))
+            || (is_hidden && self.pacing.wants_superstep(control.orders().migration_bytes_per_s, now))
     }
 
     /// Whether something that only a superstep can begin, or find finished, calls for one after an idle pause.
@@ -103,7 +103,7 @@ impl Scheduler {
             last.cutoff == self.declared.cutoff
                 && self.numbering.next(last.superstep, last.cutoff, self.replica).is_none()
         };
-        [self.declared, control.declared].iter().any(is_used_up)
+        [self.declared, control.declared()].iter().any(is_used_up)
     }
 
     /// Begins a superstep that will grant these pins. Returns whether it must be a full run.
@@ -132,7 +132,7 @@ impl Scheduler {
         let has_news = is_full_run || cutoff > self.declared.cutoff;
         // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
         let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
-        let floors = [self.leap.max(control.declared.superstep), control.declared.superstep, 0];
+        let floors = [self.leap.max(control.declared().superstep), control.declared().superstep, 0];
         let superstep = floors.into_iter().find_map(above).expect("a used-up cutoff is moved on");
         self.declared = Declaration { superstep, cutoff, log_checksum, landmark };
         if has_news {
@@ -172,7 +172,7 @@ impl Scheduler {
             load_allowance: if is_behind {
                 0
             } else {
-                self.pacing.load_allowance(control.orders.migration_bytes_per_s, now)
+                self.pacing.load_allowance(control.orders().migration_bytes_per_s, now)
             },
             effort: self.pacing.effort(self.last_duration(), now),
             is_placement_paused: self.company.is_missed(now) || self.company.is_late(now),
@@ -221,7 +221,7 @@ mod tests {
         let declared = Declaration { superstep: 7, cutoff: 10, ..Declaration::default() };
         Scheduler::new(
             &Epoch::on_machines(["m"]),
-            &ControlState { declared, ..ControlState::default() },
+            &ControlState::default().assuming_declared(declared),
             0,
             Duration::ZERO,
         )
@@ -257,7 +257,7 @@ mod tests {
     fn the_last_replica_in_step_pauses_placement_and_does_not_make_it_drop_its_plan() {
         let scheduler = &mut scheduler();
         let in_step = ReplicaState { epoch: Some(Arc::new(Epoch::on_machines(["m"]))), met: 1, ..Default::default() };
-        let control = ControlState { replicas: vec![in_step, ReplicaState::default()], ..ControlState::default() };
+        let control = ControlState::default().assuming_replicas(vec![in_step, ReplicaState::default()]);
         let plan = scheduler.plan(Applied::default(), &control, Duration::ZERO);
         assert!(plan.is_placement_paused && plan.load_allowance > 0);
     }

@@ -48,7 +48,7 @@ impl SharedCutoffs {
     /// Waits until another replica has listed a cutoff that this one has yet to take.
     pub(super) async fn await_listed(&self) {
         // The control log remembers a failure, and the next proposal reports it.
-        drop(self.control.until(|state| (Some(state.cutoffs.newest()) > self.last).then_some(())).await);
+        drop(self.control.until(|state| (Some(state.cutoffs().newest()) > self.last).then_some(())).await);
     }
 
     /// The cutoff for a superstep that starts after `position`, with the log read as far as `read`.
@@ -74,7 +74,8 @@ impl SharedCutoffs {
     /// Takes note of a superstep's cutoff. Returns whether the superstep leaps.
     pub(super) fn note_cutoff(&mut self, cutoff: Position) -> bool {
         let last = self.last.replace(cutoff).filter(|&last| last < cutoff);
-        let is_leap = last.is_some_and(|last| !self.control.read(|state| state.cutoffs.are_consecutive(last, cutoff)));
+        let is_leap =
+            last.is_some_and(|last| !self.control.read(|state| state.cutoffs().are_consecutive(last, cutoff)));
         if is_leap {
             tracing::debug!(name: "leaps", last, cutoff, "this replica has fallen behind, and passes over cutoffs");
         }
@@ -102,12 +103,12 @@ impl SharedCutoffs {
     ) -> Result<Position, EpochError> {
         let verdict = |state: &ControlState| match state.has_superseded(&self.epoch) {
             true => Some(Err(EpochError::Superseded)),
-            false => find(&state.cutoffs).map(Ok),
+            false => find(state.cutoffs()).map(Ok),
         };
         let proposing = async {
             loop {
                 let turn = |state: &ControlState| {
-                    state.may_propose_cutoffs(self.epoch.replica).then(|| state.cutoffs.newest())
+                    state.may_propose_cutoffs(self.epoch.replica).then(|| state.cutoffs().newest())
                 };
                 let after = self.control.until(turn).await?;
                 self.control

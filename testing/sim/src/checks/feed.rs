@@ -64,7 +64,7 @@ fn declared_cutoffs(cluster: &Cluster) -> BTreeMap<Superstep, Position> {
     let mut cutoffs = BTreeMap::new();
     for (record, position) in cluster.world.control.records().into_iter().zip(1..) {
         state.apply(position, ControlRecord::decode(&record.payload).expect("only the engine writes there"));
-        cutoffs.extend(state.replicas.iter().map(|replica| (replica.declared.superstep, replica.declared.cutoff)));
+        cutoffs.extend(state.replicas().iter().map(|replica| (replica.declared.superstep, replica.declared.cutoff)));
     }
     cutoffs
 }

@@ -52,7 +52,7 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
             "epochs {healed_in} to {number} since healing"
         );
         // A spare keeps the place that it took, since giving it back would cost an epoch.
-        let members = Vec::from_iter(control.replicas.iter().map(|replica| replica.members().len()));
+        let members = Vec::from_iter(control.replicas().iter().map(|replica| replica.members().len()));
         let due = Vec::from_iter((0..replicas).map(|replica| cluster.workers_of(replica).len()));
         let is_steady = number == before && control.replica(answered_in.replica).epoch_number() == answered_in.number;
         let is_steady = is_steady && (replicas == 1 || (0..replicas).all(|replica| control.is_in_step(replica)));
@@ -79,7 +79,7 @@ pub(crate) fn litter(cluster: &Cluster) -> Option<String> {
     let control = cluster.control();
     let is_unsaved =
         |it: &&ReplicaState| it.checkpoints.first().is_none_or(|newest| newest.epoch.number != it.epoch_number());
-    if let Some(replica) = control.replicas.iter().find(is_unsaved) {
+    if let Some(replica) = control.replicas().iter().find(is_unsaved) {
         return Some(format!("epoch {} has no checkpoint", replica.epoch_number()));
     }
     let prefixes = |Checkpoint { epoch, base, head, .. }: Checkpoint| {

@@ -59,13 +59,13 @@ pub(super) fn kept(
     trimmed_before: Position,
     store: Option<&BTreeMap<String, Bytes>>,
 ) -> Verdict {
-    let is_held = control.replicas.iter().any(|replica| replica.holds_log());
+    let is_held = control.replicas().iter().any(|replica| replica.holds_log());
     require!("kept", is_held || trimmed_before <= 1, "the log is trimmed, and every replica has been given up");
-    for (number, replica) in control.replicas.iter().enumerate().filter(|(_, replica)| replica.holds_log()) {
+    for (number, replica) in control.replicas().iter().enumerate().filter(|(_, replica)| replica.holds_log()) {
         let needed = replica.checkpoints.last().map_or(0, |oldest| oldest.cutoff) + 1;
         require!("kept", trimmed_before <= needed, "replica {number} needs position {needed}, which was trimmed");
     }
-    let checkpoints = control.replicas.iter().flat_map(|replica| &replica.checkpoints);
+    let checkpoints = control.replicas().iter().flat_map(|replica| &replica.checkpoints);
     for (Checkpoint { epoch, base, head, .. }, store) in checkpoints.flat_map(|kept| Some(kept).zip(store)) {
         for part in [format!("{base}.base-0"), format!("{head}.sequencer")] {
             let key = folder(epoch) + &part;

@@ -46,22 +46,22 @@ pub(super) fn one_definition(reads: &[Read], control_log: &[Logged]) -> Verdict 
     let mut definitions: Vec<(Superstep, Vec<ProgramSpec>)> = Vec::new();
     let mut promotions = BTreeMap::new();
     for (logged, position) in control_log.iter().zip(1..) {
-        let (record, trial) = (decode(logged), state.served.trial.clone());
+        let (record, trial) = (decode(logged), state.served().trial.clone());
         let switched = switched_by(&record, &state);
         state.apply(position, record.clone());
         if let ControlRecord::Promote { epoch } = record
             && trial.is_some()
-            && state.served.trial.is_none()
+            && state.served().trial.is_none()
         {
-            promotions.insert(epoch, state.declared.superstep);
+            promotions.insert(epoch, state.declared().superstep);
         }
-        let programs = &state.served.programs;
+        let programs = &state.served().programs;
         if state.epoch_number() > 0 && definitions.last().is_none_or(|(_, last)| last != programs) {
             let is_promotion = matches!(record, ControlRecord::Promote { .. });
             let was_asked_for = trial.is_some_and(|it| it.programs == *programs && (is_promotion || it.is_automatic));
             let was_asked_for = was_asked_for || switched.as_ref() == Some(programs);
             require!("one definition", was_asked_for || definitions.is_empty(), "nobody asked for {programs:?}");
-            definitions.push((state.declared.superstep, programs.clone()));
+            definitions.push((state.declared().superstep, programs.clone()));
         }
     }
     for Read { answer, .. } in reads {
@@ -77,13 +77,13 @@ pub(super) fn one_definition(reads: &[Read], control_log: &[Logged]) -> Verdict 
 
 /// The programs that this record may lead to, if it is an operator's switch or a serving epoch's failure.
 fn switched_by(record: &ControlRecord, state: &ControlState) -> Option<Vec<ProgramSpec>> {
-    let serves = |epoch| state.replicas.iter().any(|replica| replica.epoch_number() == epoch && !replica.is_shadow());
+    let serves = |epoch| state.replicas().iter().any(|replica| replica.epoch_number() == epoch && !replica.is_shadow());
     let (name, is_off) = match record {
         ControlRecord::Switch { program, is_on, .. } => (program, !is_on),
         ControlRecord::Failed { epoch, failure } if serves(*epoch) => (&failure.program, true),
         _ => return None,
     };
-    let mut programs = state.served.programs.clone();
+    let mut programs = state.served().programs.clone();
     programs.iter_mut().find(|program| program.name == *name)?.is_off = is_off;
     Some(programs)
 }
@@ -95,7 +95,7 @@ pub(super) fn gated(control_log: &[Logged]) -> Verdict {
         let (record, claimed_before) = (decode(logged), state.epoch_number());
         let serves = |&replica: &usize| state.is_in_step(replica) && !state.replica(replica).is_shadow();
         let in_step = Vec::from_iter(state.replica_numbers().filter(serves));
-        let was_lone = state.replicas.len() < 2;
+        let was_lone = state.replicas().len() < 2;
         state.apply(position, record.clone());
         if let ControlRecord::Claim(epoch) = record
             && state.epoch_number() > claimed_before

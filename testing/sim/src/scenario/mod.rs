@@ -598,7 +598,7 @@ impl Scenario {
 fn count_work(cluster: &Cluster) {
     let (observer, control, mut moves) = (&cluster.world.observer, cluster.control(), BTreeMap::new());
     observer.count("epochs", control.epoch_number());
-    observer.count("supersteps", control.replicas.iter().map(|replica| replica.declarations).sum::<u64>());
+    observer.count("supersteps", control.replicas().iter().map(|replica| replica.declarations).sum::<u64>());
     observer.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
     for read in cluster.history.reads.lock().iter() {
         observer.count("reads checked", 1_u64);

@@ -19,7 +19,10 @@ impl Scene {
         let cluster = MemoryCluster::default();
         let declared = Declaration { superstep: declared, cutoff: declared / 1000, ..Declaration::default() };
         let replicas = vec![ReplicaState::default(), ReplicaState { declared, ..ReplicaState::default() }];
-        let control = Control::resume(&cluster.host(), ControlState { replicas, declared, ..ControlState::default() });
+        let control = Control::resume(
+            &cluster.host(),
+            ControlState::default().assuming_replicas(replicas).assuming_declared(declared),
+        );
         let selector = Arc::new(ReplicaSelector::new(&cluster.host().runtime, &control));
         for replica in 0..2 {
             let (timed, roused) = (Arc::clone(&selector), Arc::clone(&selector));

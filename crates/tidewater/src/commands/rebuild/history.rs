@@ -192,15 +192,19 @@ async fn fold_control_log(witnesses: &Arc<Witnesses>) -> Result<ControlState> {
     while let Some(entry) = merge.next_held().await? {
         let record = ControlRecord::of_entry(&entry)?;
         if let ControlRecord::Snapshot(snapshot) = &record
-            && snapshot.position > state.position
+            && snapshot.position() > state.position()
         {
             state = ControlState::clone(snapshot);
-            unfolded.retain(|(position, _)| *position > state.position);
+            unfolded.retain(|(position, _)| *position > state.position());
         }
         unfolded.push((entry.position, record));
     }
     for (position, record) in unfolded {
-        ensure!(position == state.position + 1, "no witness has position {} of the control log", state.position + 1);
+        ensure!(
+            position == state.position() + 1,
+            "no witness has position {} of the control log",
+            state.position() + 1
+        );
         state.apply(position, record);
     }
     Ok(state)
@@ -216,7 +220,7 @@ async fn end_of_updates(witnesses: &Arc<Witnesses>, mut end: Position) -> Result
 
 /// The positions that the cluster has from a backup, and keeps in the store.
 fn restored(state: &ControlState) -> std::ops::RangeInclusive<Position> {
-    let (saved, cutoff) = state.restoration.as_ref().map_or((0, 0), |it| (it.saved, it.declared.cutoff));
+    let (saved, cutoff) = state.restoration().map_or((0, 0), |it| (it.saved, it.declared.cutoff));
     saved + 1..=cutoff
 }
 
@@ -236,7 +240,10 @@ mod tests {
             let kept = records.iter().map(ControlRecord::encode).zip(10..).skip(first);
             let heard = vec![witness(folder.path(), LogName::Control, kept).await];
             let state = fold_control_log(&Arc::new(Witnesses { heard, listed: 1, accepts_loss: false })).await;
-            assert_eq!(state.map(|state| state.term).map_err(|error| error.to_string()), outcome.map_err(String::from));
+            assert_eq!(
+                state.map(|state| state.term()).map_err(|error| error.to_string()),
+                outcome.map_err(String::from)
+            );
         }
     }
 }

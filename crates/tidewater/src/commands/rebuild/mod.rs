@@ -49,7 +49,7 @@ pub async fn run(Arguments { dir, into, witness, accept_loss, common }: Argument
     let is_old = old_log.is_some_and(|old| *old == *into);
     ensure!(!is_old, "--into must name other logs than `log` does: the old ones are left as they are");
     let control = Control::connect(&node::host(&settings, None)?).await?;
-    let is_unused = control.read(|state| state.term == 0);
+    let is_unused = control.read(|state| state.term() == 0);
     ensure!(is_unused, "a cluster has run on {into}, and a rebuild never replaces data; choose other logs");
 
     let (place, backup) = back_up(&settings, &witness, accept_loss).await?;

@@ -148,7 +148,7 @@ async fn operate(
     let host = node::host(&settings, None)?;
     let control = Control::connect(&host).await?;
     // A Kafka in the folder is this cluster's wherever the folder has been moved, though the default name would change.
-    if let (Some(_), Some(name)) = (&kafka, control.read(|state| state.name.clone())) {
+    if let (Some(_), Some(name)) = (&kafka, control.read(|state| state.name().map(String::from))) {
         settings.cluster.name = Some(Written::of(node::name_in(&name))?);
     }
     // So is a local log. It takes the new name, by which a copy of the folder is told from the original beside it.

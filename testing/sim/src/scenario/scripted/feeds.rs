@@ -253,7 +253,7 @@ pub(crate) async fn false_crossing(load: &Load) -> Verdict {
 
     // The feed goes on while its gateway cannot learn of the difference.
     let unaware = async {
-        until(cluster, "compared", "the difference was found", |it| it.refused_epochs.contains(&epoch)).await?;
+        until(cluster, "compared", "the difference was found", |it| it.refused_epochs().contains(&epoch)).await?;
         world.sleep(PAUSE * 4).await;
         progress(load, GATEWAYS[1]).await?;
         Ok(runs_within(cluster, &mut feed, A_WHILE / 4).await)
@@ -312,7 +312,7 @@ pub(crate) async fn cut_off_feed(load: &Load) -> Verdict {
         for count in [1, 2] {
             change_replicas(cluster, count);
             let is_changed = |control: ControlState| {
-                control.replicas.len() == count && (0..count).all(|replica| control.is_in_step(replica))
+                control.replicas().len() == count && (0..count).all(|replica| control.is_in_step(replica))
             };
             while !is_changed(cluster.control()) {
                 progress(load, other).await?;
@@ -366,7 +366,7 @@ pub(crate) async fn unread_promotion(load: &Load) -> Verdict {
     let mut runs = cut.during(cluster, unaware).await?;
     progress(load, other).await?;
     runs.extend(runs_within(cluster, &mut feed, A_WHILE).await);
-    let boundary = cluster.control().served.boundary;
+    let boundary = cluster.control().served().boundary;
     let first = runs.iter().find(|(_, run)| run.through > boundary);
     require!("told", first.is_some_and(|(told, run)| run.after > *told), "a feed passed {boundary} with {first:?}");
     recovery(load).await

@@ -55,10 +55,10 @@ pub(super) async fn halts_with_advice(cluster: &Cluster, position: Position) -> 
 /// The halt outlasts the workers, and ends when its advice is followed. The loss is not brought up again.
 async fn goes_on_only_when_accepted(load: &Load, position: Position) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
-    let declared = cluster.control().declared;
+    let declared = cluster.control().declared();
     Fault::Crash(all_workers(cluster), Disk::Lost).during(cluster, async {}).await;
     load.during(world.sleep(A_WHILE * 4)).await;
-    require!("halts", cluster.control().declared == declared, "it went on when the workers were restarted");
+    require!("halts", cluster.control().declared() == declared, "it went on when the workers were restarted");
 
     let control = Control::connect(&client::operator_host(cluster)).await.expect("the control log is sound");
     let outcomes = [control.skip(position, false).await, control.skip(position, true).await];
@@ -79,7 +79,7 @@ pub(crate) async fn stopped_gateway(load: &Load) -> Verdict {
     world.within(A_WHILE, client::write(cluster, &GATEWAYS[1..], &Write::flag("later", 2))).await;
     boot_all(load);
     halts_with_advice(cluster, position).await?;
-    require!("refuses", cluster.control().declared.cutoff < position, "another record was served at {position}");
+    require!("refuses", cluster.control().declared().cutoff < position, "another record was served at {position}");
     goes_on_only_when_accepted(load, position).await
 }
 
@@ -94,7 +94,7 @@ pub(crate) async fn later_write(load: &Load) -> Verdict {
     world.sleep(A_WHILE).await;
     boot_all(load);
     halts_with_advice(cluster, position).await?;
-    require!("refuses", cluster.control().declared.cutoff < position, "another record was served at {position}");
+    require!("refuses", cluster.control().declared().cutoff < position, "another record was served at {position}");
     goes_on_only_when_accepted(load, position).await
 }
 

@@ -154,7 +154,7 @@ pub(crate) async fn short_update_log(load: &Load) -> Verdict {
     progress(load, GATEWAYS[0]).await?;
     let shorten = || {
         let original = world.updates.records();
-        let served = &original[..cluster.control().declared.cutoff as usize];
+        let served = &original[..cluster.control().declared().cutoff as usize];
         let has_updates = |logged: &Logged| Record::decode(&logged.payload).is_ok_and(|record| record.updates() > 0);
         let last = served.iter().rposition(has_updates).expect("the load has written");
         world.updates.tamper(|records| records.truncate(pick(&mut rng, [0, last / 2, last])));
@@ -226,7 +226,7 @@ pub(crate) async fn filled_place(load: &Load) -> Verdict {
     let (position, original) = Fault::Crash(workers, Disk::Intact).during(cluster, losing).await?;
     world.sleep(A_WHILE * 4).await;
     let control = cluster.control();
-    require!("refuses", control.declared.cutoff < position, "another record was served at position {position}");
+    require!("refuses", control.declared().cutoff < position, "another record was served at position {position}");
     require!("halts", control.halt_in_force().is_some(), "the control log does not say so");
     world.updates.tamper(|records| *records = original);
     progress(load, GATEWAYS[0]).await?;

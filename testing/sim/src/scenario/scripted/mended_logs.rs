@@ -63,7 +63,7 @@ pub(crate) async fn unseen(load: &Load) -> Verdict {
     let (is_truncated, is_late) = (rng.bool(), rng.u8(..4) == 0);
     let changing = async {
         world.sleep(A_WHILE).await;
-        let (original, last) = (world.updates.records(), cluster.control().declared.cutoff as usize - 1);
+        let (original, last) = (world.updates.records(), cluster.control().declared().cutoff as usize - 1);
         world.updates.tamper(|records| match is_truncated {
             true => records.truncate(last),
             false => records[last].payload = Record::Advance(1).encode(),

@@ -226,7 +226,7 @@ pub(crate) async fn crash_loop(load: &Load) -> Verdict {
 pub(crate) async fn lost_coordinator(load: &Load) -> Verdict {
     let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     let epoch = warm_up(load).await?.layout.epoch.number;
-    let active = vec![COORDINATORS[usize::from(cluster.control().coordinator != Some(address(COORDINATORS[0], 0)))]];
+    let active = vec![COORDINATORS[usize::from(cluster.control().coordinator() != Some(&address(COORDINATORS[0], 0)))]];
     let fault = if rng.bool() { Fault::Crash(active, Disk::Lost) } else { Fault::Freeze(active) };
     let worker = any(&cluster.workers(), &mut rng);
     let epoch = fault.during(cluster, async {

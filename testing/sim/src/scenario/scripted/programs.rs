@@ -28,7 +28,7 @@ pub(crate) async fn failing_program(load: &Load) -> Verdict {
 pub(crate) async fn failing_shadow(load: &Load) -> Verdict {
     let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
     prepare(load).await?;
-    let served = cluster.control().served.programs;
+    let served = cluster.control().served().programs.clone();
     let shadow = operator::start_shadow(cluster, served.clone()).await.expect("there are several replicas");
     load.during(until(cluster, "progress", "the shadow caught up", |it| it.shadow_in_step().is_ok())).await?;
 
@@ -37,7 +37,7 @@ pub(crate) async fn failing_shadow(load: &Load) -> Verdict {
     let has_halted = |it: &ControlState| it.halt_of(shadow).is_some_and(|halt| halt.reason.contains("\"brittle\""));
     load.during(until(cluster, "halts", "the shadow halted", has_halted)).await?;
     undisturbed(load, cluster.control().epoch_number()).await?;
-    require!("stays on", cluster.control().served.programs == served, "{:?}", cluster.control().served);
+    require!("stays on", cluster.control().served().programs == served, "{:?}", cluster.control().served());
 
     crack(cluster, &cluster.workers_of(shadow), None);
     Fault::Crash(cluster.workers_of(shadow), Disk::Intact).during(cluster, async {}).await;
@@ -84,7 +84,7 @@ async fn fail_and_mend(load: &Load) -> Verdict {
     let (before, again) = (cluster.control().epoch_number(), pick(&mut rng, Brittle::SURE_CRACKS));
     crack(cluster, &all, Some(again));
     operator::switch(cluster, Brittle::NAME, true).await;
-    let is_off_again = |it: &ControlState| it.served.trial.is_none() && why_off(it).is_some();
+    let is_off_again = |it: &ControlState| it.served().trial.is_none() && why_off(it).is_some();
     load.during(until(cluster, "switched off", "it failed again", is_off_again)).await?;
     let why = why_off(&cluster.control()).expect("it is off");
     require!("switched off", is_explained(&why, again), "a crack in {again} came to: {why}");

@@ -48,7 +48,7 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
         }
         load.during(world.sleep(A_WHILE * 8)).await;
         let after = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
-        let (members, statuses) = (names(&after), cluster.control().worker_statuses);
+        let (members, statuses) = (names(&after), cluster.control().worker_statuses().clone());
         let is_fair = workers.iter().all(|node| members.contains(&name(*node)) != sick.contains(node));
         require!("replaced", is_fair, "{sick:?} were sick ({sickness:?}), and {members:?} went on");
         let due = workers.len() - sick.len().saturating_sub(spares);
@@ -79,7 +79,7 @@ pub(crate) async fn sick_newcomer(load: &Load) -> Verdict {
         cluster.set_misaddressed(newcomer, condition.to == Parties::NONE);
         cluster.boot(newcomer);
         load.during(cluster.world.sleep(A_WHILE * 4)).await;
-        let state = cluster.control().worker_statuses.get(&name(newcomer)).copied();
+        let state = cluster.control().worker_statuses().get(&name(newcomer)).copied();
         require!("status", state == Some(WorkerStatus::Sick(sickness)), "it says {state:?}, not {sickness:?}");
         undisturbed(load, epoch).await
     };
@@ -155,7 +155,7 @@ pub(crate) async fn read_only_store(load: &Load) -> Verdict {
     let control = cluster.control();
     let saved = control.replica(0).checkpoints.first().map(|newest| newest.cutoff);
     require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
-    let status = control.worker_statuses.get(&name(worker)).copied();
+    let status = control.worker_statuses().get(&name(worker)).copied();
     require!("status", status == Some(WorkerStatus::Sick(Sickness::NoStore)), "it says {status:?}");
     undisturbed(load, epoch + 1).await?;
     *world.read_only.lock() = None;

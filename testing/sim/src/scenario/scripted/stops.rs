@@ -27,7 +27,7 @@ pub(crate) async fn mute_leader(load: &Load) -> Verdict {
     let going_on = async {
         let epoch = progress(load, GATEWAYS[0]).await?.layout.epoch.number;
         load.during(world.sleep(A_WHILE * 4)).await;
-        let status = cluster.control().worker_statuses.get(&name(leader)).copied();
+        let status = cluster.control().worker_statuses().get(&name(leader)).copied();
         require!("status", status == Some(WorkerStatus::Sick(Sickness::NoLogs)), "it says {status:?}");
         undisturbed(load, epoch).await
     };
@@ -140,7 +140,7 @@ pub(crate) async fn namesakes(load: &Load) -> Verdict {
     }
     load.during(world.sleep(A_WHILE * 8)).await;
     undisturbed(load, cluster.control().epoch_number()).await?;
-    let statuses = cluster.control().worker_statuses;
+    let statuses = cluster.control().worker_statuses().clone();
     let told = statuses.values().filter(|status| status.name() == "duplicate_name").count();
     require!("status", told == count, "{count} workers have another's name, and it says {statuses:?}");
     for copy in copies {

@@ -70,11 +70,11 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
         require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
         let members = &control.replica(0).epoch.as_ref().expect("it has a checkpoint").members;
         let is_in =
-            members.iter().any(|member| member.name == name(node)) || control.coordinator == Some(address(node, 0));
+            members.iter().any(|member| member.name == name(node)) || control.coordinator() == Some(&address(node, 0));
         require!("left out", !is_in, "node {node} still takes part");
         let says_so = world.observer.has_warned(FOREIGN_STORE);
         require!("left out", says_so, "nobody said that a {FOREIGN_STORE}");
-        let status = control.worker_statuses.get(&name(node)).copied();
+        let status = control.worker_statuses().get(&name(node)).copied();
         let is_told = ![worker, newcomer].contains(&node) || status == Some(WorkerStatus::ForeignStore);
         require!("status", is_told, "of node {node} it says {status:?}");
         Ok(())
@@ -105,7 +105,7 @@ pub(crate) async fn two_machines(load: &Load) -> Verdict {
 async fn tied(load: &Load, on_copy: usize) -> Verdict {
     let (cluster, control) = (&load.cluster, load.cluster.control());
     cluster.world.observer.count("ties between two machines", 1_u64);
-    let is_put_out = |node: usize| control.worker_statuses.get(&name(node)) == Some(&WorkerStatus::ForeignStore);
+    let is_put_out = |node: usize| control.worker_statuses().get(&name(node)) == Some(&WorkerStatus::ForeignStore);
     let put_out = cluster.workers().into_iter().find(|&node| node != on_copy && is_put_out(node));
     require!("left out", put_out.is_none(), "node {put_out:?} lost a tie to a copy");
     load.stream.lock().has_imports = false;
@@ -139,7 +139,7 @@ pub(crate) async fn private_machine(load: &Load) -> Verdict {
         let control = cluster.control();
         let is_elsewhere = |node: &Node| node.machine != machine && node.role == Role::Worker;
         let mut sound = cluster.nodes_where(is_elsewhere).into_iter().map(name);
-        let put_out = sound.find(|name| control.worker_statuses.get(name) == Some(&WorkerStatus::ForeignStore));
+        let put_out = sound.find(|name| control.worker_statuses().get(name) == Some(&WorkerStatus::ForeignStore));
         require!("left out", put_out.is_none(), "{put_out:?} was outvoted by one machine");
         Ok(())
     };

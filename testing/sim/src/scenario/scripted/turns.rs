@@ -64,9 +64,9 @@ pub(crate) async fn taking_turns(load: &Load) -> Verdict {
     let changing = async {
         match rng.u8(..4) {
             0 => {
-                let count = if before.replicas.len() == 2 { 3 } else { 2 };
+                let count = if before.replicas().len() == 2 { 3 } else { 2 };
                 operator::change_replicas(cluster, count);
-                until(cluster, "gated", "the number changed", |it| it.replicas.len() == count && are_all_in_step(it))
+                until(cluster, "gated", "the number changed", |it| it.replicas().len() == count && are_all_in_step(it))
                     .await?;
                 let kept = (0..2).all(|it| cluster.control().replica(it).epoch == before.replica(it).epoch);
                 require!("gated", kept, "a replica that stayed had to recover");
@@ -95,7 +95,7 @@ pub(crate) async fn promotion(load: &Load) -> Verdict {
     warm_up(load).await?;
     recovery(load).await?;
     let before = cluster.control();
-    let programs = other_programs(&mut rng, &before.served.programs);
+    let programs = other_programs(&mut rng, &before.served().programs);
     let shadow = operator::start_shadow(cluster, programs.clone()).await.expect("there are several replicas");
     load.during(until(cluster, "progress", "the shadow caught up", |it| it.shadow_in_step().is_ok())).await?;
 
@@ -152,7 +152,7 @@ async fn differ_and_mend(load: &Load) -> Verdict {
     set_flaw(Some(if is_lasting { Flaw::Lasting } else { Flaw::UntilFullRun }));
     client::write(cluster, &GATEWAYS, &Write::flag("flaw", u64::MAX - 9)).await;
     let written = world.now();
-    until(cluster, "compared", "the difference was found", |it| it.refused_epochs.contains(&epoch)).await?;
+    until(cluster, "compared", "the difference was found", |it| it.refused_epochs().contains(&epoch)).await?;
     require!("compared", world.now() - written <= COMPARISON_INTERVAL_MAX, "it was found only at {:?}", world.now());
     world.sleep(POLL_INTERVAL).await;
 
