@@ -2,93 +2,51 @@
 //!
 //! A gateway keeps nothing that matters. A write is acknowledged when the log has it, and a read is answered by
 //! workers, so any number of gateways can serve one cluster and any of them can die.
+//!
+//! Each module imports only from the rows below its own:
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `routes` | One handler for each route, and the role that it needs |
+//! | `server` | Accepting connections, and the middleware that every request passes |
+//! | `state` | The owners of all state, from which a handler extracts those that it needs |
+//! | `reads`, `writes` | Floors, pins and the forms of results; whether a write may be logged, and logging it |
+//! | `status`, `security`, `http` | Metrics and the timeline; tokens and the audit log; taking requests apart |
+//! | `cluster`, `budget` | The connection to the cluster; what one client may take |
+//! | `parse` | From a request's body to a batch |
+//! | `refusal`, `limits` and the other files | What all of the above share |
 
-mod anchored;
-mod arrivals;
-mod background;
 mod budget;
 mod cluster;
-mod comparison;
-mod connections;
-mod entries;
-mod exported_log;
-mod floors;
-mod front;
-mod greeting;
-mod health;
 mod http;
-mod identity;
-mod indexes;
 mod limits;
-mod metrics;
-mod numbers;
-mod parameters;
 mod parse;
-mod pins;
+mod reads;
 mod refusal;
-mod replicas;
 mod routes;
 mod security;
 mod server;
 mod stamps;
 mod state;
-mod streaming;
-mod table;
-mod timeline;
-mod view;
-mod watch;
+mod status;
+mod wall_clock;
 mod writes;
-
-use std::num::NonZero;
-use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use tidewater_compute::Catalog;
 use tidewater_host::Host;
 use tidewater_inquiry::Scorers;
-use tidewater_model::Time;
 use tidewater_protocol::error::ControlError;
-use tidewater_records::Numbering;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
-pub use crate::exported_log::ExportedLog;
+pub use crate::cluster::exported_log::ExportedLog;
 use crate::security::Security;
 use crate::security::browsers::Hosts;
+pub use crate::security::config::GatewayConfig;
+pub use crate::security::file_error::FileError;
 pub use crate::security::tls::TlsFiles;
 pub use crate::security::tokens::{Role, UnknownRole, issue_token};
 use crate::state::GatewayState;
-
-/// How a gateway protects the data behind it.
-#[derive(Clone, Debug)]
-pub struct GatewayConfig {
-    /// Serve HTTPS with this certificate.
-    pub tls: Option<TlsFiles>,
-    /// Require the tokens that [`issue_token`] put in this file. Without it, anyone who can connect may do anything.
-    pub tokens_file: Option<PathBuf>,
-    /// The requests that one token may make in a second, if not the default.
-    pub token_request_rate: Option<NonZero<u32>>,
-    /// Where reads, flags and acts of administration are recorded.
-    pub audit_file: PathBuf,
-    /// Answer to any host name without tokens, and serve metrics to anyone beyond loopback.
-    pub insecure: bool,
-    /// How the numbers that people search for are read.
-    pub numbering: Numbering,
-}
-
-/// A file that the configuration names, and that cannot be used.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("cannot use {}: {why}", path.display())]
-pub struct FileError {
-    path: PathBuf,
-    why: String,
-}
-
-impl FileError {
-    fn new(path: &Path, why: impl ToString) -> Self {
-        Self { path: path.into(), why: why.to_string() }
-    }
-}
 
 /// One way into a cluster.
 ///
@@ -147,9 +105,4 @@ impl Drop for Gateway {
     fn drop(&mut self) {
         self.state.security().audit().write_last_counts();
     }
-}
-
-fn unix_time() -> Time {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    since_1970.as_secs().try_into().unwrap_or(Time::MAX)
 }

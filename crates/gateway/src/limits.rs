@@ -206,6 +206,8 @@ pub const FIRST_IMPORT_ROWS_PER_WORKER_MAX: u64 = 250_000_000;
 
 /// The longest that a read waits, whatever it asks for.
 pub const WAIT_MAX: Duration = Duration::from_secs(600);
+/// How long each step of an operator's order may take.
+pub const ORDER_LIMIT: Duration = Duration::from_secs(8);
 /// A ring list longer than this counts as an inquiry.
 pub const INLINE_RINGS_MAX: usize = 1000;
 /// The threads that inquiries and exports share.

@@ -14,11 +14,12 @@ use tidewater_records::Numbering;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::metrics::Metrics;
-use crate::pins::Pins;
+use crate::reads::pins::Pins;
 use crate::security::Security;
-use crate::timeline::Timeline;
+use crate::status::metrics::Metrics;
+use crate::status::timeline::Timeline;
 use crate::writes::Writes;
+use crate::writes::indexes::keep_collecting;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -90,7 +91,7 @@ impl GatewayState {
             failure = reader.control().failure() => failure,
             never = self.0.timeline.follow(&self.0.cluster, &reader) => match never {},
             never = self.0.security.audit().keep_writing_outcomes(&reader) => match never {},
-            never = crate::indexes::keep_collecting(&self.0.cluster) => match never {},
+            never = keep_collecting(&self.0.cluster) => match never {},
             never = self.clean_up(&reader) => match never {},
         }
     }

@@ -16,8 +16,8 @@ use tidewater_protocol::error::ControlError;
 use tidewater_protocol::messages::{to_coordinator, to_worker};
 use tidewater_protocol::rpc::ask;
 
+use super::advance::Advance;
 use super::clocks::{Clocks, Node, Reading, WrongClock};
-use crate::read::Advance;
 
 const READING_INTERVAL: Duration = Duration::from_secs(1);
 /// A reading is behind by as long as its answer took, so a slower one is of no use.

@@ -1,5 +1,6 @@
 //! The present time, as several machines' clocks tell it.
 
+mod advance;
 mod clocks;
 mod cluster_clock;
 

@@ -6,7 +6,6 @@
 //!
 //! All replicas share that one floor. `selector.rs` chooses among them, and `serving.rs` says which may be shown at all.
 
-mod advance;
 mod common_floor;
 mod comparison;
 mod pin;
@@ -37,7 +36,6 @@ use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Stamped, Su
 use tidewater_protocol::rpc::Request;
 use tidewater_protocol::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
 
-pub(crate) use self::advance::Advance;
 use self::common_floor::{CommonFloor, keep_up_with_completions};
 pub use self::pin::{Pages, Pin};
 pub(crate) use self::selector::LAG_MAX;

@@ -5,9 +5,9 @@
 //! uses up (the time of the gateway and the workers) is charged to a [`RateLimiter`], which makes the token's next
 //! request wait. Whatever it leaves behind for ever is taken from an [`Allowance`].
 
+pub mod connections;
 mod handshakes;
 mod limiter;
-mod meter;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -18,12 +18,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
 
 use self::handshakes::AddressHandshakes;
 pub use self::handshakes::Handshakes;
 pub use self::limiter::RateLimiter;
-use self::meter::Unread;
-pub use self::meter::meter;
 use crate::limits::{ANONYMOUS_REQUEST_COST, Allowance, Resource, SMALL_ANSWER_BYTES_MAX, UPLOAD_BYTES_PER_SECOND};
 use crate::refusal::Refusal;
 
@@ -154,6 +153,16 @@ impl Account {
         }
     }
 
+    /// Waits until this holder's rate allows one more request, and charges for it.
+    pub async fn admit_request(&self) {
+        self.requests.admit(self.request_cost).await;
+    }
+
+    /// Charges as much as so many further requests would cost.
+    pub fn charge_requests(&self, count: u32) {
+        self.requests.charge(self.request_cost * count);
+    }
+
     /// Charges bytes that the gateway has had to take in.
     pub fn charge_upload(&self, bytes: usize) {
         self.uploads.charge(time_for(bytes, UPLOAD_BYTES_PER_SECOND));
@@ -202,6 +211,19 @@ impl Lease {
     pub fn merge(&mut self, other: Self) {
         self.share.merge(other.share);
         self.total.merge(other.total);
+    }
+}
+
+/// The bytes of an answer, which count against their account until they have been sent and this is dropped.
+pub struct Unread {
+    pub bytes: Bytes,
+    pub _lease: Lease,
+    pub _deadline: Option<JoinSet<()>>,
+}
+
+impl AsRef<[u8]> for Unread {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 

@@ -15,12 +15,12 @@ use tidewater_protocol::error::ControlError;
 
 use crate::cluster::Cluster;
 use crate::http::Upload;
+use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 use crate::writes::Writes;
 
-pub const ORDER_LIMIT: Duration = Duration::from_secs(8);
 /// How long a replica that has made a full run may take to be in step again, before the next is left unchecked.
 const CATCHING_UP_LIMIT: Duration = Duration::from_secs(120);
 

@@ -27,12 +27,12 @@ use utoipa::IntoParams;
 
 use crate::budget::{Account, Lease};
 use crate::cluster::Cluster;
-use crate::floors::Asked;
-use crate::health::describe;
+use crate::cluster::health::describe;
 use crate::http::Query;
 use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
+use crate::reads::floors::Asked;
+use crate::reads::watch::Watch;
 use crate::refusal::Refusal;
-use crate::watch::Watch;
 
 type Event<'a> = api::AlertEvent<Told<'a>>;
 

@@ -9,15 +9,16 @@ use tidewater_api::{Community, Evidence, Stamped, Wanted};
 use tidewater_inquiry::{Inquiry, InquiryError, Json, Profile, Scorers};
 
 use super::inquiries::Score;
-use crate::floors::Floored;
 use crate::http::Query;
 use crate::limits::{INQUIRY_ITEMS_MAX, Resource};
-use crate::numbers::{Id, Label};
-use crate::pins::{Pins, SharedPin};
+use crate::reads::floors::Floored;
+use crate::reads::numbers::{Id, Label};
+use crate::reads::pins::{Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 use crate::stamps::stamped;
+use crate::wall_clock::unix_time;
 
 /// A subscriber's community, as evidence
 ///
@@ -78,7 +79,7 @@ async fn gather(
         program: layout.schemas[inquiry.program()].name.clone(),
         model: inquiry.spec().model.as_ref().map(|model| model.digest().to_string()),
         window_s: layout.epoch.settings.window,
-        exported_at: crate::unix_time(),
+        exported_at: unix_time(),
         exported_by: caller.name.as_deref().map(String::from),
         label,
         ring,

@@ -16,17 +16,17 @@ use tidewater_inquiry::{Scorers, time_resolution};
 use utoipa::IntoParams;
 
 use crate::budget::Account;
-use crate::floors::{Asked, Floored};
+use crate::http::streaming::{self, ensure_framed};
 use crate::http::{Query, Segment};
 use crate::limits::Resource;
-use crate::pins::Pins;
+use crate::reads::floors::{Asked, Floored};
+use crate::reads::pins::Pins;
+use crate::reads::table::{Column, Encoder};
+use crate::reads::view::View;
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 use crate::stamps::{stamp_headers, stamped};
-use crate::streaming::{self, ensure_framed};
-use crate::table::{Column, Encoder};
-use crate::view::View;
 
 /// Export a table
 ///

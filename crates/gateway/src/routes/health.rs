@@ -8,7 +8,7 @@ use tidewater_frontend::Health;
 use utoipa::IntoParams;
 
 use crate::cluster::Cluster;
-use crate::health::describe;
+use crate::cluster::health::describe;
 use crate::http::Query;
 use crate::refusal::Refusal;
 use crate::security::Security;

@@ -13,11 +13,11 @@ use tidewater_protocol::sources::Intent;
 use super::sources::change_source;
 use crate::cluster::Cluster;
 use crate::http::Upload;
-use crate::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, known_files};
 use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::Writes;
+use crate::writes::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, known_files};
 
 const CHECKS_AT_ONCE: usize = 8;
 

@@ -15,11 +15,11 @@ use utoipa::IntoParams;
 
 use crate::cluster::Cluster;
 use crate::http::{Query, Upload};
-use crate::indexes::Indexes;
 use crate::limits::{INDEX_BODY, Resource};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::Writes;
+use crate::writes::indexes::Indexes;
 
 /// Which file.
 #[derive(Deserialize, IntoParams)]

@@ -15,11 +15,11 @@ use tidewater_inquiry::{self as inquiry, Inquiry, Scorers};
 use utoipa::IntoParams;
 
 use crate::budget::Account;
-use crate::floors::Floored;
 use crate::http::{Query, Upload};
 use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
-use crate::numbers::{Id, Label};
-use crate::pins::{Pins, SharedPin};
+use crate::reads::floors::Floored;
+use crate::reads::numbers::{Id, Label};
+use crate::reads::pins::{Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
 

@@ -20,14 +20,14 @@ use utoipa::IntoParams;
 use super::admin::in_time;
 use crate::budget::Account;
 use crate::cluster::Cluster;
-use crate::entries::next_entry;
-use crate::exported_log::ExportedLog;
+use crate::cluster::entries::next_entry;
+use crate::cluster::exported_log::ExportedLog;
 use crate::http::Query;
+use crate::http::streaming::{BodySender, ensure_framed, stream};
 use crate::limits::{LOG_BUFFER_BYTES, Resource};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::streaming::{BodySender, ensure_framed, stream};
 
 /// How much of the log.
 #[derive(Deserialize, IntoParams)]

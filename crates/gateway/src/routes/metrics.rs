@@ -18,10 +18,10 @@ use tidewater_protocol::control::{Cause, ControlState, WorkerStatus};
 use tidewater_protocol::results::{Summary, Traffic};
 
 use crate::cluster::Cluster;
-use crate::health;
-use crate::metrics::Metrics;
+use crate::cluster::health;
 use crate::refusal::Refusal;
 use crate::security::Security;
+use crate::status::metrics::Metrics;
 use crate::writes::Writes;
 
 /// Metrics for Prometheus

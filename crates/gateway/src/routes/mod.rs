@@ -33,14 +33,15 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::admin::ORDER_LIMIT;
-use crate::parameters;
+use crate::cluster::anchored;
+use crate::http::background;
+use crate::http::parameters;
 use crate::refusal::Refusal;
 use crate::security::browsers::Hosts;
 use crate::security::require;
 use crate::security::tokens::Role;
+use crate::server::front;
 use crate::state::GatewayState;
-use crate::{anchored, background, front};
 
 #[derive(utoipa::OpenApi)]
 #[openapi(

@@ -11,9 +11,9 @@ use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
 use crate::cluster::Cluster;
-use crate::floors::Asked;
 use crate::http::Query;
-use crate::numbers::{is_in_graph, read};
+use crate::reads::floors::Asked;
+use crate::reads::numbers::{is_in_graph, read};
 use crate::refusal::Refusal;
 
 /// A number, and where it would be dialled.

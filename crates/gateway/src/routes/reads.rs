@@ -12,17 +12,17 @@ use tidewater_inquiry::{InquiryError, Scorers};
 use tidewater_model::VertexId;
 use utoipa::IntoParams;
 
-use crate::background;
 use crate::budget::Account;
 use crate::cluster::Cluster;
-use crate::floors::Floored;
 use crate::http::Query;
+use crate::http::background;
 use crate::limits::{INLINE_RINGS_MAX, Resource};
-use crate::numbers::Id;
-use crate::pins::Pins;
+use crate::reads::floors::Floored;
+use crate::reads::numbers::Id;
+use crate::reads::pins::Pins;
+use crate::reads::view::{View, first_with_groups};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
-use crate::view::{View, first_with_groups};
 
 /// Which results.
 #[derive(Deserialize, IntoParams)]

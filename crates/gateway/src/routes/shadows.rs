@@ -12,11 +12,11 @@ use tidewater_compute::Catalog;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::control::{ControlState, Trial, TrialError};
 
-use super::admin::{ORDER_LIMIT, in_time};
+use super::admin::in_time;
 use crate::cluster::Cluster;
-use crate::comparison::Differences;
 use crate::http::{Upload, offload};
-use crate::limits::BATCH_BODY;
+use crate::limits::{BATCH_BODY, ORDER_LIMIT};
+use crate::reads::comparison::Differences;
 use crate::refusal::Refusal;
 
 const COMPARED_BY_DEFAULT: u64 = 1_000_000;

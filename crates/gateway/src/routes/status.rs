@@ -17,13 +17,13 @@ use tidewater_protocol::results::{Layout, Summary, Traffic, WorkerReport};
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
-use crate::arrivals::has_updates_after;
-use crate::cluster::Cluster;
-use crate::floors::Floored;
+use crate::cluster::{Cluster, health, replicas};
 use crate::http::Query;
+use crate::reads::floors::Floored;
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
-use crate::timeline::Timeline;
+use crate::status::arrivals::has_updates_after;
+use crate::status::timeline::Timeline;
 
 /// How much to say.
 #[derive(Deserialize, IntoParams)]
@@ -49,7 +49,7 @@ pub async fn status(
     let (reader, health) = (cluster.reader(wanted.wait()).await?, (cluster.health(), cluster.behind()));
     let mut status = reader.control().read(|state| describe(&summary, &layout, state, health));
     status.replicas = cluster.replicas();
-    status.replicas_warning = crate::replicas::warning(&status.replicas);
+    status.replicas_warning = replicas::warning(&status.replicas);
     status.loading = status.vertices == 0 && has_updates_after(reader.updates(), stamp.cutoff).await;
     status.memory_full = cluster.is_memory_full();
     status.region = numbering.name();
@@ -138,7 +138,7 @@ fn describe(
     });
     Status {
         cluster: layout.epoch.cluster,
-        health: crate::health::describe(&health),
+        health: health::describe(&health),
         behind_ms: behind.as_millis() as u64,
         loading: false,
         vertices: summary.stamp.vertices,

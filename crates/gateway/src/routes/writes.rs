@@ -21,13 +21,13 @@ use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
 use super::admin::in_time;
-use crate::anchored;
+use crate::cluster::anchored;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::{Query, Upload, media_type, offload};
 use crate::limits::{BATCH_BODY, CHUNK_BODY, INLINE_PARSE_BYTES_MAX};
-use crate::numbers::ensure_in_graph;
 use crate::parse::{Clock, Subscribers, Updates, parser_for};
-use crate::pins::Pins;
+use crate::reads::numbers::ensure_in_graph;
+use crate::reads::pins::Pins;
 use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;

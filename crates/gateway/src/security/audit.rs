@@ -27,15 +27,15 @@ use tidewater_model::{Position, Source, Superstep, VertexId};
 use tokio::sync::Notify;
 
 use self::counts::{Activity, Count, Counts, Subject};
-pub(super) use self::file::open_private;
 use self::file::{AuditFile, Durability};
 pub use self::marks::SentMarks;
 use self::marks::{LoggedMarks, MarkLine};
 use super::Caller;
+use super::file_error::FileError;
 use super::tokens::Role;
-use crate::FileError;
 use crate::limits::{AUDIT_COUNT_PERIOD, AUDIT_MARKS_AWAITED_MAX, Allowance};
 use crate::refusal::Refusal;
+use crate::wall_clock::unix_time;
 
 /// How often counts are looked at, to see which are due.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -253,7 +253,7 @@ fn encode_counts(counts: &[(Subject, Count)]) -> Vec<u8> {
 }
 
 fn encode<'a>(actions: impl Iterator<Item = (Option<&'a str>, IpAddr, Action<'a>)>) -> Vec<u8> {
-    let (mut lines, time) = (Vec::new(), crate::unix_time());
+    let (mut lines, time) = (Vec::new(), unix_time());
     for (who, from, action) in actions {
         serde_json::to_writer(&mut lines, &Line { time, who, from, action }).expect("plain data always serialises");
         lines.push(b'\n');

@@ -2,6 +2,9 @@
 
 pub mod audit;
 pub mod browsers;
+pub mod config;
+pub mod file_error;
+mod private_file;
 pub mod tls;
 pub mod tokens;
 
@@ -20,13 +23,13 @@ use tidewater_api::FEED_HEADER;
 use tokio::sync::SetOnce;
 
 use self::audit::AuditLog;
+use self::config::GatewayConfig;
+use self::file_error::FileError;
 use self::tokens::{Grant, Role, TokenFault, TokenFile};
+use crate::budget::connections::{Connection, Peer};
 use crate::budget::{Account, Budgets, Handshakes, Holder};
-use crate::connections::Connection;
 use crate::limits::TOKEN_REQUEST_RATE;
 use crate::refusal::Refusal;
-use crate::server::Peer;
-use crate::{FileError, GatewayConfig};
 
 /// A gateway's tokens, their budgets, and the audit log.
 pub struct Security {

@@ -9,7 +9,7 @@ use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::FileError;
+use super::file_error::FileError;
 
 /// What a gateway needs to serve HTTPS.
 #[derive(Clone, Debug)]

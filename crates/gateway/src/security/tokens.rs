@@ -19,7 +19,8 @@ use sha2::{Digest, Sha256};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
-use crate::FileError;
+use super::file_error::FileError;
+use super::private_file::open_private;
 
 const REREAD_EVERY: Duration = Duration::from_secs(1);
 /// An editor may empty or move the file as it saves it, so it is read again after this long before anyone is revoked.
@@ -96,8 +97,7 @@ pub fn issue_token(file: &Path, name: &str, role: Role) -> Result<String, FileEr
     let token = format!("tw_{}", hex::encode(secret));
     let unfinished_line = std::fs::read(file).is_ok_and(|text| text.last().is_some_and(|&byte| byte != b'\n'));
     let line = format!("{}{role} {} {name}\n", if unfinished_line { "\n" } else { "" }, hex::encode(hash(&token)));
-    let written =
-        super::audit::open_private(file).and_then(|mut file| file.write_all(line.as_bytes()).and(file.sync_all()));
+    let written = open_private(file).and_then(|mut file| file.write_all(line.as_bytes()).and(file.sync_all()));
     written.map(|()| token).map_err(|why| FileError::new(file, why))
 }
 

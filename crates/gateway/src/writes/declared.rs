@@ -11,7 +11,7 @@ use tidewater_host::Log;
 use tidewater_model::{Import, Position, Record, SourceChange};
 use tokio::sync::Mutex;
 
-use crate::entries::next_entry;
+use crate::cluster::entries::next_entry;
 use crate::refusal::Refusal;
 
 /// An older one is read from the log again if it is still in use.

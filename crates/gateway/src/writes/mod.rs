@@ -9,6 +9,7 @@ mod dating;
 mod declared;
 mod grants;
 mod handovers;
+pub mod indexes;
 #[cfg(test)]
 mod open_bug;
 mod reserved;
@@ -46,16 +47,15 @@ use self::grants::SourceGrants;
 pub use self::handovers::announce as announce_handover;
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
-pub use self::room::deciding;
 use self::room::{Reservation, Room};
 pub use self::unlogged::UnloggedChunks;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
 use crate::limits::{Allowance, CHUNK_CHECKS_MAX, ORDER_BYTES, RECORD_OVERHEAD_BYTES};
-use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::security::Caller;
-use crate::timeline::Timeline;
+use crate::status::metrics::Metrics;
+use crate::status::timeline::Timeline;
 
 /// A record that a caller wants logged, with all that the budgets need to know of it.
 pub struct Write {

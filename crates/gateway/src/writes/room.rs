@@ -10,7 +10,6 @@
 //! that all waiting rows make together.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
@@ -22,7 +21,7 @@ use tidewater_protocol::memory::{
 };
 use tidewater_protocol::results::Summary;
 
-use crate::entries::next_entry;
+use crate::cluster::entries::next_entry;
 use crate::limits::{TRUSTED_SHARES_OF_ROOM, UNSEEN_WRITES_ASSUMED};
 use crate::refusal::Refusal;
 
@@ -66,20 +65,6 @@ pub struct Reservation<'a> {
     room: &'a Room,
     charge: Charge,
     sketch: Option<GraphSketch>,
-}
-
-/// The replica whose memory decides what is taken, given each one's last superstep and whether it is in step.
-///
-/// One with room is enough, and a fuller one is left to fall out of step. If none is in step, nobody knows which will
-/// be the one to go on, so the fullest decides.
-pub fn deciding(replicas: impl IntoIterator<Item = (Arc<Summary>, bool)>) -> Option<Arc<Summary>> {
-    let (in_step, others): (Vec<_>, Vec<_>) = replicas.into_iter().partition(|(_, is_in_step)| *is_in_step);
-    let room = |(summary, _): &(Arc<Summary>, bool)| {
-        let bytes = summary.room_bytes(100).map_or(u64::MAX, |each| each.saturating_mul(summary.workers.len() as u64));
-        (!summary.is_memory_full, bytes)
-    };
-    let chosen = in_step.into_iter().max_by_key(room).or_else(|| others.into_iter().min_by_key(room));
-    chosen.map(|(summary, _)| summary)
 }
 
 impl Room {
@@ -558,17 +543,5 @@ mod tests {
         };
         assert!(is_taken(850, [71, 71]).await && !is_taken(850, [70, 9000]).await);
         assert!(is_taken(950, [800, 800]).await && !is_taken(950, [799, 9000]).await);
-    }
-
-    #[test]
-    fn the_roomiest_replica_in_step_decides_or_else_the_fullest() {
-        let decide = |replicas: [(u64, bool); 2]| {
-            let replicas = replicas.map(|(resident, is_in_step)| (Arc::new(summary(2, resident, 0)), is_in_step));
-            deciding(replicas).unwrap().workers[0].resident_mebibytes
-        };
-        assert_eq!(decide([(300, true), (900, true)]), 300);
-        assert_eq!(decide([(300, true), (900, false)]), 300);
-        assert_eq!(decide([(300, false), (900, true)]), 900);
-        assert_eq!(decide([(300, false), (900, false)]), 900);
     }
 }

@@ -1,8 +1,7 @@
 //! The audit log's file. One thread writes it, so a file that stalls holds up that thread and no other.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
@@ -11,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::limits::AUDIT_WRITE_LIMIT;
+use crate::security::private_file::open_private;
 
 /// How far lines must have got before their sender is told.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -141,12 +141,4 @@ fn append_whole(path: &Path, jobs: &[Job]) -> io::Result<File> {
 /// A pipe or a terminal has nothing to sync, and says so.
 fn sync_if_possible(file: &File, sync: SyncFile) -> io::Result<()> {
     sync(file).or_else(|error| if error.kind() == io::ErrorKind::InvalidInput { Ok(()) } else { Err(error) })
-}
-
-/// Opens a file for appending, creating it for its owner's eyes only.
-pub fn open_private(path: &Path) -> io::Result<File> {
-    if let Some(folder) = path.parent() {
-        std::fs::create_dir_all(folder)?;
-    }
-    OpenOptions::new().append(true).create(true).mode(0o600).open(path)
 }

@@ -10,9 +10,9 @@ use tidewater_api::{WRITE_HEADER, Wanted};
 use tidewater_host::LogError;
 use tidewater_protocol::landmark::Landmark;
 
-use crate::cluster::Cluster;
+use super::Cluster;
+use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
-use crate::routes::ORDER_LIMIT;
 
 /// The header by which an acknowledgement names its record.
 pub fn header_of(record: Landmark) -> [(HeaderName, String); 1] {

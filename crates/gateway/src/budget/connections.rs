@@ -13,9 +13,13 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
-use crate::budget::{Account, Holder, Lease};
+use super::{Account, Holder, Lease};
 use crate::limits::{ANONYMOUS_CONNECTIONS_MAX, Resource};
 use crate::refusal::Refusal;
+
+/// Where a request came from.
+#[derive(Clone, Copy)]
+pub struct Peer(pub IpAddr);
 
 /// A gateway's connections.
 #[derive(Default)]

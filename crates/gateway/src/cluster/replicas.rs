@@ -1,14 +1,30 @@
-//! What operators are told of each replica, in the status, the metrics and the console alike.
+//! The replicas as a gateway sees them: which are in step, whose memory decides, and what operators are told of each.
+
+use std::sync::Arc;
 
 use itertools::Itertools;
 use tidewater_api::ReplicaStatus;
 use tidewater_frontend::{Health, Reader};
 use tidewater_protocol::control::ControlState;
-use tidewater_protocol::results::Traffic;
+use tidewater_protocol::results::{Summary, Traffic};
 
 /// It takes a living coordinator to log that a replica has stopped, so the gateway must see it keep up too.
 pub fn is_in_step(reader: &Reader, replica: usize, health: &Health) -> bool {
     health.is_up_to_date() && reader.control().read(|state| state.is_in_step(replica))
+}
+
+/// The replica whose memory decides what is taken, given each one's last superstep and whether it is in step.
+///
+/// One with room is enough, and a fuller one is left to fall out of step. If none is in step, nobody knows which will
+/// be the one to go on, so the fullest decides.
+pub fn deciding(replicas: impl IntoIterator<Item = (Arc<Summary>, bool)>) -> Option<Arc<Summary>> {
+    let (in_step, others): (Vec<_>, Vec<_>) = replicas.into_iter().partition(|(_, is_in_step)| *is_in_step);
+    let room = |(summary, _): &(Arc<Summary>, bool)| {
+        let bytes = summary.room_bytes(100).map_or(u64::MAX, |each| each.saturating_mul(summary.workers.len() as u64));
+        (!summary.is_memory_full, bytes)
+    };
+    let chosen = in_step.into_iter().max_by_key(room).or_else(|| others.into_iter().min_by_key(room));
+    chosen.map(|(summary, _)| summary)
 }
 
 pub fn describe(reader: &Reader, replica: usize, health: &Health) -> ReplicaStatus {
@@ -21,7 +37,7 @@ pub fn describe(reader: &Reader, replica: usize, health: &Health) -> ReplicaStat
         shadow: state.replica(replica).is_shadow(),
         disputed: state.replica(replica).dispute.is_some(),
         agreed_cutoff: agreed_cutoff(state, replica),
-        health: crate::health::describe(health),
+        health: super::health::describe(health),
         epoch: state.replica(replica).epoch_number(),
         worker_count: state.replica(replica).members().len(),
         supersteps: state.replica(replica).declarations,
@@ -75,6 +91,8 @@ pub fn warning(replicas: &[ReplicaStatus]) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_protocol::results::WorkerReport;
+
     use super::*;
 
     fn replica(replica: usize, health: Health) -> ReplicaStatus {
@@ -85,7 +103,7 @@ mod tests {
             shadow: false,
             disputed: health == Health::Disputed,
             agreed_cutoff: None,
-            health: crate::health::describe(&health),
+            health: crate::cluster::health::describe(&health),
             epoch: 1,
             worker_count: 1,
             supersteps: 0,
@@ -115,5 +133,21 @@ mod tests {
         assert!(one_lost.starts_with("ONLY 2 OF 3 REPLICAS IN STEP; in replica 2, "), "{one_lost}");
         let differing = warning(&[sound(0), replica(1, Health::Disputed), sound(2)]).unwrap();
         assert!(differing.starts_with("RESULTS DIFFER") && differing.ends_with("replica 1"), "{differing}");
+    }
+
+    #[test]
+    fn the_roomiest_replica_in_step_decides_or_else_the_fullest() {
+        let summary = |resident_mebibytes| {
+            let worker = WorkerReport { resident_mebibytes, limit_mebibytes: Some(1000), ..WorkerReport::default() };
+            Summary { is_memory_full: resident_mebibytes >= 800, workers: vec![worker; 2], ..Summary::default() }
+        };
+        let decide = |replicas: [(u64, bool); 2]| {
+            let replicas = replicas.map(|(resident, is_in_step)| (Arc::new(summary(resident)), is_in_step));
+            deciding(replicas).unwrap().workers[0].resident_mebibytes
+        };
+        assert_eq!(decide([(300, true), (900, true)]), 300);
+        assert_eq!(decide([(300, true), (900, false)]), 300);
+        assert_eq!(decide([(300, false), (900, true)]), 900);
+        assert_eq!(decide([(300, false), (900, false)]), 900);
     }
 }

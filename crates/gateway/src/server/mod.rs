@@ -1,7 +1,11 @@
-//! Connections: accepting them, how slow they may be, and TLS.
+//! Connections: accepting them, how slow they may be, and TLS. [`front`] is the middleware that every request passes.
+
+pub mod front;
+mod greeting;
+mod identity;
+mod meter;
 
 use std::convert::Infallible;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,14 +19,10 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
 
-use crate::connections::{Connection, Connections};
-use crate::greeting::Greeting;
+use self::greeting::Greeting;
+use crate::budget::connections::{Connection, Connections, Peer};
 use crate::limits::{HEAD_BYTES_MAX, HEAD_LIMIT, SEND_STALL_LIMIT};
 use crate::security::Security;
-
-/// Where a request came from.
-#[derive(Clone, Copy)]
-pub struct Peer(pub IpAddr);
 
 pub async fn serve(
     listener: TcpListener,

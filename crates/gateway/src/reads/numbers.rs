@@ -11,15 +11,14 @@ use tidewater_api::Wanted;
 use tidewater_model::VertexId;
 use tidewater_records::{NumberFlaw, Numbering, Reading};
 
+use super::floors::Floored;
+use super::pins::{Pins, SharedPin};
 use crate::budget::Account;
 use crate::cluster::Cluster;
-use crate::floors::Floored;
 use crate::http::Segment;
 use crate::limits::WRITTEN_NUMBER_BYTES_MAX;
 use crate::parse::Doubt;
-use crate::pins::{Pins, SharedPin};
 use crate::refusal::Refusal;
-use crate::state::GatewayState;
 
 /// The subscriber in a route's path.
 pub struct Id(pub VertexId);
@@ -27,29 +26,39 @@ pub struct Id(pub VertexId);
 /// The label of a ring in a route's path. Nobody dials one, so plain digits always stand as they are.
 pub struct Label(pub VertexId);
 
-impl FromRequestParts<GatewayState> for Id {
+impl<S: Send + Sync> FromRequestParts<S> for Id
+where
+    Arc<Cluster>: FromRef<S>,
+    Arc<Numbering>: FromRef<S>,
+{
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, state: &GatewayState) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
         match read_segment(parts, state).await? {
             Reading { by_rule: Ok(national), as_printed: Some(id) } => {
                 let Floored(wanted) = Floored::from_request_parts(parts, state).await?;
-                Ok(Self(if is_in_graph(state.cluster(), id, wanted).await? { id } else { national }))
+                Ok(Self(if is_in_graph(&Arc::<Cluster>::from_ref(state), id, wanted).await? { id } else { national }))
             }
             reading => as_it_stands(reading).map(Self),
         }
     }
 }
 
-impl FromRequestParts<GatewayState> for Label {
+impl<S: Send + Sync> FromRequestParts<S> for Label
+where
+    Arc<Numbering>: FromRef<S>,
+{
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, state: &GatewayState) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
         as_it_stands(read_segment(parts, state).await?).map(Self)
     }
 }
 
-async fn read_segment(parts: &mut Parts, state: &GatewayState) -> Result<Reading, Refusal> {
+async fn read_segment<S: Send + Sync>(parts: &mut Parts, state: &S) -> Result<Reading, Refusal>
+where
+    Arc<Numbering>: FromRef<S>,
+{
     let Segment(text) = Segment::from_request_parts(parts, state).await?;
     read(*Arc::<Numbering>::from_ref(state), &text)
 }

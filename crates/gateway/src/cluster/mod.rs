@@ -1,5 +1,11 @@
 //! A gateway's connection to its cluster, through which all reads go.
 
+pub mod anchored;
+pub mod entries;
+pub mod exported_log;
+pub mod health;
+pub mod replicas;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -15,11 +21,10 @@ use tidewater_protocol::results::Summary;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
+use self::replicas::{deciding, is_in_step};
 use crate::limits::WAIT_MAX;
 use crate::parse::Clock;
 use crate::refusal::Refusal;
-use crate::replicas::{self, is_in_step};
-use crate::writes::deciding;
 
 /// How long a write waits for a cluster that is just starting.
 pub const START_WAIT: Duration = Duration::from_secs(5);

@@ -7,11 +7,10 @@ use axum::http::request::Parts;
 use serde::Deserialize;
 use tidewater_api::Wanted;
 
-use crate::anchored::{ensure_logged, named_write};
 use crate::cluster::Cluster;
+use crate::cluster::anchored::{ensure_logged, named_write};
 use crate::http::Query;
 use crate::refusal::Refusal;
-use crate::state::GatewayState;
 
 /// What a read wants, with a floor: its own, or else one that is no older than any gateway's earlier answers.
 pub struct Floored(pub Wanted);
@@ -35,10 +34,13 @@ impl Asked {
     }
 }
 
-impl FromRequestParts<GatewayState> for Asked {
+impl<S: Send + Sync> FromRequestParts<S> for Asked
+where
+    Arc<Cluster>: FromRef<S>,
+{
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, state: &GatewayState) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
         #[derive(Deserialize)]
         struct Floor {
             min_superstep: Option<u64>,
@@ -54,10 +56,13 @@ impl FromRequestParts<GatewayState> for Asked {
     }
 }
 
-impl FromRequestParts<GatewayState> for Floored {
+impl<S: Send + Sync> FromRequestParts<S> for Floored
+where
+    Arc<Cluster>: FromRef<S>,
+{
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, state: &GatewayState) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
         Asked::from_request_parts(parts, state).await?.floored_unless(false).await.map(Self)
     }
 }

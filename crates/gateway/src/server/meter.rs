@@ -11,13 +11,12 @@ use bytes::Bytes;
 use tidewater_api::Wanted;
 use tokio::task::JoinSet;
 
-use super::{Account, Lease};
+use crate::budget::connections::{Connection, Peer};
+use crate::budget::{Account, Unread};
 use crate::cluster::Cluster;
-use crate::connections::Connection;
 use crate::limits::{ANSWER_BYTES_PER_REQUEST, ANSWER_LIMIT, REQUESTS_PER_REFUSAL, Resource, SMALL_ANSWER_BYTES_MAX};
 use crate::refusal::Refusal;
 use crate::security::Security;
-use crate::server::Peer;
 
 /// Runs a request on its caller's [`Account`], which handlers find among its extensions. This comes before any check of
 /// the caller's rights, since being refused costs something too.
@@ -38,7 +37,7 @@ pub async fn meter(
     if matches!(request.uri().path(), "/healthz" | "/readyz") {
         return answer(request).await;
     }
-    account.requests.admit(account.request_cost).await;
+    account.admit_request().await;
     request.extensions_mut().insert(account.clone());
     let waiting = will_wait(cluster, &request).then(|| account.take(Resource::Waits, 1)).transpose();
     let response = match waiting {
@@ -46,7 +45,7 @@ pub async fn meter(
         Err(refusal) => refusal.into_response(),
     };
     if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::FORBIDDEN) {
-        account.requests.charge(account.request_cost * (REQUESTS_PER_REFUSAL - 1));
+        account.charge_requests(REQUESTS_PER_REFUSAL - 1);
     }
     response
 }
@@ -72,7 +71,7 @@ async fn hold_until_read(
     }
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await.map_err(Refusal::unavailable)?;
-    account.requests.charge(account.request_cost * (bytes.len() / ANSWER_BYTES_PER_REQUEST) as u32);
+    account.charge_requests((bytes.len() / ANSWER_BYTES_PER_REQUEST) as u32);
     // An answer that is larger than the whole share takes all of it, and is not refused for ever.
     let lease = account.take(Resource::AnswerBytes, bytes.len().min(Resource::AnswerBytes.budget().share))?;
     let mut deadline = JoinSet::new();
@@ -84,16 +83,4 @@ async fn hold_until_read(
         head,
         Body::from(Bytes::from_owner(Unread { bytes, _lease: lease, _deadline: Some(deadline) })),
     ))
-}
-
-pub(super) struct Unread {
-    pub bytes: Bytes,
-    pub _lease: Lease,
-    pub _deadline: Option<JoinSet<()>>,
-}
-
-impl AsRef<[u8]> for Unread {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }

@@ -8,8 +8,8 @@ use tidewater_programs as programs;
 use tidewater_programs::{ABSENT, Meaning, Row};
 use tidewater_protocol::results::{Layout, Stamp};
 
+use super::table::{Column, Form};
 use crate::refusal::Refusal;
-use crate::table::{Column, Form};
 
 /// The first columns of some rows, as a client sees them.
 pub struct View {

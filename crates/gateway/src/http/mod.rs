@@ -1,5 +1,9 @@
 //! Taking requests apart, with every failure a [`Refusal`].
 
+pub mod background;
+pub mod parameters;
+pub mod streaming;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;

@@ -8,9 +8,10 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
+use super::identity;
+use super::meter::meter;
 use crate::security::browsers::{Hosts, refuse_other_sites};
 use crate::state::GatewayState;
-use crate::{budget, identity};
 
 /// Times a request, charges it to its caller, checks where it comes from and is for, and names the cluster in its answer.
 pub async fn handle(State((state, hosts)): State<(GatewayState, Hosts)>, request: Request, next: Next) -> Response {
@@ -30,7 +31,7 @@ pub async fn handle(State((state, hosts)): State<(GatewayState, Hosts)>, request
         identity::name_cluster(&mut response, cluster);
         response
     };
-    let response = budget::meter(cluster, security, request, answer).await;
+    let response = meter(cluster, security, request, answer).await;
     state.metrics().note_request(route, response.status().as_u16(), began.elapsed());
     response
 }

@@ -13,9 +13,9 @@ use tidewater_host::{Store, StoreError};
 use tidewater_model::{FileIndex, IndexNode, IndexRun, IndexSegment, KnownFile, NodeRef, Source, Time, Window};
 use tidewater_protocol::sources::SourcePage;
 
+use super::LEADER_LIMIT;
 use crate::cluster::Cluster;
 use crate::refusal::Refusal;
-use crate::writes::LEADER_LIMIT;
 
 pub const FILES_PER_PAGE: usize = 1_000;
 const REQUESTS_AT_ONCE: usize = 16;

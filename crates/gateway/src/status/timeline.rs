@@ -15,7 +15,7 @@ use tidewater_model::Position;
 use tidewater_protocol::control::{EpochEvent, PastEpoch};
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::arrivals::ArrivalMeter;
+use super::arrivals::ArrivalMeter;
 use crate::cluster::Cluster;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);

@@ -1,0 +1,9 @@
+//! What the routes that read have in common: floors, pins, numbers, and the forms in which results are shown.
+
+pub mod comparison;
+pub mod floors;
+pub mod numbers;
+pub mod pins;
+pub mod table;
+pub mod view;
+pub mod watch;

@@ -1,0 +1,25 @@
+//! A gateway's configuration.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use tidewater_records::Numbering;
+
+use super::tls::TlsFiles;
+
+/// How a gateway protects the data behind it.
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// Serve HTTPS with this certificate.
+    pub tls: Option<TlsFiles>,
+    /// Require the tokens that [`issue_token`](crate::issue_token) put in this file. Without it, anyone who can connect may do anything.
+    pub tokens_file: Option<PathBuf>,
+    /// The requests that one token may make in a second, if not the default.
+    pub token_request_rate: Option<NonZero<u32>>,
+    /// Where reads, flags and acts of administration are recorded.
+    pub audit_file: PathBuf,
+    /// Answer to any host name without tokens, and serve metrics to anyone beyond loopback.
+    pub insecure: bool,
+    /// How the numbers that people search for are read.
+    pub numbering: Numbering,
+}

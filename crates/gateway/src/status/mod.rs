@@ -1,0 +1,5 @@
+//! What a gateway measures for operators: its metrics, and the recent figures that the console shows.
+
+pub mod arrivals;
+pub mod metrics;
+pub mod timeline;
