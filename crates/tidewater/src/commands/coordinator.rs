@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
 use tidewater_compute::Catalog;
@@ -14,10 +14,8 @@ use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, F
 use tidewater_host::{Address, Host};
 use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_storage::FolderWitnessDisk;
-use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep};
 
-use super::rebuild::disks::DiskService;
+use super::rebuild::disks::{self, DiskService};
 use crate::fatal::fatal;
 use crate::monitoring::{self, gauge};
 use crate::node;
@@ -25,9 +23,6 @@ use crate::settings::{self, Settings};
 use crate::supervisor::stop_requested;
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A coordinator that was killed a moment ago may let go of its port before its folder.
-const DIR_PATIENCE: Duration = Duration::from_secs(3);
-const DIR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -70,14 +65,15 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         seed: getrandom::u64()?,
     };
     settings.announce_trimming();
-    let disk = Arc::new(open_disk(&dir).await?);
+    let disk = open_disk(&dir).await?;
     let host = Host { witness: disk.clone(), ..node::host(&settings, None)? };
     let coordinator = Coordinator::new(host.clone(), config);
-    let service = Arc::new(DiskService::new(disk, Some(coordinator.service()))?);
+    let service = Arc::new(DiskService::new(disk)?);
     let vitals = coordinator.vitals();
     let coordinating = async {
-        // It answers meanwhile, since its disk may be needed to rebuild logs that will never be back.
+        // Its disk is served meanwhile, since that may be needed to rebuild logs that will never be back.
         node::await_log(&settings).await?;
+        service.pass_others_to(coordinator.service());
         let control = Control::connect(&host).await?;
         node::ensure_own_topics(&settings, &control).await?;
         site::settle(&node::site(&settings)?, &control).await.map_err(node::site_failure)?;
@@ -94,7 +90,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     });
     tokio::select! {
         Err(error) = metrics => Err(error),
-        never = server.serve(service) => match never {},
+        never = server.serve(service.clone()) => match never {},
         Err(error) = coordinating => Err(error),
         () = stop => Ok(()),
     }
@@ -108,19 +104,11 @@ fn default_dir(settings: &Settings, address: &Address) -> PathBuf {
     parent.unwrap_or_default().join(name.replace([':', '/'], "-"))
 }
 
-async fn open_disk(dir: &Path) -> Result<FolderWitnessDisk> {
-    let deadline = Instant::now() + DIR_PATIENCE;
-    loop {
-        let opened = FolderWitnessDisk::open(dir, &Handle::current());
-        if let Some(disk) = opened.context("a coordinator needs a folder that it can write; give --dir")? {
-            tracing::info!("keeping a copy of the recent logs in {}", std::path::absolute(dir)?.display());
-            return Ok(disk);
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "another process uses {}; give each coordinator its own --dir",
-            dir.display()
-        );
-        sleep(DIR_POLL_INTERVAL).await;
-    }
+async fn open_disk(dir: &Path) -> Result<Arc<FolderWitnessDisk>> {
+    let opened = disks::open(dir).await.context("a coordinator needs a folder that it can write; give --dir")?;
+    let path = std::path::absolute(dir)?;
+    let disk = opened
+        .with_context(|| format!("another process uses {}; give each coordinator its own --dir", path.display()))?;
+    tracing::info!("keeping a copy of the recent logs in {}", path.display());
+    Ok(disk)
 }

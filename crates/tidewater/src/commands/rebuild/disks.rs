@@ -3,6 +3,7 @@
 //! A coordinator answers for its disk whatever state its logs are in, so these requests do not pass through the engine.
 
 use std::fmt::{self, Display};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +15,17 @@ use tidewater_host::{Address, LogError, LogName, Network, Service, WitnessDisk, 
 use tidewater_model::Position;
 use tidewater_model::format::Format;
 use tidewater_storage::FolderWitnessDisk;
+use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep};
 
 const REQUEST: Format = Format { name: "request for a witness's disk", tag: *b"TWdq", version: 1 };
 const RESPONSE: Format = Format { name: "answer from a witness's disk", tag: *b"TWda", version: 1 };
 const SUMMARY_LIMIT: Duration = Duration::from_secs(10);
 const READ_LIMIT: Duration = Duration::from_secs(120);
+/// A coordinator that was killed a moment ago may let go of its port, or of the folder of `up`, before its own.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -43,12 +50,17 @@ enum Response {
 pub struct DiskService {
     disk: Arc<FolderWitnessDisk>,
     id: u64,
-    coordinator: Option<Arc<dyn Service>>,
+    coordinator: SetOnce<Arc<dyn Service>>,
 }
 
 impl DiskService {
-    pub fn new(disk: Arc<FolderWitnessDisk>, coordinator: Option<Arc<dyn Service>>) -> Result<Self> {
-        Ok(Self { disk, id: getrandom::u64()?, coordinator })
+    pub fn new(disk: Arc<FolderWitnessDisk>) -> Result<Self> {
+        Ok(Self { disk, id: getrandom::u64()?, coordinator: SetOnce::new() })
+    }
+
+    /// Until this is called, other requests wait, so that workers can tell that no coordinator is ready for them.
+    pub fn pass_others_to(&self, coordinator: Arc<dyn Service>) {
+        drop(self.coordinator.set(coordinator));
     }
 
     async fn respond(&self, request: Request) -> Response {
@@ -68,18 +80,29 @@ impl DiskService {
 #[async_trait]
 impl Service for DiskService {
     fn receive(&self, message: Bytes) {
-        if let Some(coordinator) = &self.coordinator {
+        if let Some(coordinator) = self.coordinator.get() {
             coordinator.receive(message);
         }
     }
 
     async fn answer(&self, request: Bytes) -> Bytes {
-        match &self.coordinator {
-            Some(coordinator) if !REQUEST.labels(&request) => coordinator.answer(request).await,
-            _ => RESPONSE.encode(&match REQUEST.decode(&request) {
-                Ok(request) => self.respond(request).await,
-                Err(error) => Response::Failed(error.to_string()),
-            }),
+        if !REQUEST.labels(&request) {
+            return self.coordinator.wait().await.answer(request).await;
+        }
+        RESPONSE.encode(&match REQUEST.decode(&request) {
+            Ok(request) => self.respond(request).await,
+            Err(error) => Response::Failed(error.to_string()),
+        })
+    }
+}
+
+/// Opens a witness's folder. `None` if another process has it, and does not let go soon.
+pub async fn open(dir: &Path) -> Result<Option<Arc<FolderWitnessDisk>>> {
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match FolderWitnessDisk::open(dir, &Handle::current())? {
+            None if Instant::now() < deadline => sleep(LOCK_POLL_INTERVAL).await,
+            disk => return Ok(disk.map(Arc::new)),
         }
     }
 }

@@ -223,7 +223,7 @@ pub(super) mod tests {
             ends[log] = position;
         }
         disk.append(batch, Bytes::new()).await.unwrap();
-        let service = DiskService::new(Arc::new(disk), None).unwrap();
+        let service = DiskService::new(Arc::new(disk)).unwrap();
         Witness {
             disk: Disk::Folder { path: folder.display().to_string(), service },
             ends,

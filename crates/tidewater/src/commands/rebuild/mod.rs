@@ -8,13 +8,12 @@ mod history;
 mod merge;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use tidewater_cluster::control::Control;
 use tidewater_model::ClusterId;
-use tidewater_storage::{FolderWitnessDisk, LogSpec, StoreSpec};
-use tokio::runtime::Handle;
+use tidewater_storage::{LogSpec, StoreSpec};
 
 use self::disks::{Disk, DiskService};
 use self::history::History;
@@ -76,7 +75,7 @@ pub async fn back_up(
                 .iter()
                 .map(|it| Disk::Coordinator { address: it.0.clone(), network: host.network.clone() })
                 .collect(),
-            _ => folders.iter().filter_map(|folder| open_folder(folder).transpose()).collect::<Result<_>>()?,
+            _ => try_join_all(folders.iter().map(|folder| open_folder(folder))).await?.into_iter().flatten().collect(),
         };
         let history = History::gather(&host, disks, coordinators.len(), accepts_loss).await?;
         let held = &history.held;
@@ -97,15 +96,15 @@ pub async fn back_up(
 }
 
 /// `None` if it is not there.
-fn open_folder(folder: &Path) -> Result<Option<Disk>> {
+async fn open_folder(folder: &Path) -> Result<Option<Disk>> {
     let path = folder.display().to_string();
     if !folder.is_dir() {
         eprintln!("Going on without {path}, which is not a folder");
         return Ok(None);
     }
-    let disk = FolderWitnessDisk::open(folder, &Handle::current())?;
+    let disk = disks::open(folder).await?;
     let disk = disk.with_context(|| format!("{path} is in use, or was given twice; stop its coordinator"))?;
-    Ok(Some(Disk::Folder { path, service: DiskService::new(Arc::new(disk), None)? }))
+    Ok(Some(Disk::Folder { path, service: DiskService::new(disk)? }))
 }
 
 fn place_in(store: &StoreSpec, cluster: ClusterId) -> Result<Written<StoreSpec>> {
