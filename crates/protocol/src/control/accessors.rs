@@ -159,7 +159,7 @@ impl ControlState {
         &self.orders
     }
 
-    /// The furthest that any [lease](ControlRecord::Lease) reaches.
+    /// The furthest that any [lease](super::ControlRecord::Lease) reaches.
     pub fn leased(&self) -> Position {
         self.leased
     }
