@@ -481,7 +481,9 @@ impl Coordinator {
                 (worker_statuses != *state.worker_statuses())
                     .then_some(ControlRecord::WorkerStatuses { term: state.term(), worker_statuses })
             });
-            if let Some(record) = change.filter(|_| self.is_active(control)) {
+            let listed = self.state.listed_by_workers();
+            let adoption = listed.and_then(|listed| control.read(|state| state.adoption_of_witnesses(&listed)));
+            for record in change.into_iter().chain(adoption).filter(|_| self.is_active(control)) {
                 control.propose(&record).await?;
             }
         }

@@ -131,6 +131,11 @@ impl CoordinatorState {
             .any(|replica| self.with_pool(replica, |pool, now| pool.is_at_work(state.replica(replica), now)))
     }
 
+    /// The coordinators in the settings of the first worker that it hears.
+    pub(crate) fn listed_by_workers(&self) -> Option<Vec<Address>> {
+        self.with_pool(0, |pool, now| Some(pool.detector().responsive(now).next()?.coordinators.clone()))
+    }
+
     /// The median of these workers' clocks, so that no one wrong clock decides.
     pub(crate) fn present(&self, replica: usize, members: &[Member]) -> Option<Duration> {
         self.with_pool(replica, |pool, _| {

@@ -245,6 +245,7 @@ mod tests {
             pool.hear(
                 Heartbeat {
                     unix_time: Duration::ZERO,
+                    coordinators: Vec::new(),
                     member,
                     build: 0,
                     own_replica,

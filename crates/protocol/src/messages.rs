@@ -90,6 +90,8 @@ pub struct Heartbeat {
     pub pace: Duration,
     /// What its clock says, since 1970.
     pub unix_time: Duration,
+    /// The coordinators in its settings.
+    pub coordinators: Vec<Address>,
     pub checks: CheckResults,
 }
 

@@ -22,6 +22,7 @@ pub(crate) struct Heartbeats {
     name: String,
     build: u64,
     is_spare: bool,
+    coordinators: Vec<Address>,
     status: Arc<EpochStatus>,
     checks: Arc<SelfChecks>,
 }
@@ -34,6 +35,7 @@ impl Heartbeats {
             name: worker.config.member.name.clone(),
             build: worker.config.build,
             is_spare: worker.config.is_spare,
+            coordinators: worker.config.coordinators.clone(),
             status: Arc::clone(&worker.status),
             checks: Arc::clone(checks),
         }
@@ -51,7 +53,12 @@ impl Heartbeats {
                 )
                 .await;
             }
-            let heartbeat = Box::new(self.status.heartbeat(self.build, self.is_spare, self.checks.results()));
+            let heartbeat = Box::new(self.status.heartbeat(
+                self.build,
+                self.is_spare,
+                self.checks.results(),
+                self.coordinators.clone(),
+            ));
             let request = to_coordinator::Heartbeat { heartbeat };
             let reply = ask(&self.host, &coordinator, &request, LIMIT).await;
             if reply.is_some() {

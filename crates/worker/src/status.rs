@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_cluster::store::Doubts;
-use tidewater_host::{Runtime, Watched};
+use tidewater_host::{Address, Runtime, Watched};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
@@ -165,9 +165,16 @@ impl EpochStatus {
         self.state.with(|state| std::mem::take(&mut state.is_trial_wanted))
     }
 
-    pub(crate) fn heartbeat(&self, build: u64, is_spare: bool, checks: CheckResults) -> Heartbeat {
+    pub(crate) fn heartbeat(
+        &self,
+        build: u64,
+        is_spare: bool,
+        checks: CheckResults,
+        coordinators: Vec<Address>,
+    ) -> Heartbeat {
         self.state.with(|state| Heartbeat {
             unix_time: self.runtime.unix_time(),
+            coordinators,
             member: self.member.clone(),
             build,
             own_replica: if is_spare { None } else { Some(self.replica) },

@@ -216,7 +216,8 @@ impl Cluster {
     }
 
     fn boot_coordinator(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
-        let Setup { workers: expected_workers, replicas, settings, .. } = self.setup.lock().clone();
+        let Setup { workers: expected_workers, replicas, settings, are_coordinators_told, .. } =
+            self.setup.lock().clone();
         let (address, seed) = (address(number, 0), self.world.rng().u64(..));
         let config = CoordinatorConfig {
             address,
@@ -228,7 +229,8 @@ impl Cluster {
             settings,
             seed,
         };
-        let coordinators = self.coordinators().into_iter().map(|node| self::address(node, 0).to_string()).collect();
+        let listed = self.coordinators().into_iter().filter(|_| are_coordinators_told);
+        let coordinators = listed.map(|node| self::address(node, 0).to_string()).collect();
         let site = Site { coordinators, store: String::new() };
         let coordinator = Coordinator::new(host.clone(), config.clone());
         process.listen(&config.address, coordinator.service());

@@ -23,6 +23,8 @@ pub(crate) struct Setup {
     pub spares: usize,
     /// Two or more.
     pub coordinators: usize,
+    /// Whether the coordinators' own settings list them, and not only the workers'.
+    pub are_coordinators_told: bool,
     /// Nodes are dealt out among them in turn.
     pub machines: usize,
     pub settings: Settings,
@@ -52,6 +54,7 @@ impl Setup {
             workers,
             spares,
             coordinators: 2,
+            are_coordinators_told: true,
             machines: rng.usize(2..=workers + 2),
             settings,
             is_shuffled,

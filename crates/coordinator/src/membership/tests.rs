@@ -58,6 +58,7 @@ impl Scene {
             has_read_store: true,
             pace: Duration::ZERO,
             unix_time: Duration::ZERO,
+            coordinators: Vec::new(),
             checks: CheckResults { processor: QUICK, network: QUICK, store: QUICK, logs: QUICK, graph_percent: 0 },
         })
     }

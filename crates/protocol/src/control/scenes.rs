@@ -208,6 +208,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Acknowledged(crate::landmark::Landmark::new(13, b"waiting")),
         ControlRecord::Lost(crate::landmark::Landmark::new(13, b"lost")),
         ControlRecord::Found(crate::landmark::Landmark::new(13, b"found")),
+        ControlRecord::ListedByWorkers { term: 1, coordinators: vec!["coordinator:7402".into()] },
         ControlRecord::Enrol("coordinator:7402".into()),
         ControlRecord::Leap { epoch: scene.state.epoch_number() + 1, present: 17 },
         ControlRecord::Rename("moved".into()),

@@ -125,6 +125,8 @@ pub enum ControlRecord {
     Dated { term: u64, event: EpochEvent, unix_ms: u64 },
     /// The coordinator at this address has anchors on its disk.
     Enrol(Address),
+    /// The coordinators that the workers list, from an active one whose own settings list none.
+    ListedByWorkers { term: u64, coordinators: Vec<Address> },
     /// Has the next epoch, if it gets this number, number its supersteps from the present.
     Leap { epoch: u64, present: Superstep },
 }
@@ -227,6 +229,8 @@ pub struct ControlState {
     pub(super) acknowledged: Option<Landmark>,
     /// The coordinators that have served as witnesses, latest last.
     pub(super) enrolled_witnesses: Vec<Address>,
+    /// The coordinators that the workers list, where their own settings list none.
+    pub(super) listed_by_workers: Vec<Address>,
     /// The acknowledged writes that the update log has been found to lack.
     pub(super) lost_writes: LostWrites,
     /// How supersteps get their numbers.
@@ -434,6 +438,9 @@ impl ControlState {
             ControlRecord::Name(name) => _ = self.name.get_or_insert(name),
             ControlRecord::Acknowledged(write) => self.acknowledged = self.acknowledged.max(Some(write)),
             ControlRecord::Enrol(witness) => self.enrol(witness),
+            ControlRecord::ListedByWorkers { term, coordinators } if term == self.term => {
+                self.listed_by_workers = coordinators;
+            }
             ControlRecord::Leap { epoch, present } if epoch == self.epoch_number() + 1 => {
                 self.leap = Some(Leap { epoch, present });
             }

@@ -196,6 +196,7 @@ impl From<ControlState> for super::state::ControlState {
             completed: old.completed,
             acknowledged: old.waiting_writes.0.last().copied(),
             enrolled_witnesses: Vec::new(),
+            listed_by_workers: Vec::new(),
             leap: None,
             lost_writes: old.lost_writes,
             numbering: old.numbering,

@@ -183,6 +183,7 @@ fn setup() -> Setup {
     };
     Setup {
         coordinators: 2,
+        are_coordinators_told: true,
         replicas: 1,
         is_replicated: false,
         workers: 3,

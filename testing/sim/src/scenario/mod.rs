@@ -583,6 +583,9 @@ impl Scenario {
         if self.has_any_number_of_coordinators() {
             setup.coordinators = pick(rng, [2, 3]);
         }
+        if matches!(self, Self::NoWitness | Self::AbsentWitnesses) {
+            setup.are_coordinators_told = rng.bool();
+        }
         setup
     }
 
