@@ -15,7 +15,7 @@ Ids are printed as bare digits, and exports must keep that form. In a region, ba
 | The national reading wins, as before | It misreads printed foreign numbers, and in four regions the region's own |
 | The international reading wins | It misreads one valid ten-digit number in nine in `US` |
 | Print a `+` where it is needed | JSON numbers and Parquet cannot have one |
-| Infer a file's habit from its other rows | It would spare most users an option. But a feed has no other rows, a growing file could change its meaning, and a burst from one foreign range would be misread just when it matters |
+| Infer a file's habit from its other rows | Rejected at first, and [added later](#a-files-convention). It would spare most users an option. But a feed has no other rows, a growing file could change its meaning, and a burst from one foreign range would be misread just when it matters |
 | **Refuse ties, with one option to settle them, and ask the graph where there is one** | Nothing valid is misread |
 
 The price is refusals. Of 2,000 random valid mobiles written as bare national digits, these were ambiguous: 227 in `US`, 247 in `IN`, 374 in `IT`, 376 in `BR`, 48 in `FR`, 19 in `ES` and none in `GB`.
@@ -27,6 +27,21 @@ Refusing those would refuse most of North America.
 
 Programs send ids, and a synthetic id may look like a national number. Converting it would make a write depend on the region's tables, and refusing it always would stop the console from flagging what it shows.
 So the gateway asks the graph about just those ids, and refuses one that is not there. That costs a parse for each id in text batches on a cluster with a region, and nothing without one.
+
+## A file's convention
+
+Refusing ties refused every ordinary file of an operator in `US`, `IN`, `IT` or `BR`, which 0.1.0 had promised to read as national, and would have sent a tenth of such a feed to dead letters after the upgrade.
+So the first tie in a file now has the whole file read for clues. Files without ties pay nothing, and the order of rows cannot matter. The three objections above were met in turn.
+
+- **A growing file.** A clue for one convention counts against the other, so growth can lead to a refusal but never to the other reading. An import's later passes keep what its first found, and half a last line is no clue.
+- **A burst from one foreign range.** A file that writes foreign numbers bare has clear ones too, and is then of both kinds. An international file needs more clear numbers than ties, since all of a German file's own mobiles can be ties.
+- **A feed** takes the national reading, as 0.1.0 did. Stopping at the first tie would let one caller stop the feed, and learning from earlier records would make a call depend on where the feed restarted.
+  But in `DE` that reading turns French mobiles into German fixed lines. One end of a call is the operator's own subscriber, so a bare 49… beside such a tie shows the switch's habit, and the record becomes a dead letter.
+
+Two first attempts were too strict. Counting only national numbers that no export could hold found no clue in a file from area code 201, all of which has the length of Egyptian numbers; those now count if they outnumber the ties.
+And a forged caller of ten digits is often valid abroad by chance, so one would have made any large American file mixed; a number with the length of a national one is no clue.
+Testing on whole ranges also showed that "a valid number with the country's own code is international" misread Italian mobiles that begin with 390, so those are ties now.
+A file in `US` with both 2125550111 and 12125550111 still needs the option, since it cannot be told from an export with lines added by hand.
 
 ## Numbers that are no Unix times
 

@@ -2,10 +2,11 @@
 
 use tidewater_model::{Edge, Time};
 
+use crate::convention::{Clue, preference_in_topic};
 use crate::first_times::FirstTimes;
 use crate::json::Object;
 use crate::mapping::{Call, FIELDS, Value};
-use crate::{Error, Flaw, Mapping, csv};
+use crate::{Error, Flaw, Mapping, Preference, csv};
 
 /// How a record is written.
 #[derive(Clone, Debug)]
@@ -59,7 +60,12 @@ impl Decoder {
     /// Reads a record of a topic. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
     pub fn call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
         self.with_values(self.unframed(record)?, |values| {
-            let call = self.mapping.call(values, own_time)?;
+            let call = match self.mapping.call(values, own_time) {
+                Err(flaw) if flaw.is_ambiguous() => {
+                    self.mapping.call_preferring(values, own_time, preference_in_topic(self.mapping.clues(values)))
+                }
+                call => call,
+            }?;
             self.mapping.check_time(values, false).map(|()| call.edge)
         })
     }
@@ -68,6 +74,15 @@ impl Decoder {
     #[inline]
     pub(crate) fn read(&self, line: &[u8]) -> Result<Call, Flaw> {
         self.with_values(line, |values| self.mapping.call(values, None))
+    }
+
+    /// What a line's numbers show, by the numbering of another mapping.
+    pub(crate) fn clues(&self, line: &[u8], mapping: &Mapping) -> [Option<Clue>; 2] {
+        self.with_values(line, |values| Ok(mapping.clues(values))).unwrap_or_default()
+    }
+
+    pub(crate) fn prefer(&mut self, preference: Option<Preference>) {
+        self.mapping.if_ambiguous = preference;
     }
 
     pub(crate) fn check_time(&self, line: &[u8], first_times: &mut FirstTimes) -> Result<(), Flaw> {

@@ -34,6 +34,11 @@ impl Flaw {
             _ => None,
         }
     }
+
+    /// Whether it is a number that fits a national reading and an international one.
+    pub fn is_ambiguous(&self) -> bool {
+        matches!(self, Self::Invalid { expected, .. } if *expected == NumberFlaw::Ambiguous.expected())
+    }
 }
 
 impl NumberFlaw {

@@ -3,15 +3,16 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tidewater_model::Edge;
 
+use crate::convention::Tally;
 use crate::lines::{BUFFER_BYTES, Lines};
 use crate::mapping::Call;
 use crate::parquet::ParquetRows;
 use crate::text::TextRows;
-use crate::{Charset, Error, Flaw, Mapping};
+use crate::{Charset, Convention, Error, Flaw, Mapping, Numbering};
 
 /// Where a row is in its file, counted from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +70,11 @@ pub struct CallFile {
     rows: Rows,
     /// Shares its offset with the reader's own handle.
     file: File,
+    /// These three open the file a second time, if its convention is needed.
+    path: PathBuf,
+    mapping: Mapping,
+    layout: Layout,
+    convention: Option<Convention>,
 }
 
 enum Rows {
@@ -87,12 +93,68 @@ impl CallFile {
             let lines = Lines::new(input, layout.charset)?;
             Rows::Text(Box::new(TextRows::open(lines, mapping, layout.columns.as_deref())?))
         };
-        Ok(Self { rows, file })
+        Ok(Self { rows, file, path: path.into(), mapping: mapping.clone(), layout: layout.clone(), convention: None })
     }
 
     /// The next row. An error means that the rest of the file cannot be read.
+    ///
+    /// The first ambiguous number has the whole file read for its [`Convention`], so other files do not pay for that.
     #[inline]
     pub fn next_row(&mut self) -> Result<Option<Row>, Error> {
+        let row = self.read_row();
+        match &row {
+            Ok(Some(Row { call: Err(flaw), .. })) if self.convention.is_none() && flaw.is_ambiguous() => {
+                self.read_again_by_convention()
+            }
+            _ => row,
+        }
+    }
+
+    /// How the file writes bare numbers, if a row so far has raised the question.
+    pub fn convention(&self) -> Option<Convention> {
+        self.convention
+    }
+
+    /// Takes what an earlier reading found, so that rows which were appended since cannot change how the others are read.
+    pub fn follow(&mut self, convention: Convention) {
+        self.convention = Some(convention);
+        match &mut self.rows {
+            Rows::Text(rows) => rows.prefer(convention.preference()),
+            Rows::Parquet(rows) => rows.prefer(convention.preference()),
+        }
+    }
+
+    #[cold]
+    fn read_again_by_convention(&mut self) -> Result<Option<Row>, Error> {
+        self.follow(self.find_convention()?);
+        match &mut self.rows {
+            Rows::Text(rows) => rows.step_back(),
+            Rows::Parquet(rows) => rows.step_back(),
+        }
+        self.read_row()
+    }
+
+    fn find_convention(&self) -> Result<Convention, Error> {
+        if !self.file.metadata()?.is_file() {
+            return Ok(Convention::Unknown);
+        }
+        // Only the rows' fields are wanted, so the calls are made in the cheapest way.
+        let cheap = Mapping { numbering: Numbering::PaddedIds, needs_times: false, ..self.mapping.clone() };
+        let mut whole = Self::open(&self.path, &cheap, &self.layout)?;
+        let mut tally = Tally::default();
+        // Half of a number could pass for one of the other kind.
+        while whole.read_row()?.is_some_and(|row| !row.is_unfinished) && tally.convention() != Convention::Mixed {
+            let clues = match &whole.rows {
+                Rows::Text(rows) => rows.clues(&self.mapping),
+                Rows::Parquet(rows) => rows.clues(&self.mapping),
+            };
+            clues.into_iter().flatten().for_each(|clue| tally.add(clue));
+        }
+        Ok(tally.convention())
+    }
+
+    #[inline]
+    fn read_row(&mut self) -> Result<Option<Row>, Error> {
         match &mut self.rows {
             Rows::Text(rows) => rows.next_row(),
             Rows::Parquet(rows) => rows.next_row(),

@@ -14,6 +14,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod convention;
 mod csv;
 mod decimal;
 mod decoder;
@@ -33,11 +34,12 @@ mod tests;
 mod text;
 mod time;
 
+pub use convention::Convention;
 pub use decoder::{Decoder, Encoding};
 pub use error::{Error, Flaw};
 pub use file::{CallFile, Layout, Place, Row};
 pub use lines::Charset;
-pub use list::{Listed, read_numbers};
+pub use list::{List, Listed, read_numbers};
 pub use mapping::{Mapping, Weight};
 pub use numbering::{NumberFlaw, Numbering, Preference, Reading, UnknownRegion};
 pub use time::{TimeFormat, TimePattern, TimeUnit, Zone};

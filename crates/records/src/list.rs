@@ -4,9 +4,10 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
 
+use crate::convention::Tally;
 use crate::lines::Lines;
 use crate::text::has_long_number;
-use crate::{Error, Flaw, Numbering, Place, Preference, Reading, csv};
+use crate::{Convention, Error, Flaw, NumberFlaw, Numbering, Place, Preference, Reading, csv};
 
 /// What exports write in place of a number that they lack.
 const GAP_WORDS: [&str; 7] = ["n/a", "na", "nan", "null", "none", "anonymous", "unknown"];
@@ -16,14 +17,24 @@ const GAP_WORDS: [&str; 7] = ["n/a", "na", "nan", "null", "none", "anonymous", "
 pub struct Listed {
     /// Where it is.
     pub place: Place,
-    /// Whom it names. It has at least one reading.
+    /// Whom it names. It has at least one reading, or else is ambiguous.
     pub reading: Reading,
 }
 
+/// The numbers of one file.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct List {
+    /// In the order of their lines.
+    pub numbers: Vec<Listed>,
+    /// How it writes bare numbers, if any of them raised the question.
+    pub convention: Option<Convention>,
+}
+
 /// Reads one number a line. Titles and a header may come first, and comments anywhere.
-pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Preference>) -> Result<Vec<Listed>, Error> {
+pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Preference>) -> Result<List, Error> {
     let mut lines = Lines::new(BufReader::new(File::open(path)?), None)?;
     let mut numbers = Vec::new();
+    let mut cells = Vec::new();
     let mut is_empty = true;
     let mut header = None;
     while lines.advance()? {
@@ -34,9 +45,15 @@ pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Prefer
         }
         let is_under_header =
             matches!((header, place), (Some(Place::Line(above)), Place::Line(this)) if above + 1 == this);
-        let reading = read_line(line, |text| numbering.read(text, preference));
+        let reading = only_cell(line).and_then(|cell| match numbering.read(cell, preference) {
+            Reading { by_rule: Err(flaw), as_printed: None } if flaw != NumberFlaw::Ambiguous => Err(flaw.in_list()),
+            reading => Ok((cell, reading)),
+        });
         match reading {
-            Ok(reading) => numbers.push(Listed { place, reading }),
+            Ok((cell, reading)) => {
+                numbers.push(Listed { place, reading });
+                cells.push(cell.to_vec());
+            }
             Err(_) if numbers.is_empty() && !is_under_header && is_heading(line) => {
                 // A title is a phrase, and a header is one word.
                 header = (!line.trim_ascii().contains(&b' ')).then_some(place);
@@ -44,10 +61,28 @@ pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Prefer
             Err(flaw) => return Err(Error::Row(place, flaw)),
         }
     }
-    if is_empty { Err(Error::Empty) } else { Ok(numbers) }
+    if is_empty { Err(Error::Empty) } else { Ok(settle(numbers, &cells, numbering)) }
 }
 
-fn read_line(line: &[u8], read: impl Fn(&[u8]) -> Reading) -> Result<Reading, Flaw> {
+/// Reads the ambiguous numbers again by the list's convention. `cells` has each number as it is written.
+fn settle(mut numbers: Vec<Listed>, cells: &[Vec<u8>], numbering: Numbering) -> List {
+    let is_ambiguous = |listed: &Listed| listed.reading.by_rule == Err(NumberFlaw::Ambiguous);
+    if !numbers.iter().any(is_ambiguous) {
+        return List { numbers, convention: None };
+    }
+    let mut tally = Tally::default();
+    cells.iter().filter_map(|cell| numbering.clue(cell)).for_each(|clue| tally.add(clue));
+    let convention = tally.convention();
+    if let Some(preference) = convention.preference() {
+        for (listed, cell) in numbers.iter_mut().zip(cells).filter(|(listed, _)| is_ambiguous(listed)) {
+            // A national list is no export, so a foreign subscriber with these digits is not the one that it means.
+            listed.reading = Reading { by_rule: numbering.parse(cell, Some(preference)), as_printed: None };
+        }
+    }
+    List { numbers, convention: Some(convention) }
+}
+
+fn only_cell(line: &[u8]) -> Result<&[u8], Flaw> {
     // Spaces group a number's digits, and an address has semicolons of its own.
     let separator = Some(csv::separator_of(line)).filter(|&it| it != csv::SPACES && !line.contains(&b':'));
     let mut cells = Vec::new();
@@ -59,10 +94,7 @@ fn read_line(line: &[u8], read: impl Fn(&[u8]) -> Reading) -> Result<Reading, Fl
              that you mean, as with `cut -d, -f1`",
         ));
     };
-    match read(cell) {
-        Reading { by_rule: Err(flaw), as_printed: None } => Err(flaw.in_list()),
-        reading => Ok(reading),
-    }
+    Ok(cell)
 }
 
 /// Whether a line is words, and not a number that could not be read, which must never be dropped as a header.

@@ -3,6 +3,7 @@
 use tidewater_model::{Edge, Time, VertexId};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::convention::Clue;
 use crate::decimal::exact_whole_number;
 use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
 use crate::time::{seconds, whole_part};
@@ -26,7 +27,8 @@ pub struct Mapping {
     pub id: Option<String>,
     /// How subscribers are written.
     pub numbering: Numbering,
-    /// How to read digits that are a national number and an international one alike. By default they are refused.
+    /// How to read digits that are a national number and an international one alike. By default a file's
+    /// [`Convention`](crate::Convention) decides, and in a topic they are national.
     pub if_ambiguous: Option<Preference>,
     /// Whether the calls' times matter. If not, a file may have none, and its calls then have the time 0.
     pub needs_times: bool,
@@ -129,6 +131,16 @@ impl Mapping {
 
     #[inline]
     pub(crate) fn call(&self, values: [Value<'_>; FIELDS], own_time: Option<Time>) -> Result<Call, Flaw> {
+        self.call_preferring(values, own_time, self.if_ambiguous)
+    }
+
+    #[inline]
+    pub(crate) fn call_preferring(
+        &self,
+        values: [Value<'_>; FIELDS],
+        own_time: Option<Time>,
+        preference: Option<Preference>,
+    ) -> Result<Call, Flaw> {
         let flaw = |field: usize| {
             move |expected| {
                 let name = self.names()[field].unwrap_or_default().into();
@@ -139,8 +151,8 @@ impl Mapping {
             }
         };
         let edge = Edge {
-            src: self.subscriber(values[0]).map_err(flaw(0))?,
-            dst: self.subscriber(values[1]).map_err(flaw(1))?,
+            src: self.subscriber(values[0], preference).map_err(flaw(0))?,
+            dst: self.subscriber(values[1], preference).map_err(flaw(1))?,
             weight: self.weight(values[2]).map_err(flaw(2))?,
             time: self.time(values[3], own_time).map_err(flaw(3))?,
         };
@@ -148,10 +160,19 @@ impl Mapping {
         Ok(Call { edge, id })
     }
 
+    /// Those of the caller and the callee.
+    pub(crate) fn clues(&self, values: [Value<'_>; FIELDS]) -> [Option<Clue>; 2] {
+        [values[0], values[1]].map(|value| match value {
+            Value::Text(text) => self.numbering.clue(text),
+            Value::Integer(number) => self.numbering.clue(number.to_string().as_bytes()),
+            Value::Missing | Value::Timestamp { .. } => None,
+        })
+    }
+
     #[inline]
-    fn subscriber(&self, value: Value<'_>) -> Result<VertexId, &'static str> {
+    fn subscriber(&self, value: Value<'_>, preference: Option<Preference>) -> Result<VertexId, &'static str> {
         const EXPECTED: &str = "a whole number from 0 to 2^64-1";
-        let parse = |text: &[u8]| self.numbering.parse(text, self.if_ambiguous).map_err(NumberFlaw::expected);
+        let parse = |text: &[u8]| self.numbering.parse(text, preference).map_err(NumberFlaw::expected);
         match (value, self.numbering) {
             (Value::Text(text), _) => parse(text),
             (Value::Integer(number @ 0..), Numbering::National(_)) => parse(number.to_string().as_bytes()),

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use rlibphonenumber::{NumberLengthType, PHONE_NUMBER_UTIL, PhoneNumber, PhoneNumberFormat, PhoneNumberType, Region};
 use tidewater_model::VertexId;
 
+use crate::convention::Clue;
 use crate::notation::{Unwrapped, unwrap};
 use crate::strict::{plain_id, whole_number};
 
@@ -163,6 +164,22 @@ impl Numbering {
         Reading { by_rule, as_printed: plain_id(text).filter(|&id| by_rule != Ok(id)) }
     }
 
+    /// What a number shows of how its writer writes bare digits, if it is such digits and shows anything.
+    pub(crate) fn clue(self, written: &[u8]) -> Option<Clue> {
+        let Self::National(region) = self else { return None };
+        let digits = unwrap(written).ok()?.text;
+        let as_printed = plain_id(digits.as_bytes()).filter(|_| digits.len() > SHORT_CODE_DIGITS_MAX)?;
+        let usual_national = || possible(&digits, Some(region)).filter(|number| is_usual_form(&digits, number, region));
+        match phone_number(&digits, Some(region), None) {
+            Err(NumberFlaw::Ambiguous) => Some(Clue::Ambiguous { lacks_zero: usual_national().is_none() }),
+            Err(_) => None,
+            // A forged caller in a national file is often valid abroad by chance, and so shows nothing.
+            Ok(id) if id == as_printed => usual_national().is_none().then_some(Clue::OnlyInternational(id)),
+            Ok(id) if possible(&format!("+{digits}"), None).is_some() => Some(Clue::LikelyNational(id)),
+            Ok(id) => Some(Clue::OnlyNational(id)),
+        }
+    }
+
     fn parse_written(self, written: &[u8], preference: Option<Preference>) -> Result<VertexId, NumberFlaw> {
         if let Some(digits) = written.strip_prefix(b"id:") {
             return plain_id(digits).ok_or(NumberFlaw::Other);
@@ -217,7 +234,14 @@ fn choose(text: &str, digits: &str, region: Region, preference: Option<Preferenc
     let has_own_code = PHONE_NUMBER_UTIL.get_country_code_for_region(region) == Some(international.country_code);
     let is_valid_abroad = international.is_valid();
     if has_own_code && is_valid_abroad {
-        return Ok(international);
+        // Some Italian mobiles begin with 390, as a fixed line does after its country's code.
+        let national = with_code(international.country_code, digits.as_bytes())
+            .filter(|national| national.is_valid() && is_usual_form(digits, national, region));
+        return match (national, preference) {
+            (Some(national), Some(Preference::National)) => Ok(national),
+            (Some(_), None) => Err(NumberFlaw::Ambiguous),
+            _ => Ok(international),
+        };
     }
     let Some(national) = as_national().filter(|national| *national != international) else { return Ok(international) };
     let better = match (national.is_valid(), is_valid_abroad) {
@@ -242,6 +266,12 @@ fn possible(text: &str, region: Option<Region>) -> Option<PhoneNumber> {
     (number.is_possible_with_reason() == Ok(NumberLengthType::IsPossible)).then_some(number)
 }
 
+/// The number with this country's code and these digits after it, which begin with no zero. Nothing is checked.
+fn with_code(country_code: i32, digits: &[u8]) -> Option<PhoneNumber> {
+    let national_number = plain_id(digits)?;
+    Some(PhoneNumber { country_code, national_number, ..PhoneNumber::default() })
+}
+
 fn has_mobile_length(number: &PhoneNumber) -> bool {
     PHONE_NUMBER_UTIL.is_possible_number_for_type_with_reason(number, PhoneNumberType::Mobile)
         == Ok(NumberLengthType::IsPossible)
@@ -250,6 +280,14 @@ fn has_mobile_length(number: &PhoneNumber) -> bool {
 /// Whether the digits are all that the number is written with in its own country, where it may have no prefix.
 fn is_national_form(digits: &str, number: &PhoneNumber) -> bool {
     number.format_as(PhoneNumberFormat::National).chars().filter(char::is_ascii_digit).eq(digits.chars())
+}
+
+/// Whether the region's own people write the number with just these digits. Indians leave out the zero that the library
+/// prints, and the library does not say where that is so.
+fn is_usual_form(digits: &str, number: &PhoneNumber, region: Region) -> bool {
+    const INDIAN_DIGITS: usize = 10;
+    let has_no_prefix = number.get_national_significant_number() == digits;
+    has_no_prefix && (is_national_form(digits, number) || (region == Region::IN && digits.len() == INDIAN_DIGITS))
 }
 
 fn is_one_digit_repeated(digits: &str) -> bool {

@@ -11,10 +11,11 @@ use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
+use crate::convention::Clue;
 use crate::first_times::FirstTimes;
 use crate::mapping::{FIELDS, Value};
 use crate::time::DAY_SECONDS;
-use crate::{Error, Mapping, Place, Row};
+use crate::{Error, Mapping, Place, Preference, Row};
 
 const PAGE_ROWS: usize = 1 << 14;
 const DECIMAL_DIGITS_MAX: u32 = 38;
@@ -103,6 +104,20 @@ impl ParquetRows {
         }
         let fingerprint = xxh3_64_with_seed(&self.returned.to_le_bytes(), self.file_hash);
         Ok(Some(Row::new(place, call, false, fingerprint)))
+    }
+
+    /// Makes the last row that was returned the next one too.
+    pub(crate) fn step_back(&mut self) {
+        self.returned_of_page -= 1;
+        self.returned -= 1;
+    }
+
+    pub(crate) fn prefer(&mut self, preference: Option<Preference>) {
+        self.mapping.if_ambiguous = preference;
+    }
+
+    pub(crate) fn clues(&self, mapping: &Mapping) -> [Option<Clue>; 2] {
+        mapping.clues(values_in(&self.columns, self.returned_of_page - 1))
     }
 
     pub(crate) fn text(&self) -> String {

@@ -2,9 +2,10 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::convention::Clue;
 use crate::first_times::FirstTimes;
 use crate::lines::Lines;
-use crate::{Decoder, Encoding, Error, Flaw, Mapping, Row, csv};
+use crate::{Decoder, Encoding, Error, Flaw, Mapping, Preference, Row, csv};
 
 /// How many lines may come before the header. Graph collections begin with long comments, which do not count.
 const TITLE_LINES_MAX: u64 = 20;
@@ -89,6 +90,19 @@ impl TextRows {
             return Ok(Some(Row::new(place, call, is_unfinished, xxh3_64(line))));
         }
         Ok(None)
+    }
+
+    /// Makes the last row that was returned the next one too.
+    pub(crate) fn step_back(&mut self) {
+        self.is_pending = true;
+    }
+
+    pub(crate) fn prefer(&mut self, preference: Option<Preference>) {
+        self.decoder.prefer(preference);
+    }
+
+    pub(crate) fn clues(&self, mapping: &Mapping) -> [Option<Clue>; 2] {
+        self.decoder.clues(self.lines.text(), mapping)
     }
 
     pub(crate) fn text(&self) -> String {

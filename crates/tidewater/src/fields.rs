@@ -69,7 +69,8 @@ pub struct Region {
     /// with zeros [default: the cluster's. Without one, digits are an id as they stand]
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY", help_heading = "Fields")]
     region: Option<Numbering>,
-    /// How to read digits that are as good a national number as an international one without its + [default: refuse them]
+    /// How to read digits that are as good a national number as an international one without its + [default: as
+    /// the file's other numbers show, or else refuse them. In a feed, national]
     #[arg(long, env = "TIDEWATER_IF_AMBIGUOUS", value_name = "national|international", help_heading = "Fields")]
     if_ambiguous: Option<Preference>,
 }
@@ -177,7 +178,13 @@ impl Region {
     }
 
     fn read_list(self, path: &Path) -> Result<Vec<Listed>> {
-        read_numbers(path, self.numbering(), self.if_ambiguous).with_context(|| path.display().to_string())
+        let list =
+            read_numbers(path, self.numbering(), self.if_ambiguous).with_context(|| path.display().to_string())?;
+        // The graph may yet settle what the list cannot, so only a convention that was found is worth a line.
+        if let Some(convention) = list.convention.filter(|convention| convention.preference().is_some()) {
+            eprintln!("{}: {}", path.display(), convention.describe());
+        }
+        Ok(list.numbers)
     }
 
     fn numbering(self) -> Numbering {
@@ -201,6 +208,15 @@ fn unreadable(number: &str, flaw: NumberFlaw) -> anyhow::Error {
 
 fn unreadable_line(path: &Path, place: Place, flaw: NumberFlaw) -> anyhow::Error {
     anyhow!("{}: {place}: {}", path.display(), flaw.in_list())
+}
+
+/// The message with which a file's last row stops a command.
+pub fn stop_at_row(file: &CallFile, place: Place, flaw: &Flaw) -> anyhow::Error {
+    let row = describe_row(place, flaw, &file.text());
+    match file.convention().filter(|_| flaw.is_ambiguous()) {
+        Some(convention) => anyhow!("{row}\n{}", convention.describe()),
+        None => anyhow!("{row}\nMend it, or set bad rows aside with --rejects FILE"),
+    }
 }
 
 /// Where a bad row is, what is wrong with it, and how it begins.

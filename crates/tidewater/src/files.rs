@@ -12,7 +12,7 @@ use tidewater_programs::ModelFile;
 use tidewater_suspicion::{MODEL_BYTES_MAX, ModelError};
 
 use crate::commands::RowsLeftOut;
-use crate::fields::{Fields, Region, describe_row};
+use crate::fields::{Fields, Region, stop_at_row};
 use crate::inputs::{files_in, skipped_lines_note};
 use crate::rejects::{self, Rejects};
 
@@ -128,10 +128,7 @@ impl GraphFiles {
                     visit(call);
                 }
                 Err(flaw) if self.rejects.is_some() => left_out.rejects.add(path, row.place, &flaw, &file.text())?,
-                Err(flaw) => {
-                    let row = describe_row(row.place, &flaw, &file.text());
-                    bail!("{row}\nMend it, or set bad rows aside with --rejects FILE")
-                }
+                Err(flaw) => return Err(stop_at_row(&file, row.place, &flaw)),
             }
         }
         if self_calls > 0 {
@@ -139,6 +136,7 @@ impl GraphFiles {
             left_out.notes.push(format!("{count} rows are calls from a number to itself, which have no effect."));
         }
         left_out.notes.extend(skipped_lines_note(file.lines_skipped()));
+        left_out.notes.extend(file.convention().map(|convention| convention.describe().into()));
         Ok(left_out)
     }
 }

@@ -1,3 +1,4 @@
+mod conventions;
 mod files;
 mod numbers;
 mod parquet_types;
@@ -39,7 +40,7 @@ fn calls_in(bytes: impl AsRef<[u8]>, mapping: &Mapping, layout: &Layout) -> Resu
 
 fn list(text: &str) -> Result<Vec<u64>, String> {
     let listed = read_numbers(file_of(text).path(), Numbering::Ids, None).map_err(|error| error.to_string())?;
-    Ok(listed.iter().map(|line| line.reading.by_rule.unwrap()).collect())
+    Ok(listed.numbers.iter().map(|line| line.reading.by_rule.unwrap()).collect())
 }
 
 fn gzip(text: &str) -> Vec<u8> {

@@ -41,7 +41,16 @@ fn in_every_region_its_own_numbers_are_read_back_as_printed_and_as_written_there
         let numbering = Numbering::National(region);
         for (number, id) in valid_numbers(region, 60, &mut random).into_iter().filter(|&(_, id)| id > 999_999) {
             for text in [id.to_string(), number.format_as(PhoneNumberFormat::International).into()] {
-                assert_eq!(numbering.parse(text.as_bytes(), None), Ok(id), "{text} in {region:?}");
+                let read = |preference| numbering.parse(text.as_bytes(), preference);
+                if read(None) == Err(NumberFlaw::Ambiguous) {
+                    // Only digits that are also a valid national number just as they stand may be refused.
+                    let twin = format!("{}{id}", number.country_code);
+                    assert!(PhoneNumber::parse(format!("+{twin}"), None).unwrap().is_valid(), "{text} in {region:?}");
+                    assert_eq!(read(Some(Preference::National)), Ok(twin.parse().unwrap()), "{text} in {region:?}");
+                    assert_eq!(read(Some(Preference::International)), Ok(id), "{text} in {region:?}");
+                } else {
+                    assert_eq!(read(None), Ok(id), "{text} in {region:?}");
+                }
             }
             // In a few small countries the national form is bare digits, which may be refused but never misread.
             let national = number.format_as(PhoneNumberFormat::National);
@@ -109,6 +118,7 @@ fn bare_digits_take_the_better_reading_and_are_refused_if_there_is_none() {
         // These national numbers begin with their own country's code.
         ("IN", "9112345678", Ok(919_112_345_678)),
         ("IT", "3931234567", Ok(393_931_234_567)),
+        ("IT", "3909150822", Err(NumberFlaw::Ambiguous)),
     ] {
         assert_eq!(parse(region, text), expected, "{text} in {region}");
     }

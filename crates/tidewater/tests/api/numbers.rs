@@ -1,5 +1,7 @@
 //! A phone number names the same subscriber by every way into a cluster, or is refused.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 const MOBILE: u64 = 447_400_123_456;
@@ -66,4 +68,32 @@ async fn commands_take_the_clusters_region_and_read_back_its_exports() {
         let output = Command::new(BINARY).args(["flag", number, "--url", &cluster.gateways()[0]]).output().unwrap();
         assert_eq!(String::from_utf8(output.stderr).unwrap().contains("no calls of these numbers"), is_warned);
     }
+}
+
+#[tokio::test]
+async fn a_files_own_convention_settles_ambiguous_digits_and_growth_never_changes_them() {
+    let (alabama, singapore) = (16_598_765_432, 6_598_765_432);
+    let cluster = start(&["--workers", "1", "--region", "US"]).await;
+    let write = |name: &str, text: &str| std::fs::write(cluster.dir().join(name), text).unwrap();
+    let calls = "src,dst,time\n6598765432,2125550111,1778746520\n+6598765432,4155550112,1778746521\n";
+    write("calls.csv", calls);
+    for options in [["--dry-run", "--region", "US"].as_slice(), &[]] {
+        let said = run(&cluster, &[&["import", "calls.csv"], options].concat()).unwrap();
+        assert!(said.contains("are read as national"), "{said}");
+    }
+    let imported = edges(&cluster).await;
+    assert_eq!(BTreeSet::from_iter(imported.iter().map(|edge| edge[0])), [singapore, alabama].into());
+
+    write("flags.txt", "6598765432\n2125550111\n4155550112\n");
+    run(&cluster, &["flag", "--file", "flags.txt"]).unwrap();
+    assert_eq!(flags(&cluster).await, [12_125_550_111, 14_155_550_112, alabama]);
+
+    write("calls.csv", &format!("{calls}447400123456,12125550111,1778746522\n"));
+    let refusal = run(&cluster, &["import", "calls.csv"]).unwrap_err();
+    assert!(refusal.contains("both kinds") && refusal.contains("--if-ambiguous"), "{refusal}");
+    let refusal = run(&cluster, &["import", "calls.csv", "--if-ambiguous", "international"]).unwrap_err();
+    assert!(refusal.contains("read with other options"), "{refusal}");
+    assert_eq!(edges(&cluster).await, imported);
+    let said = run(&cluster, &["import", "calls.csv", "--if-ambiguous", "national"]).unwrap();
+    assert!(said.contains("Imported 1 rows"), "{said}");
 }

@@ -26,7 +26,7 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
             progress_bar(path.metadata()?.len(), "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
         let file = CheckedFile::check(path.clone(), &rules, &Probes::default(), &progress)?;
         drop(progress);
-        let Summary { rows, self_calls, lines_skipped, times } = file.summary();
+        let Summary { rows, self_calls, lines_skipped, times, convention } = file.summary();
         let warning = times.and_then(|(first, _)| time_warning(first)).map(String::from);
         let times = times.map_or(String::new(), |(first, last)| format!(", from {} to {}", utc(first), utc(last)));
         println!(
@@ -35,6 +35,7 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
             HumanCount(self_calls)
         );
         skipped_lines_note(lines_skipped).iter().chain(&warning).for_each(|note| println!("{note}"));
+        convention.iter().for_each(|convention| println!("{}", convention.describe()));
         println!();
         left_out.extend(file.left_out(None));
     }

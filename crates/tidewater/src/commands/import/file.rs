@@ -2,16 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileVersion, KnownFile, RowClaim, SampledLine, Time};
-use tidewater_records::{CallFile, Flaw, Place, Row};
+use tidewater_records::{CallFile, Convention, Flaw, Place, Row};
 
 use super::rejects::Rejects;
 use super::row::{GoodRow, RunningHash};
 use super::search::{Findings, Probes, Sampler, Search};
 use super::stray_times::CallTimes;
-use crate::fields::{Fields, describe_row};
+use crate::fields::{Fields, stop_at_row};
 
 /// How to read a file.
 #[derive(Clone, Debug)]
@@ -53,6 +53,8 @@ pub struct Summary {
     pub lines_skipped: u64,
     /// The earliest and the latest.
     pub times: Option<(Time, Time)>,
+    /// How it writes bare numbers, if any of them is ambiguous.
+    pub convention: Option<Convention>,
 }
 
 /// The rows of a file under some [`Rules`].
@@ -107,10 +109,7 @@ impl CheckedFile {
             match call {
                 _ if is_unfinished => unfinished = Some(place),
                 Err(flaw) if rules.keeps_rejects => rejects.add(path, place, &flaw, &reading.file.text())?,
-                Err(flaw) => {
-                    let row = describe_row(place, &flaw, &reading.file.text());
-                    bail!("{row}\nMend it, or set bad rows aside with --rejects FILE")
-                }
+                Err(flaw) => return Err(stop_at_row(&reading.file, place, &flaw)),
                 Ok(call) => {
                     let row = GoodRow { number: hash.rows(), place, call, id, text: fingerprint };
                     hash.add(&row);
@@ -128,6 +127,7 @@ impl CheckedFile {
             batches.push(hash.version());
         }
         summary.lines_skipped = reading.file.lines_skipped();
+        summary.convention = reading.file.convention();
         Ok(Self {
             path: path.into(),
             rules: rules.clone(),
@@ -171,6 +171,9 @@ impl CheckedFile {
     ) -> Result<()> {
         let mut read = || {
             let mut reading = Reading::begin(&self.path, &self.rules, progress)?;
+            if let Some(convention) = self.summary.convention {
+                reading.file.follow(convention);
+            }
             let mut hash = RunningHash::default();
             let mut rows = Vec::new();
             for &expected in &self.batches {

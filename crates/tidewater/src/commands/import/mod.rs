@@ -144,6 +144,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         anyhow::Ok((known, files))
     };
     let (known, files) = prepare.await.context(session::NOTHING_IMPORTED)?;
+    for file in &files {
+        if let Some(convention) = file.summary().convention {
+            println!("{}: {}", file.path().display(), convention.describe());
+        }
+    }
     let equal_rows = match (same_calls, anyway) {
         (true, _) => EqualRows::LeaveOut,
         (_, true) => EqualRows::CountAgain,
