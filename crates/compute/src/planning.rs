@@ -135,7 +135,7 @@ pub(crate) mod tests {
     use std::collections::BTreeMap;
     use std::time::Duration;
 
-    use tidewater_frontend::{Reader, Wanted};
+    use tidewater_frontend::{Frontend, Wanted};
     use tidewater_model::hash::{below, mix};
     use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, ClusterId, Import, Record, Source, SourceChange};
     use tidewater_protocol::results::{Summary, Traffic};
@@ -232,7 +232,7 @@ pub(crate) mod tests {
         let calls = Vec::from_iter(calls.cycle().take(Limits::default().placed_rows_min as usize));
         let (host, rows) = (cluster.host(), if is_bulk { 250_000 } else { BATCH_UPDATES_MAX });
         cluster.block_on(async {
-            let (reader, wait) = (Reader::connect(host.clone()).await.unwrap(), Duration::from_secs(600));
+            let (reader, wait) = (Frontend::connect(host.clone()).await.unwrap().reader, Duration::from_secs(600));
             reader.summary(Wanted { min_superstep: 1, min_cutoff: 0, wait }).await.unwrap();
             let import = Import { sources: vec![source.clone()], rows: calls.len() as u64, latest: None };
             let began = host.updates.append(Record::Source(SourceChange::BeginImport(import)).encode()).await.unwrap();

@@ -1,20 +1,23 @@
 //! What a gateway asks of the cluster.
 //!
+//! - A [`Writer`] logs records, and acknowledges them once they are safe.
 //! - A [`Reader`] answers questions from completed supersteps, and never goes back.
 //! - A [`Monitor`] says whether those supersteps are keeping up.
 //!
-//! This crate knows neither HTTP nor partitions.
+//! [`Frontend::connect`] makes the first two. This crate knows neither HTTP nor partitions.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod clock;
+mod connect;
 mod health;
 mod read;
 mod subscribe;
 mod write;
 
 pub use self::clock::{Present, WrongClock};
+pub use self::connect::Frontend;
 pub use self::health::{Dependency, Health, Monitor};
 pub use self::read::{Answer, Pages, Pin, ReadError, Reader, Wanted, ensure_on};
 pub use self::subscribe::Feed;
-pub use self::write::Unvouched;
+pub use self::write::{Unvouched, Writer};

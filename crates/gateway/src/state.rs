@@ -83,16 +83,17 @@ impl GatewayState {
 
     /// Joins the cluster, and stays with it for as long as the control log can be followed.
     pub async fn follow_cluster(&self, admission: impl Future<Output = ()>) -> ControlError {
-        let reader = match self.0.cluster.connect(admission).await {
-            Ok(reader) => reader,
+        let frontend = match self.0.cluster.connect(admission).await {
+            Ok(frontend) => frontend,
             Err(error) => return error,
         };
+        let reader = &frontend.reader;
         tokio::select! {
             failure = reader.control().failure() => failure,
-            never = self.0.timeline.follow(&self.0.cluster, &reader) => match never {},
-            never = self.0.security.audit().keep_writing_outcomes(&reader) => match never {},
+            never = self.0.timeline.follow(&self.0.cluster, &frontend) => match never {},
+            never = self.0.security.audit().keep_writing_outcomes(reader) => match never {},
             never = keep_collecting(&self.0.cluster) => match never {},
-            never = self.clean_up(&reader) => match never {},
+            never = self.clean_up(reader) => match never {},
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, try_join};
 use tidewater_cluster::control::Control;
-use tidewater_frontend::{Answer, ReadError, Reader, Wanted};
+use tidewater_frontend::{Answer, Frontend, ReadError, Reader, Wanted};
 use tidewater_host::{Host, Store};
 use tidewater_model::{BulkChunk, Dating, Position, Record, VertexId};
 use tidewater_protocol::control::{Orders, SkipError};
@@ -50,7 +50,7 @@ pub(crate) async fn write_dated(
         let gateway = cluster.node(gateways[cluster.world.rng().usize(..gateways.len())]);
         if let Some(process) = gateway.process
             && let Some(acknowledgement) =
-                append(&process.host(&gateway.disk, &gateway.witness_disk), gateway.reader, write, dating).await
+                append(&process.host(&gateway.disk, &gateway.witness_disk), gateway.frontend, write, dating).await
         {
             let position = acknowledgement.position;
             cluster.history.acknowledgements.lock().push(acknowledgement);
@@ -60,19 +60,24 @@ pub(crate) async fn write_dated(
     }
 }
 
-async fn append(host: &Host, reader: Option<Reader>, write: &Write, dating: Option<Dating>) -> Option<Acknowledgement> {
-    let reader = reader?;
+async fn append(
+    host: &Host,
+    frontend: Option<Frontend>,
+    write: &Write,
+    dating: Option<Dating>,
+) -> Option<Acknowledgement> {
+    let writer = &frontend?.writer;
     let log = async |record: &Record| {
         let payload = record.encode_dated(None, dating);
-        Some(Acknowledgement { position: reader.updates().append(payload.clone()).await.ok()?, payload })
+        Some(Acknowledgement { position: writer.append(payload.clone()).await.ok()?, payload })
     };
     let Some((chunk, object)) = &write.object else { return log(&write.record).await };
-    let chunk = BulkChunk { generation: reader.chunk_generation(), ..chunk.clone() };
-    reader.store().put(&chunk.key(reader.control().read(|state| state.cluster())?), object.clone()).await.ok()?;
-    reader.keep_chunk(&chunk).await.ok()?;
+    let chunk = BulkChunk { generation: writer.chunk_generation(), ..chunk.clone() };
+    writer.store().put(&chunk.key(writer.control().read(|state| state.cluster())?), object.clone()).await.ok()?;
+    writer.keep_chunk(&chunk).await.ok()?;
     let acknowledgement = log(&Record::Bulk(chunk.clone())).await?;
     // The gateway may die meanwhile, and with it its view of the control log.
-    host.runtime.within(Duration::from_secs(8), reader.is_chunk_kept(&chunk)).await?.ok()?.then_some(acknowledgement)
+    host.runtime.within(Duration::from_secs(8), writer.is_chunk_kept(&chunk)).await?.ok()?.then_some(acknowledgement)
 }
 
 pub(crate) fn operator_host(cluster: &Cluster) -> Host {

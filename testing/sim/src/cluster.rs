@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig};
-use tidewater_frontend::Reader;
+use tidewater_frontend::{Frontend, Reader};
 use tidewater_host::{Address, Host};
 use tidewater_model::BulkChunk;
 use tidewater_protocol::control::{ControlRecord, ControlState};
@@ -58,7 +58,7 @@ pub(crate) struct Node {
     pub crack: Crack,
     pub process: Option<Arc<Process>>,
     /// A gateway's, once it has connected.
-    pub reader: Option<Reader>,
+    pub frontend: Option<Frontend>,
 }
 
 pub(crate) struct Cluster {
@@ -105,7 +105,7 @@ impl Cluster {
             flaw: Arc::default(),
             crack: Arc::default(),
             process: None,
-            reader: None,
+            frontend: None,
         });
         nodes.len() - 1
     }
@@ -171,15 +171,20 @@ impl Cluster {
 
     pub(crate) fn crash(&self, number: usize) {
         let node = self.node(number);
-        self.nodes.lock()[number] = Node { process: None, reader: None, ..node.clone() };
+        self.nodes.lock()[number] = Node { process: None, frontend: None, ..node.clone() };
         node.process.inspect(|process| process.kill());
     }
 
     /// Waits until a gateway has connected.
     pub(crate) async fn reader(&self, gateway: usize) -> Reader {
+        self.frontend(gateway).await.reader
+    }
+
+    /// Waits until a gateway has connected, and returns both its reader and its writer.
+    pub(crate) async fn frontend(&self, gateway: usize) -> Frontend {
         loop {
-            match self.node(gateway).reader {
-                Some(reader) => return reader,
+            match self.node(gateway).frontend {
+                Some(frontend) => return frontend,
                 None => self.world.sleep(Duration::from_millis(100)).await,
             }
         }
@@ -247,8 +252,8 @@ impl Cluster {
     fn boot_gateway(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
         let cluster = Arc::clone(self);
         process.compute(async move {
-            match Reader::connect(host).await {
-                Ok(reader) => cluster.nodes.lock()[number].reader = Some(reader),
+            match Frontend::connect(host).await {
+                Ok(frontend) => cluster.nodes.lock()[number].frontend = Some(frontend),
                 Err(error) => tracing::error!("a gateway has stopped: {error}"),
             }
         });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select};
 use futures::{FutureExt, TryStreamExt};
-use tidewater_frontend::{Pin, Reader, Wanted};
+use tidewater_frontend::{Frontend, Pin, Reader, Wanted};
 
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::any;
@@ -21,7 +21,7 @@ pub(crate) async fn keep_reading(cluster: &Cluster) -> Infallible {
     let (world, mut rng, mut held) = (&cluster.world, cluster.world.rng(), VecDeque::<Pin>::new());
     loop {
         world.sleep_between(PAUSES.0, PAUSES.1).await;
-        let Some(reader) = cluster.node(any(&GATEWAYS, &mut rng)).reader else { continue };
+        let Some(Frontend { reader, .. }) = cluster.node(any(&GATEWAYS, &mut rng)).frontend else { continue };
         let pins = join_all((0..rng.usize(1..8)).map(|_| pin_impatiently(world, &reader))).await;
         held.extend(pins.into_iter().flatten());
         held.drain(..held.len().saturating_sub(PINS_HELD));

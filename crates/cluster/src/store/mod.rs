@@ -40,18 +40,18 @@ const UNCONFIRMED: &str = "too few other nodes agree on what it holds; do they a
 /// A node's store, which fails as unavailable wherever the cluster's store would have answered differently.
 ///
 /// ```
-/// use tidewater_frontend::Reader;
+/// use tidewater_frontend::Frontend;
 /// use tidewater_testkit::example_cluster;
 /// use tidewater_host::{Host, MemoryCluster, Store};
 ///
 /// let cluster = example_cluster(3);
-/// let sound = cluster.block_on(Reader::connect(cluster.host()))?;
+/// let sound = cluster.block_on(Frontend::connect(cluster.host()))?.writer;
 /// cluster.block_on(sound.control().until(|state| state.newest_epoch().cloned()))?;
 /// cluster.block_on(sound.store().put("imports/a", "rows".into()))?;
 ///
 /// // This node writes to a store that nobody else reads, and is not told that its object is saved.
 /// let host = Host { store: MemoryCluster::default().host().store, ..cluster.host() };
-/// let mistaken = cluster.block_on(Reader::connect(host))?;
+/// let mistaken = cluster.block_on(Frontend::connect(host))?.writer;
 /// assert!(cluster.block_on(mistaken.store().put("imports/b", "rows".into())).is_err());
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```

@@ -135,11 +135,11 @@ impl fmt::Display for Dependency {
 /// Keeps a [`Health`] at hand, so that asking for it never waits and never loads the cluster.
 ///
 /// ```
-/// use tidewater_frontend::{Health, Monitor, Reader, Wanted};
+/// use tidewater_frontend::{Frontend, Health, Monitor, Wanted};
 /// use tidewater_testkit::example_cluster;
 ///
 /// let cluster = example_cluster(2);
-/// let reader = cluster.block_on(Reader::connect(cluster.host()))?;
+/// let reader = cluster.block_on(Frontend::connect(cluster.host()))?.reader;
 /// let monitor = Monitor::start(&cluster.host(), &reader);
 /// assert_eq!(monitor.health(), Health::Starting);
 ///

@@ -21,16 +21,12 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{join, join_all, join3};
 use tidewater_cluster::control::Control;
-use tidewater_cluster::log::Appends;
-use tidewater_cluster::quorum::await_majority;
-use tidewater_cluster::store::SharedStore;
-use tidewater_host::{Host, Log, LogError, Semaphore, Store, StoreError, Task};
-use tidewater_model::{BulkChunk, Position, Rank, Record, Superstep, Time, VertexId};
+use tidewater_host::{Host, Semaphore, Task};
+use tidewater_model::{Position, Rank, Superstep, Time, VertexId};
 use tidewater_programs::Row;
-use tidewater_protocol::anchor::{Depth, Motion, Objection};
+use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{REPLICAS_MAX, SwitchOff};
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Stamped, Summary, VertexResult};
 use tidewater_protocol::rpc::Request;
@@ -42,7 +38,7 @@ pub(crate) use self::selector::LAG_MAX;
 use self::selector::ReplicaSelector;
 pub(crate) use self::view::{ReplicaView, View};
 use crate::clock::{ClusterClock, Present, WrongClock};
-use crate::write::{Unvouched, WitnessedLog};
+use crate::write::{LogHandle, Unvouched};
 
 const READ_LIMIT: Duration = Duration::from_secs(1);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -116,7 +112,7 @@ pub fn ensure_on(control: &Control, layout: &Layout, program: usize) -> Result<(
 ///
 /// ```
 /// use std::time::Duration;
-/// use tidewater_frontend::{Reader, Wanted};
+/// use tidewater_frontend::{Frontend, Wanted};
 /// use tidewater_testkit::example_cluster;
 /// use tidewater_model::{Batch, Change, Edge, Record, Source};
 ///
@@ -127,7 +123,7 @@ pub fn ensure_on(control: &Control, layout: &Layout, program: usize) -> Result<(
 /// let position = cluster.block_on(host.updates.append(record.encode()))?;
 ///
 /// // To read one's own write, ask for a superstep whose cutoff has reached it.
-/// let reader = cluster.block_on(Reader::connect(host))?;
+/// let reader = cluster.block_on(Frontend::connect(host))?.reader;
 /// let wanted = Wanted { min_cutoff: position, wait: Duration::from_secs(10), ..Wanted::default() };
 /// let answer = cluster.block_on(reader.vertex(2, wanted))?;
 /// assert_eq!((answer.stamp.vertices, answer.value.map(|vertex| vertex.id)), (2, Some(2)));
@@ -139,52 +135,48 @@ pub struct Reader(pub(crate) Arc<ReaderState>);
 pub(crate) struct ReaderState {
     pub(crate) host: Host,
     pub(crate) control: Control,
-    store: SharedStore,
     pub(crate) selector: Arc<ReplicaSelector>,
     clock: Arc<ClusterClock>,
     pin_requests: [Semaphore; REPLICAS_MAX],
-    updates: Arc<WitnessedLog>,
-    _vouching: Task,
+    /// Reads take no floor from a control log that the witnesses have not confirmed as the cluster's.
+    updates: LogHandle,
     common_floor: Arc<CommonFloor>,
-    /// They keep `selector`, `clock` and `common_floor` up to date.
     _tasks: [Task; 3],
 }
 
-impl Reader {
-    /// Waits, through any outage, until it has caught up with the control log.
-    pub async fn connect(host: Host) -> Result<Self, ControlError> {
-        let control = Control::connect(&Appends::observe(host).0).await?;
-        let host = control.host().clone();
-        let selector = Arc::new(ReplicaSelector::new(&host.runtime, &control));
-        let clock = Arc::new(ClusterClock::new(&host, &control));
+/// What a reader follows in the background, with the tasks that keep it up to date.
+pub(crate) struct Followers {
+    selector: Arc<ReplicaSelector>,
+    clock: Arc<ClusterClock>,
+    common_floor: Arc<CommonFloor>,
+    tasks: [Task; 3],
+}
+
+impl Followers {
+    pub(crate) fn start(control: &Control) -> Self {
+        let host = control.host();
+        let selector = Arc::new(ReplicaSelector::new(&host.runtime, control));
+        let clock = Arc::new(ClusterClock::new(host, control));
         let common_floor = Arc::new(CommonFloor::default());
         let stream_time = {
             let selector = Arc::clone(&selector);
             move || Some(selector.view().latest()?.into_summary().value.stream_time.time)
         };
-        let _tasks = [
+        let tasks = [
             Task::spawn(&*host.runtime, Arc::clone(&common_floor).keep_searching(control.clone())),
             Task::spawn(&*host.runtime, follow_replicas(host.clone(), control.clone(), Arc::clone(&selector))),
             Task::spawn(&*host.runtime, Arc::clone(&clock).keep_reading(stream_time)),
         ];
-        let store = SharedStore::following(&host, &control);
+        Self { selector, clock, common_floor, tasks }
+    }
+}
+
+impl Reader {
+    pub(crate) fn new(control: Control, followers: Followers, updates: LogHandle) -> Self {
+        let Followers { selector, clock, common_floor, tasks: _tasks } = followers;
+        let host = control.host().clone();
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
-        let updates = Arc::new(WitnessedLog::new(&control));
-        let asking = Arc::clone(&updates);
-        // The control log remembers a failure, and the gateway ends on it.
-        let _vouching = Task::spawn(&*host.runtime, async move { drop(asking.run().await) });
-        Ok(Self(Arc::new(ReaderState {
-            host,
-            control,
-            store,
-            selector,
-            clock,
-            pin_requests,
-            common_floor,
-            updates,
-            _vouching,
-            _tasks,
-        })))
+        Self(Arc::new(ReaderState { host, control, selector, clock, pin_requests, updates, common_floor, _tasks }))
     }
 
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.
@@ -192,57 +184,14 @@ impl Reader {
         &self.0.control
     }
 
-    /// The update log, for writes. What it acknowledges has been anchored by a majority of the witnesses.
-    pub fn updates(&self) -> &dyn Log {
-        &*self.0.updates
-    }
-
     /// Whether another node has shown that this one's logs are not the cluster's.
     pub(crate) fn has_foreign_logs(&self) -> bool {
-        self.0.updates.is_foreign()
-    }
-
-    /// Whether the update log has this very record, at a position that some superstep has reached.
-    pub async fn has_record(&self, record: Landmark) -> Result<bool, LogError> {
-        self.0.updates.contains(record).await
-    }
-
-    /// Waits until a majority of the witnesses has anchored all that this reader has read of the control log, as it has
-    /// any order that was given through it. Returns false if they have another log.
-    pub async fn await_anchored_orders(&self) -> bool {
-        await_majority(&self.0.control, Motion::on_control(self.0.control.last_record(), Depth::Disk)).await.is_ok()
+        self.0.updates.log.is_foreign()
     }
 
     /// Why the witnesses would not anchor a write just now, if they would not.
     pub(crate) fn objection_of_witnesses(&self) -> Option<Objection> {
-        self.0.updates.objection()
-    }
-
-    /// The store, for imports. What is put there is in the store that the workers read.
-    pub fn store(&self) -> &SharedStore {
-        &self.0.store
-    }
-
-    /// The generation under which a chunk is to be stored now.
-    pub fn chunk_generation(&self) -> u64 {
-        self.0.control.read(|state| state.chunks().generation)
-    }
-
-    /// Keeps a stored chunk from being collected as never logged. This must succeed before the chunk is logged.
-    pub async fn keep_chunk(&self, chunk: &BulkChunk) -> Result<(), StoreError> {
-        let (cluster, chunks) = self.0.control.read(|state| (state.cluster(), state.chunks()));
-        match cluster {
-            Some(cluster) if chunks.open().contains(&chunk.generation) => {
-                self.0.store.put(&chunk.marker_key(cluster), bytes::Bytes::new()).await
-            }
-            _ => Err(StoreError::Unavailable("the chunk was stored too long ago".into())),
-        }
-    }
-
-    /// Whether a chunk that has just been logged may be acknowledged. If not, it may be collected before it is applied.
-    pub async fn is_chunk_kept(&self, chunk: &BulkChunk) -> Result<bool, ControlError> {
-        self.0.control.catch_up().await?;
-        Ok(self.0.control.read(|state| state.chunks().open().contains(&chunk.generation)))
+        self.0.updates.log.objection()
     }
 
     /// The newest summary that has come, without waiting. It is for gauges and back-pressure: unlike an answer, it may
@@ -271,7 +220,7 @@ impl Reader {
         // Even a read that wants no wait is given time to find the floor, and to hear of a superstep that is complete.
         let limit = wanted.wait.max(READ_LIMIT);
         let (floor, vouching) =
-            join(host.runtime.within(limit, common_floor.find(control)), updates.ensure_own(limit)).await;
+            join(host.runtime.within(limit, common_floor.find(control)), updates.log.ensure_own(limit)).await;
         let floor = floor.ok_or(ReadError::Unconfirmed)?;
         vouching?;
         drop(selector.summary(Wanted { min_superstep: floor, min_cutoff: 0, wait: left_of(READ_LIMIT) }).await);
@@ -394,16 +343,10 @@ impl Reader {
         self.0.clock.wrong_clocks()
     }
 
-    /// To be called when an insert is refused for want of memory. It moves the window on in the insert's stead, no
-    /// faster than real time and never past the present.
-    pub async fn advance_window(&self) -> Result<(), LogError> {
-        let due = self.latest().and_then(|latest| {
-            self.0.clock.next_stream_time(latest.value.stream_time.time, latest.layout.epoch.settings.window?)
-        });
-        match due {
-            Some(time) => self.0.host.updates.append(Record::Advance(time).encode()).await.map(drop),
-            None => Ok(()),
-        }
+    /// Where to move stream time while inserts are refused, if a move is due.
+    pub(crate) fn next_stream_time(&self) -> Option<Time> {
+        let latest = self.latest()?;
+        self.0.clock.next_stream_time(latest.value.stream_time.time, latest.layout.epoch.settings.window?)
     }
 
     /// Puts a question to a home or its backup, until one of them answers.

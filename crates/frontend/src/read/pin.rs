@@ -49,7 +49,7 @@ impl<T, Q: Request<Envelope = PinnedQuery, Response = Option<T>>> Query<T> for Q
 /// # use tidewater_model::{Batch, Change, Edge, Record, Source};
 /// let cluster = example_cluster(2);
 /// let host = cluster.host();
-/// let reader = cluster.block_on(Reader::connect(host.clone()))?;
+/// let reader = cluster.block_on(Frontend::connect(host.clone()))?.reader;
 /// let wanted = Wanted { wait: std::time::Duration::from_secs(10), ..Wanted::default() };
 /// let pin = cluster.block_on(reader.pin(wanted))?;
 ///

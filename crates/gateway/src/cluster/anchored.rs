@@ -34,7 +34,7 @@ pub fn named_write(headers: &HeaderMap) -> Result<Option<Landmark>, Refusal> {
 pub async fn ensure_logged(cluster: &Cluster, write: Landmark, wanted: Wanted) -> Result<Wanted, Refusal> {
     let wanted = Wanted { min_cutoff: wanted.min_cutoff.max(write.position), ..wanted };
     cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
-    match cluster.reader(wanted.wait()).await?.has_record(write).await {
+    match cluster.writer(wanted.wait()).await?.has_record(write).await {
         Ok(true) => Ok(wanted),
         Ok(false) => Err(Refusal::new(
             StatusCode::CONFLICT,
@@ -55,7 +55,7 @@ pub async fn await_order(
 ) -> Result<Response, Refusal> {
     let response = next.run(request).await;
     if response.status().is_success() {
-        let anchoring = cluster.reader(ORDER_LIMIT).await?.await_anchored_orders();
+        let anchoring = cluster.writer(ORDER_LIMIT).await?.await_anchored_orders();
         if tokio::time::timeout(ORDER_LIMIT, anchoring).await != Ok(true) {
             return Err(Refusal::unavailable("the order is logged, but too few coordinators confirm it; try again"));
         }

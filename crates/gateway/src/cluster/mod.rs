@@ -1,4 +1,4 @@
-//! A gateway's connection to its cluster, through which all reads go.
+//! A gateway's connection to its cluster, through which all reads and writes go.
 
 pub mod anchored;
 pub mod entries;
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::store::SharedStore;
-use tidewater_frontend::{Answer, Health, Monitor, ReadError, Reader};
+use tidewater_frontend::{Answer, Frontend, Health, Monitor, ReadError, Reader, Writer};
 use tidewater_host::{Host, Log};
 use tidewater_model::{Batch, Change, ClusterId, Window};
 use tidewater_protocol::epoch::Epoch;
@@ -32,7 +32,7 @@ pub const START_WAIT: Duration = Duration::from_secs(5);
 /// The logs, the workers and their health, as this gateway sees them. Requests wait until it has connected.
 pub struct Cluster {
     host: Host,
-    reader: SetOnce<Reader>,
+    frontend: SetOnce<Frontend>,
     monitor: SetOnce<Monitor>,
     /// Whether the last batch found no agreement among the clocks, so that the next need not wait for one.
     are_clocks_in_doubt: AtomicBool,
@@ -40,20 +40,20 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(host: Host) -> Self {
-        Self { host, reader: SetOnce::new(), monitor: SetOnce::new(), are_clocks_in_doubt: AtomicBool::new(false) }
+        Self { host, frontend: SetOnce::new(), monitor: SetOnce::new(), are_clocks_in_doubt: AtomicBool::new(false) }
     }
 
-    pub async fn connect(&self, admission: impl Future<Output = ()>) -> Result<Reader, ControlError> {
-        let reader = Reader::connect(self.host.clone()).await?;
+    pub async fn connect(&self, admission: impl Future<Output = ()>) -> Result<Frontend, ControlError> {
+        let frontend = Frontend::connect(self.host.clone()).await?;
         admission.await;
-        let is_first = self.monitor.set(Monitor::start(&self.host, &reader)).is_ok();
-        assert!(is_first && self.reader.set(reader.clone()).is_ok(), "a gateway joins its cluster once");
-        Ok(reader)
+        let is_first = self.monitor.set(Monitor::start(&self.host, &frontend.reader)).is_ok();
+        assert!(is_first && self.frontend.set(frontend.clone()).is_ok(), "a gateway joins its cluster once");
+        Ok(frontend)
     }
 
     /// Unknown until this gateway has read the control log, and the cluster has had its first epoch.
     pub fn id(&self) -> Option<ClusterId> {
-        self.reader.get()?.control().read(|state| state.cluster())
+        self.connected()?.control().read(|state| state.cluster())
     }
 
     pub fn known_id(&self) -> Result<ClusterId, Refusal> {
@@ -62,20 +62,29 @@ impl Cluster {
 
     /// Only the control log knows where its positions begin, so this waits for a gateway that is just starting.
     pub async fn update_log(&self) -> Result<&dyn Log, Refusal> {
-        Ok(self.reader(START_WAIT).await?.updates())
+        Ok(self.writer(START_WAIT).await?.log())
     }
 
     pub fn control_log(&self) -> &dyn Log {
         &*self.host.control
     }
 
+    pub async fn frontend(&self, wait: Duration) -> Result<&Frontend, Refusal> {
+        let frontend = timeout(wait, self.frontend.wait()).await;
+        frontend
+            .map_err(|_| Refusal::unavailable("this gateway has not yet been able to read the cluster's control log"))
+    }
+
     pub async fn reader(&self, wait: Duration) -> Result<&Reader, Refusal> {
-        let reader = timeout(wait, self.reader.wait()).await;
-        reader.map_err(|_| Refusal::unavailable("this gateway has not yet been able to read the cluster's control log"))
+        Ok(&self.frontend(wait).await?.reader)
+    }
+
+    pub async fn writer(&self, wait: Duration) -> Result<&Writer, Refusal> {
+        Ok(&self.frontend(wait).await?.writer)
     }
 
     pub async fn store(&self) -> Result<&SharedStore, Refusal> {
-        Ok(self.reader(START_WAIT).await?.store())
+        Ok(self.writer(START_WAIT).await?.store())
     }
 
     /// Puts a question to the cluster, and explains any failure.
@@ -97,7 +106,7 @@ impl Cluster {
 
     /// The newest figures at hand. They are for gauges and back-pressure, never for an answer.
     pub fn latest(&self) -> Option<Answer<Arc<Summary>>> {
-        self.reader.get()?.latest()
+        self.connected()?.latest()
     }
 
     /// The same, waiting for a cluster that is just starting.
@@ -112,7 +121,7 @@ impl Cluster {
 
     /// Each replica's figures and health, as of now.
     pub fn replicas(&self) -> Vec<ReplicaStatus> {
-        let (Some(reader), Some(monitor)) = (self.reader.get(), self.monitor.get()) else { return Vec::new() };
+        let (Some(reader), Some(monitor)) = (self.connected(), self.monitor.get()) else { return Vec::new() };
         monitor
             .replicas()
             .iter()
@@ -128,7 +137,7 @@ impl Cluster {
 
     /// The newest epoch, whether or not it has completed a superstep.
     pub fn claimed_epoch(&self) -> u64 {
-        self.reader.get().map_or(0, |reader| reader.control().read(|state| state.epoch_number()))
+        self.connected().map_or(0, |reader| reader.control().read(|state| state.epoch_number()))
     }
 
     /// The newest epoch, once this gateway has seen a superstep. Until then it could be one that came with a cold copy.
@@ -142,12 +151,12 @@ impl Cluster {
 
     /// The reader, if it has connected yet.
     pub fn connected(&self) -> Option<&Reader> {
-        self.reader.get()
+        self.frontend.get().map(|frontend| &frontend.reader)
     }
 
     /// The superstep by whose memory writes are judged, and whether any replica is at work on the next one.
     pub fn memory(&self) -> Option<(Arc<Summary>, bool)> {
-        let (reader, healths) = (self.reader.get()?, self.monitor.get()?.replicas());
+        let (reader, healths) = (self.connected()?, self.monitor.get()?.replicas());
         let replicas = Vec::from_iter(healths.iter().enumerate().filter_map(|(replica, health)| {
             Some((reader.latest_of(replica)?.value, is_in_step(reader, replica, health)))
         }));

@@ -50,7 +50,7 @@ pub async fn status(
     let mut status = reader.control().read(|state| describe(&summary, &layout, state, health));
     status.replicas = cluster.replicas();
     status.replicas_warning = replicas::warning(&status.replicas);
-    status.loading = status.vertices == 0 && has_updates_after(reader.updates(), stamp.cutoff).await;
+    status.loading = status.vertices == 0 && has_updates_after(cluster.update_log().await?, stamp.cutoff).await;
     status.memory_full = cluster.is_memory_full();
     status.region = numbering.name();
     status.present = reader.agreed_time();

@@ -9,7 +9,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
-use tidewater_frontend::Reader;
+use tidewater_frontend::Writer;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{BulkChunk, ClusterId, Record, Source};
@@ -117,7 +117,7 @@ pub async fn store_chunk(
     caller.account.charge_upload(BulkChunk::plain_bytes(&body.bytes).saturating_sub(body.bytes.len()));
     let _permit = writes.begin_chunk_check().await;
     let (clock, object) = (cluster.clock().await?, body.bytes.clone());
-    let generation = cluster.reader(START_WAIT).await?.chunk_generation();
+    let generation = cluster.writer(START_WAIT).await?.chunk_generation();
     let (stored, chunk) = offload(move || {
         let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
         describe(unexamined(&stored, generation), &object, clock, None).map(|(chunk, _)| (stored, chunk))
@@ -150,10 +150,10 @@ pub async fn log_chunk(
     let stored: StoredChunk = body.json(&headers).await?;
     let _permit = writes.begin_chunk_check().await;
     // A record that named a missing or wrongly described object would stop every superstep after it, for ever.
-    let reader = cluster.reader(START_WAIT).await?;
-    let (chunk, object) = find_chunk(reader, cluster.known_id()?, &stored).await?;
+    let writer = cluster.writer(START_WAIT).await?;
+    let (chunk, object) = find_chunk(writer, cluster.known_id()?, &stored).await?;
     caller.account.charge_upload(object.len().max(BulkChunk::plain_bytes(&object)));
-    reader.store().confirm(&chunk.key(cluster.known_id()?)).await?;
+    writer.store().confirm(&chunk.key(cluster.known_id()?)).await?;
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
     let copy = object.clone();
@@ -164,9 +164,9 @@ pub async fn log_chunk(
     let mut write = write.with_ends(&ends);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
-    let last_piece = writes.keep_chunk(reader, &chunk, &copy).await?;
+    let last_piece = writes.keep_chunk(writer, &chunk, &copy).await?;
     let position = admitted.with_piece(&last_piece).append().await?;
-    if !in_time(reader.is_chunk_kept(&chunk)).await? {
+    if !in_time(writer.is_chunk_kept(&chunk)).await? {
         return Err(Refusal::unavailable("the chunk was stored too long ago"));
     }
     UnloggedChunks::of(&caller, &cluster, clock.now).await?.remove(chunk.digest).await?;
@@ -174,12 +174,12 @@ pub async fn log_chunk(
 }
 
 /// Looks for a stored chunk in the generations that are open.
-async fn find_chunk(reader: &Reader, cluster: ClusterId, stored: &StoredChunk) -> Result<(BulkChunk, Bytes), Refusal> {
+async fn find_chunk(writer: &Writer, cluster: ClusterId, stored: &StoredChunk) -> Result<(BulkChunk, Bytes), Refusal> {
     let mut refusal =
         Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, "there is no such chunk, or not any more; store it first");
-    for generation in reader.control().read(|state| state.chunks().open()).rev() {
+    for generation in writer.control().read(|state| state.chunks().open()).rev() {
         let chunk = unexamined(stored, generation);
-        match reader.store().get(&chunk.key(cluster)).await {
+        match writer.store().get(&chunk.key(cluster)).await {
             Ok(object) => return Ok((chunk, object)),
             Err(StoreError::Missing(_)) => {}
             // While one endpoint is down, nothing is known to be missing. It may yet be found in the other generation.

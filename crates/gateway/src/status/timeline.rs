@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use tidewater_api as api;
 use tidewater_api::{EpochInfo, Freshness, Sample};
-use tidewater_frontend::{Answer, Reader, Wanted};
+use tidewater_frontend::{Answer, Frontend, Reader, Wanted};
 use tidewater_model::Position;
 use tidewater_protocol::control::{EpochEvent, PastEpoch};
 use tokio::time::{MissedTickBehavior, interval};
@@ -77,10 +77,10 @@ impl Timeline {
         api::Timeline { samples, epochs: state.describe(history) }
     }
 
-    pub async fn follow(&self, cluster: &Cluster, reader: &Reader) -> Infallible {
+    pub async fn follow(&self, cluster: &Cluster, frontend: &Frontend) -> Infallible {
         tokio::select! {
-            never = self.follow_supersteps(reader) => never,
-            never = self.take_samples(cluster, reader) => never,
+            never = self.follow_supersteps(&frontend.reader) => never,
+            never = self.take_samples(cluster, frontend) => never,
         }
     }
 
@@ -96,7 +96,7 @@ impl Timeline {
         }
     }
 
-    async fn take_samples(&self, cluster: &Cluster, reader: &Reader) -> Infallible {
+    async fn take_samples(&self, cluster: &Cluster, Frontend { reader, writer }: &Frontend) -> Infallible {
         let mut ticks = interval(SAMPLE_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut arrivals = ArrivalMeter::default();
@@ -104,7 +104,7 @@ impl Timeline {
             ticks.tick().await;
             let is_measuring = self.state.lock().measures_arrivals_until.is_some_and(|until| Instant::now() < until);
             let arrivals_per_s = if is_measuring {
-                arrivals.rate(reader.updates()).await
+                arrivals.rate(writer.log()).await
             } else {
                 arrivals = ArrivalMeter::default();
                 None

@@ -26,7 +26,7 @@ use bytes::Bytes;
 use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_cluster::chunk_copy;
-use tidewater_frontend::Reader;
+use tidewater_frontend::Writer;
 use tidewater_model::{
     Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
     TimeBasis, clock_lead_max,
@@ -131,7 +131,7 @@ impl Admitted<'_> {
     pub async fn append(self) -> Result<Position, Refusal> {
         let Self { writes, kind, record, updates, reservation, horizon, yielding } = self;
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
-        let position = writes.cluster.update_log().await?.append(record).await?;
+        let position = writes.cluster.writer(START_WAIT).await?.append(record).await?;
         if let Some(reservation) = reservation {
             reservation.logged_at(position);
         }
@@ -240,13 +240,13 @@ impl Writes {
     ///
     /// The two go side by side until the store refuses. Then the store goes first, or an importer that keeps trying
     /// while that is full would add a chunk to the log each time.
-    pub async fn keep_chunk(&self, reader: &Reader, chunk: &BulkChunk, object: &Bytes) -> Result<ChunkPiece, Refusal> {
+    pub async fn keep_chunk(&self, writer: &Writer, chunk: &BulkChunk, object: &Bytes) -> Result<ChunkPiece, Refusal> {
         let keeping = async {
-            let kept = reader.keep_chunk(chunk).await;
+            let kept = writer.keep_chunk(chunk).await;
             self.is_marker_refused.store(kept.is_err(), Ordering::Relaxed);
             kept
         };
-        let copying = chunk_copy::log_first_pieces(self.cluster.update_log().await?, object);
+        let copying = chunk_copy::log_first_pieces(writer.log(), object);
         if self.is_marker_refused.load(Ordering::Relaxed) {
             keeping.await?;
             return Ok(copying.await?);
@@ -406,7 +406,7 @@ impl Writes {
         };
         let is_refused = outcome.as_ref().is_err_and(|refusal| refusal.status == StatusCode::TOO_MANY_REQUESTS);
         if is_refused && (summary.is_memory_full || (is_limited && demand.inserts > 0 && !is_at_work)) {
-            self.cluster.reader(Duration::ZERO).await?.advance_window().await?;
+            self.cluster.frontend(Duration::ZERO).await?.advance_window().await?;
         }
         outcome
     }

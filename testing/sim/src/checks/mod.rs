@@ -108,7 +108,7 @@ pub(crate) fn recoverable(cluster: &Cluster) -> Verdict {
 /// Checks that no gateway takes a later time for the present than it is, nor one earlier than a slow answer explains.
 pub(crate) fn present(cluster: &Cluster) -> Verdict {
     let truth = cluster.world.unix_time().as_secs();
-    for time in GATEWAYS.into_iter().filter_map(|gateway| cluster.node(gateway).reader?.agreed_time()) {
+    for time in GATEWAYS.into_iter().filter_map(|gateway| cluster.node(gateway).frontend?.reader.agreed_time()) {
         require!("present", (truth - 2..=truth).contains(&time.into()), "it is {truth}, and a gateway says {time}");
         cluster.world.observer.count("presents checked", 1_u64);
     }

@@ -43,7 +43,7 @@ pub(crate) async fn adopted_store(load: &Load) -> Verdict {
     settle(load).await?;
     world.observer.count(DAMAGED_CHECKPOINTS, 1_u64);
     world.store.objects.lock().clear();
-    let refusal = cluster.reader(GATEWAYS[0]).await.store().put("log/unsaved", Bytes::new()).await;
+    let refusal = cluster.frontend(GATEWAYS[0]).await.writer.store().put("log/unsaved", Bytes::new()).await;
     let said = refusal.err().map(|error| error.to_string()).unwrap_or_default();
     let key = said.split(' ').find(|word| word.starts_with("clusters/"));
     require!("saved", key.is_some(), "the refusal names no way out: {said}");

@@ -56,7 +56,7 @@ pub(crate) async fn private_store(load: &Load) -> Verdict {
         cluster.boot(newcomer);
         if node == GATEWAYS[1] {
             let key = "log/unseen";
-            let outcome = cluster.reader(node).await.store().put(key, Bytes::new()).await;
+            let outcome = cluster.frontend(node).await.writer.store().put(key, Bytes::new()).await;
             require!("left out", outcome.is_err(), "{key} was taken to be stored");
         }
         load.during(world.sleep(A_WHILE * 3)).await;

@@ -189,7 +189,8 @@ fn source() -> Source {
 
 /// Sends a call to `callee` as a writer would, and treats it as a gateway does. `None` if its time is refused.
 async fn call(cluster: &Cluster, gateway: usize, callee: u64, time: Option<Time>) -> Option<Position> {
-    let reader = cluster.reader(gateway).await;
+    let frontend = cluster.frontend(gateway).await;
+    let reader = &frontend.reader;
     loop {
         if let Some(present) = reader.present(SECOND).await {
             let time = Some(time.unwrap_or(present.now)).filter(|&time| time <= present.time_max)?;
@@ -198,7 +199,7 @@ async fn call(cluster: &Cluster, gateway: usize, callee: u64, time: Option<Time>
                 let record = Record::Batch(Batch::numbered(source(), cluster.world.updates.end(), [call]));
                 return Some(client::write(cluster, &[gateway], &Write { record, object: None }).await);
             }
-            drop(reader.advance_window().await);
+            drop(frontend.advance_window().await);
         }
         cluster.world.sleep(RETRY_PAUSE).await;
     }
