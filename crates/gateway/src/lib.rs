@@ -21,6 +21,7 @@ mod cluster;
 mod http;
 mod limits;
 mod parse;
+mod programs;
 mod reads;
 mod refusal;
 mod routes;
@@ -32,7 +33,8 @@ mod status;
 mod wall_clock;
 mod writes;
 
-use tidewater_compute::Catalog;
+use std::sync::Arc;
+
 use tidewater_host::Host;
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
@@ -40,6 +42,7 @@ use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 pub use crate::cluster::exported_log::ExportedLog;
+pub use crate::programs::ResolvePrograms;
 use crate::security::Security;
 use crate::security::browsers::Hosts;
 pub use crate::security::config::GatewayConfig;
@@ -63,7 +66,8 @@ use crate::state::GatewayState;
 ///     insecure: false,
 ///     numbering: "GB".parse()?,
 /// };
-/// let gateway = Gateway::new(host, &config, Default::default(), Scorers::default())?;
+/// let no_shadows = std::sync::Arc::new(|_: &[_], _| Err("no other programs can be tried".to_owned()));
+/// let gateway = Gateway::new(host, &config, no_shadows, Scorers::default())?;
 /// let listener = tokio::net::TcpListener::bind("127.0.0.1:7400").await?;
 /// Err(gateway.serve(listener, async {}).await.into())
 /// # }
@@ -76,10 +80,15 @@ pub struct Gateway {
 
 impl Gateway {
     /// Reads the files that `config` names. It does not yet touch the cluster.
-    pub fn new(host: Host, config: &GatewayConfig, catalog: Catalog, scorers: Scorers) -> Result<Self, FileError> {
+    pub fn new(
+        host: Host,
+        config: &GatewayConfig,
+        resolve_programs: Arc<ResolvePrograms>,
+        scorers: Scorers,
+    ) -> Result<Self, FileError> {
         let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         Ok(Self {
-            state: GatewayState::new(host, Security::open(config)?, catalog, scorers, config.numbering),
+            state: GatewayState::new(host, Security::open(config)?, resolve_programs, scorers, config.numbering),
             tls,
             insecure: config.insecure,
         })

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRef;
-use tidewater_compute::Catalog;
 use tidewater_frontend::Reader;
 use tidewater_host::Host;
 use tidewater_inquiry::Scorers;
@@ -14,6 +13,7 @@ use tidewater_records::Numbering;
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
+use crate::programs::ResolvePrograms;
 use crate::reads::pins::Pins;
 use crate::security::Security;
 use crate::status::metrics::Metrics;
@@ -32,7 +32,7 @@ struct Owners {
     writes: Arc<Writes>,
     pins: Arc<Pins>,
     security: Arc<Security>,
-    catalog: Arc<Catalog>,
+    resolve_programs: Arc<ResolvePrograms>,
     scorers: Arc<Scorers>,
     metrics: Arc<Metrics>,
     timeline: Arc<Timeline>,
@@ -50,19 +50,25 @@ macro_rules! extractable {
 }
 
 extractable!(cluster: Cluster, writes: Writes, pins: Pins, security: Security);
-extractable!(catalog: Catalog, scorers: Scorers, metrics: Metrics, timeline: Timeline, numbering: Numbering);
+extractable!(resolve_programs: ResolvePrograms, scorers: Scorers, metrics: Metrics, timeline: Timeline, numbering: Numbering);
 
 impl GatewayState {
-    pub fn new(host: Host, security: Security, catalog: Catalog, scorers: Scorers, numbering: Numbering) -> Self {
+    pub fn new(
+        host: Host,
+        security: Security,
+        resolve_programs: Arc<ResolvePrograms>,
+        scorers: Scorers,
+        numbering: Numbering,
+    ) -> Self {
         let (cluster, metrics) = (Arc::new(Cluster::new(host)), Arc::new(Metrics::new()));
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
         Self(Arc::new(Owners {
             writes: Arc::new(Writes::new(cluster.clone(), timeline.clone(), metrics.clone())),
             pins: Arc::new(Pins::new(cluster.clone())),
             security: Arc::new(security),
-            catalog: Arc::new(catalog),
             scorers: Arc::new(scorers),
             numbering: Arc::new(numbering),
+            resolve_programs,
             cluster,
             metrics,
             timeline,

@@ -8,7 +8,6 @@ use axum::http::{HeaderMap, StatusCode};
 use futures::TryStreamExt;
 use tidewater_api::{BUILT_IN_MODEL, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Trust};
 use tidewater_cluster::control::Control;
-use tidewater_compute::Catalog;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::control::{ControlState, Trial, TrialError};
 
@@ -16,6 +15,7 @@ use super::admin::in_time;
 use crate::cluster::Cluster;
 use crate::http::{Upload, offload};
 use crate::limits::{BATCH_BODY, ORDER_LIMIT};
+use crate::programs::ResolvePrograms;
 use crate::reads::comparison::Differences;
 use crate::refusal::Refusal;
 
@@ -42,7 +42,7 @@ pub async fn show(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, 
 )]
 pub async fn start(
     State(cluster): State<Arc<Cluster>>,
-    State(catalog): State<Arc<Catalog>>,
+    State(resolve_programs): State<Arc<ResolvePrograms>>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Serving>, Refusal> {
@@ -51,7 +51,7 @@ pub async fn start(
     in_time(control.catch_up()).await?;
     let served = control.read(|state| state.served().programs.clone());
     let replica = order.replica.unwrap_or_else(|| control.read(|state| state.replica_numbers().end - 1));
-    let programs = offload(move || programs_to_try(order, served, &catalog)).await??;
+    let programs = offload(move || programs_to_try(order, served, &*resolve_programs)).await??;
     in_time(control.order_trial(Some(Trial { replica, programs, is_automatic: false }))).await??;
     Ok(Json(control.read(describe)))
 }
@@ -60,11 +60,10 @@ pub async fn start(
 fn programs_to_try(
     order: ShadowOrder,
     mut served: Vec<ProgramSpec>,
-    catalog: &Catalog,
+    resolve_programs: &ResolvePrograms,
 ) -> Result<Vec<ProgramSpec>, Refusal> {
     let refuse = |why: String| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why);
-    let resolve =
-        |programs: &[ProgramSpec], model| catalog.resolve(programs, model).map_err(|why| refuse(why.to_string()));
+    let resolve = |programs: &[ProgramSpec], model| resolve_programs(programs, model).map_err(refuse);
     let mut named = Vec::from_iter(order.programs.iter().flatten().map(|name| ProgramSpec::from(name.as_str())));
     let has = |programs: &[ProgramSpec], name: &str| programs.iter().any(|spec| spec.name == name);
     if let Some(name) = order.drop.iter().find(|name| !has(&served, name) || has(&named, name)) {

@@ -1,6 +1,7 @@
 //! `tidewater gateway`: the HTTP API.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use tidewater_cluster::control::Control;
@@ -42,7 +43,8 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
         () = &mut stop => return Ok(()),
     }
     let host = node::host(&settings, None)?;
-    let gateway = Gateway::new(host.clone(), &config, catalog, scorers).map_err(fatal)?;
+    let resolve_programs = move |programs: &[_], model| catalog.resolve(programs, model).map_err(|why| why.to_string());
+    let gateway = Gateway::new(host.clone(), &config, Arc::new(resolve_programs), scorers).map_err(fatal)?;
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     let admission = Notify::new();
