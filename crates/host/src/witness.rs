@@ -1,15 +1,15 @@
 //! A witness's own disk: a copy of the records that it has read from both logs.
 
 use std::ops::{Index, IndexMut};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
 
-use crate::LogError;
 use crate::memory::lock;
+use crate::{Host, Log, LogError};
 
 /// One of a cluster's two logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,6 +24,14 @@ pub enum LogName {
 impl LogName {
     /// Both logs.
     pub const BOTH: [Self; 2] = [Self::Updates, Self::Control];
+
+    /// This log, as the host reaches it.
+    pub fn of(self, host: &Host) -> &Arc<dyn Log> {
+        match self {
+            Self::Updates => &host.updates,
+            Self::Control => &host.control,
+        }
+    }
 }
 
 /// A value for each log.

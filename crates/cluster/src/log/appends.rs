@@ -10,13 +10,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join;
-use tidewater_host::{Host, Log, LogError, LogReader};
+use tidewater_host::{Host, Log, LogError, LogName, LogReader};
 use tidewater_model::Position;
-use tidewater_protocol::log_fault::{LogFault, LogName, PROBE_LIMIT};
+use tidewater_protocol::log_fault::{LogFault, PROBE_LIMIT, probe, trial};
 
 /// Probes both logs.
 pub async fn find_fault(host: &Host) -> Option<LogFault> {
-    let (updates, control) = join(LogName::Updates.probe(host), LogName::Control.probe(host)).await;
+    let (updates, control) = join(probe(host, LogName::Updates), probe(host, LogName::Control)).await;
     updates.and(control).err()
 }
 
@@ -27,7 +27,7 @@ pub async fn is_free_of(host: &Host, fault: LogFault) -> bool {
             LogFault::Silent => matches!(join(host.updates.end(), host.control.end()).await, (Ok(_), Ok(_))),
             // A full disk may yet have room for a trial in the log's last block.
             LogFault::RefusesAppends(name) => {
-                name.of(host).check_appends().await.is_ok() && name.of(host).append(name.trial()).await.is_ok()
+                name.of(host).check_appends().await.is_ok() && name.of(host).append(trial(name)).await.is_ok()
             }
         }
     };
@@ -40,7 +40,7 @@ pub struct Appends([Arc<ObservedLog>; 2]);
 impl Appends {
     /// Returns the host through which the node must append from now on. Its logs' [`Log::check_appends`] make trials.
     pub fn observe(host: Host) -> (Host, Self) {
-        let [updates, control] = [LogName::Updates, LogName::Control]
+        let [updates, control] = LogName::BOTH
             .map(|name| Arc::new(ObservedLog { name, log: Arc::clone(name.of(&host)), has_failed: false.into() }));
         (Host { updates: updates.clone(), control: control.clone(), ..host }, Self([updates, control]))
     }
@@ -84,7 +84,7 @@ impl Log for ObservedLog {
     async fn check_appends(&self) -> Result<(), LogError> {
         self.log.check_appends().await?;
         if self.has_failed.load(Ordering::Relaxed) {
-            self.append(self.name.trial()).await?;
+            self.append(trial(self.name)).await?;
         }
         Ok(())
     }

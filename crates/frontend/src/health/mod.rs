@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
-use tidewater_host::{Host, Task};
+use tidewater_host::{Host, LogName, Task};
 use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
 use tidewater_protocol::epoch::Epoch;
-use tidewater_protocol::log_fault::{LogFault, LogName};
+use tidewater_protocol::log_fault::{LogFault, probe};
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::rpc::ask_all;
 
@@ -224,7 +224,7 @@ impl Prober {
     async fn probe_log(&self, which: Dependency, log: LogName) {
         let (runtime, mut do_workers_reach_it) = (&self.host.runtime, false);
         loop {
-            let outcome = log.probe(self.reader.control().host()).await;
+            let outcome = probe(self.reader.control().host(), log).await;
             let reach = match outcome {
                 _ if self.reader.has_foreign_logs() => Reach::CutOff,
                 Ok(end) => Reach::EndsAt(end),
