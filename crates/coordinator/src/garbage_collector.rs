@@ -230,9 +230,9 @@ mod tests {
     fn the_log_is_not_trimmed_into_a_store_that_lacks_a_delta_of_every_checkpoint() {
         let cluster = MemoryCluster::default();
         let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
-        let kept = vec![checkpoint(1, 4, 7), checkpoint(1, 1, 4)];
+        let kept = vec![checkpoint(1, 5, 7), checkpoint(1, 1, 4)];
         let keys = Vec::from_iter(kept.iter().flat_map(|it| it.first_names().into_iter().map(|name| it.key_of(&name))));
-        let (lost, present): (Vec<_>, _) = keys.iter().partition(|key| key.contains("/2.") || key.contains("/5."));
+        let (lost, present): (Vec<_>, _) = keys.iter().partition(|key| key.contains("/2.") || key.contains("/6."));
         let replica =
             ReplicaState { epoch: Some(Arc::clone(&kept[0].epoch)), checkpoints: kept, ..ReplicaState::default() };
         let state = ControlState::default().assuming_replicas(vec![replica]);
