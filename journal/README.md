@@ -81,6 +81,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [cost-of-checks](cost-of-checks.md) | What seals, the scrub, parity, and imports' copy and index cost a healthy cluster |
 | [admitted-limits](admitted-limits.md) | Which of the limits that the documents admitted were bugs, and what became of the tests that had been weakened |
 | [structure](structure.md) | One owner for each piece of state, and the field's own words |
+| [crates-by-role](crates-by-role.md) | Why the engine is six crates, and how it was moved while others changed it |
 | [build-time](build-time.md) | Where the first build's CPU went, and what it costs to save more |
 
 ## The baseline
