@@ -19,6 +19,8 @@ built-in model would also have begun to serve it unasked.
 That release logged the digest of the model's *file*, and the programs carry that of the model's canonical text. The first version of the rule matched the two, and at an upgrade would have taken
 a hand-formatted file for a new order. It now compares the resolved models.
 
+A rebuild of the logs goes through a restore, which begins with the settings' programs and so dropped a promotion. It now logs the old configuration and the served programs first.
+
 ## Shadows
 
 Refusing a list that lacks a served program would have broken the guide's own command, and a warning comes too late for a script. So the programs that are not named go on, after the named ones, and `--drop` ends one.

@@ -7,6 +7,7 @@ use tidewater_model::format::{Format, FormatError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{ClusterId, Omission, Position, Superstep, Time};
 
+use super::claims::Configuration;
 use super::past_programs::PastPrograms;
 use super::replica::{Checkpoint, Declaration};
 use super::state::ControlState;
@@ -46,6 +47,8 @@ pub struct Held {
     pub restored_from: Option<Digest>,
     /// The cluster's settings, with the programs that it serves.
     pub settings: Settings,
+    /// What the coordinators were told, which may name other programs.
+    pub configuration: Configuration,
     /// Newest first.
     pub checkpoints: Vec<Checkpoint>,
     /// The highest superstep so far.
@@ -102,11 +105,12 @@ impl Held {
 impl ControlState {
     /// What the hold with this id has, or else would have. `None` until the cluster has started.
     pub fn held(&self, id: u64, log_end: Position) -> Option<Held> {
-        let configured = &self.configured.as_ref()?.settings;
+        let configuration = self.configured.clone()?;
         Some(Held {
             cluster: self.cluster?,
             restored_from: self.restoration.as_ref().map(|restoration| restoration.backup),
-            settings: Settings { programs: self.served.programs.clone(), ..configured.clone() },
+            settings: Settings { programs: self.served.programs.clone(), ..configuration.settings.clone() },
+            configuration,
             checkpoints: self.holds.get(&id).map_or_else(|| self.checkpoints_to_hold(), |it| it.checkpoints.clone()),
             superstep: self.declared.superstep,
             log_end: log_end.max(self.declared.cutoff),

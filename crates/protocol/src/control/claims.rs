@@ -132,14 +132,14 @@ impl ControlState {
         if !is_window_kept || !(1..=REPLICAS_MAX).contains(&new.replicas) {
             return;
         }
-        let programs = self.with_switches_kept(new.settings.programs.clone());
         let asked = asked.map(|programs| self.with_switches_kept(programs));
         let replica = self.replicas.len().min(new.replicas).saturating_sub(1);
         self.configured = Some(new);
         self.resize_if_safe();
+        let Some(programs) = asked else { return };
         if self.replicas.is_empty() {
             self.served.programs = programs;
-        } else if let Some(programs) = asked {
+        } else {
             let is_new = programs != self.served.programs;
             self.replace_trial(is_new.then_some(Trial { replica, programs, is_automatic: true }));
         }

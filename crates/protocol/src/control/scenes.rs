@@ -202,6 +202,10 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Failed { epoch: scene.epoch(0), failure: failure("new") },
         ControlRecord::Switch { revision: 9, program: "new".into(), is_on: true },
         ControlRecord::Marker,
+        ControlRecord::Inherit {
+            configuration: Box::new(scene.state.configured.clone().unwrap()),
+            served: vec!["new".into()],
+        },
         ControlRecord::Cutoff { epoch: scene.epoch(1), after: 0, cutoff: 5 },
         ControlRecord::Greeting(12),
         ControlRecord::Lease(16),

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Entry};
 use tidewater_model::format::{Format, FormatError};
 use tidewater_model::{ClusterId, Omission, Position, Superstep};
+use tidewater_programs::ProgramSpec;
 
 use super::backups::{FinishedBackup, Hold, Restoration};
 use super::chunks::Chunks;
@@ -75,6 +76,8 @@ pub enum ControlRecord {
     Configure { term: u64, configuration: Box<Configuration> },
     /// The same from release 0.1.0, whose settings asked for programs by another rule. It is only read.
     ReleasedConfigure { term: u64, configuration: Box<Configuration> },
+    /// Gives new logs the old ones' last configuration and served programs, before any coordinator has run on them.
+    Inherit { configuration: Box<Configuration>, served: Vec<ProgramSpec> },
     /// A leader has completed a superstep at the meeting with this cutoff.
     Met { cutoff: Position, arrival: Arrival },
     /// The active coordinator has found this epoch late for that meeting, or stopped since.
@@ -422,6 +425,9 @@ impl ControlState {
             ControlRecord::Snapshot(state) => self.snapshot_position = self.snapshot_position.max(state.position),
             ControlRecord::Configure { term, configuration } if term == self.term => {
                 self.configure(self.programs_asked_by(&configuration), *configuration);
+            }
+            ControlRecord::Inherit { configuration, served } if self.term == 0 => {
+                (self.configured, self.served.programs) = (Some(*configuration), served);
             }
             ControlRecord::ReleasedConfigure { term, configuration } if term == self.term => {
                 self.configure(self.programs_asked_by_released_rule(&configuration), *configuration);

@@ -63,6 +63,20 @@ async fn a_promotion_drops_no_program_unasked_outlasts_a_bare_restart_and_leaves
 }
 
 #[tokio::test]
+async fn a_promotion_outlasts_a_rebuild_of_the_logs() {
+    let options = ["--workers", "1", "--replicas", "2", "--programs", "fraud"];
+    let mut cluster = start(&options).await;
+    let (path, trained) = write_model(&cluster);
+    run(&cluster, &["shadow", "start", "--programs", "suspicion", "--model", &path]).unwrap();
+    run(&cluster, &["shadow", "promote"]).unwrap();
+    served(&cluster, "a").await;
+    cluster.supervisor().stop();
+    run(&cluster, &["rebuild", "--dir", "."]).unwrap();
+    cluster.resume(&options);
+    assert_eq!(served(&cluster, "b").await.0, both_with(&trained));
+}
+
+#[tokio::test]
 async fn one_replica_changes_only_what_an_option_names_and_a_cutoff_with_two_models_needs_its_superstep() {
     let mut cluster = start(&["--workers", "1", "--programs", "suspicion,fraud"]).await;
     apply(&cluster, "calls", &ring_and_victims()).await;

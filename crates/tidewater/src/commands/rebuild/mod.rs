@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tidewater_cluster::control::Control;
 use tidewater_model::ClusterId;
+use tidewater_protocol::control::Held;
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use self::disks::{Disk, DiskService};
@@ -51,8 +52,9 @@ pub async fn run(Arguments { dir, into, witness, accept_loss, common }: Argument
     let is_unused = control.read(|state| state.term() == 0);
     ensure!(is_unused, "a cluster has run on {into}, and a rebuild never replaces data; choose other logs");
 
-    let (place, backup) = back_up(&settings, &witness, accept_loss).await?;
+    let (place, backup, held) = back_up(&settings, &witness, accept_loss).await?;
     restore::ensure_unused(&control, &backup).await?;
+    control.inherit(&held).await?;
     let cluster = restore::restore(&control, &backup).await?;
     println!("Rebuilt the logs to position {} in {into}, as cluster {cluster}.", backup.manifest.cutoff);
     println!("Stop every node, set `log` to {into}, and start them again. Then restart the clients.");
@@ -66,7 +68,7 @@ pub async fn back_up(
     settings: &Settings,
     folders: &[PathBuf],
     accepts_loss: bool,
-) -> Result<(Written<StoreSpec>, Backup)> {
+) -> Result<(Written<StoreSpec>, Backup, Held)> {
     let host = node::host(settings, None)?;
     let coordinators = required(&settings.cluster.coordinators, "cluster", "coordinators")?;
     loop {
@@ -90,7 +92,7 @@ pub async fn back_up(
             backup::write(&history, &archive, replaced, held.clone(), held.log_end, accepts_loss).await?;
         }
         if history.seal().await? {
-            return Ok((place, archive.read().await?));
+            return Ok((place, archive.read().await?, held.clone()));
         }
     }
 }

@@ -61,10 +61,10 @@ impl Folder {
     }
 
     /// The same, and a power cut afterwards does not undo it.
-    pub fn replace_durably(&self, name: &str, content: &str) -> Result<()> {
+    pub fn replace_durably(&self, name: &str, content: impl AsRef<[u8]>) -> Result<()> {
         let (path, draft) = (self.join(name), self.join(format!("{name}.new")));
         let write = || {
-            fs::write(&draft, content)?;
+            fs::write(&draft, &content)?;
             File::open(&draft)?.sync_all()?;
             fs::rename(&draft, &path)?;
             File::open(path.parent().unwrap_or(&self.path))?.sync_all()

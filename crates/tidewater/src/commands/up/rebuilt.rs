@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::control::Control;
+use tidewater_protocol::control::Held;
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use super::SETTINGS_FILE;
@@ -20,6 +21,8 @@ use crate::commands::restore::{ensure_unused, restore};
 use crate::settings::{Settings, Written};
 
 const NOTE_FILE: &str = "data/rebuilds.toml";
+/// What the old control log said, for the sake of the programs that it served.
+const HELD_FILE: &str = "data/rebuilt-from";
 
 /// What the folder says of its rebuilds.
 #[derive(Default, Serialize, Deserialize)]
@@ -35,7 +38,8 @@ pub async fn prepare(dir: &Path, accepts_loss: bool) -> Result<()> {
     let (folder, _lock) = Folder::claim(dir).await?;
     let rebuilds = Rebuilds::read(&folder)?;
     let settings = Settings::default().over_file(Some(&folder.join(SETTINGS_FILE)))?;
-    let (place, backup) = back_up(&settings, &coordinator_dirs(&folder), accepts_loss).await?;
+    let (place, backup, held) = back_up(&settings, &coordinator_dirs(&folder), accepts_loss).await?;
+    folder.replace_durably(HELD_FILE, held.encode())?;
     let count = rebuilds.count + u32::from(rebuilds.pending.is_none());
     Rebuilds { count, pending: Some(place.clone()) }.write(&folder)?;
     println!("The updates to position {} are in {place}.", backup.manifest.cutoff);
@@ -71,6 +75,8 @@ impl Rebuilds {
         let Some(place) = self.pending else { return Ok(()) };
         let backup = Archive::open(place.clone())?.read().await?;
         ensure_unused(control, &backup).await?;
+        let held = fs::read(folder.join(HELD_FILE)).with_context(|| format!("cannot read {HELD_FILE}"))?;
+        control.inherit(&Held::decode(&held)?).await?;
         let cluster = restore(control, &backup).await?;
         tracing::info!(
             "rebuilt the logs to position {}, as cluster {cluster}; the old logs and {place} are no longer used",
@@ -80,6 +86,6 @@ impl Rebuilds {
     }
 
     fn write(&self, folder: &Folder) -> Result<()> {
-        folder.replace_durably(NOTE_FILE, &toml::to_string(self)?)
+        folder.replace_durably(NOTE_FILE, toml::to_string(self)?)
     }
 }

@@ -35,7 +35,7 @@ pub fn over_restored(given: Settings, folder: &Folder, catalog: &Catalog, contro
     let (file, model) = (folder.join(SETTINGS_FILE), folder.join(MODEL_FILE));
     let programs = given.engine.programs.clone();
     let mut settings = given.over_file(file.exists().then_some(&*file))?;
-    if control.read(|state| state.epoch_number() > 0) {
+    if control.read(|state| !state.served().programs.is_empty()) {
         settings.engine.programs = programs;
         return Ok(settings);
     }
