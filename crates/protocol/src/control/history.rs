@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::state::ControlState;
 use crate::epoch::Epoch;
 
-const EPOCHS_KEPT: usize = 50;
+/// Every node that follows the control log holds the history, and so does every snapshot and assignment.
+const EPOCHS_KEPT: usize = 25;
 
 /// What operators are told of an epoch. No decision rests on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
