@@ -356,7 +356,7 @@ impl Sources {
         }
         let all = Holdings { sources: self.entries.len() as u64, gaps: self.gaps };
         self.by_token.values().fold(all, |rest, owned| Holdings {
-            sources: rest.sources - owned.sources,
+            sources: rest.sources.saturating_sub(owned.sources),
             gaps: rest.gaps.saturating_sub(owned.gaps),
         })
     }
@@ -368,10 +368,10 @@ impl Sources {
         let (holdings, gaps) = (self.by_token.entry(token.into()), entry.seen.gaps());
         let previous = entry.owner.replace(Arc::clone(holdings.key()));
         let holdings = holdings.or_default();
-        holdings.sources += 1;
-        holdings.gaps += gaps;
+        holdings.sources = holdings.sources.saturating_add(1);
+        holdings.gaps = holdings.gaps.saturating_add(gaps);
         if let Some(holdings) = previous.and_then(|previous| self.by_token.get_mut(&previous)) {
-            holdings.sources -= 1;
+            holdings.sources = holdings.sources.saturating_sub(1);
             holdings.gaps = holdings.gaps.saturating_sub(gaps);
             self.by_token.retain(|_, holdings| holdings.sources > 0);
         }
