@@ -26,7 +26,7 @@ supposes a lost zero does not beat a foreign number of a mobile's length. One mi
 Refusing those would refuse most of North America.
 
 Programs send ids, and a synthetic id may look like a national number. Converting it would make a write depend on the region's tables, and refusing it always would stop the console from flagging what it shows.
-So the gateway asks the graph about just those ids, and refuses one that is not there. That costs a parse for each id in text batches on a cluster with a region, and nothing without one.
+So the gateway asks the graph about just those ids, and refuses one that is not there. That needs a parse, on a cluster with a region: see [its cost](#the-cost-to-writes).
 
 ## A file's convention
 
@@ -47,6 +47,8 @@ A file in `US` with both 2125550111 and 12125550111 still needs the option, sinc
 
 Refusing each row in the range of a spreadsheet's days would cut a hole in a graph that counts its times from 1. Judging a file by its first row failed too: a randomised test of imports, whose times are a counter, began a file in that range.
 Days have a fraction or repeat, and a counter does neither, so that is the test. Other early times get a warning, because small times are documented and in use.
+The same test now covers 260514, 202605, 2026134 and Julian days. Two forms landed in the future without even a warning, and are refused by the first row: 2605140815 (2052) and Diameter's seconds since 1900 (2096).
+Days since 1970 still get only the warning, since 20000 is as likely the constant time of a made-up graph.
 
 ## Libraries
 
@@ -67,3 +69,21 @@ User CPU seconds of `import --dry-run` in the development profile on a busy mach
 
 Local times were at first twice as slow as before, from copying each one and trying the patterns in a poor order.
 Lines that are no rows are looked for only after a row has failed, so clean files do not pay for them.
+
+Finding a file's convention costs more than reading it. `run` on 50,000 rows of bare American numbers took 0.79 to 1.13 s, against 0.35 to 0.40 s with `--if-ambiguous national`.
+
+### The cost to writes
+
+On a cluster with a region, every id of a text batch was parsed, to see whether a file would read it otherwise. An id that is the region's own code with a mobile's length after it now skips that.
+Nanoseconds for one id, the best and worst of three alternating runs of 100,000. The machine had four times as many busy threads as cores, and with half that load a parse took 1,600 to 3,500.
+
+| Id | Parsed | Now |
+|---|---|---|
+| Any, without a region | 20 to 72 | 21 to 32 |
+| British, in `GB` | 4,850 to 11,497 | 151 to 896 |
+| American, in `US` | 6,640 to 7,917 | 340 to 752 |
+| German, in `DE` | 5,175 to 15,161 | 164 to 373 |
+| French, in `GB` | 4,153 to 4,850 | 3,384 to 4,515 |
+| Synthetic, of seven digits, in `GB` | 2,109 to 2,349 | 2,317 to 2,555 |
+
+Foreign and synthetic ids still pay for the parse, since they are the ones that may be somebody's national number.

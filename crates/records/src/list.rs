@@ -88,13 +88,21 @@ fn only_cell(line: &[u8]) -> Result<&[u8], Flaw> {
     let mut cells = Vec::new();
     csv::split(line, separator.unwrap_or(b','), |_, cell| cells.push(cell.trim_ascii()))?;
     cells.retain(|cell| !cell.is_empty());
-    let [cell] = cells[..] else {
-        return Err(Flaw::Unreadable(
+    match cells[..] {
+        [cell] if !has_spaced_column(cell) => Ok(cell),
+        _ => Err(Flaw::Unreadable(
             "one number alone. Another column might say that it is honest, so first keep only the rows and the column \
              that you mean, as with `cut -d, -f1`",
-        ));
-    };
-    Ok(cell)
+        )),
+    }
+}
+
+/// Whether more digits follow a whole number after a space. Where numbers vary in length they would join it.
+fn has_spaced_column(cell: &[u8]) -> bool {
+    const WHOLE_NUMBER_DIGITS_MIN: usize = 10;
+    let groups = Vec::from_iter(cell.split(|&byte| byte == b' ').filter(|group| !group.is_empty()));
+    let is_digits = |group: &[u8]| group.iter().all(|&byte| byte.is_ascii_digit() || byte == b'+');
+    groups.windows(2).any(|pair| pair[0].len() >= WHOLE_NUMBER_DIGITS_MIN && pair.iter().all(|it| is_digits(it)))
 }
 
 /// Whether a line is words, and not a number that could not be read, which must never be dropped as a header.

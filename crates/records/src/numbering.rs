@@ -164,6 +164,18 @@ impl Numbering {
         Reading { by_rule, as_printed: plain_id(text).filter(|&id| by_rule != Ok(id)) }
     }
 
+    /// The same for a number that a program sent, where plain digits are an id unless they are doubtful.
+    ///
+    /// A parse takes a hundred times as long as reading an id, so the region's own code with a mobile's length after it
+    /// is taken as it stands.
+    #[inline]
+    pub fn read_sent(self, text: &[u8]) -> Reading {
+        match self {
+            Self::National(region) if is_plainly_own(text, region) => Self::Ids.read(text, None),
+            _ => self.read(text, None),
+        }
+    }
+
     /// What a number shows of how its writer writes bare digits, if it is such digits and shows anything.
     pub(crate) fn clue(self, written: &[u8]) -> Option<Clue> {
         let Self::National(region) = self else { return None };
@@ -215,7 +227,7 @@ fn phone_number(text: &str, region: Option<Region>, preference: Option<Preferenc
     if significant.len() <= SHORT_CODE_DIGITS_MAX && !number.is_valid() {
         return Err(NumberFlaw::ShortCode);
     }
-    if is_one_digit_repeated(&significant) && !number.is_valid() {
+    if (is_one_digit_repeated(&significant) || is_made_up(&digits)) && !number.is_valid() {
         return Err(NumberFlaw::Filler);
     }
     whole_number(format!("{}{significant}", number.country_code).as_bytes()).ok_or(NumberFlaw::Other)
@@ -251,6 +263,7 @@ fn choose(text: &str, digits: &str, region: Region, preference: Option<Preferenc
         // The national reading supposes a lost zero, so it does not beat what may be a foreign mobile of a new range.
         (true, false) if !has_own_code && !has_mobile_length(&international) => Some(Preference::National),
         (true, false) if has_own_code && national.get_type() == PhoneNumberType::Mobile => Some(Preference::National),
+        (true, false) if has_own_code && has_mobile_length(&international) => Some(Preference::International),
         // Neither a switch nor Tidewater groups the digits of an international number and leaves out its plus.
         _ if text != digits && is_national_form(digits, &national) => Some(Preference::National),
         _ => preference,
@@ -259,6 +272,19 @@ fn choose(text: &str, digits: &str, region: Region, preference: Option<Preferenc
         Preference::National => Ok(national),
         Preference::International => Ok(international),
     }
+}
+
+fn is_plainly_own(text: &[u8], region: Region) -> bool {
+    let own = || {
+        let code = PHONE_NUMBER_UTIL.get_country_code_for_region(region)?;
+        let (start, rest) = text.split_at_checked(code.ilog10() as usize + 1)?;
+        let has_code = plain_id(start) == u64::try_from(code).ok();
+        let is_filler = is_one_digit_repeated(str::from_utf8(rest).ok()?);
+        // A national number may begin with its country's code too, but is then of a mobile's length as a whole.
+        let may_be_national = || with_code(code, text).is_none_or(|national| has_mobile_length(&national));
+        with_code(code, rest).filter(|own| has_code && !is_filler && has_mobile_length(own) && !may_be_national())
+    };
+    own().is_some()
 }
 
 fn possible(text: &str, region: Option<Region>) -> Option<PhoneNumber> {
@@ -288,6 +314,11 @@ fn is_usual_form(digits: &str, number: &PhoneNumber, region: Region) -> bool {
     const INDIAN_DIGITS: usize = 10;
     let has_no_prefix = number.get_national_significant_number() == digits;
     has_no_prefix && (is_national_form(digits, number) || (region == Region::IN && digits.len() == INDIAN_DIGITS))
+}
+
+/// Whether the digits count upwards, or are zeros but for the last, as people make up a number for a field that needs one.
+fn is_made_up(digits: &str) -> bool {
+    "01234567890".contains(digits) || digits.trim_start_matches('0').len() == 1
 }
 
 fn is_one_digit_repeated(digits: &str) -> bool {

@@ -16,6 +16,10 @@ use crate::strict::whole_number;
 pub(crate) const DAY_SECONDS: i64 = 86_400;
 /// The day that a spreadsheet gives to 1 January 1970.
 const SPREADSHEET_EPOCH_DAY: f64 = 25_569.0;
+/// The start of 1970, as NTP counts.
+const NTP_EPOCH_SECONDS: i128 = 2_208_988_800;
+/// The 2020s as NTP counts them, which as Unix seconds would be the 2090s.
+const PRESENT_NTP_SECONDS: Range<i128> = 3_786_825_600..4_102_444_800;
 /// The Unix seconds from 2001 on.
 const MODERN_SECONDS: Range<i128> = 1_000_000_000..1 << Time::BITS;
 
@@ -27,6 +31,8 @@ pub enum TimeUnit {
     Milliseconds,
     Microseconds,
     Nanoseconds,
+    /// Seconds since 1900, as in Diameter's charging records.
+    NtpSeconds,
     /// Days since the end of 1899 by a local clock, with the time of day as their fraction.
     SpreadsheetDays,
 }
@@ -40,8 +46,9 @@ impl FromStr for TimeUnit {
             "milliseconds" => Ok(Self::Milliseconds),
             "microseconds" => Ok(Self::Microseconds),
             "nanoseconds" => Ok(Self::Nanoseconds),
+            "ntp-seconds" => Ok(Self::NtpSeconds),
             "spreadsheet-days" => Ok(Self::SpreadsheetDays),
-            _ => Err("it is seconds, milliseconds, microseconds, nanoseconds or spreadsheet-days"),
+            _ => Err("it is seconds, milliseconds, microseconds, nanoseconds, ntp-seconds or spreadsheet-days"),
         }
     }
 }
@@ -204,6 +211,7 @@ impl TimeFormat {
             Some(TimeUnit::Milliseconds) => count.div_euclid(1_000),
             Some(TimeUnit::Microseconds) => count.div_euclid(1_000_000),
             Some(TimeUnit::Nanoseconds) => count.div_euclid(1_000_000_000),
+            Some(TimeUnit::NtpSeconds) => count - NTP_EPOCH_SECONDS,
             Some(TimeUnit::SpreadsheetDays) => return self.days(count as f64),
         };
         seconds.try_into().map_err(|_| resemblance(count).unwrap_or(self.expected()))
@@ -229,6 +237,14 @@ impl TimeFormat {
             None if is_date(count) || (in_file && count % 100 < 24 && is_date(count / 100)) => Some(
                 "Unix seconds: it looks like a date (give --time-format \"%Y%m%d\" or \"%Y%m%d%H\", or --time-unit \
                  seconds if it is not)",
+            ),
+            None if in_file && is_short_date_and_time(count) => Some(
+                "Unix seconds: it looks like a date and a time (give --time-format \"%y%m%d%H%M\", or --time-unit seconds \
+                 if it is not)",
+            ),
+            None if in_file && PRESENT_NTP_SECONDS.contains(&count) => Some(
+                "Unix seconds: it looks like seconds since 1900 (give --time-unit ntp-seconds, or --time-unit seconds if \
+                 the 2090s are right)",
             ),
             None | Some(TimeUnit::Seconds | TimeUnit::SpreadsheetDays) => None,
             Some(_) => {
@@ -266,8 +282,13 @@ fn resemblance(count: i128) -> Option<&'static str> {
     }
 }
 
+/// Whether the digits are a minute like 2605140815. Those before 2022 would also be Unix seconds of the 2030s.
+fn is_short_date_and_time(count: i128) -> bool {
+    count >= 2_200_000_000 && is_date(20_000_000 + count / 10_000) && count / 100 % 100 < 24 && count % 100 < 60
+}
+
 /// Whether the digits are a day from 1990 to 2049, like 20260514.
-fn is_date(count: i128) -> bool {
+pub(crate) fn is_date(count: i128) -> bool {
     let day = |digits: u32| NaiveDate::from_ymd_opt((digits / 10_000).cast_signed(), digits / 100 % 100, digits % 100);
     (19_900_101..20_500_101).contains(&count) && day(count as u32).is_some()
 }

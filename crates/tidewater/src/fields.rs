@@ -35,7 +35,7 @@ pub struct Fields {
     /// That field counts milliseconds
     #[arg(long, help_heading = "Fields")]
     milliseconds: bool,
-    /// What that field counts: seconds, milliseconds, microseconds, nanoseconds or spreadsheet-days
+    /// What that field counts: seconds, milliseconds, microseconds, nanoseconds, ntp-seconds or spreadsheet-days
     #[arg(long, value_name = "UNIT", conflicts_with_all = ["milliseconds", "time_format"], help_heading = "Fields")]
     time_unit: Option<TimeUnit>,
     /// That field is written in this way, as in "%d/%m/%Y %H:%M:%S" or "%Y%m%d%H%M%S"

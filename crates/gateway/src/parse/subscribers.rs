@@ -33,7 +33,7 @@ impl Subscribers {
         if text.is_empty() {
             return Err(Fault::Missing(field));
         }
-        let reading = self.numbering.read(text, None);
+        let reading = self.numbering.read_sent(text);
         if let Some(id) = reading.doubtful_id() {
             self.doubts.push(Doubt { id, row, field, by_rule: reading.by_rule });
         }

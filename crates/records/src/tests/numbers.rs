@@ -101,10 +101,28 @@ fn in_every_region_any_id_keeps_its_printed_reading_for_those_who_can_ask_the_gr
 }
 
 #[test]
+fn a_programs_id_is_doubted_as_a_file_would_read_it_though_ordinary_ones_are_not_parsed() {
+    let mut random = fastrand::Rng::with_seed(5);
+    for region in regions() {
+        let numbering = Numbering::National(region);
+        for (number, id) in valid_numbers(region, 10, &mut random) {
+            let national = number.get_national_significant_number().to_string();
+            for text in [id.to_string(), national, format!("{}0000000000", number.country_code)] {
+                let [sent, parsed] = [numbering.read_sent(text.as_bytes()), numbering.read(text.as_bytes(), None)];
+                assert_eq!(sent.doubtful_id(), parsed.doubtful_id(), "{text} in {region:?}");
+                assert_eq!(sent.as_printed.or(sent.by_rule.ok()), parsed.as_printed.or(parsed.by_rule.ok()));
+            }
+        }
+    }
+}
+
+#[test]
 fn bare_digits_take_the_better_reading_and_are_refused_if_there_is_none() {
     for (region, text, expected) in [
         ("DE", "4915228817386", Ok(4_915_228_817_386)),
         ("DE", "49 1522 8817386", Ok(4_915_228_817_386)),
+        // The library knows no such range of mobiles, but does know a fixed line 04914012345678.
+        ("DE", "4914012345678", Ok(4_914_012_345_678)),
         ("ID", "62812345678", Ok(62_812_345_678)),
         ("DE", "33639981234", Err(NumberFlaw::Ambiguous)),
         ("GB", "2079460000", Ok(442_079_460_000)),
@@ -134,6 +152,10 @@ fn fillers_and_short_codes_are_nobody_but_ids_without_a_region_are_as_they_stand
             assert_eq!(parse(region, text), Err(NumberFlaw::ShortCode), "{text} in {region}");
         }
     }
+    for (region, text) in [("US", "1234567890"), ("US", "0123456789"), ("FR", "0000000001"), ("IN", "0000000001")] {
+        assert_eq!(parse(region, text), Err(NumberFlaw::Filler), "{text} in {region}");
+    }
+    assert_eq!(parse("GB", "01234567890"), Ok(441_234_567_890), "it is a valid number in Bedford");
     assert_eq!(parse("", "+266696687"), Err(NumberFlaw::Filler));
     for id in [0, 1, 2, 11_833, 266_696_687, 9_999_999_999] {
         assert_eq!(parse("", &id.to_string()), Ok(id));
@@ -186,6 +208,8 @@ fn a_list_may_have_titles_and_empty_columns_but_no_number_passes_for_a_header() 
     for text in ["number\nwithheld\n8\n", "phone number\nn/a\n8\n", "phone number\n#DIV/0!\n8\n"] {
         assert!(list(text).unwrap_err().starts_with("line 2"), "{text}");
     }
+    assert!(list("+491713920012 0\n").unwrap_err().contains("one number alone"));
+    assert_eq!(list("+49 1713920012\n"), Ok(vec![491_713_920_012]));
     assert!(list("").unwrap_err().contains("empty"));
     assert_eq!(list("number\n"), Ok(Vec::new()));
 }

@@ -63,6 +63,12 @@ fn a_number_that_is_no_unix_time_is_refused_with_the_option_that_reads_it() {
         (in_london(), "20260514", "--time-format"),
         (in_london(), "2026051408", "--time-format"),
         (in_london(), "20260514081500", "--time-format"),
+        (in_london(), "2605140815", "%y%m%d%H%M"),
+        (in_london(), "260514\n1;2;260514", "%y%m%d"),
+        (in_london(), "202605\n1;2;202605", "without its day"),
+        (in_london(), "2026134\n1;2;2026134", "%Y%j"),
+        (in_london(), "2461174.84", "Julian"),
+        (in_london(), "3987735300", "--time-unit ntp-seconds"),
         (in_london(), "1778746500000000", "--time-unit microseconds"),
         (counting("milliseconds"), "1778746500", "leave out --milliseconds"),
         (counting("milliseconds"), "202605140815", "--time-format"),
@@ -73,6 +79,7 @@ fn a_number_that_is_no_unix_time_is_refused_with_the_option_that_reads_it() {
     }
     for (unit, text) in [
         ("spreadsheet-days", "46156.385417"),
+        ("ntp-seconds", "3987735300"),
         ("microseconds", "1778746500250000"),
         ("nanoseconds", "1778746500000000009"),
     ] {
@@ -88,4 +95,5 @@ fn a_graph_may_count_its_times_from_one() {
     let calls = calls_in("src,dst,time\n1,2,1\n1,2,46156\n1,2,20260514\n", &Mapping::default(), &Layout::default());
     assert_eq!(Vec::from_iter(calls.unwrap().iter().map(|call| call.time)), [1, 46_156, 20_260_514]);
     assert_eq!(read(in_london(), "46156\n1;2;46157\n1;2;46158"), Ok(46_156));
+    assert_eq!(read(in_london(), "260514\n1;2;260515\n1;2;260516"), Ok(260_514));
 }
