@@ -123,8 +123,8 @@ pub enum Depth {
 pub struct Motion {
     pub ranges: PerLog<Option<LogRange>>,
     pub depth: Depth,
-    /// Whether a range may be from before all that the witness remembers, as a lagging replica's is. A record that has
-    /// just been appended may not: a log that gives out such a position has gone back.
+    /// Whether the updates may be from before all that the witness remembers, as a lagging replica's are. A record that
+    /// has just been appended may not, nor may a control record: the asker's log has gone back, or is an old copy.
     pub may_be_old: bool,
 }
 
@@ -136,7 +136,7 @@ impl Motion {
 
     /// A motion on one record of the control log, which may be an old one.
     pub fn on_control(record: Landmark, depth: Depth) -> Self {
-        Self { ranges: PerLog { updates: None, control: Some(LogRange::of(record)) }, depth, may_be_old: true }
+        Self { ranges: PerLog { updates: None, control: Some(LogRange::of(record)) }, depth, may_be_old: false }
     }
 }
 

@@ -36,32 +36,57 @@ struct Answers {
     /// How many other coordinators have answered, and how many of those had such a disk.
     others: usize,
     others_with_memory: usize,
-    has_store: bool,
+    store: StoreAnswer,
+}
+
+/// What the store has told a starting witness.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StoreAnswer {
+    Silent,
+    /// It has no anchors of this cluster, as when a share is not mounted.
+    Blank,
+    Anchored,
 }
 
 impl Answers {
     /// Whether some of them must have been in every majority so far.
     fn suffice(self) -> bool {
+        let has_store = self.store != StoreAnswer::Silent;
         // One that has voted and lost its disk cannot speak for itself. One that has never voted has forgotten nothing.
         let own = usize::from(self.has_memory || !self.is_enrolled);
-        let store = usize::from(self.has_store && (self.listed.is_multiple_of(2) || self.listed == 1));
+        let store = usize::from(has_store && (self.listed.is_multiple_of(2) || self.listed == 1));
         let is_majority = own + self.others + store > self.listed / 2;
         // After a move, or the loss of most disks, only the store may know how far the logs went.
-        let is_remembered = self.has_memory || self.has_store || self.others_with_memory > self.enrolled / 2;
-        is_majority && is_remembered
+        let is_remembered = self.has_memory || has_store || self.others_with_memory > self.enrolled / 2;
+        let is_none_missing = self.others + 1 >= self.listed || self.enrolled == usize::from(self.is_enrolled);
+        is_majority && is_remembered && (is_none_missing || self.cover_the_missing())
+    }
+
+    /// Whether they know all that the silent coordinators do. An empty disk or a blank store cannot stand in for those.
+    fn cover_the_missing(self) -> bool {
+        let is_anchored = self.store == StoreAnswer::Anchored;
+        let is_majority = |count: usize, of: usize| count + usize::from(is_anchored && of.is_multiple_of(2)) > of / 2;
+        if self.has_memory {
+            is_majority(1 + self.others, self.listed)
+        } else if self.is_enrolled {
+            is_majority(self.others_with_memory, self.listed)
+        } else {
+            // A standby must be able to take over at its first start, and then has only the store to go by.
+            is_majority(self.others_with_memory, self.enrolled) || (self.listed == 2 && is_anchored)
+        }
     }
 }
 
 impl Witness {
     /// Returns once enough witnesses have answered. The logs must then contain the anchors of all that did.
     pub(super) async fn catch_up(&self, control: &Control, has_memory: bool) -> Result<(), ControlError> {
-        // Whether the store has answered, once it has been tried.
-        let has_store = Watched::<Option<bool>>::default();
+        // `None` until the store has been tried.
+        let store = Watched::<Option<StoreAnswer>>::default();
         let reading_store = async {
-            self.read_store(control, &has_store).await?;
+            self.read_store(control, &store).await;
             std::future::pending().await
         };
-        race(reading_store, self.ask_coordinators(control, has_memory, &has_store)).await?;
+        race(reading_store, self.ask_coordinators(control, has_memory, &store)).await?;
         if self.has_lost_control_log() { std::future::pending().await } else { Ok(()) }
     }
 
@@ -69,13 +94,13 @@ impl Witness {
         &self,
         control: &Control,
         has_memory: bool,
-        has_store: &Watched<Option<bool>>,
+        store: &Watched<Option<StoreAnswer>>,
     ) -> Result<(), ControlError> {
         let host = control.host();
         let began = host.runtime.now();
         let mut next_warning = began + WARN_EVERY / 3;
         let mut heard: BTreeMap<_, (u64, Anchors)> = BTreeMap::new();
-        host.runtime.within(STORE_PATIENCE, has_store.until(|has_store| *has_store)).await;
+        host.runtime.within(STORE_PATIENCE, store.until(|answer| *answer)).await;
         loop {
             let listed = control.read(ControlState::witnesses);
             let answers = ask_all(host, &listed, &to_coordinator::Recall {}, CALL_LIMIT).await;
@@ -95,7 +120,7 @@ impl Witness {
                 has_memory,
                 others: others.len(),
                 others_with_memory: others.values().filter(|anchors| anchors.binds(state)).count(),
-                has_store: has_store.with(|has_store| *has_store == Some(true)),
+                store: store.with(|answer| answer.unwrap_or(StoreAnswer::Silent)),
             });
             if answers.suffice() && (have_all_answered || host.runtime.now() >= began + COORDINATOR_PATIENCE) {
                 return Ok(());
@@ -112,19 +137,19 @@ impl Witness {
         }
     }
 
-    async fn read_store(&self, control: &Control, has_store: &Watched<Option<bool>>) -> Result<(), ControlError> {
+    /// Returns once the store has given anchors of this cluster. A blank one is asked again, as it may yet be mounted.
+    async fn read_store(&self, control: &Control, store: &Watched<Option<StoreAnswer>>) {
         let host = control.host();
-        let (stored, notes) = loop {
+        let (mut stored, notes) = loop {
             match try_join(Anchors::list(&*host.store), release_0_1::Notes::list(control)).await {
                 Ok(found) => break found,
-                Err(error) if has_store.update(|has_store| has_store.replace(false)).is_none() => {
+                Err(error) if store.update(|answer| answer.replace(StoreAnswer::Silent)).is_none() => {
                     tracing::warn!("the logs have yet to be compared with the store: {error}");
                 }
                 Err(_) => {}
             }
             host.runtime.sleep(STORE_RETRY_PAUSE).await;
         };
-        self.require_stored(control, &stored);
         match control.read(|state| notes.compare(state)) {
             Ok(writes) => self.known.update(|known| {
                 known.logs.updates.required.extend(writes.into_iter().map(|write| (write, "a receipt".into())));
@@ -134,8 +159,15 @@ impl Witness {
                 self.known.update(|known| known.logs.control.trust = Trust::Lost(reason));
             }
         }
-        has_store.update(|has_store| *has_store = Some(true));
-        Ok(())
+        loop {
+            self.require_stored(control, &stored);
+            if control.read(|state| stored.iter().any(|anchors| anchors.is_of_cluster(state))) {
+                return store.update(|answer| *answer = Some(StoreAnswer::Anchored));
+            }
+            store.update(|answer| *answer = Some(StoreAnswer::Blank));
+            host.runtime.sleep(STORE_RETRY_PAUSE).await;
+            stored = Anchors::list(&*host.store).await.unwrap_or_default();
+        }
     }
 
     /// Logs that this coordinator has anchors, so that it knows what an empty disk means at a later start.
@@ -151,12 +183,22 @@ impl Witness {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use tidewater_host::{MemoryCluster, Service};
+    use tidewater_protocol::epoch::Epoch;
+    use tidewater_protocol::messages::ToCoordinator;
+    use tidewater_protocol::rpc::serve;
+    use tidewater_protocol::site::Site;
+
     use super::*;
 
     /// An enrolled witness with its disk, which has heard from nobody.
     fn one_of(listed: usize) -> Answers {
-        let (is_enrolled, has_memory, has_store) = (true, true, false);
-        Answers { listed, enrolled: listed, is_enrolled, has_memory, others: 0, others_with_memory: 0, has_store }
+        let (is_enrolled, has_memory, store) = (true, true, StoreAnswer::Silent);
+        Answers { listed, enrolled: listed, is_enrolled, has_memory, others: 0, others_with_memory: 0, store }
     }
 
     fn hearing(answers: Answers, others: usize) -> Answers {
@@ -164,7 +206,7 @@ mod tests {
     }
 
     fn with_store(answers: Answers) -> Answers {
-        Answers { has_store: true, ..answers }
+        Answers { store: StoreAnswer::Anchored, ..answers }
     }
 
     #[test]
@@ -191,5 +233,73 @@ mod tests {
         let enough = [hearing(newcomer(3), 2), with_store(hearing(newcomer(3), 1)), with_store(newcomer(2))];
         assert_eq!(enough.map(Answers::suffice), [true; 3]);
         assert_eq!([hearing(newcomer(3), 1), with_store(newcomer(3))].map(Answers::suffice), [false; 2]);
+    }
+
+    /// Whether witness `a` catches up, given who is listed and enrolled, which others answer and whether they have their
+    /// disks, and whether the store that it reaches has the cluster's anchors.
+    fn catches_up(listed: &str, enrolled: &str, has_memory: bool, others: &[(char, bool)], is_own_store: bool) -> bool {
+        let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
+        let (host, anchors) = (cluster.host(), Anchors { cluster: Some(epoch.cluster), ..Anchors::default() });
+        for &(name, has_disk) in others {
+            let other = Recaller(name.into(), if has_disk { anchors } else { Anchors::default() });
+            cluster.serve(name.to_string().into(), Arc::new(other));
+        }
+        cluster.block_on(async {
+            let control = Control::connect(&host).await.unwrap();
+            let site = Site { coordinators: listed.chars().map(String::from).collect(), store: String::new() };
+            let enrolments = enrolled.chars().map(|name| ControlRecord::Enrol(name.to_string().into()));
+            for record in enrolments.chain([ControlRecord::Move(site), ControlRecord::Claim(Arc::new(epoch))]) {
+                control.propose(&record).await.unwrap();
+            }
+            if is_own_store {
+                host.store.put(&anchors.key(), Bytes::new()).await.unwrap();
+            }
+            let witness = Witness::new(1, "a".into());
+            host.runtime.within(WARN_EVERY, witness.catch_up(&control, has_memory)).await.is_some()
+        })
+    }
+
+    /// A witness with this id, whose disk holds these anchors.
+    struct Recaller(u64, Anchors);
+
+    #[async_trait]
+    impl Service for Recaller {
+        fn receive(&self, _message: Bytes) {}
+
+        async fn answer(&self, request: Bytes) -> Bytes {
+            serve(request, async |request| match request {
+                ToCoordinator::Recall { reply } => reply.with(Some((self.0, self.1))),
+                _ => std::future::pending().await,
+            })
+            .await
+        }
+    }
+
+    #[test]
+    fn a_store_without_the_clusters_anchors_does_not_stand_in_for_an_absent_witness() {
+        assert!(!catches_up("ab", "ab", true, &[], false));
+        assert!(catches_up("ab", "ab", true, &[], true));
+        assert!(catches_up("ab", "a", true, &[], false), "the other has never voted");
+        assert!(catches_up("ab", "ab", false, &[('b', false)], false), "nobody is left to wait for");
+    }
+
+    #[test]
+    fn witnesses_that_have_lost_their_disks_do_not_speak_for_each_other() {
+        assert!(!catches_up("abcde", "abcde", false, &[('b', false), ('c', true), ('d', true)], true));
+        assert!(catches_up("abcde", "abcde", false, &[('b', true), ('c', true), ('d', true)], true));
+    }
+
+    #[test]
+    fn newcomers_wait_for_a_lone_witness_that_is_still_listed() {
+        assert!(!catches_up("abc", "c", false, &[('b', false)], true));
+        assert!(catches_up("abc", "c", false, &[('c', true)], true));
+        assert!(catches_up("abc", "bc", false, &[('b', true)], true), "one of two and the store are a majority");
+        assert!(catches_up("abc", "xyz", false, &[('b', false), ('c', false)], true), "all have moved");
+    }
+
+    /// An open bug. `b` may have been the only witness, and the store is then a second behind it.
+    #[test]
+    fn open_bug_a_newcomer_to_a_list_of_two_does_not_wait_for_the_old_witness() {
+        assert!(catches_up("ab", "b", false, &[], true), "it is mended: take it off the README's known issues");
     }
 }

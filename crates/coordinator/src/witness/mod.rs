@@ -103,7 +103,7 @@ impl Known {
         let ranges = || LogName::BOTH.into_iter().filter_map(|log| Some((log, motion.ranges[log]?)));
         for (log, range) in ranges() {
             match self.logs[log].chain.compare(range)? {
-                Err(Objection::TooOld) if motion.may_be_old => {}
+                Err(Objection::TooOld) if motion.may_be_old && log == LogName::Updates => {}
                 Err(objection) => return Some(Err(objection)),
                 Ok(()) => {}
             }
@@ -215,5 +215,24 @@ fn log_of(host: &Host, log: LogName) -> &dyn tidewater_host::Log {
     match log {
         LogName::Updates => &*host.updates,
         LogName::Control => &*host.control,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::Anchor;
+
+    use super::*;
+
+    #[test]
+    fn a_control_record_from_before_all_that_it_remembers_gets_no_vote() {
+        let mut known = Known::default();
+        for log in LogName::BOTH {
+            known.logs[log].chain = Chain::after(Anchor { position: 100, checksum: 0 });
+            known.logs[log].trust = Trust::Sound;
+        }
+        let old = Landmark::new(7, b"logged in a copy that the cluster has left");
+        assert_eq!(known.judge(Motion::on_control(old, Depth::Read)), Some(Err(Objection::TooOld)));
+        assert_eq!(known.judge(Motion::on_updates(LogRange::of(old), Depth::Read)), Some(Ok(())));
     }
 }

@@ -103,11 +103,8 @@ impl WitnessedLog {
         let mut greeting = control.greet().await?;
         loop {
             let was_own = self.known.with(|known| known.is_own);
-            let motion = match was_own {
-                Some(true) => Motion::on_control(control.last_record(), Depth::Read),
-                _ => Motion { may_be_old: false, ..Motion::on_control(greeting, Depth::Read) },
-            };
-            match put_to_vote(control, motion).await {
+            let record = if was_own == Some(true) { control.last_record() } else { greeting };
+            match put_to_vote(control, Motion::on_control(record, Depth::Read)).await {
                 Ok(their_end) => {
                     self.known.update(|known| known.is_own = Some(true));
                     // If the cluster has gone on in a copy of this log, a record of its own here shows the difference.
@@ -122,7 +119,11 @@ impl WitnessedLog {
                     // The first greeting may be in both logs.
                     greeting = control.greet().await?;
                 }
-                Err(Objection::TooOld) => greeting = control.greet().await?,
+                // This gateway has fallen far behind, or the cluster has long gone on in a copy. A new greeting tells which.
+                Err(Objection::TooOld) => {
+                    self.known.update(|known| known.is_own.take_if(|is_own| *is_own));
+                    greeting = control.greet().await?;
+                }
                 Err(_) => {}
             }
             runtime
@@ -197,5 +198,63 @@ impl Log for WitnessedLog {
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
         self.control.host().updates.trim_before(position).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use tidewater_host::{MemoryCluster, Service};
+    use tidewater_protocol::anchor::Vote;
+    use tidewater_protocol::control::ControlRecord;
+    use tidewater_protocol::messages::ToCoordinator;
+    use tidewater_protocol::rpc::serve;
+    use tidewater_protocol::site::Site;
+
+    use super::*;
+
+    /// A witness that votes for everything, until it has gone on so far in other logs that it remembers none of these.
+    #[derive(Default)]
+    struct Witness {
+        is_far_ahead: AtomicBool,
+    }
+
+    #[async_trait]
+    impl Service for Witness {
+        fn receive(&self, _message: Bytes) {}
+
+        async fn answer(&self, request: Bytes) -> Bytes {
+            serve(request, async |request| match request {
+                ToCoordinator::Attest { reply, .. } => reply.with(match self.is_far_ahead.load(Ordering::Relaxed) {
+                    true => Err(Objection::TooOld),
+                    false => Ok(Vote { witness: 1, control_end: 0 }),
+                }),
+                _ => std::future::pending().await,
+            })
+            .await
+        }
+    }
+
+    #[test]
+    fn a_gateway_that_the_witnesses_have_left_far_behind_stops_relying_on_its_logs() {
+        let (cluster, witness) = (MemoryCluster::default(), Arc::new(Witness::default()));
+        cluster.serve("coordinator".into(), witness.clone());
+        cluster.block_on(async {
+            let control = Control::connect(&cluster.host()).await.unwrap();
+            let site = Site { coordinators: vec!["coordinator".into()], store: String::new() };
+            control.propose(&ControlRecord::Move(site)).await.unwrap();
+            let log = WitnessedLog::new(&control);
+            let checking = async {
+                for (is_far_ahead, outcome) in [(false, Ok(())), (true, Err(Unvouched::Unknown)), (false, Ok(()))] {
+                    witness.is_far_ahead.store(is_far_ahead, Ordering::Relaxed);
+                    control.host().runtime.sleep(WAIT).await;
+                    assert_eq!(log.ensure_own(WAIT).await, outcome);
+                }
+                Ok(())
+            };
+            race(log.run(), checking).await.unwrap();
+        });
     }
 }
