@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::quorum::put_to_vote;
-use tidewater_host::{Host, Log, RECORD_BYTES_MAX, Store, StoreError};
+use tidewater_host::{Host, Log, RECORD_BYTES_MAX, StoreError};
 use tidewater_model::Position;
 use tidewater_protocol::anchor::{Depth, Motion};
 use tidewater_protocol::control::{Checkpoint, ControlRecord, ControlState};
@@ -172,7 +172,7 @@ impl<'a> GarbageCollector<'a> {
         let (revision, due) = self.control.read(|state| (state.retention().revision(), state.retention().due()));
         self.counted = Some((revision, self.host.runtime.now()));
         let needed = due.min(point).min(state.held_position().unwrap_or(point));
-        if needed > self.updates_trimmed && can_recover(&*self.host.store, state).await {
+        if needed > self.updates_trimmed && can_recover(self.control, state).await {
             trim(&*self.host.updates, needed, &mut self.updates_trimmed).await;
         }
         Ok(())
@@ -181,15 +181,19 @@ impl<'a> GarbageCollector<'a> {
 
 /// Whether the store lists every base and delta of some checkpoint of each replica. A copy that was made in part, or a
 /// store that has been exchanged and put back, may have a checkpoint's first and last objects and lack those between.
-async fn can_recover(store: &dyn Store, state: &ControlState) -> bool {
-    let listing = store.list(FOLDER).await;
+async fn can_recover(control: &Control, state: &ControlState) -> bool {
+    let listing = control.host().store.list(FOLDER).await;
     let listed = BTreeSet::from_iter(listing.iter().flatten());
     let is_whole = |kept: &Checkpoint| kept.first_names().iter().all(|name| listed.contains(&kept.key_of(name)));
     let mut replicas = state.replicas().iter().filter(|replica| replica.holds_log());
     let can_recover = replicas.all(|replica| replica.checkpoints.iter().any(is_whole));
+    // An append may have held this run up for so long that another coordinator has collected these checkpoints.
+    let is_current = control.read(|latest| latest.checkpoints().eq(state.checkpoints()));
     match &listing {
-        Err(error) => tracing::warn!("the log is not trimmed, since the checkpoints cannot be listed: {error}"),
-        Ok(_) if !can_recover => tracing::warn!("the log is not trimmed until the store has a whole checkpoint"),
+        Err(error) => tracing::warn!("could not trim the logs: the checkpoints cannot be listed: {error}"),
+        Ok(_) if !can_recover && is_current => {
+            tracing::warn!("the log is not trimmed until the store has a whole checkpoint")
+        }
         Ok(_) => {}
     }
     can_recover
