@@ -34,6 +34,11 @@ compiler asked. It served once, and is not kept.
   switch a sound program off. Its test now panics in another crate than the one that catches it.
 - `ControlState` has private fields. The roles' unit tests had forged states by assignment, and now say so through the `assuming_` methods.
 
+## That nothing changed
+
+The simulator's digests were the same before and after the move in all 30 runs that were compared: six seeds each of `storm`, `replicated-storm`, `calm`, `short-rollback` and `lost-replica`.
+They were the same in 14 more around the change that gave writes their own `Writer`. The samples of stored records were not touched.
+
 ## Wrong guesses
 
 - Turning fields into accessors mechanically was nearly unsafe. The field `acknowledged` had a method of the same name and another type, and only the type checker caught the one use that changed its meaning.
