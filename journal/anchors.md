@@ -37,6 +37,43 @@ six bugs were open at the end. Every write and superstep also waited for a put.
 
 ## What it costs
 
+Release builds of `7669cd4`, from before receipts, and `0285f22` took turns on a quiet machine of 32 cores, with the seeds 9100 to 9102. Every run passed its sampled verification. Latencies are in milliseconds.
+
+    tidewater bench --log kafka --workers 20 --subscribers 5000000 --window 7d --programs suspicion --writers 8 \
+        --bulk --settle 15 --rate 200000 --reads 20000 --duration 20 --verify sampled
+
+| | `7669cd4` | `0285f22` |
+|---|--:|--:|
+| Freshness p50 | 81, 80, 87 | 141, 130, 131 |
+| Freshness p99 | 290, 186, 225 | 357, 270, 253 |
+| Acknowledgement p50 | 24, 24, 27 | 28, 28, 29 |
+| Acknowledgement p99 | 71, 62, 95 | 69, 66, 66 |
+| Supersteps | 538, 560, 526 | 256, 282, 280 |
+| The workers' cores | 10.0, 10.0, 9.7 | 9.6, 9.6, 9.1 |
+| The coordinators' cores | 0.1, 0.1, 0.1 | 0.7, 0.7, 0.7 |
+
+**So anchors did not bring freshness back to `7669cd4`'s: the median is 1.6 times as long.** We had blamed the receipts alone, and that guess was wrong. The cause has not been isolated, since the commits are far apart.
+A superstep takes 71 ms where it took 37, though the cadence is the same and the workers are no busier, so they are waiting. The likeliest cause is the chain of waits after the cutoff is fixed:
+
+| | `7669cd4` | Now |
+|---|---|---|
+| While the workers compute | Append the declaration | A vote on the records, the same append, and a vote that waits for the witnesses' fetch and sync |
+| Afterwards | Nothing | One more exchange, and the append that [completes the superstep](bugs/superstep-goes-back-across-gateways.md) |
+
+Each of those appends also asks Kafka's leader about the topic. A fixed wait counts more than once, because more updates gather during it. The next step is to time each link,
+and then to begin the next superstep while the last one's completion is logged.
+
+**The store is off the path.** With `0285f22`, four workers, the local log, 200,000 subscribers and 20,000 updates a second:
+
+| | A folder | An S3 that takes 30 ms |
+|---|--:|--:|
+| Freshness p50 | 21.1, 21.2, 22.0 | 20.3, 21.0, 21.6 |
+| Freshness p99 | 34, 33, 35 | 33, 34, 35 |
+| Acknowledgement p50 | 5.7, 5.5, 5.6 | 5.3, 5.4, 5.5 |
+| Puts a second, with checkpoints | | 3.9, 3.8, 3.8 |
+
+On the local log the three coordinators took 1.7 to 2.0 cores between them, which is more than on Kafka at ten times the rate. That has not been looked into.
+
 Each coordinator reads both logs, and syncs them to its disk. The store gets one put, one listing and one delete a second while anything changes.
 The guards are 2,189 lines where they were 2,463, or 1,887 for 1,992 without their tests. That leaves out the witness's disk, which the rebuild of logs needs.
 
