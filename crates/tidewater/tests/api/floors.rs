@@ -54,7 +54,7 @@ async fn without_the_control_log_every_read_needs_a_floor_and_0_will_do() {
                 let method = method.to_uppercase().parse().unwrap();
                 let needed = match &*path {
                     "/v1/alerts" => "&threshold=1",
-                    "/v1/numbers" => "&text=0",
+                    "/v1/numbers" => "&text=0&region=GB",
                     _ => "",
                 };
                 let path = format!("{path}?wait_ms=0{needed}");
