@@ -17,7 +17,7 @@ pub struct ExportedLog {
 }
 
 impl ExportedLog {
-    /// The host's update log is read for chunks that the store has lost.
+    /// The host's update log is read for chunks that the store cannot give.
     pub fn new(host: &Host, cluster: ClusterId, control: &ControlState) -> Self {
         Self { host: host.clone(), cluster, skips: Skips::of(control), declared: control.declared().cutoff }
     }
@@ -35,14 +35,15 @@ impl ExportedLog {
                 let loss = match store.get(&chunk.key(self.cluster)).await {
                     Ok(object) => match chunk.check(&object) {
                         Ok(()) => return Ok((entry.payload, Some(object))),
-                        Err(error) => error.to_string(),
+                        Err(error) => Ok(error.to_string()),
                     },
-                    Err(StoreError::Missing(_)) => "that is missing".into(),
-                    Err(outage) => return Err(outage.into()),
+                    Err(StoreError::Missing(_)) => Ok("that is missing".into()),
+                    Err(outage) => Err(outage),
                 };
+                // The copy stands in during an outage too, since a loss looks like one until workers have confirmed it.
                 match chunk_copy::read(&self.host, entry.position, &chunk).await? {
                     Some(object) => return Ok((entry.payload, Some(object))),
-                    None => Omission::of_chunk(&chunk, self.cluster, loss),
+                    None => Omission::of_chunk(&chunk, self.cluster, loss?),
                 }
             }
             // An empty position would be a frame without a checksum.
@@ -50,5 +51,65 @@ impl ExportedLog {
             Ok(_) => return Ok((entry.payload, None)),
         };
         Ok((Record::Omitted(omission).encode(), None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use tidewater_host::MemoryCluster;
+    use tidewater_model::{BulkChunk, Edge, Source};
+
+    use super::*;
+
+    /// A store that fails every call with this error.
+    struct FailingStore(StoreError);
+
+    #[async_trait]
+    impl Store for FailingStore {
+        async fn put(&self, _key: &str, _object: Bytes) -> Result<(), StoreError> {
+            Err(self.0.clone())
+        }
+
+        async fn get(&self, _key: &str) -> Result<Bytes, StoreError> {
+            Err(self.0.clone())
+        }
+
+        async fn contains(&self, _key: &str) -> Result<bool, StoreError> {
+            Err(self.0.clone())
+        }
+
+        async fn list(&self, _folder: &str) -> Result<Vec<String>, StoreError> {
+            Err(self.0.clone())
+        }
+
+        async fn delete(&self, _key: &str) -> Result<(), StoreError> {
+            Err(self.0.clone())
+        }
+    }
+
+    #[test]
+    fn a_chunk_is_omitted_only_if_it_has_no_copy_and_the_store_has_surely_lost_it() {
+        let cluster = MemoryCluster::default();
+        let host = cluster.host();
+        let exported = ExportedLog::new(&host, ClusterId::default(), &ControlState::default());
+        let calls = [Edge { src: 1, dst: 2, weight: 1, time: 50 }];
+        let (chunk, object) = BulkChunk::pack(Source::new("import").unwrap(), 0, &calls);
+        let record = Record::Bulk(chunk);
+        let outage = FailingStore(StoreError::Unavailable("down".into()));
+        let loss = FailingStore(StoreError::Missing("chunk".into()));
+        cluster.block_on(async {
+            let copy = chunk_copy::log_first_pieces(&*host.updates, &object).await.unwrap();
+            let with_copy = host.updates.append(copy.encode_after(record.clone())).await.unwrap();
+            let bare = host.updates.append(record.encode()).await.unwrap();
+            let export = async |position: Position, store: &FailingStore| {
+                exported.frames(host.updates.read_after(position - 1).next().await.unwrap(), store).await.ok()
+            };
+            for store in [&outage, &loss] {
+                assert_eq!(export(with_copy, store).await.unwrap().1.as_ref(), Some(&object));
+            }
+            assert_eq!(export(bare, &outage).await, None);
+            assert!(matches!(Record::decode(&export(bare, &loss).await.unwrap().0), Ok(Record::Omitted(_))));
+        });
     }
 }

@@ -182,4 +182,6 @@ async fn an_import_that_the_store_cannot_give_just_now_is_read_from_the_log() {
     std::os::unix::fs::symlink(object, object).unwrap();
     worker.thaw();
     assert_eq!(callers_up_to(&cluster, position).await, [1]);
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
 }
