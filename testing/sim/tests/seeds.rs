@@ -543,6 +543,11 @@ fn a_loss_halts_the_cluster_however_late_its_witness_returns() {
 }
 
 #[test]
+fn a_loss_that_only_the_store_knows_of_halts_the_cluster_however_late_that_returns() {
+    passes(Scenario::LateStore, 40, &["losses behind a checkpoint", "losses behind a restart"]);
+}
+
+#[test]
 fn a_late_witness_halts_the_cluster_though_both_logs_went_back() {
     passes(Scenario::LateWitnessOfBoth, 15, &[]);
 }

@@ -136,11 +136,28 @@ impl Follower<'_> {
                 self.await_shortfall(range.until).await;
                 Err(Objection::Differs)
             };
-            if race(comparing, ending_early).await == Err(Objection::Differs) {
+            let is_lost = match race(comparing, ending_early).await {
+                Err(Objection::TooOld) => self.has_other_record(range).await,
+                outcome => outcome == Err(Objection::Differs),
+            };
+            if is_lost {
                 return Err(Loss { record: range.last_record(), holder });
             }
             self.update(|followed| followed.required.pop_front());
         }
+    }
+
+    /// Whether the log has another record at the end of an anchor that is older than the chain, as the store's may be
+    /// after an outage. A record that is trimmed or damaged is no sign of another log.
+    async fn has_other_record(self, range: LogRange) -> bool {
+        while range.last != 0 {
+            match self.look_up(range.last_record()).await {
+                Some(Ok(is_there)) => return !is_there,
+                None | Some(Err(LogError::Unavailable(_))) => self.sleep(LOOK_PAUSE).await,
+                Some(Err(_)) => break,
+            }
+        }
+        false
     }
 
     /// A reader may not notice that records behind it have changed. A leader does, when it asks for votes on what it has

@@ -41,6 +41,23 @@ async fn a_subscriber_whose_id_is_spoilt_is_never_denied() {
     assert_always_answered_rightly(&cluster, harm).await;
 }
 
+/// No scrub reads a source's name, and these two bits would cancel in a parity.
+#[tokio::test]
+async fn an_update_does_not_count_again_when_two_bits_of_its_sources_name_have_changed() {
+    let cluster = start(&["--workers", "1"]).await;
+    let call = [insert(1, 2, 1, 1)];
+    apply(&cluster, "noticed-aa", &call).await;
+    apply(&cluster, "other", &[Change::Expire { src: 1, dst: 2 }]).await;
+    // A slow machine may cause a recovery first, and then the harm is done again.
+    eventually("the worker to notice", async || {
+        spoil(&cluster, "worker-0", b"noticed-aa", b"noticed-cc");
+        apply(&cluster, "noticed-aa", &call).await;
+        assert_eq!(edges(&cluster).await.len(), 0, "the update counted again");
+        has_noticed(&cluster)
+    })
+    .await;
+}
+
 const MINUTE: u32 = 23_456_789;
 
 async fn start_with_an_edge(checkpoint_interval: &str) -> Cluster {

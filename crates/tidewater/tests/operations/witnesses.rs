@@ -9,6 +9,10 @@ use std::time::Instant;
 use reqwest::StatusCode;
 use tidewater_client::Wanted;
 use tidewater_harness::{PATIENCE, Process};
+use tidewater_host::Log;
+use tidewater_model::Record;
+use tidewater_storage::FolderLog;
+use tokio::runtime::Handle;
 
 use crate::roles::{Site, await_output};
 use crate::{extend_and_check, write};
@@ -212,6 +216,9 @@ async fn later_writes_do_not_hide_a_lost_one_from_a_frozen_leader() {
     // In place, so that no reader's open file keeps the write.
     files.iter().zip(before).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     cluster.assert_refuses_writes(1).await;
+    // A gateway that has already heard of the loss logs nothing, so a record that none wrote may have to fill the place.
+    let log = FolderLog::open(&cluster.path("log/updates"), &Handle::current()).unwrap();
+    assert!(log.append(Record::Advance(0).encode()).await.unwrap() >= lost);
     cluster.assert_refuses_writes(0).await;
     signal("-CONT");
     cluster.await_health(UPDATES_LOST).await;
@@ -266,7 +273,8 @@ async fn numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_momen
         let _nodes = cluster.start_all();
         let first = cluster.superstep_after_pins(0).await;
         assert!((shown + 1..1 << 53).contains(&first), "superstep {shown} was followed by {first}");
-        shown = cluster.superstep_after_pins(10).await;
+        shown = cluster.superstep_after_pins(50).await;
+        assert!(shown >= first + 50, "the pins took superstep {first} only to {shown}");
     }
 }
 

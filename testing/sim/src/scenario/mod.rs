@@ -201,8 +201,6 @@ pub enum Scenario {
     Namesakes,
     /// A cluster whose window has emptied its graph takes inserts, however much memory its workers keep
     EmptyGraph,
-    /// History is replayed with a few calls that are far ahead, while workers crash.
-    WrongDates,
     /// Logs that went back while all was down are refused, on the word of the store or of the coordinators' disks
     RolledBackLogs,
     /// A cluster whose coordinators remember how far it had got starts without its store
@@ -265,14 +263,18 @@ pub enum Scenario {
     SkipWithoutAReplica,
     /// A feed tells what crosses and comes back between two supersteps of its replica, if another has shown it
     BriefCrossing,
-    /// A crossing that only a lost replica has shown is told, or is in a gap
-    LostCrossing,
-    /// So is one that a replica has shown in its first superstep
-    RecoveredCrossing,
     /// A feed that has passed on a wrong replica's crossings has a gap once that is found out
     FalseCrossing,
     /// A feed has a gap at a promotion, though its gateway has not read of that
     UnreadPromotion,
+    /// A crossing that only a lost replica has shown is told, or is in a gap
+    LostCrossing,
+    /// So is one that a replica has shown in its first superstep
+    RecoveredCrossing,
+    /// History is replayed with a few calls that are far ahead, while workers crash.
+    WrongDates,
+    /// A loss that only the store knows of halts the cluster however late the store returns
+    LateStore,
 }
 
 impl Scenario {
@@ -397,6 +399,7 @@ impl Scenario {
             Self::LaterWrite => late_losses::later_write(load).await,
             Self::LateWitness => late_losses::late_witness(load, false).await,
             Self::LateWitnessOfBoth => late_losses::late_witness(load, true).await,
+            Self::LateStore => late_losses::late_store(load).await,
             Self::CopyOutOfReach => logs::copy_out_of_reach(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
@@ -497,7 +500,7 @@ impl Scenario {
             | Self::LateWitnessOfBoth => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
-            Self::StoppedGateway | Self::LateWitness | Self::LaterWrite => {
+            Self::StoppedGateway | Self::LateWitness | Self::LateStore | Self::LaterWrite => {
                 (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2]))
             }
             Self::ForeignDisk => (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000),
@@ -593,8 +596,9 @@ impl Scenario {
         use Scenario::*;
         let storms = [Storm, ReplicatedStorm, StormSuspicion, StormConverging, ImportStorm];
         let losses = [RolledBackLogs, LostYoungWrite, FilledPlace, LostWriteWithoutStore, ShortRollbackWithoutStore];
-        let witnesses = [AbsentWitnesses, EmptyWitness, NoWitness, FewAnchors, LateWitness, LateWitnessOfBoth];
-        storms.iter().chain(&losses).chain(&witnesses).any(|&scenario| scenario == self)
+        let witnesses = [AbsentWitnesses, EmptyWitness, NoWitness, FewAnchors];
+        let late_losses = [LateWitness, LateWitnessOfBoth, LateStore];
+        storms.iter().chain(&losses).chain(&witnesses).chain(&late_losses).any(|&scenario| scenario == self)
     }
 }
 

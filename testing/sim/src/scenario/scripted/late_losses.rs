@@ -15,6 +15,7 @@ use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::{Disk, Fault};
 use crate::load::Load;
 use crate::stream::Write;
+use crate::world::{Effect, Parties};
 
 /// Far more than an anchor must cover.
 const MANY_RECORDS: usize = 1100;
@@ -64,7 +65,8 @@ async fn goes_on_only_when_accepted(load: &Load, position: Position) -> Verdict 
     let outcomes = [control.skip(position, false).await, control.skip(position, true).await];
     require!("skips", matches!(outcomes, [Ok(Err(SkipError::WouldLose(..))), Ok(Ok(()))]), "it says {outcomes:?}");
     progress(load, GATEWAYS[1]).await?;
-    require!("halts", take_complaints(cluster) > 0, "nobody said why");
+    require!("halts", world.observer.has_warned("the update log is not what it was"), "nobody said why");
+    take_complaints(cluster);
     restart_all(cluster, Disk::Intact, || ()).await;
     recovery(load).await
 }
@@ -129,15 +131,61 @@ pub(crate) async fn late_witness(load: &Load, loses_control_log: bool) -> Verdic
             (0..MANY_RECORDS).for_each(|_| _ = world.updates.push(world, &Record::Advance(0).encode()));
             progress(load, GATEWAYS[0]).await?;
         }
-        _ => {
-            load.during(world.sleep(A_WHILE * 4)).await;
-            let is_saved = cluster.control().checkpoints().any(|checkpoint| checkpoint.cutoff > position);
-            world.observer.count("losses behind a checkpoint", is_saved);
-            Fault::Crash(all_workers(cluster), Disk::Intact).during(cluster, world.sleep(A_WHILE)).await;
-            load.during(world.sleep(A_WHILE * 4)).await;
-        }
+        _ => pass_a_checkpoint(load, position).await,
     }
     cluster.boot(witness);
     halts_with_advice(cluster, position).await?;
     goes_on_only_when_accepted(load, position).await
+}
+
+/// A write is lost, and every coordinator's disk goes back with it. Only the store has its anchor, and no coordinator can
+/// reach that, so the cluster goes on. It halts when the store returns, whatever has come between.
+pub(crate) async fn late_store(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let coordinators = cluster.coordinators();
+    unread_write(load).await?;
+    world.sleep(A_WHILE).await;
+    let disks = Vec::from_iter(coordinators.iter().map(|&node| cluster.node(node).witness_disk.contents.clone()));
+    let position = write_to_lose(cluster).await;
+    // The store is a second behind.
+    world.sleep(A_WHILE).await;
+    let going_back = || {
+        for (&node, disk) in coordinators.iter().zip(disks) {
+            cluster.node(node).witness_disk.contents.replace_with(disk);
+        }
+        world.updates.tamper(|log| log.truncate(position as usize - 1));
+    };
+    let going_on = async {
+        crash_all(cluster);
+        restart_all(cluster, Disk::Intact, going_back).await;
+        progress(load, GATEWAYS[0]).await?;
+        match world.rng().u8(..3) {
+            0 => {}
+            1 => {
+                (0..MANY_RECORDS).for_each(|_| _ = world.updates.push(world, &Record::Advance(0).encode()));
+                progress(load, GATEWAYS[0]).await?;
+            }
+            _ => pass_a_checkpoint(load, position).await,
+        }
+        if world.rng().bool() {
+            world.observer.count("losses behind a restart", 1_u64);
+            coordinators.iter().for_each(|&node| cluster.crash(node));
+        }
+        Ok::<_, Violation>(())
+    };
+    let cut = Fault::between(Parties::nodes(coordinators.clone()), Parties::STORE, Effect::Lose(100));
+    cut.during(cluster, going_on).await?;
+    boot_all(load);
+    halts_with_advice(cluster, position).await?;
+    goes_on_only_when_accepted(load, position).await
+}
+
+/// Goes on under load for long enough to save a checkpoint beyond a position, and has the workers recover.
+async fn pass_a_checkpoint(load: &Load, position: Position) {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    load.during(world.sleep(A_WHILE * 4)).await;
+    let is_saved = cluster.control().checkpoints().any(|checkpoint| checkpoint.cutoff > position);
+    world.observer.count("losses behind a checkpoint", is_saved);
+    Fault::Crash(all_workers(cluster), Disk::Intact).during(cluster, world.sleep(A_WHILE)).await;
+    load.during(world.sleep(A_WHILE * 4)).await;
 }
