@@ -28,6 +28,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
 - [A lost write whose witness spoke late did not always halt the cluster](late-loss-halts-nothing.md)
 - [A gateway's later write hid the loss of an earlier one](later-write-hides-a-lost-one.md)
+- [A lost write that only the store knew of was passed over if its anchor came late](late-anchor-is-passed-over.md)
 - [Supersteps went back when the control log had lost them and no witness was left](supersteps-that-nobody-remembers.md)
 - [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)

@@ -407,6 +407,12 @@ pub const BUGS: &[Bug] = &[
         replace: "depth: Depth::Read",
     },
     Bug {
+        name: "A witness passes over an anchor that is older than its chain",
+        file: "crates/coordinator/src/witness/follower.rs",
+        find: "Some(Ok(is_there)) => return !is_there,",
+        replace: "Some(Ok(_)) => return false,",
+    },
+    Bug {
         name: "Numbers never leap",
         file: "crates/coordinator/src/lib.rs",
         find: "claim.number > 1 &&",

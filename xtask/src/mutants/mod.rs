@@ -54,6 +54,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("short-rollback", 20),
     ("mended-beyond-cutoff", 10),
     ("changed-witnesses", 10),
+    ("late-store", 40),
     ("forgotten-supersteps", 30),
     ("returning-machine", 30),
     ("storm", 1000),
