@@ -11,6 +11,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 |---|---|
 | [supersteps](supersteps.md) | Results that depend only on the graph, computed incrementally, and moves between supersteps |
 | [scoring](scoring.md) | The fraud score against PageRank and Leiden, and where it fails |
+| [fault-model](fault-model.md) | Attempts to refute that four bugs cannot be mended, and what became of each bug of release 0.1.0 |
 | [anchors](anchors.md) | Why coordinators witness both logs in the place of receipts in the store, what that costs, and what pauses now |
 | [durability](durability.md) | Why Kafka keeps the copies, in one partition, and Tidewater has no consensus of its own |
 | [lead](lead.md) | Why a worker declares supersteps, and how an update finds its owners |
