@@ -137,7 +137,7 @@ impl Follower<'_> {
                 Err(Objection::Differs)
             };
             let is_lost = match race(comparing, ending_early).await {
-                Err(Objection::TooOld) => self.has_other_record(range).await,
+                Err(Objection::TooOld) => range.last != 0 && self.has_other_record(range).await,
                 outcome => outcome == Err(Objection::Differs),
             };
             if is_lost {
@@ -150,14 +150,13 @@ impl Follower<'_> {
     /// Whether the log has another record at the end of an anchor that is older than the chain, as the store's may be
     /// after an outage. A record that is trimmed or damaged is no sign of another log.
     async fn has_other_record(self, range: LogRange) -> bool {
-        while range.last != 0 {
+        loop {
             match self.look_up(range.last_record()).await {
                 Some(Ok(is_there)) => return !is_there,
                 None | Some(Err(LogError::Unavailable(_))) => self.sleep(LOOK_PAUSE).await,
-                Some(Err(_)) => break,
+                Some(Err(_)) => return false,
             }
         }
-        false
     }
 
     /// A reader may not notice that records behind it have changed. A leader does, when it asks for votes on what it has
