@@ -57,7 +57,7 @@ ones alone. On Enron, which has no directions and 1,150 alerts before, the hubs 
 
 | Step | Before, after | Why it stays |
 |---|---|---|
-| A lone caller's 540th victim or so | 603, 411 | The trees learned it. Mending it changes the scores of subscribers that are no hubs, and needs fraud of that size to train on. With one victim in 20 ringing back, the score is 621 to 665 at any size from 200 |
+| A lone caller's 540th victim or so | 603, 411 | It did not stay: see [mass callers](mass-callers.md), since which those with over 135 contacts can differ between versions too |
 | A hub whose ring rings nobody else, with two flags | 808, 654 | Its accomplices no longer see its level, and go from 454 to 337 |
 | A member that becomes a hub | | It leaves its ring's list |
 | The 65th contact, for a whole ring | 812, 816 | Harmless here |

@@ -44,7 +44,7 @@ impl Trees {
     }
 
     pub(crate) fn each_round(&self) -> impl Iterator<Item = Round<'_>> {
-        self.rounds.iter().enumerate().map(|(index, trees)| Round::new(index == 0, trees))
+        self.rounds.iter().enumerate().map(|(index, trees)| Round::new(self.version, index == 0, trees))
     }
 }
 
@@ -123,6 +123,7 @@ impl Seen {
 
 /// One round's trees, with each feature that they ask about named once.
 pub(crate) struct Round<'a> {
+    version: u32,
     is_first: bool,
     trees: &'a [Tree],
     names: Vec<&'a String>,
@@ -131,13 +132,13 @@ pub(crate) struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    fn new(is_first: bool, trees: &'a [Tree]) -> Self {
+    fn new(version: u32, is_first: bool, trees: &'a [Tree]) -> Self {
         let mut names: Vec<_> = trees.iter().flat_map(|tree| &tree.splits).map(|(name, _)| name).collect();
         names.sort_unstable();
         names.dedup();
         let place = |(name, _): &(String, u64)| names.partition_point(|other| *other < name);
         let places = trees.iter().map(|tree| tree.splits.iter().map(place).collect()).collect();
-        Self { is_first, trees, names, places }
+        Self { version, is_first, trees, names, places }
     }
 
     /// The result of a subscriber that is not cleared, given its own result in the round before and all its contacts.
@@ -154,8 +155,8 @@ impl<'a> Round<'a> {
         let mut next = Suspect::unscored(id, last.level());
         let is_due = self.is_first || last.level() > 0 || seen.iter().any(|it| it.level >= 5 && it.calls >= 2);
         if is_due {
-            let values: Vec<_> =
-                self.names.iter().map(|name| byte(feature(name, flagged, last.level(), &seen))).collect();
+            let value = |name: &str| byte(feature(name, flagged, last.level(), &seen)).min(limit(self.version, name));
+            let values: Vec<_> = self.names.iter().map(|name| value(name)).collect();
             let points = self.trees.iter().zip(&self.places).map(|(tree, places)| {
                 let answers = tree.splits.iter().zip(places).map(|((_, limit), &place)| values[place] > *limit);
                 tree.leaves[answers.fold(0, |leaf, answer| 2 * leaf + usize::from(answer))]
@@ -225,6 +226,15 @@ pub(crate) fn rings(graph: &Snapshot, found: &[Suspect]) -> Vec<[u64; 4]> {
     }
     rings.sort_by_key(|&[label, score, ..]| (Reverse(score), label));
     rings
+}
+
+/// The most that a model of this version sees of a feature.
+fn limit(version: u32, name: &str) -> u64 {
+    let is_capped = match name.strip_suffix(".contacts") {
+        Some(kind) => ["all", "warm", "heavy", "open", "cold_out"].contains(&kind),
+        None => ["warm_out", "unknit", "unclosed", "unsuspected"].contains(&name),
+    };
+    if version >= 4 && is_capped { 128 } else { 255 }
 }
 
 fn byte(value: u64) -> u64 {

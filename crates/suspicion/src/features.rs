@@ -70,6 +70,33 @@ pub(crate) fn names() -> Vec<String> {
     by_kind.chain(OTHERS.map(String::from)).collect()
 }
 
+/// The counts that a subscriber can raise without limit by calling more numbers.
+const REACH: [&str; 9] = [
+    "all.contacts",
+    "warm.contacts",
+    "heavy.contacts",
+    "open.contacts",
+    "cold_out.contacts",
+    "warm_out",
+    "unknit",
+    "unclosed",
+    "unsuspected",
+];
+/// The largest callers in any training data are few and mostly lawful, so trees that could see further would learn
+/// that calling more makes a number innocent. See `journal/mass-callers.md`.
+const REACH_MAX: u8 = 128;
+
+/// The features, with none of [`REACH`] above [`REACH_MAX`].
+#[inline]
+pub(crate) fn with_reach_capped(features: Features) -> Features {
+    static LIMITS: LazyLock<Features> = LazyLock::new(|| {
+        let names = names();
+        std::array::from_fn(|feature| if REACH.contains(&names[feature].as_str()) { REACH_MAX } else { u8::MAX })
+    });
+    let limits = &*LIMITS;
+    std::array::from_fn(|feature| features[feature].min(limits[feature]))
+}
+
 /// What a subscriber sees of one contact.
 #[derive(Clone, Copy)]
 pub(crate) struct Contact {

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::features;
+use crate::features::{self, Features};
 use crate::forest::{DEPTH, LEAVES, Split, Tree};
 
 /// The size of the largest file that can be a model.
@@ -20,8 +20,24 @@ const TREES_MAX: usize = 256;
 pub(crate) enum Version {
     /// Hubs are not scored.
     Three = 3,
-    /// Hubs are scored by their [stand-ins](crate::stand_in).
+    /// Hubs are scored by their [stand-ins](crate::stand_in), and counts of those called are capped.
     Four = 4,
+}
+
+impl Version {
+    #[inline]
+    pub fn scores_hubs(self) -> bool {
+        self != Self::Three
+    }
+
+    /// What trees of this version see of the features that were counted.
+    #[inline]
+    pub fn seen(self, features: Features) -> Features {
+        match self {
+            Self::Three => features,
+            Self::Four => features::with_reach_capped(features),
+        }
+    }
 }
 
 /// The trees of every round. Its size is bounded, and so therefore is the work of scoring a subscriber.
@@ -141,9 +157,10 @@ impl Model {
     /// Whether it scores subscribers with over 1,024 contacts. Models of version 3 do not.
     #[inline]
     pub fn scores_hubs(&self) -> bool {
-        self.version != Version::Three
+        self.version.scores_hubs()
     }
 
+    #[inline]
     pub(crate) fn version(&self) -> Version {
         self.version
     }

@@ -7,6 +7,7 @@ use tidewater_programs::TRIANGLE_DEGREE_MAX;
 
 use crate::features::{self, CALLS_MAX, Contact, Features};
 use crate::forest::{self, Tree};
+use crate::model::Version;
 use crate::standing::{NOTABLE_LEVEL, Standing};
 use crate::subject::Subject;
 use crate::{Model, stand_in};
@@ -24,13 +25,12 @@ pub struct Network {
     starts: Vec<usize>,
 }
 
-/// Whom a round scores.
+/// Whom a round scores, and by which features.
 #[derive(Clone, Copy)]
 pub(crate) struct Rule {
     /// A repeated contact at this level has a subscriber at level 0 scored again.
     pub notable: u8,
-    /// Whether hubs are scored.
-    pub scores_hubs: bool,
+    pub version: Version,
 }
 
 /// One end of a contact. The definition cannot tell apart any calls that a byte cannot.
@@ -125,7 +125,7 @@ impl Network {
 
     /// The same, had the marks been those of `standings`.
     pub(crate) fn scores_from(&self, model: &Model, mut standings: Vec<Standing>) -> Vec<u16> {
-        let rule = Rule { notable: NOTABLE_LEVEL, scores_hubs: model.scores_hubs() };
+        let rule = Rule { notable: NOTABLE_LEVEL, version: model.version() };
         let mut scores = Vec::new();
         for round in 1..=model.rounds() {
             scores = self.advance(round, rule, model.trees(round), &mut standings);
@@ -157,10 +157,10 @@ impl Network {
         standings: &[Standing],
     ) -> Option<Features> {
         let (own, links) = (standings[subscriber], self.links(subscriber));
-        if own.is_hub() && rule.scores_hubs {
+        if own.is_hub() && rule.version.scores_hubs() {
             let votes = links.iter().map(|link| stand_in::vote(link.weights(), standings[link.other()]));
             let subject = Subject::stand_in(own, votes);
-            return subject.is_scored_near(rule.notable, round).then(|| subject.features(round));
+            return subject.is_scored_near(rule.notable, round).then(|| subject.features(round, rule.version));
         }
         let is_crowded = own.is_crowded(links.iter().map(|link| standings[link.other()]));
         let contacts = links.iter().map(|link| Contact {
@@ -170,7 +170,7 @@ impl Network {
         });
         let is_scored =
             own.is_scored_near(rule.notable, round, contacts.clone().map(|it| (it.standing, it.weights.total())));
-        is_scored.then(|| features::count(own, contacts))
+        is_scored.then(|| rule.version.seen(features::count(own, contacts)))
     }
 
     /// Runs one round, and gives its scores.

@@ -127,7 +127,8 @@ impl Suspicion {
             }
             Contact { weights, common: common.into(), standing }
         });
-        let score = forest::score(self.model.trees(round), &features::count(own, contacts));
+        let features = self.model.version().seen(features::count(own, contacts));
+        let score = forest::score(self.model.trees(round), &features);
         let own_hash = || mix(vertex.value().label().unwrap_or_else(|| vertex.id()));
         (score, own.after(score).is_suspect().then(|| unmix(least_hash.min(own_hash()))))
     }

@@ -102,7 +102,7 @@ impl<'a> Case<'a> {
         let (model, subject) = (self.model, &self.subject);
         let mut by_feature = [0; FEATURES];
         for round in (1..=model.rounds()).filter(|&it| it == 1 || it == model.rounds() && subject.is_scored(it)) {
-            let (ordinary, own) = (ordinary().features(round), subject.features(round));
+            let [ordinary, own] = [&ordinary(), subject].map(|it| it.features(round, model.version()));
             model.trees(round).iter().for_each(|tree| share_out(tree, &ordinary, &own, &mut by_feature));
         }
         let mut themes = BTreeMap::new();
@@ -163,7 +163,7 @@ mod tests {
         let model = Model::built_in();
         let case = caller(&model, [Standing::new(99, true, false).after(900); 6].into_iter());
         let (trees, mut by_feature) = (model.trees(model.rounds()), [0; FEATURES]);
-        let [ordinary, own] = [&ordinary(), &case.subject].map(|it| it.features(model.rounds()));
+        let [ordinary, own] = [&ordinary(), &case.subject].map(|it| it.features(model.rounds(), model.version()));
         trees.iter().for_each(|tree| share_out(tree, &ordinary, &own, &mut by_feature));
         let difference = forest::points(trees, &own) - forest::points(trees, &ordinary);
         assert!(difference > 0);

@@ -3,6 +3,7 @@
 use tidewater_programs::Vote;
 
 use crate::features::{self, Contact, Features};
+use crate::model::Version;
 use crate::standing::{NOTABLE_LEVEL, Standing};
 use crate::{Model, forest, stand_in};
 
@@ -32,7 +33,11 @@ impl Subject {
     }
 
     pub fn score(&self, round: usize, model: &Model) -> u16 {
-        if self.is_scored(round) { forest::score(model.trees(round), &self.features(round)) } else { 0 }
+        if self.is_scored(round) {
+            forest::score(model.trees(round), &self.features(round, model.version()))
+        } else {
+            0
+        }
     }
 
     pub fn is_scored(&self, round: usize) -> bool {
@@ -44,13 +49,13 @@ impl Subject {
     }
 
     /// The first round sees no levels.
-    pub fn features(&self, round: usize) -> Features {
+    pub fn features(&self, round: usize, version: Version) -> Features {
         let seen = |standing: Standing| if round == 1 { standing.at_level(0) } else { standing };
         let contacts = self.contacts.iter().map(|&it| {
             let standing = if self.is_peer(&it) { it.standing.at_level(self.own.level()) } else { it.standing };
             Contact { standing: seen(standing), ..it }
         });
-        features::count(seen(self.own), contacts)
+        version.seen(features::count(seen(self.own), contacts))
     }
 
     /// Whether it takes some of its contacts to be at its own level, and that is above 0.

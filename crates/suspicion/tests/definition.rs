@@ -35,6 +35,18 @@ fn version_3() -> String {
     Model::built_in().encode().replacen("\"version\":4", "\"version\":3", 1)
 }
 
+/// The same, with nobody above the splits that the caps of version 4 put out of reach.
+fn version_3_with_caps() -> String {
+    let kinds = ["all.contacts", "warm.contacts", "heavy.contacts", "open.contacts", "cold_out.contacts"];
+    let mut file = version_3();
+    for name in kinds.into_iter().chain(["warm_out", "unknit", "unclosed", "unsuspected"]) {
+        for threshold in 128..255 {
+            file = file.replace(&format!("[\"{name}\",{threshold}]"), &format!("[\"{name}\",255]"));
+        }
+    }
+    file
+}
+
 #[test]
 fn the_trees_of_release_0_1_0_keep_their_digest() {
     assert_eq!(
@@ -62,7 +74,7 @@ fn society_with_hubs(seed: u64) -> Vec<Change> {
 }
 
 #[test]
-fn the_program_training_and_the_reference_agree_on_hubs_and_only_hubs_differ_between_versions() {
+fn the_program_training_and_the_reference_agree_on_hubs_and_versions_differ_only_by_hubs_and_caps() {
     for seed in 0..3 {
         let changes = society_with_hubs(seed);
         let mut graph = Graph::new(None);
@@ -71,7 +83,7 @@ fn the_program_training_and_the_reference_agree_on_hubs_and_only_hubs_differ_bet
         let flagged = graph.vertices().iter().zip(graph.flagged()).filter(|(_, is)| **is).map(|(&id, _)| id);
         let network = Network::new(graph.edges().to_vec(), &Vec::from_iter(flagged), &[1]);
 
-        let [old, new] = [version_3(), Model::built_in().encode()].map(|file| {
+        let [_, old, new] = [version_3(), version_3_with_caps(), Model::built_in().encode()].map(|file| {
             let expected = reference::Program::Suspicion(Trees::parse(&file).unwrap()).run(&graph);
             let model: Model = file.parse().unwrap();
             assert!(network.scores(&model).into_iter().map(u64::from).eq(expected.rows().map(|(_, row)| row[1])));
@@ -101,7 +113,7 @@ fn no_alert_ends_because_a_number_becomes_a_hub() {
         let scores = [1_024, 1_025, 5_000].map(|contacts| score(size, callers, contacts, flagged));
         assert!(scores.iter().all(|&it| it >= ALERT_SCORE), "{callers} of {size}, with flags {flagged:?}: {scores:?}");
     }
-    assert_eq!([1_024, 1_025, 5_000].map(|contacts| score(1, 1, contacts, &[])), [411; 3]);
+    assert_eq!([1_024, 1_025, 5_000].map(|contacts| score(1, 1, contacts, &[])), [603; 3]);
 }
 
 #[test]

@@ -40,7 +40,7 @@ pub(super) fn fit(
     recipe: Recipe,
     progress: &dyn Fn(),
 ) -> Result<Model, ModelError> {
-    let rule = Rule { notable: NOTABLE_LEVEL_IN_TRAINING, scores_hubs: base.scores_hubs() };
+    let rule = Rule { notable: NOTABLE_LEVEL_IN_TRAINING, version: base.version() };
     let mut rounds = Vec::new();
     for round in 1..=base.rounds() {
         let mut trees = base.trees(round).to_vec();

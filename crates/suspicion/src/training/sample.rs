@@ -142,6 +142,7 @@ mod tests {
 
     use super::*;
     use crate::Network;
+    use crate::model::Version;
     use crate::network::Rule;
 
     #[test]
@@ -174,7 +175,7 @@ mod tests {
         let standings = [part, &whole].map(|network| network.standings(|_| false));
 
         let subjects = Vec::from_iter((0..part.ids().len()).filter(|&it| sample.weight(it).is_some()));
-        let rule = Rule { notable: 0, scores_hubs: false };
+        let rule = Rule { notable: 0, version: Version::Three };
         for &subject in &subjects {
             let in_whole = whole.ids().binary_search(&part.ids()[subject]).unwrap();
             assert_eq!(
