@@ -78,7 +78,7 @@ fn a_sample_checks_the_learned_score_and_says_what_it_leaves_out() {
     let report = bench(&format!("{run} suspicion,fraud,cdlp")).unwrap();
     let [verified, unverified] = ["verified", "unverified"].map(|list| report[list].to_string());
     assert!(verified.contains("The scores and communities of 4 subscribers"), "{report}");
-    assert!(verified.contains("last round") && verified.contains("the risks of"), "{report}");
+    assert!(verified.contains("their contacts' published levels") && verified.contains("the risks of"), "{report}");
     assert!(unverified.contains("Any result of `cdlp`"), "{report}");
     assert!(bench(&format!("{run} cdlp")).unwrap_err().contains("can check none"));
 }

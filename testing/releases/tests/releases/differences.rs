@@ -20,9 +20,9 @@ fn set_faulty(cluster: &Cluster, replica: usize, is_faulty: bool) {
     if is_faulty { fs::write(file, "") } else { fs::remove_file(file) }.unwrap();
 }
 
-async fn await_log(cluster: &Cluster, node_prefix: &str, words: &str) {
-    let has_words = |number| cluster.log(&format!("{node_prefix}-{number}")).contains(words);
-    eventually(words, async || (0..2).any(has_words)).await;
+/// Waits until the active coordinator, which may be any of them, has logged these words.
+async fn await_log(cluster: &Cluster, words: &str) {
+    eventually(words, async || cluster.coordinators().iter().any(|node| cluster.log(&node.name).contains(words))).await;
 }
 
 #[tokio::test]
@@ -34,7 +34,7 @@ async fn a_majority_goes_on_and_the_odd_one_out_is_served_again_once_it_agrees()
     let position = call(&client, 2).await;
     // It recomputes, is still wrong, and halts.
     eventually("the halt", async || status(&cluster).await.replicas[2].health.state == State::Halted).await;
-    await_log(&cluster, "coordinator", "results differ").await;
+    await_log(&cluster, "results differ").await;
     for number in 3..10 {
         assert_eq!(degree(&client, call(&client, number).await).await.unwrap(), number);
     }
@@ -57,7 +57,7 @@ async fn two_that_differ_twice_halt_until_an_operator_trusts_one() {
     assert!(run(&cluster, &["trust", "0"]).unwrap_err().contains("is not disputed"));
     set_faulty(&cluster, 1, true);
     let position = call(&cluster.client(), 2).await;
-    await_log(&cluster, "coordinator", "its results differed from another replica's").await;
+    await_log(&cluster, "its results differed from another replica's").await;
 
     let impatient = cluster.client().with_patience(Duration::ZERO);
     eventually("the halt", async || {
