@@ -5,6 +5,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Open, wholly or in part
 
+- [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [What is trimmed while a copy of the store is in use is only in that copy](store-goes-back-after-a-trim.md)
 - [A token that reserves ids takes one more source in each epoch](each-epoch-adds-a-source.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
@@ -23,6 +24,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Mended or refuted
 
+- [What the first whole run after the witnesses found](what-the-first-whole-run-found.md)
 - [In the local log, damage stopped the cluster until an operator mended it](damage-that-the-local-log-cannot-pass.md)
 - [In a Kafka that Tidewater does not run, one broker's old disk could erase acknowledged updates](foreign-kafka-elects-an-old-disk.md)
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
@@ -31,7 +33,6 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A lost write that only the store knew of was passed over if its anchor came late](late-anchor-is-passed-over.md)
 - [Supersteps went back when the control log had lost them and no witness was left](supersteps-that-nobody-remembers.md)
 - [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
-- [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [The index of an imported file is kept after its calls have left the window](indexes-outlast-the-window.md)
 - [Rows from the middle of an imported file count twice if another has them too](rows-from-the-middle-count-twice.md)
 - [With two replicas, a crossing that a read showed is neither told nor in a gap](brief-crossing-is-not-told.md)
