@@ -1,7 +1,7 @@
 # The audit of the witnesses
 
 [Witnesses](anchors.md), leaping superstep numbers, shared cutoffs, exact imports and the rule on leaps of stream time each changed what a fault does. So a model that had written none of them repeated [the audit](../docs/audit.md)
-on a release build of `2f9d59b`. It found no regression, and three faults in the check itself. The machine had 32 cores and a load of 80 to 400. **Nothing was run on a later commit,** and `0285f22` and `a2a70a7` have since changed the witnesses.
+on a release build of `2f9d59b`. It found no regression, and three faults in the check itself. The machine had 32 cores and a load of 80 to 400. The witnesses then changed again, so [part was repeated](#again-on-1d0cecd) on `1d0cecd`. **Nothing was run on a later commit.**
 
 ## The runs
 
@@ -59,3 +59,13 @@ Those that have left `testing/open-bugs` were run as `4e79d53` has them. [The fa
 | Exit 0 once adapted | `control_log_goes_back_twice` and `control_log_goes_back_with_a_disk`. As written they get no answer, with one coordinator of two and a store that takes no puts. The copies list one, whose disk goes the way of the worker's |
 | Exit 1, as the documents admit | `foreign_kafka_elects_an_old_disk`, which looks only at Kafka's replicas; `trimmed_calls_are_lost_with_a_copy_of_the_store`, where the cluster halts and says why; `one_of_two_clocks_stops_inserts` |
 | Not set, and not adapted | `later_write_hides_a_lost_one`, where a write that it needs is not acknowledged; `write_whose_witnesses_are_gone`, which waits for a milestone; `brief_crossing_is_lost_after_a_recovery`, which needs a superstep while its only coordinator is frozen; `false_file_keeps_imports_out`, which was written for the old indexes, and was ended after four minutes without a verdict |
+
+## Again on `1d0cecd`
+
+This development build has the stricter catch-up of `a2a70a7`. No promise was broken in seed 3905, with three coordinators and 35 random faults, or in 3908, with two coordinators, four harms to their disks and two crashes.
+They compared 23,872 and 8,677 answers.
+
+Of the 151 scenes, 147 exited 0 and none exited 1. The other four are those above that need the built-in model, two coordinators or `--anyway`. The eight copies passed, and so did both of the control log that goes back,
+`write_known_only_to_an_absent_store`, `gateway_left_with_the_old_store_takes_writes` and `damage_in_the_control_log_stops_up`.
+
+The copy of `one_machines_clock_empties_graph` first needed one more change. It stopped `up` before the store had any anchor, and a blank store no longer stands in for an absent coordinator. It now waits for that anchor.
