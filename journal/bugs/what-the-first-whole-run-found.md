@@ -1,6 +1,6 @@
 # What the first whole run after the witnesses found
 
-Eight changes had each passed the tests near them. The first run of all tests on their sum failed ten, for seven causes.
+Eight changes had each passed the tests near them. The first run of all tests on their sum failed ten.
 
 | How it showed | Cause | Fix |
 |---|---|---|
