@@ -44,7 +44,7 @@ impl<T, Q: Request<Envelope = PinnedQuery, Response = Option<T>>> Query<T> for Q
 /// One completed superstep, which the workers keep until the last clone of this is dropped.
 ///
 /// ```
-/// # use tidewater_frontend::{Reader, Wanted};
+/// # use tidewater_frontend::{Frontend, Wanted};
 /// # use tidewater_testkit::example_cluster;
 /// # use tidewater_model::{Batch, Change, Edge, Record, Source};
 /// let cluster = example_cluster(2);
