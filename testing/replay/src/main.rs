@@ -1,0 +1,114 @@
+//! Replays the same import and supersteps every time, with all workers on one thread.
+//!
+//! There are no sockets, logs, checkpoints or migration, so the CPU time compares two builds even on a busy machine,
+//! and the digest shows that they compute the same. `MALLOC_CONF=thp:always` gives it the huge pages that a worker has.
+
+mod meters;
+mod start;
+mod worker;
+
+use std::cell::Cell;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use tidewater_compute::exchange::in_memory;
+use tidewater_model::Time;
+use tidewater_programs::ProgramSpec;
+use tidewater_protocol::settings::Settings;
+use tidewater_workload::{Model, Share, Traffic, World};
+
+use crate::worker::{Replay, Worker};
+
+const DAY: Time = 86_400;
+
+#[derive(Debug, Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 2_000_000)]
+    subscribers: u32,
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(1..))]
+    workers: u16,
+    #[arg(long, default_value = "suspicion")]
+    program: ProgramSpec,
+    /// The window in days, or 0 for none
+    #[arg(long, default_value_t = 7)]
+    days: u8,
+    /// Updates in a second of stream time
+    #[arg(long, default_value_t = 200_000.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 4711)]
+    seed: u64,
+    /// Loads the graph from this file if it exists, and otherwise saves it there after the import
+    #[arg(long, value_name = "FILE")]
+    saved: Option<PathBuf>,
+    /// Each stage's updates in a superstep, and its number of supersteps
+    #[arg(value_name = "UPDATES:SUPERSTEPS", value_parser = parse_stage, default_values = ["1000:400", "20000:40"])]
+    stages: Vec<Stage>,
+}
+
+/// A run of supersteps of one size, which is reported by itself.
+#[derive(Clone, Copy, Debug)]
+struct Stage {
+    updates: usize,
+    supersteps: usize,
+}
+
+fn parse_stage(text: &str) -> Result<Stage> {
+    let (updates, supersteps) = text.split_once(':').context("it has no colon")?;
+    Ok(Stage { updates: updates.parse()?, supersteps: supersteps.parse()? })
+}
+
+fn main() -> Result<()> {
+    println!("digest {:016x}", replay(Arguments::parse())?);
+    Ok(())
+}
+
+/// Returns the digest of every row that any superstep published.
+fn replay(Arguments { subscribers, workers, program, days, rate, seed, saved, stages }: Arguments) -> Result<u64> {
+    let window = (days > 0).then(|| Time::from(days) * DAY);
+    let world = World::new(Model { window, ..Model::new(subscribers, seed) })?;
+    let stream = world.stream(Traffic::new(rate), Share::WHOLE)?.filter(|sent| !sent.is_retry);
+    let count = stages.iter().map(|stage| stage.updates * stage.supersteps).sum();
+    let changes = stream.map(|sent| sent.change).take(count).collect();
+    let empty_bytes = meters::resident_bytes();
+    let workload = format!("{subscribers} subscribers, {workers} workers, {days} days and the seed {seed}");
+    let (starts, import_time) = match &saved {
+        Some(path) if path.exists() => start::load(path, &workload)?,
+        _ => start::generate(&world, workers),
+    };
+    let to_save = saved.filter(|path| !path.exists());
+    let replay = Replay {
+        catalog: tidewater_builtin::catalog(),
+        starts: starts.into_iter().map(|start| Cell::new(Some(start))).collect(),
+        is_saving: to_save.is_some(),
+        import_time,
+        import_waves: (subscribers as usize).div_ceil(125_000),
+        empty_bytes,
+        world: &world,
+        changes,
+        stages,
+        edges: Cell::new(0),
+        digest: Cell::new(0),
+    };
+    let settings = Settings { window, programs: vec![program], ..Settings::default() };
+    let bases = in_memory(workers.into(), settings, async |peers| Worker::new(&replay, peers)?.run().await)?;
+    if let Some(path) = to_save {
+        start::save(&path, &workload, &bases, import_time)?;
+    }
+    Ok(replay.digest.get())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_digest_depends_on_the_calls_and_not_on_the_workers() {
+        let digest = |workers: &str, seed: &str| {
+            let line = ["replay", "--subscribers=5000", "--rate=1", "--workers", workers, "--seed", seed, "300:5"];
+            replay(Arguments::parse_from(line)).unwrap()
+        };
+        assert_eq!(digest("1", "1"), digest("3", "1"));
+        assert_ne!(digest("1", "1"), digest("1", "2"));
+    }
+}

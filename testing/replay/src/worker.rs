@@ -1,0 +1,207 @@
+//! One worker's part in a replay. The first worker also prints the figures, which are those of all workers together.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_compute::Catalog;
+use tidewater_compute::exchange::{Channel, Outbox, Peers, SendBuffers};
+use tidewater_compute::planning::Edges;
+use tidewater_compute::publish::Publisher;
+use tidewater_compute::rounds::{Programs, Publication};
+use tidewater_compute::shard::{Shard, address};
+use tidewater_graph::Graph;
+use tidewater_model::hash::checksum;
+use tidewater_model::{Change, Edge, Time, VertexId};
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::results::{Stamp, Summary};
+use tidewater_workload::{Share, World};
+
+use crate::Stage;
+use crate::meters::{cpu_micros, resident_bytes};
+use crate::start::{Base, Start};
+
+/// What all workers share.
+pub struct Replay<'a> {
+    pub catalog: Catalog,
+    pub world: &'a World,
+    /// By rank, until each worker has taken its own.
+    pub starts: Vec<Cell<Option<Start>>>,
+    pub is_saving: bool,
+    pub import_time: Time,
+    pub import_waves: usize,
+    pub changes: Vec<Change>,
+    pub stages: Vec<Stage>,
+    /// What was resident before there was a graph.
+    pub empty_bytes: f64,
+    /// How many edges the import made.
+    pub edges: Cell<u64>,
+    pub digest: Cell<u64>,
+}
+
+pub struct Worker<'a> {
+    replay: &'a Replay<'a>,
+    peers: Peers,
+    shard: Shard,
+    programs: Programs,
+    publisher: Publisher,
+    row_bytes: usize,
+    superstep: u64,
+    lap_began: f64,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(replay: &'a Replay<'a>, peers: Peers) -> Result<Self, EpochError> {
+        let specs = &peers.epoch().settings.programs;
+        let schemas = replay.catalog.schemas(specs)?;
+        Ok(Self {
+            replay,
+            shard: Shard::empty(&peers),
+            programs: Programs::new(&replay.catalog, specs, peers.homes())?,
+            row_bytes: size_of::<VertexId>() + schemas[0].row_bytes(),
+            publisher: Publisher::new(&peers, schemas, &Arc::default()),
+            superstep: 0,
+            lap_began: 0.0,
+            peers,
+        })
+    }
+
+    /// Returns the graph as it was after the import, if that is to be saved.
+    pub async fn run(mut self) -> Result<Base, EpochError> {
+        let replay = self.replay;
+        let [plan, load, order] = match replay.starts[self.peers.rank()].take().expect("a worker starts once") {
+            Start::Rows(share, rows) => self.import(share, rows).await?,
+            Start::Saved(base) => [0.0, self.load(base).await?, 0.0],
+        };
+        replay.edges.update(|edges| edges + self.shard.partition().counts().edges_out);
+        let base = replay.is_saving.then(|| Graph::clone(self.shard.partition()).into_parts(1 << 20).collect());
+        self.lap().await?;
+        let [compute, publish] = self.full_run().await?;
+        let edges = replay.edges.get() as f64;
+        let phases = [("plan", plan), ("load", load), ("order", order), ("full run", compute), ("publish", publish)];
+        self.print(&format!("an edge, of {edges} imported"), edges, &phases);
+
+        let mut changes = &replay.changes[..];
+        let mut time = replay.import_time;
+        for &Stage { updates, supersteps } in &replay.stages {
+            let mut phases = [("apply", 0.0), ("compute", 0.0), ("publish", 0.0)];
+            for _ in 0..supersteps {
+                let wave = changes.split_off(..updates).unwrap_or_default();
+                let before = time;
+                time = wave.iter().filter_map(time_of).fold(time, Time::max);
+                let spent = self.superstep(wave, before..time).await?;
+                phases.iter_mut().zip(spent).for_each(|((_, sum), micros)| *sum += micros);
+            }
+            self.print(&format!("an update, {updates} at a time"), (updates * supersteps) as f64, &phases);
+        }
+        if self.peers.is_leader() {
+            println!("{:.1} resident bytes an edge", (resident_bytes() - replay.empty_bytes) / edges);
+        }
+        self.lap().await?;
+        Ok(base.unwrap_or_default())
+    }
+
+    async fn load(&mut self, base: Base) -> Result<f64, EpochError> {
+        self.lap().await?;
+        let graph = Graph::from_parts(&Vec::from_iter(base.iter().map(Vec::as_slice)))?;
+        self.shard = Shard::new(&self.peers, graph.checked(self.peers.rank())?);
+        self.shard.build_directory(&mut self.peers).await?;
+        self.shard.regard_all_as_created();
+        self.apply(&[], None, self.replay.import_time..self.replay.import_time).await?;
+        self.lap().await
+    }
+
+    async fn import(&mut self, share: Share, rows: Vec<Edge>) -> Result<[f64; 3], EpochError> {
+        let Replay { world, import_time, import_waves, .. } = *self.replay;
+        let flags = Vec::from_iter(world.flags(share).into_iter().map(Change::Flag));
+        self.shard.regard_all_as_created();
+        self.lap().await?;
+
+        let mut preview = Edges::for_import(&self.peers);
+        let mut pairs = Vec::from_iter(rows.iter().map(|row| (row.src, row.dst)));
+        pairs.dedup();
+        preview.add(&mut self.peers, pairs).await?;
+        self.shard.begin_placed_import(preview.plan().finish(&mut self.peers).await?);
+        let plan = self.lap().await?;
+
+        self.apply(&flags, None, 0..import_time).await?;
+        for wave in 0..import_waves {
+            let part = &rows[rows.len() * wave / import_waves..rows.len() * (wave + 1) / import_waves];
+            self.apply(&[], Some(part.to_vec()), import_time..import_time).await?;
+        }
+        self.shard.end_placed_import()?;
+        drop(rows);
+        let load = self.lap().await?;
+
+        self.shard.compact_before_full_run(&mut self.peers).await?;
+
+        Ok([plan, load, self.lap().await?])
+    }
+
+    async fn full_run(&mut self) -> Result<[f64; 2], EpochError> {
+        let (results, compute) = self.compute().await?;
+        self.publisher.deliver_all(&mut self.peers, self.shard.partition(), results).await?;
+        Ok([compute, self.commit(Outbox::default()).await?])
+    }
+
+    async fn superstep(&mut self, wave: &[Change], times: Range<Time>) -> Result<[f64; 3], EpochError> {
+        self.shard.journal().restart(usize::MAX);
+        self.lap().await?;
+        self.apply(if self.peers.is_leader() { wave } else { &[] }, None, times).await?;
+        let apply = self.lap().await?;
+        let (results, compute) = self.compute().await?;
+        let outbox = self.publisher.send(self.shard.partition(), &[], results);
+        Ok([apply, compute, self.commit(outbox).await?])
+    }
+
+    async fn apply(&mut self, wave: &[Change], rows: Option<Vec<Edge>>, times: Range<Time>) -> Result<(), EpochError> {
+        let mut buffers = SendBuffers::default();
+        let has_effect = |change: &&Change| !matches!(change, Change::Insert(call) if call.src == call.dst);
+        wave.iter().filter(has_effect).for_each(|&change| address(change, &mut buffers, self.peers.homes()));
+        let inbox = self.peers.exchange(Outbox::of(Channel::Updates, buffers)).await?;
+        self.shard.apply(&mut self.peers, inbox, rows, times).await
+    }
+
+    async fn compute(&mut self) -> Result<(Vec<Publication>, f64), EpochError> {
+        let mut results = self.programs.run(&mut self.peers, &mut self.shard).await?;
+        let micros = self.lap().await?;
+        for home in 0..self.peers.size() {
+            for row in results[0].rows.to(home).chunks(self.row_bytes) {
+                self.replay.digest.update(|digest| digest.wrapping_add(checksum(self.superstep, row)));
+            }
+        }
+        self.lap().await?;
+        Ok((results, micros))
+    }
+
+    async fn commit(&mut self, outbox: Outbox) -> Result<f64, EpochError> {
+        self.shard.commit();
+        self.programs.continue_compaction(self.shard.partition(), &self.peers.epoch().settings.limits);
+        let inbox = self.peers.exchange(outbox).await?;
+        self.superstep += 1;
+        let stamp = Stamp { superstep: self.superstep, cutoff: self.superstep, ..Stamp::default() };
+        let staged = self.publisher.stage(&Arc::new(Summary { stamp, ..Summary::default() }), &inbox)?;
+        self.publisher.complete(&mut self.peers, staged).await?;
+        self.lap().await
+    }
+
+    /// Waits for all workers, and returns the microseconds of CPU that they have taken since the last call. Nobody goes
+    /// on before the leader has read the clock.
+    async fn lap(&mut self) -> Result<f64, EpochError> {
+        self.peers.exchange_by_leader(Outbox::default()).await?;
+        let now = cpu_micros();
+        Ok(now - std::mem::replace(&mut self.lap_began, now))
+    }
+
+    fn print(&self, unit: &str, count: f64, phases: &[(&str, f64)]) {
+        if self.peers.is_leader() {
+            let total: f64 = phases.iter().map(|(_, micros)| micros).sum();
+            let parts = Vec::from_iter(phases.iter().map(|(name, micros)| format!("{name} {:.3}", micros / count)));
+            println!("{:.2} µs {unit}: {}", total / count, parts.join(", "));
+        }
+    }
+}
+
+fn time_of(change: &Change) -> Option<Time> {
+    if let Change::Insert(call) = change { Some(call.time) } else { None }
+}
