@@ -37,8 +37,16 @@ Until then the log is not trimmed, which at the full rate is 3 TB for a week. Th
 Workers read a bulk chunk's rows without the leader, so those cannot wait. But the importer reads its files whole before it sends a row, and there a refusal is both possible and plainer. It counts rows by the same slices, with the cluster's edges at stream time,
 and looks for a gap after which a few rows would end over half of the calls before it. Those are bad rows, so `--rejects` works on them. Since it sees all rows at once, it also catches dates that climb by small gaps, if each ends a hundred calls.
 
+## Dates that climb
+
+At first any step of a tenth of the window was free, so eleven wrong dates, each that far from the last, emptied a graph over HTTP. Scattered wrong dates did too, since each released the next that waited.
+Those are also what a stream that has gone quiet looks like, but waiting can be mended and an empty graph cannot. So a step now needs the importer's ratio: one call leading up to it for each hundred that it ends.
+
+- *A debt that every new call pays off* fails, because the replay's own calls pay for the wrong dates.
+- *Counting only what the one step ends* lets smaller steps through: 70 calls would empty a graph of 100,000.
+- *Looking back one tenth for the calls that lead up* has an ordinary call wait after a pause of nearly a tenth. With two, wrong dates can cost a graph two tenths of its window.
+
 ## What it does not stop
 
-- Over HTTP, wrong dates that are a tenth of the window apart, each from the one before. Eleven such calls are also what a stream that has gone quiet looks like.
 - A wrong date that is the only call so far. The right ones that follow are then `late`.
-- A graph of ten calls or fewer.
+- A graph that is itself only a few calls: ten against one wrong date, or 300 against eleven that climb.

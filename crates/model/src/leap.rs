@@ -12,6 +12,9 @@ pub const WAITING_CALLS_MAX: u64 = 30_000;
 /// The most calls that a leap may end for each call that is as early.
 pub const ENDED_CALLS_PER_EARLY_CALL: u64 = 10;
 
+/// The most calls that a step of up to a [`stride`] may end for each call that is about as early.
+pub const ENDED_CALLS_PER_NEAR_CALL: u64 = 100;
+
 /// Calls are counted by so many slices of the window.
 pub const SLICES_PER_WINDOW: Time = 70;
 

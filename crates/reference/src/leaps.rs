@@ -90,7 +90,13 @@ impl Leaps {
     }
 
     fn is_leap(&self, now: Time, time: Time) -> bool {
-        time.saturating_sub(now) > self.window.div_ceil(10)
+        let tenth = self.window.div_ceil(10);
+        let is_lone = || {
+            let first = time.saturating_sub(2 * tenth) / self.slice();
+            let before: u64 = self.applied.range(first..).map(|(_, calls)| calls).sum();
+            before < WAITING_MAX as u64 && self.ended(time.saturating_sub(tenth), time) > 100 * (before + 1)
+        };
+        time > now && (time - now > tenth || (self.ended(now, time) > 0 && is_lone()))
     }
 
     fn ended(&self, now: Time, time: Time) -> u64 {

@@ -1,7 +1,11 @@
 //! What a gateway logs of the time with each write, by which the leader decides whether stream time may leap.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use tidewater_model::leap::stride;
 use tidewater_model::{Batch, Change, Dating, Sender, Time, TimeBasis};
+use tidewater_protocol::results::Reach;
 
 use crate::cluster::Cluster;
 use crate::parse::Clock;
@@ -24,15 +28,42 @@ pub fn count_early(cluster: &Cluster, batch: &Batch, dating: Option<Dating>) -> 
     if !dating.may_wait(stream_time.is_live) || stream_time.time == 0 {
         return 0;
     }
-    let mut near_max = stream_time.time.saturating_add(stride(window));
-    let mut early = 0;
-    for update in &batch.updates {
-        match update.change {
-            Change::Insert(call) if call.src == call.dst => {}
-            Change::Insert(call) if call.time > near_max => early += 1,
-            Change::Insert(call) => near_max = near_max.max(call.time.saturating_add(stride(window))),
-            _ => {}
+    let uncounted = Reach { time: stream_time.time.saturating_add(stride(window)), calls_per_stride: 0 };
+    let times = batch.updates.iter().filter_map(|update| match update.change {
+        Change::Insert(call) if call.src != call.dst && call.time > stream_time.time => Some(call.time),
+        _ => None,
+    });
+    count_beyond(stream_time.reach.unwrap_or(uncounted), stride(window), times)
+}
+
+/// How many of these times are beyond the reach, which the others extend.
+fn count_beyond(mut reach: Reach, stride: Time, times: impl Iterator<Item = Time>) -> u64 {
+    let mut latest = BinaryHeap::new();
+    let mut beyond = 0;
+    for time in times {
+        if time > reach.time {
+            beyond += 1;
+            continue;
+        }
+        latest.push(Reverse(time));
+        if latest.len() as u64 >= reach.calls_per_stride
+            && let Some(Reverse(supported)) = latest.pop()
+        {
+            reach.time = reach.time.max(supported.saturating_add(stride));
         }
     }
-    early
+    beyond
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_extend_the_reach_only_if_there_are_enough_in_each_stride() {
+        let beyond = |calls_per_stride, step| {
+            count_beyond(Reach { time: 100, calls_per_stride }, 100, (step..=500).step_by(step as usize))
+        };
+        assert_eq!([beyond(0, 100), beyond(10, 100), beyond(10, 5), beyond(0, 101)], [0, 4, 0, 4]);
+    }
 }

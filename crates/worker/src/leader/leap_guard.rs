@@ -1,7 +1,8 @@
 //! Keeps a few calls with wrong dates from emptying a windowed graph. Stream time leaps only on evidence.
 //!
 //! An insert that is more than a [`stride`] ahead of stream time waits, until stream time nears it, or until so many
-//! wait that the leap would end at most ten calls for each. This is a function of the log alone, so replicas agree.
+//! wait that the leap would end at most ten calls for each. So does a nearer one that would end many calls when
+//! hardly any have led up to it. This is a function of the log alone, so replicas agree.
 //! `journal/leaps.md` has the reasons.
 
 mod recent_calls;
@@ -11,9 +12,11 @@ mod waiting_calls;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Checked;
-use tidewater_model::leap::{ENDED_CALLS_PER_EARLY_CALL, Leap, LeapState, WAITING_CALLS_MAX, slice_length, stride};
+use tidewater_model::leap::{
+    ENDED_CALLS_PER_EARLY_CALL, ENDED_CALLS_PER_NEAR_CALL, Leap, LeapState, WAITING_CALLS_MAX, slice_length, stride,
+};
 use tidewater_model::{Change, Dating, Edge, Position, Sender, Time, TimeBasis, VertexId, clock_lead_max};
-use tidewater_protocol::results::Waiting;
+use tidewater_protocol::results::{Reach, Waiting};
 
 use self::recent_calls::RecentCalls;
 use self::waiting_calls::WaitingCalls;
@@ -39,8 +42,8 @@ pub(super) struct Judge<'a> {
     guard: &'a mut LeapGuard,
     window: Time,
     dating: Option<Dating>,
-    /// How far ahead of stream time this record's inserts may be without waiting.
-    lead_max: Time,
+    /// Whether this record's inserts need evidence to move stream time.
+    may_wait: bool,
     /// The length of the slices of time by which calls are counted.
     slice: Time,
     now: Time,
@@ -69,16 +72,41 @@ impl LeapGuard {
         self.kept_leap
     }
 
+    /// What a gateway needs to tell a writer which of its calls may wait.
+    pub(super) fn reach(&self, window: Time, now: Time) -> Reach {
+        let (slice, limit) = (slice_length(window), now.saturating_add(stride(window)));
+        // A step's support changes only where one of its three bounds enters another slice.
+        let bounds = [window, window.saturating_add(stride(window)), 2 * stride(window)].into_iter().flat_map(|lag| {
+            let first = now.saturating_add(slice - now.saturating_sub(lag) % slice);
+            (first..=limit).step_by(slice as usize)
+        });
+        let unsupported = bounds.filter(|&time| !self.supports_step(window, now, time)).min();
+        let counting = || self.recent.iter().filter(|(number, _)| *number >= now.saturating_sub(window) / slice);
+        let fullest = counting().map(|(_, calls)| calls).max().unwrap_or(0);
+        let total = self.recent.sum(now.saturating_sub(window) / slice..);
+        let ended_max = total.min(fullest.saturating_mul(u64::from(stride(window).div_ceil(slice))));
+        Reach {
+            time: unsupported.map_or(limit, |time| time - 1),
+            calls_per_stride: (ended_max / ENDED_CALLS_PER_NEAR_CALL).min(WAITING_CALLS_MAX),
+        }
+    }
+
+    /// Whether enough calls have led up to `time`, which is within a stride of `now`. A few wrong dates could
+    /// otherwise climb through the window, each near the last.
+    fn supports_step(&self, window: Time, now: Time, time: Time) -> bool {
+        let slice_before = |time: Time, lag| time.saturating_sub(lag) / slice_length(window);
+        let ended_since = |then| self.recent.sum(slice_before(then, window)..slice_before(time, window));
+        if slice_before(now, window) >= slice_before(time, window) || ended_since(now) == 0 {
+            return true;
+        }
+        let leading_up = self.recent.sum(slice_before(time, 2 * stride(window))..);
+        leading_up >= WAITING_CALLS_MAX
+            || ended_since(time.saturating_sub(stride(window))) <= ENDED_CALLS_PER_NEAR_CALL * (leading_up + 1)
+    }
+
     pub(super) fn judge(&mut self, window: Time, stream_time: Time, dating: Option<Dating>) -> Judge<'_> {
         let may_wait = dating.is_some_and(|dating| dating.may_wait(self.is_live()));
-        Judge {
-            guard: self,
-            window,
-            dating,
-            lead_max: if may_wait { stride(window) } else { Time::MAX },
-            slice: slice_length(window),
-            now: stream_time,
-        }
+        Judge { guard: self, window, dating, may_wait, slice: slice_length(window), now: stream_time }
     }
 }
 
@@ -86,7 +114,7 @@ impl Judge<'_> {
     /// Whether a new call counts at once. If not, it waits.
     #[inline]
     pub(super) fn admit(&mut self, call: Edge) -> bool {
-        let is_near = call.time <= self.now.saturating_add(self.lead_max);
+        let is_near = !self.may_wait || self.is_near(call.time);
         if is_near {
             self.count(call.time)
         } else {
@@ -114,7 +142,7 @@ impl Judge<'_> {
         let is_confirmed = self.dating.is_some_and(|dating| dating.sender == Sender::Operator);
         // A call beyond `time_max` was dated by clocks that have since been set back, and is evidence of nothing.
         while let Some(time) = self.guard.waiting.earliest().filter(|&time| time <= time_max) {
-            if time > self.now.saturating_add(stride(self.window)) && !is_confirmed {
+            if !self.is_near(time) && !is_confirmed {
                 if !self.has_evidence(time, time_max) {
                     break;
                 }
@@ -146,6 +174,12 @@ impl Judge<'_> {
         if self.dating.is_some() {
             self.guard.recent.add(time / self.slice, 1);
         }
+    }
+
+    #[inline]
+    fn is_near(&self, time: Time) -> bool {
+        time <= self.now
+            || (time - self.now <= stride(self.window) && self.guard.supports_step(self.window, self.now, time))
     }
 
     fn has_evidence(&self, time: Time, time_max: Time) -> bool {

@@ -149,12 +149,16 @@ impl Sequencer {
         self.leap_guard.clone().map(Into::into)
     }
 
-    pub(super) fn describe_time(&self) -> StreamTime {
+    pub(super) fn describe_time(&self, window: Option<Time>) -> StreamTime {
         let guard = self.leap_guard.as_ref();
         StreamTime {
             time: self.stream_time(),
             is_advanced: self.advanced_to == Some(self.stream_time()),
             is_live: guard.is_some_and(LeapGuard::is_live),
+            reach: guard
+                .filter(|guard| !guard.is_live())
+                .zip(window)
+                .map(|(guard, window)| guard.reach(window, self.stream_time())),
             waiting: guard.and_then(LeapGuard::waiting),
             kept_leap: guard.and_then(LeapGuard::kept_leap).map(|leap| leap.position),
         }

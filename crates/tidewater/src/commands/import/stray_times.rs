@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 
 use tidewater_client::Status;
 use tidewater_model::Time;
-use tidewater_model::leap::{ENDED_CALLS_PER_EARLY_CALL, SLICES_PER_WINDOW, slice_length, stride};
-
-/// Rows that follow the others after a gap shorter than a stride are stray only if each ends this many calls.
-const ENDED_CALLS_PER_NEAR_ROW: u64 = 100;
+use tidewater_model::leap::{
+    ENDED_CALLS_PER_EARLY_CALL, ENDED_CALLS_PER_NEAR_CALL, SLICES_PER_WINDOW, slice_length, stride,
+};
 
 /// How many calls were made in each slice of time, for a cluster with some window.
 #[derive(Clone, Debug)]
@@ -68,7 +67,7 @@ impl CallTimes {
             let graph = calls_in(oldest..*slice + 1);
             let ended_calls = calls_in(oldest..oldest_kept.min(*slice + 1));
             let per_row =
-                if gap >= stride(self.window) { ENDED_CALLS_PER_EARLY_CALL } else { ENDED_CALLS_PER_NEAR_ROW };
+                if gap >= stride(self.window) { ENDED_CALLS_PER_EARLY_CALL } else { ENDED_CALLS_PER_NEAR_CALL };
             if ended_calls > (graph / 2).max(rows * per_row) {
                 return Some(Strays { after: (*slice + 1) * length - 1, rows, ended_calls });
             }

@@ -51,12 +51,12 @@ impl Log {
 
     /// Stream time, and how many calls have been applied and are waiting.
     fn state(&self) -> (Time, u64, u64) {
-        let time = self.sequencer.describe_time();
+        let time = self.sequencer.describe_time(Some(WEEK));
         (time.time, self.applied, time.waiting.map_or(0, |waiting| waiting.calls))
     }
 
     fn kept_leap(&self) -> Option<Position> {
-        self.sequencer.describe_time().kept_leap
+        self.sequencer.describe_time(Some(WEEK)).kept_leap
     }
 }
 
@@ -173,4 +173,33 @@ fn a_graph_from_before_records_were_dated_is_guarded_too() {
     log.sequencer = Sequencer::decode(released_layout).unwrap();
     log.send(Some(WRITER), calls(0..1, PRESENT));
     assert_eq!(log.state(), (LAST_MONTH, 1000, 1));
+}
+
+#[test]
+fn wrong_dates_that_each_follow_the_last_by_a_stride_leave_most_of_the_graph() {
+    let climbing = || (1..=11).flat_map(|steps| calls(0..1, LAST_MONTH + steps * stride(WEEK)));
+    let mut one_burst = Log::replaying();
+    one_burst.send(Some(WRITER), climbing());
+    assert_eq!(one_burst.state(), (LAST_MONTH + 9 * stride(WEEK), 1009, 2));
+
+    let mut whole_week = Log::default();
+    for hours in (0..168).rev() {
+        whole_week.send(Some(WRITER), calls(0..100, LAST_MONTH - hours * 3600));
+    }
+    assert_eq!(whole_week.state(), (LAST_MONTH, 16_800, 0));
+    for call in climbing() {
+        whole_week.send(Some(WRITER), [call]);
+    }
+    assert_eq!(whole_week.state(), (LAST_MONTH + 2 * stride(WEEK), 16_802, 9));
+}
+
+#[test]
+fn the_reach_is_the_last_time_at_which_a_lone_call_counts() {
+    for lead in [0, 1] {
+        let mut log = Log::replaying();
+        log.send(Some(WRITER), calls(0..1, LAST_MONTH + WEEK - DAY / 2));
+        let reach = log.sequencer.describe_time(Some(WEEK)).reach.unwrap();
+        log.send(Some(WRITER), calls(0..1, reach.time + lead));
+        assert_eq!((log.state().2, reach.calls_per_stride), (u64::from(lead), 10));
+    }
 }
