@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use tidewater_cluster::control::Control;
-use tidewater_host::{RETRY_PAUSE, Watched, race};
+use tidewater_host::{Address, RETRY_PAUSE, Watched, race};
 use tidewater_protocol::anchor::Anchors;
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::error::ControlError;
@@ -20,9 +20,12 @@ const CALL_LIMIT: Duration = Duration::from_secs(1);
 /// How long the last coordinators are waited for, if enough others answer. One that is just starting may know more.
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
 /// How long the store is waited for, if enough coordinators answer.
-const STORE_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const STORE_PATIENCE: Duration = Duration::from_secs(2);
 const STORE_RETRY_PAUSE: Duration = Duration::from_secs(1);
-const WARN_EVERY: Duration = Duration::from_secs(30);
+pub(super) const WARN_EVERY: Duration = Duration::from_secs(30);
+
+/// The id and the anchors that the witness at each address has given.
+pub(super) type Heard = BTreeMap<Address, (u64, Anchors)>;
 
 /// Who has answered a starting witness.
 #[derive(Clone, Copy)]
@@ -87,6 +90,7 @@ impl Witness {
             std::future::pending().await
         };
         race(reading_store, self.ask_coordinators(control, has_memory, &store)).await?;
+        self.hear_former_witnesses(control).await;
         if self.has_lost_control_log() { std::future::pending().await } else { Ok(()) }
     }
 
@@ -99,20 +103,12 @@ impl Witness {
         let host = control.host();
         let began = host.runtime.now();
         let mut next_warning = began + WARN_EVERY / 3;
-        let mut heard: BTreeMap<_, (u64, Anchors)> = BTreeMap::new();
+        let mut heard = Heard::new();
         host.runtime.within(STORE_PATIENCE, store.until(|answer| *answer)).await;
         loop {
             let listed = control.read(ControlState::witnesses);
-            let answers = ask_all(host, &listed, &to_coordinator::Recall {}, CALL_LIMIT).await;
-            let have_all_answered = answers.iter().all(|answer| matches!(answer, Some(Some(_))));
-            for (address, answer) in listed.iter().zip(answers) {
-                let Some((id, anchors)) = answer.flatten().filter(|(id, _)| *id != self.id) else { continue };
-                if control.read(|state| anchors.binds(state)) {
-                    self.known.update(|known| known.require(anchors.ranges, &format!("the coordinator {address}")));
-                }
-                heard.insert(address.clone(), (id, anchors));
-            }
-            let others = BTreeMap::from_iter(heard.values().copied());
+            let have_all_answered = self.recall_others(control, &listed, &mut heard).await;
+            let others = BTreeMap::from_iter(heard.values().copied().filter(|(id, _)| *id != self.id));
             let answers = control.read(|state| Answers {
                 listed: listed.len(),
                 enrolled: state.enrolled_witnesses().len(),
@@ -135,6 +131,21 @@ impl Witness {
             }
             host.runtime.sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Asks these witnesses for their anchors, which the logs must then contain. Returns whether all have answered.
+    pub(super) async fn recall_others(&self, control: &Control, asked: &[Address], heard: &mut Heard) -> bool {
+        let answers = ask_all(control.host(), asked, &to_coordinator::Recall {}, CALL_LIMIT).await;
+        let have_all_answered = answers.iter().all(|answer| matches!(answer, Some(Some(_))));
+        for (address, answer) in asked.iter().zip(answers) {
+            let own = || self.recall().filter(|_| *address == self.address);
+            let Some((id, anchors)) = answer.flatten().or_else(own) else { continue };
+            if id != self.id && control.read(|state| anchors.binds(state)) {
+                self.known.update(|known| known.require(anchors.ranges, &format!("the coordinator {address}")));
+            }
+            heard.insert(address.clone(), (id, anchors));
+        }
+        have_all_answered
     }
 
     /// Returns once the store has given anchors of this cluster. A blank one is asked again, as it may yet be mounted.
@@ -235,8 +246,8 @@ mod tests {
         assert_eq!([hearing(newcomer(3), 1), with_store(newcomer(3))].map(Answers::suffice), [false; 2]);
     }
 
-    /// Whether witness `a` catches up, given who is listed and enrolled, which others answer and whether they have their
-    /// disks, and whether the store that it reaches has the cluster's anchors.
+    /// Whether witness `a` catches up, given the lists so far and who is enrolled, which others answer and whether they
+    /// have their disks, and whether the store that it reaches has the cluster's anchors.
     fn catches_up(listed: &str, enrolled: &str, has_memory: bool, others: &[(char, bool)], is_own_store: bool) -> bool {
         let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
         let (host, anchors) = (cluster.host(), Anchors { cluster: Some(epoch.cluster), ..Anchors::default() });
@@ -246,15 +257,18 @@ mod tests {
         }
         cluster.block_on(async {
             let control = Control::connect(&host).await.unwrap();
-            let site = Site { coordinators: listed.chars().map(String::from).collect(), store: String::new() };
+            let site =
+                |list: &str| Site { coordinators: list.chars().map(String::from).collect(), store: String::new() };
+            let moves = listed.split(' ').map(site).map(ControlRecord::Move);
             let enrolments = enrolled.chars().map(|name| ControlRecord::Enrol(name.to_string().into()));
-            for record in enrolments.chain([ControlRecord::Move(site), ControlRecord::Claim(Arc::new(epoch))]) {
+            for record in enrolments.chain(moves).chain([ControlRecord::Claim(Arc::new(epoch))]) {
                 control.propose(&record).await.unwrap();
             }
             if is_own_store {
                 host.store.put(&anchors.key(), Bytes::new()).await.unwrap();
             }
             let witness = Witness::new(1, "a".into());
+            witness.known.update(|known| known.on_disk = Some(if has_memory { anchors } else { Anchors::default() }));
             host.runtime.within(WARN_EVERY, witness.catch_up(&control, has_memory)).await.is_some()
         })
     }
@@ -297,9 +311,15 @@ mod tests {
         assert!(catches_up("abc", "xyz", false, &[('b', false), ('c', false)], true), "all have moved");
     }
 
-    /// An open bug. `b` may have been the only witness, and the store is then a second behind it.
     #[test]
-    fn open_bug_a_newcomer_to_a_list_of_two_does_not_wait_for_the_old_witness() {
-        assert!(catches_up("ab", "b", false, &[], true), "it is mended: take it off the README's known issues");
+    fn after_a_change_of_the_list_a_witness_waits_for_most_of_the_old_one_if_they_are_still_listed() {
+        assert!(!catches_up("b ab", "b", false, &[], true));
+        assert!(catches_up("b ab", "b", false, &[('b', true)], true));
+        assert!(catches_up("ab", "b", false, &[], true), "the store has been the second vote all along");
+        assert!(!catches_up("abc ab", "abc", true, &[], true));
+        assert!(catches_up("abc ab", "abc", true, &[('c', true)], true), "one that is no longer listed is asked too");
+        assert!(!catches_up("abcde abc", "abcde", true, &[('b', true)], true));
+        assert!(!catches_up("abc abd ab", "abc", true, &[('d', true)], true));
+        assert!(catches_up("abc a", "abc", true, &[], true), "the others are gone for good");
     }
 }

@@ -7,6 +7,7 @@ mod catch_up;
 mod chain;
 pub(crate) mod disk;
 mod follower;
+mod handover;
 pub(crate) mod release_0_1;
 mod store;
 
@@ -47,6 +48,8 @@ struct Known {
     /// How far its anchors in the store reach, and how far votes are waiting for them to.
     in_store: PerLog<Position>,
     wanted_in_store: PerLog<Position>,
+    /// The last change of the list after which the logs have been compared with the former witnesses' anchors.
+    handover_heard: Position,
 }
 
 /// What a witness knows of one log.
@@ -159,7 +162,10 @@ impl Witness {
                 }
             });
         }
-        let judging = self.known.until(|known| known.judge(motion));
+        let judging = async {
+            self.await_handover(control).await.map_err(|_| Objection::Silent)?;
+            self.known.until(|known| known.judge(motion)).await
+        };
         let outcome = control.host().runtime.within(VOTE_LIMIT, judging).await.unwrap_or(Err(Objection::Silent));
         // The log may have lost a record that this witness has read, and have given its position to the asker.
         if outcome == Err(Objection::Differs) && motion.ranges.updates.is_some() {
@@ -196,6 +202,7 @@ impl Witness {
             self.keep_storing(control, store).boxed(),
             self.keep_trimming(control).boxed(),
             self.enrol(control).boxed(),
+            self.keep_handing_over(control).boxed(),
         ];
         select_all(duties).await.0
     }

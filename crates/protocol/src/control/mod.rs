@@ -51,4 +51,5 @@ pub use self::skips::Skips;
 pub use self::state::{ControlRecord, ControlState, Orders, SkipError};
 pub use self::switches::{Cause, SwitchError, SwitchOff};
 pub use self::time_note::TimeNote;
+pub use self::witnesses::Handover;
 pub use self::worker_status::{WorkerStatus, WorkerStatuses};

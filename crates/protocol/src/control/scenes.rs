@@ -215,6 +215,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::ListedByWorkers { term: 1, coordinators: vec!["coordinator:7402".into()] },
         ControlRecord::Enrol("coordinator:7402".into()),
         ControlRecord::Leap { epoch: scene.state.epoch_number() + 1, present: 17 },
+        ControlRecord::HandedOver(18),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::site::Site { coordinators: vec![], store: "/store".into() }),
         ControlRecord::Move(crate::site::Site { coordinators: vec!["c:7402".into()], store: "/store".into() }),

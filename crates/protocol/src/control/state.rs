@@ -32,6 +32,7 @@ use super::retention::Retention;
 use super::shadows::{Served, Trial};
 use super::switches::SwitchOff;
 use super::time_note::TimeNote;
+use super::witnesses::Handover;
 use super::worker_status::{WorkerStatus, WorkerStatuses};
 use crate::control::{compression, version_14};
 use crate::epoch::{Epoch, Member};
@@ -132,6 +133,8 @@ pub enum ControlRecord {
     ListedByWorkers { term: u64, coordinators: Vec<Address> },
     /// Has the next epoch, if it gets this number, number its supersteps from the present.
     Leap { epoch: u64, present: Superstep },
+    /// Most witnesses have anchored all that those from before the change of their list at this position had.
+    HandedOver(Position),
 }
 
 /// Why a position may not be skipped.
@@ -234,6 +237,8 @@ pub struct ControlState {
     pub(super) enrolled_witnesses: Vec<Address>,
     /// The coordinators that the workers list, where their own settings list none.
     pub(super) listed_by_workers: Vec<Address>,
+    /// The change of the witnesses' list that is under way.
+    pub(super) handover: Option<Handover>,
     /// The acknowledged writes that the update log has been found to lack.
     pub(super) lost_writes: LostWrites,
     /// How supersteps get their numbers.
@@ -408,7 +413,7 @@ impl ControlState {
             ControlRecord::Skip { position, accepts_loss, log_end } => self.skip(position, accepts_loss, log_end),
             ControlRecord::TakeOver { term, coordinator } if term == self.term + 1 => {
                 self.term = term;
-                self.coordinator = Some(coordinator);
+                self.change_witnesses(|state| state.coordinator = Some(coordinator));
             }
             ControlRecord::Orders(orders) if orders.revision == self.orders.revision + 1 => {
                 self.orders = orders;
@@ -445,14 +450,15 @@ impl ControlState {
             ControlRecord::Acknowledged(write) => self.acknowledged = self.acknowledged.max(Some(write)),
             ControlRecord::Enrol(witness) => self.enrol(witness),
             ControlRecord::ListedByWorkers { term, coordinators } if term == self.term => {
-                self.listed_by_workers = coordinators;
+                self.change_witnesses(|state| state.listed_by_workers = coordinators);
             }
             ControlRecord::Leap { epoch, present } if epoch == self.epoch_number() + 1 => {
                 self.leap = Some(Leap { epoch, present });
             }
             ControlRecord::Rename(name) => self.name = Some(name),
             ControlRecord::Settle(site) => _ = self.site.get_or_insert(site),
-            ControlRecord::Move(site) => self.site = Some(site),
+            ControlRecord::Move(site) => self.change_witnesses(|state| state.site = Some(site)),
+            ControlRecord::HandedOver(position) => _ = self.handover.take_if(|it| it.position == position),
             ControlRecord::Lease(reach) => self.leased = self.leased.max(reach),
             ControlRecord::LeapHold { cutoff, leap } => self.hold_for_leap(cutoff, leap),
             ControlRecord::Hold(id) => self.hold(id),

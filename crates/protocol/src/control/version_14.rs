@@ -197,6 +197,7 @@ impl From<ControlState> for super::state::ControlState {
             acknowledged: old.waiting_writes.0.last().copied(),
             enrolled_witnesses: Vec::new(),
             listed_by_workers: Vec::new(),
+            handover: None,
             leap: None,
             lost_writes: old.lost_writes,
             numbering: old.numbering,

@@ -1,6 +1,10 @@
 //! Which coordinators are the witnesses of the logs.
 
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
+use tidewater_model::Position;
 
 use super::state::{ControlRecord, ControlState};
 use crate::site::Site;
@@ -8,7 +12,35 @@ use crate::site::Site;
 /// Coordinators that have moved leave their addresses behind, so only the latest are kept.
 const ENROLLED_MAX: usize = 16;
 
+/// A change of the witnesses' list, until the new ones have anchored all that the former ones had.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The record that last changed the list.
+    pub position: Position,
+    /// Each list that has been in force since the last handover ended.
+    pub former_lists: Vec<Vec<Address>>,
+}
+
 impl ControlState {
+    /// The change of the witnesses' list that is under way.
+    pub fn handover(&self) -> Option<&Handover> {
+        self.handover.as_ref()
+    }
+
+    /// Makes a change, which begins a handover if it gives other witnesses.
+    pub(super) fn change_witnesses(&mut self, change: impl FnOnce(&mut Self)) {
+        let sorted = |state: &Self| Vec::from_iter(BTreeSet::from_iter(state.witnesses()));
+        let former = sorted(self);
+        change(self);
+        if !former.is_empty() && former != sorted(self) {
+            let handover = self.handover.get_or_insert_default();
+            handover.position = self.position;
+            if !handover.former_lists.contains(&former) {
+                handover.former_lists.push(former);
+            }
+        }
+    }
+
     /// The coordinators in the settings of the last one that started. If those list none, the ones in the workers'
     /// settings, and until a worker has been heard, the active one.
     pub fn witnesses(&self) -> Vec<Address> {

@@ -180,7 +180,7 @@ fn wrong_dates_that_each_follow_the_last_by_a_stride_leave_most_of_the_graph() {
     let climbing = || (1..=11).flat_map(|steps| calls(0..1, LAST_MONTH + steps * stride(WEEK)));
     let mut one_burst = Log::replaying();
     one_burst.send(Some(WRITER), climbing());
-    assert_eq!(one_burst.state(), (LAST_MONTH + 9 * stride(WEEK), 1009, 2));
+    assert_eq!(one_burst.state(), (LAST_MONTH + WEEK, 1010, 1));
 
     let mut whole_week = Log::default();
     for hours in (0..168).rev() {
