@@ -17,7 +17,7 @@ This was done by reading. What was closed has a unit test that failed first; non
 | One coordinator becomes three while it is down. The newcomers went by the store, which is a second behind | Closed: `newcomers_wait_for_a_lone_witness_that_is_still_listed` |
 | A gateway sleeps through a move until the witnesses have forgotten its position. They voted for any control record that old, so it trusted its copy for good, and acknowledged orders in it | Closed: `a_control_record_from_before_all_that_it_remembers_gets_no_vote`, `a_gateway_that_the_witnesses_have_left_far_behind_stops_relying_on_its_logs` |
 | Two coordinators whose own settings list none. Each was a majority while it was active | Closed: their workers' list counts, in half the seeds of `a_start_waits_for_a_majority_of_witnesses_and_then_notices_a_lost_write` |
-| The list changes to two, or shrinks, while a coordinator is down | **A known issue.** The control log has only the present list, so the first looks like a standby's first start, which must go on. The cure is to log a change only once a majority of the old list has anchored it, with an order for a move |
+| The list changes to two, or shrinks, while a coordinator is down | Closed: `a_list_of_coordinators_that_shrinks_while_one_is_down_hides_no_lost_write`. The control log keeps the former lists until the new one has anchored what they had. Waiting for a majority of the old list in every case would need an order for a move, but that order says no more than taking them off the list does |
 | The gateway that acknowledged the write still runs, only the update log went back, and no superstep had taken the write | **A known issue.** A periodic look misses a write that the next one hides, and an exact check is a second vote for each write. The writer can ask, with `Tidewater-Write` |
 | Logs and store are both blank, and the witnesses' disks are not | Left: it is how a cluster is started anew. The identity changes, so clients get 409, and the witnesses set their records aside |
 

@@ -37,6 +37,8 @@ enum Task {
     Install,
     /// Check formatting, lints, documentation, the architecture, links, licences, the planted bugs and the monitoring files
     Lint,
+    /// Make only those checks of `lint` that compile nothing
+    Tidy,
     /// Check the web console, and test it in a browser
     Console,
     /// Lint the Python client, check its types, and test it against real clusters; then run the black-box test's own tests
@@ -73,6 +75,7 @@ fn run() -> Result<()> {
     match Task::parse() {
         Task::Install => install::missing_tools(&shell),
         Task::Lint => lint(&shell),
+        Task::Tidy => tidy(&shell),
         Task::Console => console::test(&shell),
         Task::Python => python::check(&shell),
         Task::OpenBugs => open_bugs::run(&shell),
@@ -97,14 +100,18 @@ fn absolute(path: &str) -> std::io::Result<PathBuf> {
     path::absolute(path)
 }
 
-fn lint(shell: &Shell) -> Result<()> {
+fn tidy(shell: &Shell) -> Result<()> {
     cmd!(shell, "cargo fmt --all --check").run()?;
     architecture::check(shell)?;
     links::check(shell)?;
     licences::check(shell)?;
     mutants::check(shell)?;
     monitoring::check(shell)?;
-    open_bugs::check(shell)?;
+    open_bugs::check(shell)
+}
+
+fn lint(shell: &Shell) -> Result<()> {
+    tidy(shell)?;
     cmd!(shell, "cargo clippy --workspace --all-targets --test graphalytics --locked -- -D warnings").run()?;
     Ok(cmd!(shell, "cargo doc --workspace --no-deps --locked").env("RUSTDOCFLAGS", "-D warnings").run()?)
 }

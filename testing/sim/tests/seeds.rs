@@ -523,6 +523,11 @@ fn coordinators_can_be_added_or_moved_and_still_notice_a_lost_write() {
 }
 
 #[test]
+fn a_list_of_coordinators_that_shrinks_while_one_is_down_hides_no_lost_write() {
+    passes(Scenario::FewerWitnesses, 10, &[]);
+}
+
+#[test]
 fn a_lost_write_is_noticed_by_coordinators_that_never_stopped() {
     passes(Scenario::LossWithoutStart, 10, &[]);
 }

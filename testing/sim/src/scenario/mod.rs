@@ -275,6 +275,8 @@ pub enum Scenario {
     WrongDates,
     /// A loss that only the store knows of halts the cluster however late the store returns
     LateStore,
+    /// A list of coordinators that shrinks while one is down does not hide the loss of a write
+    FewerWitnesses,
 }
 
 impl Scenario {
@@ -393,6 +395,7 @@ impl Scenario {
             Self::FewAnchors => witnesses::few_anchors(load).await,
             Self::NoWitness => witnesses::no_witness(load).await,
             Self::EmptyWitness => witnesses::empty_witness(load).await,
+            Self::FewerWitnesses => witnesses::fewer_witnesses(load).await,
             Self::ChangedWitnesses => witnesses::changed_witnesses(load).await,
             Self::LossWithoutStart => witnesses::loss_without_start(load).await,
             Self::StoppedGateway => late_losses::stopped_gateway(load).await,
@@ -582,6 +585,9 @@ impl Scenario {
             setup.is_replicated = true;
             setup.replicas = pick(rng, [1, 2, 2, 3]);
             setup.workers = setup.workers.min(8 / setup.replicas);
+        }
+        if self == Self::FewerWitnesses {
+            (setup.coordinators, setup.settings.trim_after) = (3, None);
         }
         if self.has_any_number_of_coordinators() {
             setup.coordinators = pick(rng, [2, 3]);

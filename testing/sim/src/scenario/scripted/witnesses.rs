@@ -239,6 +239,21 @@ pub(crate) async fn changed_witnesses(load: &Load) -> Verdict {
     Ok(())
 }
 
+/// Of the two witnesses of a lost write, one is taken off the list and the other is away. The third and the store are a
+/// majority of the new list, and must wait all the same.
+pub(crate) async fn fewer_witnesses(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    let (position, ignorant, knowing) = lose_behind_a_witness(load).await?;
+    let others = cluster.coordinators().into_iter().filter(|node| ![ignorant, knowing].contains(node));
+    others.for_each(|node| cluster.remove(node));
+    boot_all_but(load, &[knowing]);
+    refuses_everything(load).await?;
+    cluster.boot(knowing);
+    halts_with_advice(cluster, position).await?;
+    require!("halts", take_complaints(cluster) > 0, "nobody said why");
+    Ok(())
+}
+
 /// The update log loses a write under coordinators that never stop, and nothing is written afterwards.
 pub(crate) async fn loss_without_start(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
