@@ -2,9 +2,11 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod activity;
 mod chunk_copy;
 mod cluster_id;
 pub mod export;
+mod fields;
 mod file_index;
 pub mod format;
 pub mod hash;
@@ -17,8 +19,10 @@ mod source_change;
 mod update;
 mod window;
 
+pub use activity::{Activity, ActivityEditor, ActivityTotals, Bucket, Edited, Link, RecentCall};
 pub use chunk_copy::ChunkPiece;
 pub use cluster_id::{ClusterId, InvalidClusterId};
+pub use fields::{CallKind, CallRecord, Fields, GivenFields};
 pub use file_index::{FileIndex, IndexSegment};
 pub use import::{FileSamples, FileVersion, Import, KnownFile, RowClaim, RowSample, SampledLine};
 pub use leap::{Dating, Sender, TimeBasis};

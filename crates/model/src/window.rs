@@ -30,6 +30,12 @@ impl Window {
         Self { length, step: length.div_ceil(Self::TICKS as Time - 1) }
     }
 
+    /// The seconds for which every call counts.
+    #[inline]
+    pub fn length(self) -> Time {
+        self.length
+    }
+
     /// The seconds from one of a caller's ticks to its next.
     pub fn step(self) -> Time {
         self.step

@@ -1,0 +1,44 @@
+//! One change to an activity, as the journal and a compaction's copy get it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::Edited;
+
+use super::StoredActivity;
+
+/// The new bytes in terms of the old ones. A call leaves the older buckets and the other recent calls as they are, so its
+/// patch has a few dozen bytes however busy its caller is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ActivityPatch {
+    /// So many of the old bytes come first,
+    kept_head: u16,
+    /// then these,
+    middle: Box<[u8]>,
+    /// and then this stretch of the old ones.
+    kept_tail: Range<u16>,
+}
+
+impl ActivityPatch {
+    pub(crate) fn between(old: &[u8], new: &Edited<'_>) -> Self {
+        let before_tail = &new.bytes[..new.bytes.len() - new.kept_tail.len()];
+        let head = old.iter().zip(before_tail).take_while(|(old, new)| old == new).count();
+        Self {
+            kept_head: head as u16,
+            middle: before_tail[head..].into(),
+            kept_tail: new.kept_tail.start as u16..new.kept_tail.end as u16,
+        }
+    }
+
+    /// One that gives these bytes, whatever there was.
+    pub(crate) fn whole(bytes: &[u8]) -> Self {
+        Self { kept_head: 0, middle: bytes.into(), kept_tail: 0..0 }
+    }
+
+    /// The new bytes, unless this cannot have been made for the old ones.
+    pub(crate) fn apply(&self, old: &[u8]) -> Option<Vec<u8>> {
+        let tail = old.get(self.kept_tail.start.into()..self.kept_tail.end.into())?;
+        let new = [old.get(..self.kept_head.into())?, &self.middle, tail].concat();
+        (new.len() <= StoredActivity::BYTES_MAX).then_some(new)
+    }
+}

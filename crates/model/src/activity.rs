@@ -1,0 +1,192 @@
+//! What is kept of the fields of one caller's calls.
+//!
+//! Sums and maxima commute, and a cap always drops what would end first. So an activity, and each of its bytes, depends
+//! only on the calls and on stream time, and not on their order or on where supersteps end.
+//!
+//! The bytes are stored in checkpoints. In order, they are:
+//!
+//! 1. the number of the first tick that has a bucket, and a byte with a bit for each such tick from there on;
+//! 2. those buckets, the handsets and the cells, each after its length;
+//! 3. the recent calls, of which the last ends first.
+
+mod bucket;
+mod editor;
+mod links;
+mod recent;
+#[cfg(test)]
+mod tests;
+mod varint;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::bucket::Bucket;
+pub use self::editor::{ActivityEditor, Edited};
+pub use self::links::Link;
+use self::recent::PackedCall;
+pub use self::recent::RecentCall;
+use crate::{Time, VertexId, Window};
+
+/// One caller's tallies for each of its ticks, its handsets and cells, and its calls of the last hour. This is a view of
+/// the packed bytes, and decodes only what is asked for. Wrong bytes give wrong figures, but never a panic.
+///
+/// ```
+/// use tidewater_model::{Activity, ActivityEditor, CallRecord, GivenFields, Window};
+///
+/// let week = Window::new(7 * 86_400);
+/// let fields = GivenFields { duration: Some(95), cell: Some(12), ..GivenFields::default() }.resolve().unwrap();
+/// let call = CallRecord { src: 7, dst: 8, time: 1_800_000_000, fields };
+///
+/// let mut editor = ActivityEditor::default();
+/// let edited = editor.edit(Activity::new(7, week, &[]), call.time, &[call, call]);
+/// let activity = Activity::new(7, week, edited.bytes);
+/// assert_eq!((activity.totals().seconds, activity.cells().count(), activity.recent().count()), (190, 1, 2));
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Activity<'a> {
+    caller: VertexId,
+    window: Window,
+    bytes: &'a [u8],
+}
+
+/// An activity's figures over the whole window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActivityTotals {
+    /// Answered or not.
+    pub voice_calls: u64,
+    /// The voice calls that were not answered.
+    pub unanswered: u64,
+    /// The sum of the durations.
+    pub seconds: u64,
+    /// The texts that were sent.
+    pub texts: u64,
+    /// At most [`Activity::HANDSETS_MAX`].
+    pub handsets: u64,
+    /// At most [`Activity::CELLS_MAX`].
+    pub cells: u64,
+    /// The buckets in use. With a window of a week, each spans a day.
+    pub days: u64,
+    /// The most records in one bucket.
+    pub busiest_day: u64,
+}
+
+impl ActivityTotals {
+    /// The names of the figures, in the order of [`ActivityTotals::values`].
+    pub const NAMES: [&str; 8] =
+        ["voice_calls", "unanswered", "seconds", "texts", "handsets", "cells", "days", "busiest_day"];
+
+    /// The figures as a row.
+    pub fn values(self) -> [u64; 8] {
+        let Self { voice_calls, unanswered, seconds, texts, handsets, cells, days, busiest_day } = self;
+        [voice_calls, unanswered, seconds, texts, handsets, cells, days, busiest_day]
+    }
+}
+
+/// Where each part of an activity lies in its bytes.
+struct Sections<'a> {
+    first_tick: u64,
+    /// From the first tick on. One that is not in use is empty.
+    buckets: [&'a [u8]; Window::TICKS],
+    handsets: &'a [u8],
+    cells: &'a [u8],
+    recent: &'a [PackedCall],
+}
+
+impl Default for Activity<'_> {
+    fn default() -> Self {
+        Self::new(0, Window::new(1), &[])
+    }
+}
+
+impl<'a> Activity<'a> {
+    /// The most handsets that are kept. The greatest by tick, and then by value, stay.
+    pub const HANDSETS_MAX: usize = 16;
+    /// The same for cells.
+    pub const CELLS_MAX: usize = 8;
+    /// The most recent calls that are kept. Those that end last stay.
+    pub const RECENT_CALLS_MAX: usize = 1024;
+
+    /// A view of bytes that an [`ActivityEditor`] made for this caller and window. No bytes are no activity.
+    #[inline]
+    pub fn new(caller: VertexId, window: Window, bytes: &'a [u8]) -> Self {
+        Self { caller, window, bytes }
+    }
+
+    /// The packed form.
+    #[inline]
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Whether no call with fields counts.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// The buckets in use, oldest first, each with the earliest time that a call in it may have.
+    pub fn buckets(self) -> impl Iterator<Item = (Time, Bucket)> {
+        let Sections { first_tick, buckets, .. } = self.sections();
+        let used = buckets.into_iter().zip(first_tick..).filter(|(bytes, _)| !bytes.is_empty());
+        used.map(move |(bytes, tick)| (self.window.earliest_call(self.caller, tick), Bucket::unpack(bytes)))
+    }
+
+    /// The handsets that it has called from, in the order of their values.
+    pub fn handsets(self) -> impl Iterator<Item = Link> {
+        let sections = self.sections();
+        self.links(sections.handsets, sections.first_tick)
+    }
+
+    /// The same for cells.
+    pub fn cells(self) -> impl Iterator<Item = Link> {
+        let sections = self.sections();
+        self.links(sections.cells, sections.first_tick)
+    }
+
+    /// The calls that ended less than an hour ago and are still in the window. The first of them stays longest.
+    pub fn recent(self) -> impl DoubleEndedIterator<Item = RecentCall> + ExactSizeIterator + Clone {
+        self.sections().recent.iter().map(RecentCall::unpack)
+    }
+
+    /// The stream time at which a call next stops being recent.
+    pub fn next_recent_end(self) -> Option<u64> {
+        self.recent().next_back().map(|call| call.end(self.caller, self.window))
+    }
+
+    /// The figures over the whole window.
+    pub fn totals(self) -> ActivityTotals {
+        let sections = self.sections();
+        let mut totals = ActivityTotals {
+            handsets: links::unpack(sections.handsets, 0).count() as u64,
+            cells: links::unpack(sections.cells, 0).count() as u64,
+            ..ActivityTotals::default()
+        };
+        for bytes in sections.buckets.into_iter().filter(|bytes| !bytes.is_empty()) {
+            let bucket = Bucket::unpack(bytes);
+            totals.voice_calls = totals.voice_calls.saturating_add(bucket.voice_calls());
+            totals.unanswered = totals.unanswered.saturating_add(bucket.unanswered);
+            totals.seconds = totals.seconds.saturating_add(bucket.seconds);
+            totals.texts = totals.texts.saturating_add(bucket.texts);
+            totals.days += 1;
+            totals.busiest_day = totals.busiest_day.max(bucket.records());
+        }
+        totals
+    }
+
+    fn links(self, bytes: &'a [u8], first_tick: u64) -> impl Iterator<Item = Link> {
+        links::unpack(bytes, first_tick)
+            .map(move |link| Link { value: link.value, time: self.window.earliest_call(self.caller, link.tick) })
+    }
+
+    #[inline]
+    fn sections(self) -> Sections<'a> {
+        /// No true tick is greater, and the time of no smaller one overflows.
+        const TICK_MAX: u64 = 2 << Time::BITS;
+        let rest = &mut { self.bytes };
+        let first_tick = varint::take(rest).min(TICK_MAX);
+        let used = varint::take_byte(rest);
+        let buckets = std::array::from_fn(|bit| if used >> bit & 1 == 1 { varint::take_section(rest) } else { &[] });
+        let handsets = varint::take_section(rest);
+        let cells = varint::take_section(rest);
+        Sections { first_tick, buckets, handsets, cells, recent: rest.as_chunks().0 }
+    }
+}

@@ -1,0 +1,134 @@
+//! The tallies of the calls that end at one of their caller's ticks.
+
+use super::varint;
+use crate::{CallKind, CallRecord, VertexId};
+
+const HOURS: usize = 24;
+/// Most hours have a few records or none, so an hour's count is packed in unary up to this. The rest is a varint.
+const UNARY_MAX: u32 = 12;
+const UNARY_BYTES_MAX: usize = (HOURS * (UNARY_MAX as usize + 1)).div_ceil(8);
+
+/// What a caller did in one step of the window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bucket {
+    /// The voice calls and texts that began in each hour of the day, in UTC.
+    pub records_by_hour: [u32; HOURS],
+    /// How many of those were texts.
+    pub texts: u64,
+    /// The voice calls that were not answered.
+    pub unanswered: u64,
+    /// The answered voice calls that lasted less than [`Bucket::SHORT_SECONDS`].
+    pub short_calls: u64,
+    /// The sum of the durations.
+    pub seconds: u64,
+    /// The voice calls that were [international](CallRecord::is_international).
+    pub international_calls: u64,
+    /// The sum of their durations.
+    pub international_seconds: u64,
+    /// The greatest duration and callee among them, or zeros.
+    pub longest_international: (u16, VertexId),
+}
+
+impl Bucket {
+    /// An answered call is short if it lasts less than this.
+    pub const SHORT_SECONDS: u16 = 10;
+
+    /// Voice calls and texts together.
+    #[inline]
+    pub fn records(&self) -> u64 {
+        self.records_by_hour.iter().map(|&count| u64::from(count)).sum()
+    }
+
+    /// The voice calls, answered or not.
+    #[inline]
+    pub fn voice_calls(&self) -> u64 {
+        self.records().saturating_sub(self.texts)
+    }
+
+    #[inline]
+    pub(super) fn add(&mut self, call: CallRecord) {
+        let add = |sum: &mut u64, amount: u64| *sum = sum.saturating_add(amount);
+        let hour = &mut self.records_by_hour[call.time as usize / 3600 % HOURS];
+        *hour = hour.saturating_add(1);
+        if call.fields.kind == CallKind::Sms {
+            return add(&mut self.texts, 1);
+        }
+        let duration = call.fields.duration;
+        add(&mut self.unanswered, (!call.fields.is_answered).into());
+        add(&mut self.short_calls, (call.fields.is_answered && duration < Self::SHORT_SECONDS).into());
+        add(&mut self.seconds, duration.into());
+        if call.is_international() {
+            add(&mut self.international_calls, 1);
+            add(&mut self.international_seconds, duration.into());
+            self.longest_international = self.longest_international.max((duration, call.dst));
+        }
+    }
+
+    /// Each hour is as many zero bits as it has records, and then a one. The sums follow, without the zeros at their end.
+    pub(super) fn pack(&self, bytes: &mut Vec<u8>) {
+        let mut unary = [0; UNARY_BYTES_MAX];
+        let mut bits = 0;
+        for count in self.records_by_hour {
+            bits += count.min(UNARY_MAX) as usize;
+            unary[bits / 8] |= 1 << (bits % 8);
+            bits += 1;
+        }
+        bytes.extend_from_slice(&unary[..bits.div_ceil(8)]);
+        for rest in self.records_by_hour.iter().filter_map(|count| count.checked_sub(UNARY_MAX)) {
+            varint::put(bytes, rest.into());
+        }
+        let sums = [
+            self.seconds,
+            self.texts,
+            self.unanswered,
+            self.short_calls,
+            self.international_calls,
+            self.international_seconds,
+            self.longest_international.0.into(),
+            self.longest_international.1,
+        ];
+        let used = sums.iter().rposition(|&sum| sum > 0).map_or(0, |last| last + 1);
+        sums[..used].iter().for_each(|&sum| varint::put(bytes, sum));
+    }
+
+    #[inline]
+    pub(super) fn unpack(mut bytes: &[u8]) -> Self {
+        let mut records_by_hour = take_unary(&mut bytes);
+        let mut next = || varint::take(&mut bytes);
+        for count in records_by_hour.iter_mut().filter(|count| **count == UNARY_MAX) {
+            *count = count.saturating_add(next() as u32);
+        }
+        Self {
+            records_by_hour,
+            seconds: next(),
+            texts: next(),
+            unanswered: next(),
+            short_calls: next(),
+            international_calls: next(),
+            international_seconds: next(),
+            longest_international: (next() as u16, next()),
+        }
+    }
+}
+
+#[inline]
+fn take_unary(bytes: &mut &[u8]) -> [u32; HOURS] {
+    let mut counts = [0; HOURS];
+    let mut hour = 0;
+    let mut taken_bits = 0;
+    for (chunk, first_bit) in bytes.chunks(size_of::<u64>()).zip((0..).step_by(u64::BITS as usize)) {
+        let mut word = chunk.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+        while word != 0 && hour < HOURS {
+            let one = first_bit + word.trailing_zeros();
+            counts[hour] = one - taken_bits;
+            taken_bits = one + 1;
+            hour += 1;
+            word &= word - 1;
+        }
+        if hour == HOURS {
+            break;
+        }
+    }
+    *bytes = &bytes[taken_bits.div_ceil(8) as usize..];
+    counts
+}

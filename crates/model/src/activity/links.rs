@@ -1,0 +1,59 @@
+//! The handsets or the cells that a caller has used.
+
+use super::varint;
+use crate::{Time, Window};
+
+const TICK_BITS: u32 = Window::TICKS.ilog2();
+/// The bits of a link's first byte that are left for its value.
+const LOW_BITS: u32 = u8::BITS - TICK_BITS;
+
+/// A handset or a cell that a caller has used within the window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    /// Its [key](crate::Fields::key), which is never 0.
+    pub value: u64,
+    /// When it was last used, rounded down as an edge's time is.
+    pub time: Time,
+}
+
+/// A link with the tick at which it ends. Under a cap, the greatest stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct StoredLink {
+    pub tick: u64,
+    pub value: u64,
+}
+
+/// Adds a use to at most `links_max` links, which are in the order of their values.
+#[inline]
+pub(super) fn add(links: &mut Vec<StoredLink>, used: StoredLink, links_max: usize) {
+    match links.binary_search_by_key(&used.value, |link| link.value) {
+        Ok(index) => links[index] = links[index].max(used),
+        Err(index) => links.insert(index, used),
+    }
+    if links.len() > links_max
+        && let Some(least) = (0..links.len()).min_by_key(|&index| links[index])
+    {
+        links.remove(least);
+    }
+}
+
+/// One caller's cells have numbers that are close together, so each value is packed as a step from the one before.
+pub(super) fn pack(links: &[StoredLink], first_tick: u64, bytes: &mut Vec<u8>) {
+    let mut previous = 0;
+    for link in links {
+        let step = link.value.wrapping_sub(previous);
+        bytes.push((step << TICK_BITS) as u8 | link.tick.wrapping_sub(first_tick) as u8);
+        varint::put(bytes, step >> LOW_BITS);
+        previous = link.value;
+    }
+}
+
+#[inline]
+pub(super) fn unpack(mut bytes: &[u8], first_tick: u64) -> impl Iterator<Item = StoredLink> {
+    let mut value = 0_u64;
+    std::iter::from_fn(move || {
+        let first = u64::from(*bytes.split_off_first()?);
+        value = value.wrapping_add(varint::take(&mut bytes) << LOW_BITS | first >> TICK_BITS);
+        Some(StoredLink { tick: first_tick + first % Window::TICKS as u64, value })
+    })
+}
