@@ -3,6 +3,7 @@
 use tidewater_model::hash::{mix, mix_all};
 use tidewater_model::{Mark, Rank, VertexId};
 
+use crate::activities::StoredActivity;
 use crate::clock::TimedWeight;
 use crate::{EdgePair, Graph, Neighbour, Slot};
 
@@ -25,6 +26,10 @@ pub struct Counts {
     pub checksum_in: u64,
     /// The sum of [`owner_checksum`] over the owned slots.
     pub checksum_owners: u64,
+    /// The size of the activities.
+    pub activity_bytes: u64,
+    /// A sum over the activities, which does not depend on who owns them.
+    pub checksum_activities: u64,
     /// Sums over what only one worker keeps: the marks, and when calls were made.
     checksum_marks: u64,
     checksum_times: u64,
@@ -50,17 +55,18 @@ impl Counts {
         self.vertices + self.edges_out + self.edges_in
     }
 
-    /// A checksum of all the edges, times and marks. It is kept up as they are written, so one that is taken from the
-    /// graph itself differs if any has changed in memory since.
+    /// A checksum of all the edges, times, marks and activities. It is kept up as they are written, so one that is taken
+    /// from the graph itself differs if any has changed in memory since.
     pub fn seal(&self) -> u64 {
-        mix_all([self.checksum_out, self.checksum_in, self.checksum_marks.wrapping_add(self.checksum_times)])
+        let unpaired = self.checksum_marks.wrapping_add(self.checksum_times).wrapping_add(self.checksum_activities);
+        mix_all([self.checksum_out, self.checksum_in, unpaired])
     }
 
     /// The same as a sum, which changes by the same amount for the same change.
     #[inline]
     pub(crate) fn sum(&self) -> u32 {
         let sums = [self.checksum_out, self.checksum_in, self.checksum_marks, self.checksum_times];
-        sums.into_iter().fold(0, u64::wrapping_add) as u32
+        sums.into_iter().fold(self.checksum_activities, u64::wrapping_add) as u32
     }
 
     /// Whether these count just the marks that the graph has.
@@ -88,11 +94,12 @@ impl Counts {
         counts
     }
 
-    /// Adds a slot's mark and edges.
+    /// Adds a slot's mark, activity and edges.
     #[inline]
     pub(crate) fn count_contents(&mut self, graph: &Graph, slot: Slot) {
         let id = graph.id(slot);
         self.count_mark(Sign::ADD, id, graph.mark(slot));
+        self.count_activity(Sign::ADD, id, graph.activities().get(slot));
         graph.edge_pairs(slot).for_each(|Neighbour { other, edges }| {
             self.count_edges(Sign::ADD, id, graph.id(other), edges, !graph.owns(other));
         });
@@ -105,6 +112,14 @@ impl Counts {
 
     pub(crate) fn count_mark(&mut self, sign: Sign, id: VertexId, mark: Option<Mark>) {
         sign.apply(&mut self.checksum_marks, mark.map_or(0, |mark| mix_all([id, mark as u64])));
+    }
+
+    #[inline]
+    pub(crate) fn count_activity(&mut self, sign: Sign, id: VertexId, activity: StoredActivity<'_>) {
+        if !activity.bytes.is_empty() {
+            sign.apply(&mut self.activity_bytes, activity.bytes.len() as u64);
+            sign.apply(&mut self.checksum_activities, mix_all([id, activity.checksum.into()]));
+        }
     }
 
     #[inline]

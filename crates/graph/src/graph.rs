@@ -4,8 +4,9 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Edge, Mark, Rank, Time, VertexId, Weights, Window};
+use tidewater_model::{Activity, Edge, Mark, Rank, Time, VertexId, Weights, Window};
 
+use crate::activities::{Activities, ActivityEncoder, StoredActivity};
 use crate::adjacency::Adjacency;
 use crate::base::{self, Encoder, MALFORMED};
 use crate::bits::Bits;
@@ -42,6 +43,7 @@ pub struct Graph {
     owned: Bits,
     marks: Marks,
     adjacency: Adjacency,
+    activities: Activities,
     /// These are not saved: the settings have the window, and the sequencer has stream time.
     window: Option<Window>,
     now: Checked<Time>,
@@ -60,6 +62,8 @@ pub struct MigratedVertex {
     pub neighbours: Vec<(VertexRef, EdgePair)>,
     /// Its counts of common neighbours, in the same order, if it has any.
     pub common: Vec<u16>,
+    /// The bytes of its [`Activity`].
+    pub activity: Vec<u8>,
 }
 
 impl Graph {
@@ -144,11 +148,41 @@ impl Graph {
         self.degree(slot) > 0 || self.is_flagged(slot)
     }
 
-    /// Whether an owned slot has anything to remember. One that is cleared and has no edges is no vertex, but it keeps
-    /// its owner and its entry in the directory, and is saved and moved like one.
+    /// Whether an owned slot has anything to remember. One that only is cleared or has an activity is no vertex, but it
+    /// keeps its owner and its entry in the directory, and is saved and moved like one.
     #[inline]
     pub fn is_remembered(&self, slot: Slot) -> bool {
-        self.exists(slot) || self.is_cleared(slot)
+        self.exists(slot) || self.outlasts_edges(slot)
+    }
+
+    /// Whether an owned slot has something that is remembered without making a vertex.
+    #[inline]
+    pub(crate) fn outlasts_edges(&self, slot: Slot) -> bool {
+        self.is_cleared(slot) || self.activities.has(slot)
+    }
+
+    /// What is kept of the fields of the calls that an owned slot has made. It is empty for any other slot.
+    #[inline]
+    pub fn activity(&self, slot: Slot) -> Activity<'_> {
+        match (self.activity_bytes(slot), self.window) {
+            (bytes @ [_, ..], Some(window)) => Activity::new(self.id(slot), window, bytes),
+            _ => Activity::default(),
+        }
+    }
+
+    /// The same as bytes, which is all that a graph has that was only read from a checkpoint.
+    #[inline]
+    pub fn activity_bytes(&self, slot: Slot) -> &[u8] {
+        self.activities.get(slot).bytes
+    }
+
+    #[inline]
+    pub(crate) fn activities(&self) -> &Activities {
+        &self.activities
+    }
+
+    pub(crate) fn activities_mut(&mut self) -> &mut Activities {
+        &mut self.activities
     }
 
     /// An owned vertex's neighbours, each with its edge pair, in no particular order.
@@ -234,6 +268,12 @@ impl Graph {
         self.lists().counts(slot)[0]
     }
 
+    /// The number of edges that end at an owned vertex.
+    #[inline]
+    pub fn in_degree(&self, slot: Slot) -> u32 {
+        self.lists().counts(slot)[1]
+    }
+
     /// 1 plus the edges at an owned vertex, in and out.
     pub fn load(&self, slot: Slot) -> u64 {
         let [made, received] = self.lists().counts(slot);
@@ -271,7 +311,8 @@ impl Graph {
         let neighbours =
             self.edge_pairs(slot).map(|neighbour| (self.vertex_ref(neighbour.other), neighbour.edges)).collect();
         let common = self.adjacency.all_common(slot).map(|(_, count)| count).collect();
-        MigratedVertex { vertex: self.vertex_ref(slot), mark: self.mark(slot), neighbours, common }
+        let activity = self.activity_bytes(slot).to_vec();
+        MigratedVertex { vertex: self.vertex_ref(slot), mark: self.mark(slot), neighbours, common, activity }
     }
 
     /// Fits a graph from an earlier epoch to the worker `rank`, given each mirror's new owner. Nothing is a hub
@@ -289,6 +330,7 @@ impl Graph {
     /// So this lets go of each page once it is written.
     pub fn into_parts(self, part_bytes: usize) -> Encoder {
         Encoder::new(self.rank, &self.index, &self.places, &self.marks, self.owned, self.adjacency, part_bytes)
+            .with_activities(ActivityEncoder::new(self.activities, part_bytes))
     }
 
     /// The inverse of [`Graph::into_parts`], but for the order of each vertex's neighbours.
@@ -435,10 +477,11 @@ impl Graph {
         self.index.remove_all(slots);
     }
 
-    /// Makes an owned vertex a mirror, without its edges and its mark.
+    /// Makes an owned vertex a mirror, without its edges, its mark and its activity.
     pub(crate) fn disown(&mut self, slot: Slot) {
         self.owned.set(slot, false);
         self.marks.set(slot, None);
+        self.activities.set(slot, StoredActivity::default());
         self.adjacency.replace(slot, &[]);
     }
 
@@ -475,7 +518,8 @@ impl Graph {
             old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize].get() });
         let marks = self.marks.renumbered(&new_slots);
         let copy = Self::assemble(self.rank, vertices, 0..owned_count as Slot, marks, adjacency);
-        (Self { window: self.window, now: self.now, ..copy }, old_slots)
+        let activities = self.activities.renumbered(&old_slots[..owned_count]);
+        (Self { activities, window: self.window, now: self.now, ..copy }, old_slots)
     }
 
     pub(crate) fn assemble(
@@ -496,6 +540,7 @@ impl Graph {
             owned: owned_bits,
             marks,
             adjacency,
+            activities: Activities::default(),
             window: None,
             now: Checked::default(),
             expected_seal: None,

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Mark;
 use tidewater_model::format::{FormatError, append, take};
 
+use crate::activities::{ActivityPatch, StoredActivity};
 use crate::parts::Parts;
 use crate::{Counts, EdgePair, Graph, PREFETCH_BATCH, VertexRef};
 
@@ -21,6 +22,8 @@ pub(crate) enum Entry {
     Place(VertexRef),
     /// The graph now has this [seal](Counts::seal).
     Seal(u64),
+    /// An owned vertex's activity has changed in this way.
+    Activity(VertexRef, ActivityPatch),
 }
 
 /// A bounded record of changes. One that outgrows its bound gives up, and the next checkpoint must be a base.
@@ -93,7 +96,7 @@ pub(crate) fn replay(graph: &mut Graph, mut journal: &[u8]) -> Result<(), Format
 fn prefetch_for(graph: &Graph, batch: &[Entry]) {
     let vertices = batch.iter().filter_map(|entry| match entry {
         Entry::EdgePair(vertex, ..) | Entry::Mark(vertex, _) | Entry::Place(vertex) => Some(vertex.id),
-        Entry::Seal(_) => None,
+        Entry::Activity(..) | Entry::Seal(_) => None,
     });
     let neighbours = batch.iter().filter_map(|entry| match entry {
         Entry::EdgePair(_, neighbour, _) => Some(neighbour.id),
@@ -121,6 +124,13 @@ fn redo(graph: &mut Graph, entry: Entry) {
         Entry::Mark(vertex, mark) => {
             let slot = graph.admit(vertex);
             graph.set_mark(slot, mark);
+            slot
+        }
+        Entry::Activity(vertex, patch) => {
+            let slot = graph.admit(vertex);
+            // A patch that does not fit leaves the graph unlike its seal.
+            let bytes = patch.apply(graph.activity_bytes(slot)).unwrap_or_default();
+            graph.activities_mut().set(slot, StoredActivity::of(&bytes));
             slot
         }
         Entry::Place(vertex) => {

@@ -9,6 +9,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod activities;
 mod adjacency;
 mod base;
 mod bits;

@@ -1,5 +1,6 @@
 //! A graph that changes, and everything that must change with it.
 
+mod activities;
 mod changes;
 mod compaction;
 mod expiry;
@@ -13,6 +14,7 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Edge, Mark, Rank, VertexId, Weights, Window};
 
+use self::activities::RecentEnds;
 pub use self::changes::{Changes, Recount, WeightChange};
 pub use self::compaction::{Compacted, Renumbering};
 use self::compaction::{MissedChange, PendingChanges};
@@ -60,6 +62,7 @@ pub struct Partition {
     mirrors: MirrorIndex,
     /// Only with a window.
     schedule: Option<ExpirySchedule>,
+    recent_ends: RecentEnds,
     counts: Counts,
     seals: Seals,
     changes: Changes,
@@ -97,6 +100,7 @@ impl Partition {
             .map(|window| ExpirySchedule::new(window, graph.owned().map(|slot| (slot, graph.id(slot)))));
         let (changes, journal) = Default::default();
         Self {
+            recent_ends: RecentEnds::of(&graph),
             graph,
             mirrors,
             schedule,
@@ -330,6 +334,7 @@ impl Partition {
             self.graph.set_mark(slot, migrated.mark);
             self.journal.record(|| Entry::Mark(migrated.vertex, migrated.mark));
         }
+        self.receive_activity(slot, &migrated.activity);
         self.count_moving_vertex(Sign::ADD, slot, &neighbours);
         self.mirrors.make_owned(slot);
         self.graph.set_neighbours(slot, &neighbours);
@@ -453,7 +458,7 @@ impl Partition {
             self.graph.set_owned(slot, true);
             self.count_owned(Sign::ADD, slot);
             self.create(slot);
-        } else if self.is_cleared(slot) && !self.exists(slot) && !self.changes.touched.contains(slot) {
+        } else if self.outlasts_edges(slot) && !self.exists(slot) && !self.changes.touched.contains(slot) {
             self.create(slot);
         }
         slot
@@ -489,6 +494,7 @@ impl Partition {
         let (id, sum) = (self.id(slot), self.counts.sum());
         self.count_owned(sign, slot);
         self.counts.count_mark(sign, id, self.graph.mark(slot));
+        self.counts.count_activity(sign, id, self.graph.activities().get(slot));
         let exists = !neighbours.is_empty() || self.is_flagged(slot);
         sign.apply(&mut self.counts.vertices, exists.into());
         for neighbour in neighbours {

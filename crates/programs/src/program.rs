@@ -1,7 +1,7 @@
 //! The vertex-program trait.
 
 use bytemuck::Pod;
-use tidewater_model::{VertexId, Weights};
+use tidewater_model::{Activity, VertexId, Weights};
 
 use crate::{Margin, NeighbourChange, Row, Schema, Vote, Winner};
 
@@ -66,6 +66,11 @@ pub trait Vertex {
     fn degree(&self) -> usize;
     /// How many edges start at it.
     fn out_degree(&self) -> u32;
+    /// How many edges end at it.
+    fn in_degree(&self) -> u32;
+    /// What is kept of the fields of the calls that it has made. Only a [`Program`] that declares
+    /// [`READS_ACTIVITY`](Program::READS_ACTIVITY) may ask.
+    fn activity(&self) -> Activity<'_>;
 }
 
 /// What a vertex knows about the previous round.
@@ -157,6 +162,10 @@ pub trait Program: Send + Sync + 'static {
 
     /// Counts of common neighbours from this one up all look the same to the program, which saves work in dense groups.
     const COMMON_MAX: u8 = u8::MAX;
+
+    /// Whether the program calls [`Vertex::activity`]. A vertex is then computed again, in every round, whenever its
+    /// activity changes.
+    const READS_ACTIVITY: bool = false;
 
     /// Whether the first round calls [`VertexContext::neighbours_with_ids`]. It only has the ids fetched ahead.
     const READS_IDS_FIRST: bool = false;

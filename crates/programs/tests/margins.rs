@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use proptest::test_runner::TestCaseResult;
 use tidewater_fraud::Fraud;
 use tidewater_model::hash::unmix;
-use tidewater_model::{VertexId, Weights};
+use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{
     Cdlp, Margin, NeighbourChange, Program, Totals, Vertex, VertexContext, Vote, Winner, plurality,
 };
@@ -41,6 +41,14 @@ impl<P: Program> Vertex for Star<'_, P> {
 
     fn out_degree(&self) -> u32 {
         self.neighbours().filter(|(weights, _)| weights.made > 0).count() as u32
+    }
+
+    fn in_degree(&self) -> u32 {
+        self.neighbours().filter(|(weights, _)| weights.received > 0).count() as u32
+    }
+
+    fn activity(&self) -> Activity<'_> {
+        Activity::default()
     }
 }
 

@@ -15,7 +15,7 @@ pub(super) struct ActiveSet {
 }
 
 impl ActiveSet {
-    /// Vertices that are new, or whose mark has changed, are active until the superstep ends.
+    /// Vertices that are active already, are new, or have a changed mark are active until the superstep ends.
     pub(super) fn begin_superstep(&mut self, partition: &Partition) {
         let changes = partition.changes();
         self.marked.extend(changes.created.as_slice().iter().chain(&changes.reflagged).copied());

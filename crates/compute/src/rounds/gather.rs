@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use itertools::Either;
 use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot};
-use tidewater_model::{VertexId, Weights};
+use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{
     HUB_DEGREE, Hubs, Margin, Program, Totals, Vertex, VertexContext, Vote, Winner, Word, plurality,
 };
@@ -164,6 +164,19 @@ impl<P: Program> Vertex for Context<'_, P> {
     #[inline]
     fn out_degree(&self) -> u32 {
         self.inputs.partition.out_degree(self.slot)
+    }
+
+    #[inline]
+    fn in_degree(&self) -> u32 {
+        self.inputs.partition.in_degree(self.slot)
+    }
+
+    #[inline]
+    fn activity(&self) -> Activity<'_> {
+        if !P::READS_ACTIVITY {
+            broken_rule("a program that reads activities must declare that it does");
+        }
+        self.inputs.partition.activity(self.slot)
     }
 }
 

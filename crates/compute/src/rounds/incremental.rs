@@ -87,6 +87,9 @@ impl<P: Program> Incremental<P> {
             VisibleChanges::of(partition, P::HUBS, |before, after| self.program.distinguishes(before, after));
         outbox.post(Channel::Backfill(self.number), self.values.write_all_rounds(new_mirrors, partition.index()));
 
+        if P::READS_ACTIVITY {
+            self.active.extend(partition.changes().activities.as_slice().iter().copied());
+        }
         self.active.begin_superstep(partition);
         self.active.extend(self.visible.slots());
         let active = self.active.take(partition);

@@ -1,8 +1,9 @@
 //! What a program may know about an owned vertex itself.
 
 use tidewater_graph::{Partition, Slot};
-use tidewater_model::VertexId;
+use tidewater_model::{Activity, VertexId};
 use tidewater_programs::Vertex;
+use tidewater_protocol::containment::broken_rule;
 
 /// Each fact is looked up only if the program asks for it.
 #[derive(Clone, Copy)]
@@ -35,5 +36,15 @@ impl Vertex for OwnedVertex<'_> {
     #[inline]
     fn out_degree(&self) -> u32 {
         self.partition.out_degree(self.slot)
+    }
+
+    #[inline]
+    fn in_degree(&self) -> u32 {
+        self.partition.in_degree(self.slot)
+    }
+
+    #[inline]
+    fn activity(&self) -> Activity<'_> {
+        broken_rule("only a program with a fixed number of rounds may read activities")
     }
 }

@@ -108,8 +108,9 @@ impl<'a> Reader<'a> {
         self.columns[column as usize].pop().ok_or(MALFORMED)
     }
 
-    pub(super) fn is_finished(&self) -> bool {
-        self.later.is_empty() && self.columns.iter().all(Vec::is_empty)
+    /// The parts that follow the last number, if every number before them has been taken.
+    pub(super) fn finish(self) -> Result<&'a [&'a [u8]], FormatError> {
+        if self.columns.iter().all(Vec::is_empty) { Ok(self.later) } else { Err(MALFORMED) }
     }
 
     #[cold]

@@ -31,10 +31,11 @@ pub(crate) fn decode(parts: &[&[u8]]) -> Result<Graph, FormatError> {
             outcome = lists.read(slot, list);
         }
     });
-    outcome.and(lists.finish())?;
+    let activity_parts = outcome.and(lists.reader.finish())?;
 
     let owned = owned.ones().map(|slot| slot as Slot);
-    let graph = Graph::assemble(rank, vertices.iter().copied(), owned, marks, adjacency);
+    let mut graph = Graph::assemble(rank, vertices.iter().copied(), owned, marks, adjacency);
+    activity_parts.iter().try_for_each(|part| crate::activities::decode_part(&mut graph, part))?;
     if are_distinct(&vertices, graph.index()) { Ok(graph) } else { Err(MALFORMED) }
 }
 
@@ -69,10 +70,6 @@ impl<'a> ListDecoder<'a> {
             list.push(Neighbour { other, edges: EdgePair { made: read_times(reader, made)?, received } });
         }
         Ok(())
-    }
-
-    fn finish(self) -> Result<(), FormatError> {
-        if self.reader.is_finished() { Ok(()) } else { Err(MALFORMED) }
     }
 }
 

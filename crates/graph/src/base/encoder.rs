@@ -5,6 +5,7 @@ use std::ops::Range;
 use tidewater_model::Rank;
 
 use super::columns::{Column, Writer};
+use crate::activities::ActivityEncoder;
 use crate::adjacency::Adjacency;
 use crate::bits::Bits;
 use crate::clock::TimedWeight;
@@ -62,6 +63,7 @@ pub struct Encoder {
     unwritten: Range<Slot>,
     /// The list being written.
     list: Vec<Neighbour>,
+    activities: Option<ActivityEncoder>,
 }
 
 impl Encoder {
@@ -90,7 +92,12 @@ impl Encoder {
             }
         }
         let (ids, unwritten) = (index.ids().clone(), 0..index.slot_count());
-        Self { writer, written, ids, adjacency, owned, unwritten, dense, list: Vec::new() }
+        Self { writer, written, ids, adjacency, owned, unwritten, dense, list: Vec::new(), activities: None }
+    }
+
+    /// Has the parts of the activities follow.
+    pub(crate) fn with_activities(self, activities: ActivityEncoder) -> Self {
+        Self { activities: Some(activities), ..self }
     }
 
     /// Once all parts have been taken, the [seal](Counts::seal) of what is in them.
@@ -127,7 +134,13 @@ impl Iterator for Encoder {
             }
             self.adjacency.release(slot);
         }
-        self.writer.take_part()
+        self.writer.take_part().or_else(|| {
+            self.activities.as_mut()?.next_part(|slot, activity| {
+                let id = self.ids.get(slot);
+                self.written.count_activity(Sign::ADD, id, activity);
+                id
+            })
+        })
     }
 }
 

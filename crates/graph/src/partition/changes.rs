@@ -33,6 +33,8 @@ pub struct Changes {
     pub created: SlotSet,
     /// Those whose mark changed.
     pub reflagged: Vec<Slot>,
+    /// Those whose activity changed, unless everything counts as created.
+    pub activities: SlotSet,
     /// Every change of weights, in order, unless everything counts as created.
     pub weights: Vec<WeightChange>,
     /// The same for counts of common neighbours, including those that went with their edge pairs.
@@ -66,6 +68,13 @@ impl Changes {
     }
 
     #[inline]
+    pub(super) fn note_activity(&mut self, slot: Slot) {
+        if !self.is_everything {
+            self.activities.insert(slot);
+        }
+    }
+
+    #[inline]
     pub(super) fn note_recount(&mut self, recount: Recount) {
         if !self.is_everything {
             self.recounts.push(recount);
@@ -83,6 +92,7 @@ impl Changes {
     /// Forgets everything. Returns the vertices that were touched, in order.
     pub(super) fn clear(&mut self) -> Vec<Slot> {
         self.created.take_sorted();
+        self.activities.clear();
         (self.reflagged, self.weights, self.recounts, self.dropped_common, self.is_everything) = Default::default();
         self.touched.take_sorted()
     }

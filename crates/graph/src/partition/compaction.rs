@@ -10,6 +10,7 @@ use tidewater_model::Mark;
 
 use super::{Partition, VertexRef};
 
+use crate::activities::ActivityPatch;
 use crate::{Checked, Counts, EdgePair, Graph, PREFETCH_BATCH, Slot};
 
 /// A vertex with its slot in the original.
@@ -20,6 +21,7 @@ type Original = (VertexRef, Slot);
 pub(super) enum MissedChange {
     EdgePair(Original, Original, EdgePair),
     Mark(Original, Option<Mark>),
+    Activity(Original, ActivityPatch),
     Common(Original, Original, u16),
     Place(VertexRef),
     Commit,
@@ -123,6 +125,10 @@ impl Compacted {
             MissedChange::Mark(vertex, mark) => {
                 self.admit(vertex);
                 self.copy.set_mark(vertex.0, mark);
+            }
+            MissedChange::Activity(vertex, patch) => {
+                let slot = self.admit(vertex);
+                self.copy.patch_activity(slot, &patch);
             }
             MissedChange::Common(vertex, neighbour, count) => {
                 let (slot, other) = (self.admit(vertex), self.admit(neighbour));

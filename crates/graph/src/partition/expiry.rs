@@ -41,6 +41,7 @@ impl Partition {
         self.graph.set_clock(Clock { now: times.end, ..self.clock() });
         let mut callers = Vec::from_iter(self.schedule.iter().flat_map(|schedule| schedule.ticking(times.clone())));
         callers.sort_unstable();
+        self.advance_activities(&callers);
         PendingExpiry { times, callers: callers.into_iter(), edges: Default::default() }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_model::{Change, Edge, Mark, VertexId, Weights};
+use tidewater_model::{Activity, Change, Edge, Mark, VertexId, Weights};
 
 use crate::{TRIANGLE_DEGREE_MAX, Vertex};
 
@@ -125,5 +125,14 @@ impl Vertex for Node {
 
     fn out_degree(&self) -> u32 {
         self.neighbours.iter().filter(|(_, weights)| weights.made > 0).count() as u32
+    }
+
+    fn in_degree(&self) -> u32 {
+        self.neighbours.iter().filter(|(_, weights)| weights.received > 0).count() as u32
+    }
+
+    fn activity(&self) -> Activity<'_> {
+        // Fields need a window, and this graph has none.
+        Activity::default()
     }
 }

@@ -19,7 +19,7 @@ mod graph;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tidewater_model::{VertexId, Weights};
+use tidewater_model::{Activity, VertexId, Weights};
 
 pub use self::graph::Graph;
 use self::graph::Node;
@@ -174,6 +174,14 @@ impl<Value: Copy, Given> Vertex for Context<'_, Value, Given> {
 
     fn out_degree(&self) -> u32 {
         self.node().out_degree()
+    }
+
+    fn in_degree(&self) -> u32 {
+        self.node().in_degree()
+    }
+
+    fn activity(&self) -> Activity<'_> {
+        self.node().activity()
     }
 }
 

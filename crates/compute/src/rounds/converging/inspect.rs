@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, WeightChange};
-use tidewater_model::{VertexId, Weights};
+use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{ConvergingContext, ConvergingProgram, NeighbourChange, Vertex, Word};
 
 use super::agenda::{Agenda, Due};
@@ -168,6 +168,16 @@ impl<Value: Copy> Vertex for Context<'_, Value> {
     #[inline]
     fn out_degree(&self) -> u32 {
         self.vertex.out_degree()
+    }
+
+    #[inline]
+    fn in_degree(&self) -> u32 {
+        self.vertex.in_degree()
+    }
+
+    #[inline]
+    fn activity(&self) -> Activity<'_> {
+        self.vertex.activity()
     }
 }
 
