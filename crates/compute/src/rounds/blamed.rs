@@ -32,6 +32,7 @@ impl<P: Program> Program for Blamed<P> {
     const READS_COMMON_NEIGHBOURS: bool = P::READS_COMMON_NEIGHBOURS;
     const COMMON_MAX: u8 = P::COMMON_MAX;
     const READS_IDS_FIRST: bool = P::READS_IDS_FIRST;
+    const READS_ACTIVITY: bool = P::READS_ACTIVITY;
 
     forward! {
         fn schema(&self) -> Schema;
