@@ -45,7 +45,7 @@ impl Edges {
 
     fn with_batching(peers: &Peers, batching: Batching) -> Self {
         let size_max = peers.memory().room_bytes().map_or(u64::MAX, |bytes| bytes / ARC_BYTES);
-        Self(Partitioner::new(peers.rank(), peers.size(), size_max, batching))
+        Self(Partitioner::new(peers.position(), peers.worker_count(), size_max, batching))
     }
 
     /// Takes in every worker's edges, as pairs of caller and callee.
@@ -55,7 +55,8 @@ impl Edges {
         edges: impl IntoIterator<Item = (VertexId, VertexId)>,
     ) -> Result<(), EpochError> {
         let homes = peers.homes();
-        Work::new(self.0.add_edges(edges, move |id| homes.of(id))).finish(peers).await
+        let epoch = peers.epoch().clone();
+        Work::new(self.0.add_edges(edges, move |id| epoch.position(homes.of(id)))).finish(peers).await
     }
 
     /// The same, for the inserts among the updates in `inbox`, and for imported `rows`.
@@ -117,12 +118,15 @@ impl<'a, T> Work<'a, T> {
                     Stop::Exchange(mail) => mail,
                 };
             let mut buffers = SendBuffers::default().with_item_bytes(item_bytes);
-            messages.into_iter().enumerate().for_each(|(rank, message)| *buffers.to(rank) = message);
+            // The partitioner numbers the workers by their positions.
+            peers.epoch().ranks().zip(messages).for_each(|(rank, message)| *buffers.to(rank) = message);
             let mut outbox = Outbox::of(Channel::Partitioning, buffers);
             outbox.add(Breaks(is_late().into()));
             let inbox = peers.exchange_in_bulk(outbox).await?;
-            self.received = vec![Vec::new(); peers.size()];
-            inbox.messages(Channel::Partitioning).for_each(|(from, body)| self.received[from] = body.to_vec());
+            self.received = vec![Vec::new(); peers.worker_count()];
+            for (from, body) in inbox.messages(Channel::Partitioning) {
+                self.received[peers.epoch().position(from)] = body.to_vec();
+            }
             if inbox.sum::<Breaks>().0 > 0 {
                 return Ok(None);
             }

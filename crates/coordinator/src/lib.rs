@@ -42,6 +42,7 @@ use tidewater_protocol::error::ControlError;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
 use tidewater_protocol::settings::Settings;
+use tidewater_protocol::term::Term;
 
 use crate::backoff::Backoff;
 use crate::convener::Convener;
@@ -364,6 +365,7 @@ impl Coordinator {
             members,
             settings,
             reason,
+            term: Term::default(),
         }
     }
 

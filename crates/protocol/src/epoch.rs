@@ -1,13 +1,17 @@
-//! An epoch: one fixed set of workers, from a recovery until the next thing goes wrong.
+//! An epoch: a set of workers, from a recovery until the next thing goes wrong.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidewater_host::Address;
-use tidewater_model::hash::{below, mix};
-use tidewater_model::{ClusterId, Rank, VertexId};
+use tidewater_model::{ClusterId, Rank};
 use tidewater_placement::Strategy;
 
 use crate::control::ControlState;
+pub use crate::homes::Homes;
+use crate::homes::{Bucket, BucketTable, Holders, RANKING_BUCKET};
 use crate::settings::Settings;
+use crate::term::Term;
 
 /// About how many workers are asked for a second opinion.
 const SAMPLE_SIZE: usize = 4;
@@ -25,7 +29,7 @@ pub struct Member {
     pub incarnation: u64,
 }
 
-/// The workers of an epoch, and what they run.
+/// The workers of an epoch in one of its terms, and what they run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     /// The cluster that it belongs to. The first epoch draws this, unless a restore has.
@@ -44,22 +48,109 @@ pub struct Epoch {
     pub nonce: u64,
     /// A secret that the first epoch draws and the others inherit. With it, nobody can choose numbers that all have one home.
     pub home_key: u64,
-    /// By rank, with the workers of a machine side by side. Never empty.
+    /// In the order of their ranks, of which some may be vacant: see [`Epoch::member`]. Never empty. A claim has the
+    /// workers of a machine side by side.
     pub members: Vec<Member>,
     /// The settings in force.
     pub settings: Settings,
     /// Why it was claimed, for people to read.
     pub reason: String,
+    /// What has changed since it was claimed.
+    pub term: Term,
 }
 
 impl Epoch {
     /// The worker that reads the update log and declares supersteps.
     pub const LEADER: Rank = 0;
 
-    /// The map from vertices to their homes in this epoch.
+    /// Every rank is below this, and some may be vacant.
+    #[inline]
+    pub fn rank_count(&self) -> usize {
+        self.members.len() + self.term.vacant.len()
+    }
+
+    /// Whether a worker has this rank.
+    #[inline]
+    pub fn has_rank(&self, rank: Rank) -> bool {
+        rank < self.rank_count() && !self.is_vacant(rank)
+    }
+
+    /// Whether the worker of this rank has left, and no other has taken it.
+    #[inline]
+    pub fn is_vacant(&self, rank: Rank) -> bool {
+        self.term.vacant.binary_search(&rank).is_ok()
+    }
+
+    /// Whether the worker of this rank is giving up its buckets and vertices.
+    pub fn is_draining(&self, rank: Rank) -> bool {
+        self.term.draining.binary_search(&rank).is_ok()
+    }
+
+    /// The ranks of the members, in their order.
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> + Clone {
+        (0..self.rank_count()).filter(|&rank| !self.is_vacant(rank))
+    }
+
+    /// Those of them that are not draining.
+    pub fn staying_ranks(&self) -> impl Iterator<Item = Rank> + Clone {
+        self.ranks().filter(|&rank| !self.is_draining(rank))
+    }
+
+    /// Where the worker of this rank is among the members, and in any other list that has an item for each.
+    #[inline]
+    pub fn position(&self, rank: Rank) -> usize {
+        rank - self.term.vacant.partition_point(|&vacant| vacant < rank)
+    }
+
+    /// The worker of a rank that is not vacant.
+    pub fn member(&self, rank: Rank) -> &Member {
+        &self.members[self.position(rank)]
+    }
+
+    /// A worker's rank, if it is a member.
+    pub fn rank_of(&self, member: &Member) -> Option<Rank> {
+        self.ranks().zip(&self.members).find(|(_, other)| *other == member).map(|(rank, _)| rank)
+    }
+
+    /// The numbers of the epoch and of its term, which order all the terms of a replica.
+    pub fn version(&self) -> (u64, u64) {
+        (self.number, self.term.number)
+    }
+
+    /// Whether it has a leader, and every bucket has as many holders as it should, all of them members.
+    pub fn is_coherent(&self) -> bool {
+        let Term { vacant, buckets, .. } = &self.term;
+        let is_held = |holders: Holders| {
+            holders.ranks().count() == self.result_copies() && holders.ranks().all(|rank| self.has_rank(rank))
+        };
+        vacant.iter().copied().chain([self.rank_count()]).is_sorted_by(|rank, next| rank < next)
+            && self.staying_ranks().next() == Some(Self::LEADER)
+            && buckets.as_ref().map_or(vacant.is_empty(), |table| table.runs().iter().all(|run| is_held(run.holders)))
+    }
+
+    /// The map from vertices to their homes in this term.
     #[inline]
     pub fn homes(&self) -> Homes {
-        Homes { key: self.home_key, count: self.members.len() }
+        let table = self.term.buckets.clone();
+        Homes { key: self.home_key, rank_count: self.rank_count(), worker_count: self.members.len(), table }
+    }
+
+    /// Who holds one bucket in this term.
+    pub fn holders(&self, bucket: Bucket) -> Holders {
+        if let Some(table) = &self.term.buckets {
+            return table.holders(bucket);
+        }
+        let home = self.homes().of_bucket(bucket);
+        Holders { home, backup: self.backup(home) }
+    }
+
+    /// Who holds each bucket in this term.
+    pub fn buckets(&self) -> BucketTable {
+        self.term.buckets.clone().unwrap_or_else(|| {
+            let homes = self.homes();
+            let by_home = Vec::from_iter(self.ranks().map(|home| Holders { home, backup: self.backup(home) }));
+            BucketTable::from_fn(|bucket| by_home[homes.of_bucket(bucket)])
+        })
     }
 
     /// Whether an import into a graph of so many edges would be placed before it is loaded. Hints move no vertex that
@@ -67,13 +158,14 @@ impl Epoch {
     pub fn places_imports(&self, control: &ControlState, edges: u64) -> bool {
         matches!(self.settings.placement, Strategy::Adaptive | Strategy::Frozen)
             && self.members.len() > 1
+            && self.term.draining.is_empty()
             && control.orders().migration_bytes_per_s != Some(0)
             && edges <= self.settings.limits.full_run_updates_min
     }
 
-    /// The worker that keeps the rankings. The leader has enough to do.
+    /// The worker that keeps the rankings.
     pub fn ranking_home(&self) -> Rank {
-        self.members.len() - 1
+        self.homes().of_bucket(RANKING_BUCKET)
     }
 
     /// How many of these workers hold each result. Another replica's copy is no substitute for the second: it may be
@@ -82,23 +174,35 @@ impl Epoch {
         self.members.len().min(2)
     }
 
-    /// The worker that keeps the second copy of a home's results: the nearest one that is on another machine, starting
-    /// from the same position there so that a machine's copies are spread evenly.
+    /// The worker that should keep the second copy of a home's results: the nearest one that is on another machine,
+    /// starting from the same position there so that a machine's copies are spread evenly. Backups are chosen nowhere
+    /// else. During a resize some buckets have yet to get this one, so readers go by [`Epoch::holders`].
     pub fn backup(&self, home: Rank) -> Option<Rank> {
-        let (count, machine) = (self.members.len(), &self.members[home].machine);
-        let neighbours = self.members.iter().filter(|member| member.machine == *machine).count();
-        let mut candidates = (0..count).map(|step| (home + neighbours + step) % count);
-        candidates.find(|&rank| self.members[rank].machine != *machine).or((count > 1).then_some((home + 1) % count))
+        let is_beside = |rank: &Rank| self.member(*rank).machine == self.member(home).machine;
+        let later = self.staying_ranks().filter(|&rank| rank > home);
+        let mut others = later.chain(self.staying_ranks().take_while(|&rank| rank < home));
+        let neighbours = others.clone().filter(is_beside).count();
+        let mut candidates = others.clone().skip(neighbours).chain(others.clone());
+        candidates.find(|rank| !is_beside(rank)).or_else(|| others.next())
+    }
+
+    /// By home, the backups that its buckets have. There are several only while they are changing hands.
+    pub fn backups(&self) -> Vec<Vec<Rank>> {
+        let mut backups = vec![Vec::new(); self.rank_count()];
+        for holders in BTreeSet::from_iter(self.buckets().runs().into_iter().map(|run| run.holders)) {
+            backups[holders.home].extend(holders.backup);
+        }
+        backups
     }
 
     /// A few workers besides the `parties`. Spread over the ranks, they are unlikely to share a machine.
     pub fn sample(&self, parties: &[Rank]) -> impl Iterator<Item = Rank> {
-        (0..self.members.len()).filter(|rank| !parties.contains(rank)).step_by(self.members.len() / SAMPLE_SIZE + 1)
+        self.ranks().filter(|rank| !parties.contains(rank)).step_by(self.members.len() / SAMPLE_SIZE + 1)
     }
 
     /// Where the workers with these ranks listen.
     pub fn addresses(&self, ranks: impl IntoIterator<Item = Rank>) -> Vec<Address> {
-        ranks.into_iter().map(|rank| self.members[rank].address.clone()).collect()
+        ranks.into_iter().map(|rank| self.member(rank).address.clone()).collect()
     }
 
     /// The workers that must find what `rank` has stored: the leader, so that all use one store, and one on another
@@ -108,44 +212,6 @@ impl Epoch {
         [Self::LEADER].into_iter().chain(remote).filter(move |_| rank != Self::LEADER)
     }
 
-    /// [`Epoch::backup`] of every home.
-    pub fn backups(&self) -> Vec<Option<Rank>> {
-        (0..self.members.len()).map(|home| self.backup(home)).collect()
-    }
-}
-
-/// Which worker is the home of what.
-#[derive(Clone, Copy, Debug)]
-pub struct Homes {
-    key: u64,
-    count: usize,
-}
-
-impl Homes {
-    /// Those of a cluster with one worker.
-    pub const SINGLE: Self = Self { key: 0, count: 1 };
-
-    /// How many there are.
-    #[inline]
-    pub fn count(self) -> usize {
-        self.count
-    }
-
-    /// The worker that records a vertex's owner and serves its results.
-    #[inline]
-    pub fn of(self, id: VertexId) -> Rank {
-        below(mix(id ^ self.key), self.count)
-    }
-
-    /// The worker that gathers the group with this key. Programs may choose keys by the published hash, as communities
-    /// are named after the member whose hash is least, so it is mixed once more.
-    #[inline]
-    pub fn of_group(self, key: u64) -> Rank {
-        self.of(mix(key))
-    }
-}
-
-impl Epoch {
     /// A first epoch with the default settings, and a nameless worker for each item.
     pub fn on_machines(machines: impl IntoIterator<Item = impl ToString>) -> Self {
         let member = |machine: String| Member { name: String::new(), machine, address: "".into(), incarnation: 0 };
@@ -162,12 +228,15 @@ impl Epoch {
             members,
             settings: Settings::default(),
             reason: String::new(),
+            term: Term::default(),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_model::hash::mix;
+
     use super::*;
 
     #[test]
@@ -186,9 +255,9 @@ mod tests {
         for home in [Homes::of, Homes::of_group] {
             let mut counts = [0; 10];
             (447_000_000_000..)
-                .filter(|&id| home(guessed, id) == 0)
+                .filter(|&id| home(&guessed, id) == 0)
                 .take(10_000)
-                .for_each(|id| counts[home(real, id)] += 1);
+                .for_each(|id| counts[home(&real, id)] += 1);
             assert!(counts.iter().all(|count| (850..1_150).contains(count)), "{counts:?}");
         }
     }
@@ -202,7 +271,8 @@ mod tests {
     }
 
     fn backups(machines: &str) -> Vec<Option<Rank>> {
-        Epoch::on_machines(machines.chars()).backups()
+        let epoch = Epoch::on_machines(machines.chars());
+        epoch.ranks().map(|home| epoch.backup(home)).collect()
     }
 
     #[test]

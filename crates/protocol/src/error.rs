@@ -67,8 +67,8 @@ impl EpochError {
     /// The message for operators, who know the workers of an epoch by name. A rank differs from one epoch to the next.
     pub fn describe(&self, epoch: &Epoch) -> String {
         match *self {
-            Self::Lost(peer) => format!("a message from {} was lost", epoch.members[peer].name),
-            Self::Silent(peer) => format!("{} does not answer", epoch.members[peer].name),
+            Self::Lost(peer) => format!("a message from {} was lost", epoch.member(peer).name),
+            Self::Silent(peer) => format!("{} does not answer", epoch.member(peer).name),
             _ => self.to_string(),
         }
     }

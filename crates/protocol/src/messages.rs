@@ -1,7 +1,6 @@
 //! What nodes can ask of each other. Every type here is part of the formats in `calls.rs`.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -15,7 +14,7 @@ use crate::control::{EpochAssignment, Halt, SwitchOff};
 use crate::epoch::Member;
 use crate::landmark::Landmark;
 use crate::log_fault::LogFault;
-use crate::results::{News, PinId, PinMoment, PinnedQuery, Proof, Stamped, Summary, Threshold, VertexResult};
+use crate::results::{News, PinId, PinMoment, PinnedQuery, Proof, Stamped, Threshold, VertexResult};
 use crate::rpc::{Request, requests};
 use crate::sickness::CheckResults;
 use crate::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
@@ -27,7 +26,16 @@ use crate::store::Finding;
 #[allow(missing_docs)]
 pub struct Hop {
     pub epoch: u64,
+    pub term: u64,
+    /// Counted from 1 in each term.
     pub number: u64,
+}
+
+impl Hop {
+    /// Whether both hops are counted from the same start.
+    pub fn is_in_term_of(self, other: Self) -> bool {
+        (self.epoch, self.term) == (other.epoch, other.term)
+    }
 }
 
 requests! {
@@ -159,8 +167,8 @@ requests! {
         Ranking { proof: Proof, program: usize, limit: usize } -> Option<Stamped<Vec<Row>>>;
         /// The crossings up to the proof's superstep, or likewise `None`.
         Crossings { proof: Proof, threshold: Threshold, after: Superstep } -> Option<crate::results::Crossings>;
-        /// Has the leader run a superstep that every worker pins. `None` if it refuses.
-        Pin { epoch: u64, moment: PinMoment } -> Option<(PinId, Arc<Summary>)>;
+        /// Has the leader of the `known` epoch run a superstep that every worker pins. `None` if it refuses.
+        Pin { known: Proof, moment: PinMoment } -> Option<(PinId, News)>;
         /// Keeps a pin for a while longer.
         RenewPin { pin: PinId } -> ();
         ReleasePin { pin: PinId } -> ();

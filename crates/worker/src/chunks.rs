@@ -30,7 +30,7 @@ impl ChunkReader {
     pub(crate) async fn read(&mut self, peers: &Peers, wave: &Wave) -> Result<Option<Vec<Edge>>, EpochError> {
         let key = |chunk: &BulkChunk| chunk.key(peers.epoch().cluster);
         let ahead = self.ahead.take();
-        let rows = match wave.chunks.get(peers.rank()) {
+        let rows = match wave.chunks.get(peers.position()) {
             Some(admitted) => {
                 peers.memory().ensure_room(admitted.chunk.rows * CHUNK_ROW_BYTES)?;
                 let key = key(&admitted.chunk);
@@ -41,7 +41,7 @@ impl ChunkReader {
             }
             None => Vec::new(),
         };
-        self.ahead = wave.next_chunks.get(peers.rank()).map(|chunk| Fetch::begin(peers.host(), key(chunk)));
+        self.ahead = wave.next_chunks.get(peers.position()).map(|chunk| Fetch::begin(peers.host(), key(chunk)));
         Ok((!wave.chunks.is_empty()).then_some(rows))
     }
 }

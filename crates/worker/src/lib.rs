@@ -238,7 +238,7 @@ impl Worker {
     /// Runs an epoch, if it names this worker, until something goes wrong.
     async fn take_part(&self, epoch: Arc<Epoch>, control: ControlState, store: Arc<dyn Store>) {
         let state = &*self.state;
-        let rank = epoch.members.iter().position(|member| *member == state.config.member);
+        let rank = epoch.rank_of(&state.config.member);
         // As a rule only a leader uses the logs. One that has been found with others looks again, in case it was not at fault.
         if rank == Some(Epoch::LEADER) || state.status.has_foreign_logs() {
             state.status.note_foreign_logs(!own_logs::has_claim(&state.host, &epoch, &control).await);
@@ -249,7 +249,7 @@ impl Worker {
             return state.status.give_up(&epoch, &EpochError::ForeignLogs);
         }
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
-        state.store.rely_on(epoch.store_verifiers(rank).map(|peer| epoch.members[peer].address.clone()).collect());
+        state.store.rely_on(epoch.addresses(epoch.store_verifiers(rank)));
         let prefix = Prefix::of(&control);
         let host = with_whole_log(&Host { store, ..state.host.clone() }, move || prefix);
         let peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);

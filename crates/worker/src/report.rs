@@ -74,7 +74,7 @@ pub(crate) fn summarise(
 ) -> Result<Summary, EpochError> {
     let reports = inbox.items(Channel::Reports).map(|item| item.map(|(_, report)| report));
     let workers = reports.collect::<Result<Vec<WorkerReport>, _>>()?;
-    if workers.len() != peers.size() {
+    if workers.len() != peers.worker_count() {
         return Err(EpochError::Inconsistent("there is not one report from each worker"));
     }
     let (usage, vertices): (Usage, _) = (inbox.sum(), workers.iter().map(|worker| worker.share.vertices).sum());

@@ -66,10 +66,9 @@ impl WorkerService {
             ToWorker::IsFreeOf { fault, reply } => reply.with(is_free_of(host, fault).await),
             ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
             ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),
-            ToWorker::Completed { proof, reply } => reply.with(versions.at_least(proof).map(|published| News {
-                summary: Arc::clone(&published.summary),
-                layout: Some(Arc::clone(published.table.layout())),
-            })),
+            ToWorker::Completed { proof, reply } => {
+                reply.with(versions.at_least_in_any_term(proof).map(|published| published.news(None)))
+            }
             ToWorker::Vertex { proof, id, reply } => {
                 reply.with(versions.at_least(proof).map(|published| (published.summary.stamp, published.get(id))))
             }
@@ -100,8 +99,9 @@ impl WorkerService {
                 let marks = leader_requests.consult(*positions.end(), |it| it.skipped_marks().part(&positions));
                 reply.with(host.runtime.within(WATCH_HOLD, marks).await)
             }
-            ToWorker::Pin { epoch, moment, reply } => {
-                reply.with(leader_requests.pin(epoch, moment, pins.count()).await)
+            ToWorker::Pin { known, moment, reply } => {
+                let granted = leader_requests.pin(known.epoch, moment, pins.count()).await;
+                reply.with(granted.and_then(|(pin, _)| Some((pin, pins.renew(pin)?.published().news(Some(known))))))
             }
             ToWorker::Pass { superstep, reply } => {
                 leader_requests.ask_to_pass(superstep);
@@ -138,8 +138,6 @@ impl WorkerService {
             self.worker.versions.complete(proof);
         }
         let published = self.worker.host.runtime.within(WATCH_HOLD, self.worker.versions.after(after)).await?;
-        let knows_layout = proof.is_some_and(|proof| proof.epoch == published.proof().epoch);
-        let layout = (!knows_layout).then(|| Arc::clone(published.table.layout()));
-        Some(News { summary: Arc::clone(&published.summary), layout })
+        Some(published.news(proof))
     }
 }

@@ -95,7 +95,7 @@ impl EpochStatus {
     /// Notes why this worker has given up `epoch`, and whom it suspects, unless a newer one has come meanwhile.
     pub(crate) fn give_up(&self, epoch: &Epoch, error: &EpochError) {
         let suspect = match *error {
-            EpochError::Silent(peer) => Some(epoch.members[peer].name.clone()),
+            EpochError::Silent(peer) => Some(epoch.member(peer).name.clone()),
             EpochError::CutOff | EpochError::ForeignLogs => Some(self.member.name.clone()),
             _ => None,
         };

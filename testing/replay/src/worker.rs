@@ -157,7 +157,7 @@ impl<'a> Worker<'a> {
     async fn apply(&mut self, wave: &[Change], rows: Option<Vec<Edge>>, times: Range<Time>) -> Result<(), EpochError> {
         let mut buffers = SendBuffers::default();
         let has_effect = |change: &&Change| !matches!(change, Change::Insert(call) if call.src == call.dst);
-        wave.iter().filter(has_effect).for_each(|&change| address(change, &mut buffers, self.peers.homes()));
+        wave.iter().filter(has_effect).for_each(|&change| address(change, &mut buffers, &self.peers.homes()));
         let inbox = self.peers.exchange(Outbox::of(Channel::Updates, buffers)).await?;
         self.shard.apply(&mut self.peers, inbox, rows, times).await
     }

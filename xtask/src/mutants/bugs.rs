@@ -127,8 +127,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "The second copy of results is on the same machine",
         file: "crates/protocol/src/epoch.rs",
-        find: "self.members[rank].machine != *machine",
-        replace: "rank != home && self.members[rank].machine == *machine",
+        find: "|rank| !is_beside(rank)",
+        replace: "is_beside",
     },
     Bug {
         name: "A checkpoint is committed before its bases are saved",

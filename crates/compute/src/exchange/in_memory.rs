@@ -35,6 +35,7 @@ pub fn in_memory<T>(
         members,
         settings,
         reason: String::new(),
+        term: Default::default(),
     });
     let cluster = MemoryCluster::default();
     let join = |rank: usize| {

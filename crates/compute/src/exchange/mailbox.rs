@@ -22,7 +22,7 @@ pub struct Mailbox(Watched<State>);
 
 #[derive(Debug, Default)]
 struct State {
-    /// The hop being collected. Frames of earlier ones, and so of all earlier epochs, are dropped.
+    /// The hop being collected. Frames of earlier ones, and so of all earlier terms and epochs, are dropped.
     current: Hop,
     awaited_frames: usize,
     frames: BTreeMap<Hop, BTreeMap<Rank, Frame>>,
@@ -74,7 +74,10 @@ impl Mailbox {
             (state.sent, state.current, state.awaited_frames) = (hop, hop, count);
             state.frames = state.frames.split_off(&hop);
             state.past_current.clear();
-            state.kept = state.kept.split_off(&(Hop { number: hop.number.saturating_sub(HOPS_BEHIND_MAX), ..hop }, 0));
+            // As a term begins, a peer may still be waiting for one of the last frames of the term before.
+            let term = if hop.number > HOPS_BEHIND_MAX { hop.term } else { 0 };
+            let oldest = Hop { term, number: hop.number.saturating_sub(HOPS_BEHIND_MAX), ..hop };
+            state.kept = state.kept.split_off(&(oldest, 0));
         });
         let arrived = |state: &State| state.frames.get(&hop).map_or(0, BTreeMap::len);
         self.0.until(|state| (arrived(state) >= count).then(|| state.frames.remove(&hop).unwrap_or_default())).await
@@ -93,7 +96,7 @@ impl Mailbox {
 impl State {
     /// Returns whether the frame completes the current hop.
     fn file(&mut self, hop: Hop, from: Rank, frame: Frame) -> bool {
-        let reached = if hop.epoch == self.current.epoch { self.current.number } else { 0 };
+        let reached = if hop.is_in_term_of(self.current) { self.current.number } else { 0 };
         if hop < self.current || hop.number > reached + HOPS_AHEAD_MAX {
             return false;
         }

@@ -81,6 +81,12 @@ pub enum Channel {
     MigratedEligibility,
     /// The rows of bulk chunks, and questions and answers about the places of their ends.
     Imported,
+    /// What every worker knows of a program's whole graph, for those that join an epoch.
+    Totals(u8),
+    /// The results in buckets that change hands.
+    BucketRows,
+    /// The recent changes of results, from a home that leaves its epoch.
+    History,
     /// A leading piece of a message that is too long for one frame. No inbox has these.
     Pieces,
 }
@@ -100,6 +106,9 @@ impl Channel {
             | Self::MigratedValues(_)
             | Self::MigratedState(_)
             | Self::MigratedEligibility
+            | Self::Totals(_)
+            | Self::BucketRows
+            | Self::History
             | Self::Partitioning => Traffic::Migration,
             Self::Plan | Self::Reports | Self::Pieces => Traffic::Control,
         }
@@ -216,10 +225,13 @@ impl Outbox {
         self.messages.extend(written.map(|(to, body)| Posted { channel, to: Some(to), item_bytes, body: body.into() }));
     }
 
-    /// Sends all that has been posted so far to each addressee's backup too, if it has one. They share the bytes.
-    pub fn copy_to(&mut self, backups: &[Option<Rank>]) {
-        let copy = |posted: &Posted| Some(Posted { to: Some(backups[posted.to?]?), ..posted.clone() });
-        let copies = Vec::from_iter(self.messages.iter().filter_map(copy));
+    /// Sends all that has been posted so far to each addressee's backups too. They share the bytes.
+    pub fn copy_to(&mut self, backups: &[Vec<Rank>]) {
+        let mut copies = Vec::new();
+        for posted in &self.messages {
+            let backups = posted.to.iter().flat_map(|&to| &backups[to]);
+            copies.extend(backups.map(|&backup| Posted { to: Some(backup), ..posted.clone() }));
+        }
         self.messages.extend(copies);
     }
 

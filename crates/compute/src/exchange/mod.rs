@@ -92,21 +92,29 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// One worker's end of an epoch's exchanges.
+    /// One worker's end of a term's exchanges.
     pub fn new(host: &Host, epoch: &Arc<Epoch>, rank: Rank, mailbox: &Arc<Mailbox>) -> Self {
+        let route = epoch.settings.route;
+        let position = epoch.position(rank);
         Self {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             rank,
-            legs: epoch.settings.route.legs(&epoch.members, rank).into(),
-            legs_by_leader: epoch.settings.route.legs_by_leader(&epoch.members, rank).into(),
-            shortcut: epoch.settings.route.shortcut(epoch.members.len(), rank).map(Into::into),
+            legs: in_ranks(route.legs(&epoch.members, position), epoch),
+            legs_by_leader: in_ranks(route.legs_by_leader(&epoch.members, position), epoch),
+            shortcut: route.shortcut(epoch.members.len(), position).map(|legs| in_ranks(legs, epoch)),
             mailbox: Arc::clone(mailbox),
-            hop: Hop { epoch: epoch.number, number: 0 },
+            hop: Hop { epoch: epoch.number, term: epoch.term.number, number: 0 },
             bytes_sent: Default::default(),
             waited: Duration::ZERO,
             memory: MemoryGuard::new(&host.runtime, None),
         }
+    }
+
+    /// Goes on among the workers of the epoch's next term. Frames of earlier terms are dropped from then on.
+    pub fn begin_term(&mut self, epoch: &Arc<Epoch>) {
+        let next = Self::new(&self.host, epoch, self.rank, &self.mailbox);
+        *self = Self { bytes_sent: self.bytes_sent, waited: self.waited, memory: self.memory.clone(), ..next };
     }
 
     /// Has every exchange fail once this worker is too far beyond so many bytes.
@@ -125,10 +133,20 @@ impl Peers {
         self.rank
     }
 
-    /// How many workers there are, this one included.
+    /// Every rank is below this, and some may be vacant. A message to one of those is dropped.
     #[inline]
     pub fn size(&self) -> usize {
+        self.epoch.rank_count()
+    }
+
+    /// How many workers there are, this one included.
+    pub fn worker_count(&self) -> usize {
         self.epoch.members.len()
+    }
+
+    /// Where this worker is in a list that has an item for each.
+    pub fn position(&self) -> usize {
+        self.epoch.position(self.rank)
     }
 
     /// Whether this worker reads the update log and declares supersteps.
@@ -177,8 +195,8 @@ impl Peers {
 
     /// The same for a run of exchanges in which bytes cost more than frames, so that passing them on would not pay.
     pub async fn exchange_in_bulk(&mut self, outbox: Outbox) -> Result<Inbox, EpochError> {
-        let legs = self.epoch.settings.route.for_bulk(self.size()).legs(&self.epoch.members, self.rank);
-        self.exchange_over(&legs, None, outbox).await
+        let legs = self.epoch.settings.route.for_bulk(self.worker_count()).legs(&self.epoch.members, self.position());
+        self.exchange_over(&in_ranks(legs, &self.epoch), None, outbox).await
     }
 
     /// Small outboxes take the `shortcut`, if there is one. If any outbox is left after that, it goes over the `legs`.
@@ -218,6 +236,7 @@ impl Peers {
         for message in outgoing.messages {
             match message.to {
                 None => common.push(message),
+                Some(to) if self.epoch.is_vacant(to) => {}
                 Some(to) => {
                     shares[leg.choose(to).ok_or(EpochError::Inconsistent("a message to nobody"))?].push(message)
                 }
@@ -244,7 +263,7 @@ impl Peers {
             if leg.senders.binary_search(&sender).is_err() {
                 return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
             }
-            if frame.messages.iter().any(|message| message.from >= self.size()) {
+            if frame.messages.iter().any(|message| !self.epoch.has_rank(message.from)) {
                 return Err(EpochError::Inconsistent("a message from nobody"));
             }
             gathered.merge(frame);
@@ -261,7 +280,7 @@ impl Peers {
         }
         self.bytes_sent[Traffic::Control as usize] += overhead as u64;
         self.mailbox.keep(self.hop, to, frame.clone());
-        self.host.network.send(&self.epoch.members[to].address, frame);
+        self.host.network.send(&self.epoch.member(to).address, frame);
     }
 
     /// Keeps asking whoever is late how far they are. A peer that is merely busy answers from its network thread, and
@@ -299,15 +318,19 @@ impl Peers {
     /// If this goes unheard, the next probe finds the frame lost once more.
     async fn ask_again(&self, peer: Rank) {
         self.mailbox.expect_again(peer);
-        let asker = self.epoch.members[self.rank].address.clone();
+        let asker = self.epoch.member(self.rank).address.clone();
         let request = to_worker::Resend { asker, asker_rank: self.rank, hop: self.hop };
-        ask(&self.host, &self.epoch.members[peer].address, &request, PROBE_LIMIT).await;
+        ask(&self.host, &self.epoch.member(peer).address, &request, PROBE_LIMIT).await;
     }
 
     async fn probe(&self, peer: Rank) -> Option<Hop> {
-        let probe = to_worker::Progress { asker: self.epoch.members[self.rank].address.clone(), rank: peer };
-        ask(&self.host, &self.epoch.members[peer].address, &probe, PROBE_LIMIT).await
+        let probe = to_worker::Progress { asker: self.epoch.member(self.rank).address.clone(), rank: peer };
+        ask(&self.host, &self.epoch.member(peer).address, &probe, PROBE_LIMIT).await
     }
+}
+
+fn in_ranks(legs: Vec<Leg>, epoch: &Epoch) -> Arc<[Leg]> {
+    legs.into_iter().map(|leg| leg.in_ranks(epoch)).collect()
 }
 
 #[cfg(test)]

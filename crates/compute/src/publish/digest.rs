@@ -42,7 +42,17 @@ pub(super) struct RunningDigest {
 impl RunningDigest {
     pub(super) fn new(epoch: &Epoch, rank: Rank) -> Self {
         let homes = (epoch.replicas > 1).then(|| epoch.homes());
-        Self { homes, rank, is_ranking_home: homes.is_some() && rank == epoch.ranking_home(), sum: 0 }
+        Self { rank, is_ranking_home: homes.is_some() && rank == epoch.ranking_home(), homes, sum: 0 }
+    }
+
+    /// Only the total over all workers means anything, so a share stays as it is when rows change their home.
+    pub(super) fn begin_term(&mut self, epoch: &Epoch) {
+        *self = Self { sum: self.sum, ..Self::new(epoch, self.rank) };
+    }
+
+    /// Takes over the shares of workers that leave.
+    pub(super) fn add(&mut self, shares: u64) {
+        self.sum = self.sum.wrapping_add(shares);
     }
 
     pub(super) fn sum(&self) -> u64 {
@@ -52,7 +62,7 @@ impl RunningDigest {
     /// A vertex comes and goes with a row of zeros. So the sum is of each row's difference from that.
     #[inline]
     pub(super) fn note_row(&mut self, program: usize, id: VertexId, before: &[u8], after: &[u8]) {
-        if self.homes.is_some_and(|homes| homes.of(id) == self.rank) {
+        if self.homes.as_ref().is_some_and(|homes| homes.of(id) == self.rank) {
             let hash = |row| mix_all([checksum(program as u64, row), id]);
             self.sum = self.sum.wrapping_sub(hash(before)).wrapping_add(hash(after));
         }

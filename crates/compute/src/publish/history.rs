@@ -8,6 +8,8 @@
 //! It starts anew with each table, and forgets its oldest supersteps when it is full; an answer says what it covers.
 //! No answer spans a superstep that leapt, since another replica may have shown crossings within it.
 
+mod terms;
+
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
@@ -15,6 +17,7 @@ use rpds::RedBlackTreeMapSync;
 use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Schema};
+use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::results::{Crossing, Crossings, HISTORY_MEETINGS, Layout, Stamp, Summary, Threshold};
 use tidewater_protocol::settings::Limits;
 
@@ -30,6 +33,7 @@ const LEAPS_MAX: usize = 8192;
 #[derive(Clone)]
 pub struct History {
     layout: Arc<Layout>,
+    homes: Homes,
     rank: Rank,
     /// Every change after this superstep is kept. `None` during a table's first, which has nothing to compare with.
     complete_after: Option<Superstep>,
@@ -53,6 +57,7 @@ impl History {
     pub(crate) fn new(layout: &Arc<Layout>, rank: Rank) -> Self {
         Self {
             layout: Arc::clone(layout),
+            homes: layout.epoch.homes(),
             rank,
             complete_after: None,
             past: RedBlackTreeMapSync::new_sync(),
@@ -69,7 +74,7 @@ impl History {
     #[inline]
     pub(crate) fn note(&mut self, id: VertexId, program: usize, before: &[u8], after: &[u8]) {
         let has_room = self.complete_after.is_some() && self.present_bytes <= self.bytes_max();
-        let is_homed = self.layout.epoch.homes().of(id) == self.rank;
+        let is_homed = self.homes.of(id) == self.rank;
         if !has_room || !is_homed {
             return;
         }

@@ -77,7 +77,8 @@ impl Pins {
     /// Lets go of the pins that memory is too short for, and pins this superstep under each of `ids`.
     pub fn update(&self, ids: &[PinId], published: &Arc<Published>, graph: &Partition, replaced: Option<Digests>) {
         let summary = &published.summary;
-        let resident_bytes = summary.workers[graph.rank()].resident_mebibytes << 20;
+        let resident_bytes =
+            summary.workers[published.table.layout().epoch.position(graph.rank())].resident_mebibytes << 20;
         let now = Footprint { at: self.runtime.now(), cutoff: summary.stamp.cutoff, resident_bytes };
         if let Some(limit) = self.memory_limit {
             let pins = self.release_where(|_, held| held.made.must_be_evicted(now, limit, summary.is_memory_full));
@@ -136,6 +137,11 @@ impl Pins {
 }
 
 impl Pinned {
+    /// The results, with their layout.
+    pub fn published(&self) -> &Published {
+        &self.published
+    }
+
     /// This may scan the whole partition, so it must not run on the network's thread.
     pub fn answer(&self, query: PinnedQuery) -> Bytes {
         let (table, graph) = (&self.published.table, &self.graph);

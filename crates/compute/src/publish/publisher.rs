@@ -48,7 +48,7 @@ use crate::rounds::{Publication, slice_vertices};
 pub struct Publisher {
     rank: Rank,
     /// By home, where the second copy of its results goes.
-    backups: Vec<Option<Rank>>,
+    backups: Vec<Vec<Rank>>,
     /// The results whose home or backup this worker is. Readers get copies.
     table: Table,
     versions: Arc<ResultVersions>,
@@ -95,6 +95,27 @@ impl Publisher {
         self.table = Table::new(&Arc::clone(self.table.layout()), self.rank);
     }
 
+    /// Goes by the term that `peers` have just begun, and sends the results of buckets that change hands. Readers keep
+    /// the old term's table until a superstep of the new one is complete.
+    pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
+        self.backups = peers.epoch().backups();
+        self.table.hand_over(peers.epoch(), self.rank, outbox);
+    }
+
+    /// Takes in what [`Publisher::hand_over`] sent.
+    pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        self.table.take_over(inbox)
+    }
+
+    /// The last exchange of the `leaving` workers, in which they pass on their recent changes and their digests.
+    pub async fn release(&mut self, peers: &mut Peers, leaving: &[Rank]) -> Result<(), EpochError> {
+        let mut outbox = Outbox::default();
+        if leaving.contains(&self.rank) {
+            self.table.pass_on_rest(&mut outbox);
+        }
+        self.table.adopt_rest(&peers.exchange(outbox).await?, self.rank)
+    }
+
     /// Addresses each program's changed results to their homes and those homes' backups. `arrived` are the vertices
     /// that have migrated here since the last superstep. The partition's changes must not have been committed yet.
     pub fn send(&self, partition: &Partition, arrived: &[Slot], results: Vec<Publication>) -> Outbox {
@@ -128,7 +149,7 @@ impl Publisher {
         self.table.absorb_some(&inbox)?;
         drop(inbox);
 
-        let vertices_each = (vertices as usize).div_ceil(peers.size()).max(1);
+        let vertices_each = (vertices as usize).div_ceil(peers.worker_count()).max(1);
         for slices_left in (1..=vertices_each.div_ceil(slice_vertices(vertices_each, peers))).rev() {
             let mut outbox = Outbox::default();
             for ((rows, schema), number) in rows.iter_mut().zip(&self.table.layout().schemas).zip(0..) {

@@ -2,6 +2,8 @@
 //!
 //! A table is copied on write. Publishing is a clone, so a read takes no lock and sees one superstep by construction.
 
+mod terms;
+
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use tidewater_programs::{Row, Schema};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Layout, Summary, VertexResult};
 
+use self::terms::BucketFilter;
 use super::digest::RunningDigest;
 use super::history::History;
 use super::seal::{Seal, ensure_whole, seal};
@@ -31,6 +34,7 @@ type Ranking = RedBlackTreeMapSync<Standing, (Row, Seal)>;
 #[derive(Clone)]
 pub struct Table {
     layout: Arc<Layout>,
+    filter: BucketFilter,
     index: CheckedIndex,
     /// A record is the owner, each program's packed row, and the seal of those and the id. A free slot's is all zeros.
     pages: Pages<u8>,
@@ -55,6 +59,7 @@ impl Table {
         let rankings = vec![RedBlackTreeMapSync::new_sync(); layout.schemas.len()];
         Self {
             layout: Arc::clone(layout),
+            filter: BucketFilter::new(&layout.epoch, rank),
             index: CheckedIndex::default(),
             pages: Pages::default(),
             record_bytes: record_bytes + size_of::<Seal>(),
@@ -67,6 +72,7 @@ impl Table {
 
     /// Becomes a clone of a later table of the same epoch, at a cost that depends on how much has changed.
     pub(crate) fn catch_up(&mut self, source: &Self) {
+        self.layout.clone_from(&source.layout);
         self.index.catch_up(&source.index);
         self.pages.catch_up(&source.pages);
         self.rankings.clone_from(&source.rankings);
@@ -151,6 +157,9 @@ impl Table {
             let (owner, batch) = batch?;
             self.prefetch(batch.iter().map(|&(id, _)| id));
             for (id, is_held) in batch {
+                if !self.filter.passes(id) {
+                    continue;
+                }
                 if is_held {
                     self.hold(id, owner);
                 } else if let Some(slot) = self.index.slot(id) {
@@ -162,7 +171,8 @@ impl Table {
             for (_, body) in inbox.messages(Channel::Rows(program as u8)) {
                 self.absorb_rows(program, body)?;
             }
-            for item in inbox.items(Channel::Ranks(program as u8)) {
+            let has_rankings = self.filter.passes_rankings();
+            for item in inbox.items(Channel::Ranks(program as u8)).filter(|_| has_rankings) {
                 self.rank(program, item?.1)?;
             }
         }
@@ -213,6 +223,9 @@ impl Table {
             let items = batch.chunks(item_bytes).filter_map(<[u8]>::split_first_chunk);
             self.prefetch(items.clone().map(|(id, _)| VertexId::from_le_bytes(*id)));
             for (id, row) in items {
+                if !self.filter.passes(VertexId::from_le_bytes(*id)) {
+                    continue;
+                }
                 let slot = self.index.slot(VertexId::from_le_bytes(*id));
                 let slot = slot.ok_or(EpochError::Inconsistent("a result came for a vertex that nobody holds"))?;
                 self.write(VertexId::from_le_bytes(*id), slot, program, row);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidewater_host::Watched;
 use tidewater_model::{Position, Superstep, VertexId};
 use tidewater_protocol::memory::{EMPTY_BYTES_MAX, FULL_PERCENT, slots_percent};
-use tidewater_protocol::results::{Proof, Summary, VertexResult, WorkerReport};
+use tidewater_protocol::results::{News, Proof, Summary, VertexResult, WorkerReport};
 
 use super::table::Table;
 
@@ -31,9 +31,15 @@ impl Published {
         self.table.get(id)
     }
 
+    /// Word of this superstep, for a reader that has the layout of the `known` one.
+    pub fn news(&self, known: Option<Proof>) -> News {
+        let has_layout = known.is_some_and(|known| known.has_layout_of(self.proof()));
+        News { summary: Arc::clone(&self.summary), layout: (!has_layout).then(|| Arc::clone(self.table.layout())) }
+    }
+
     /// The proof that this superstep is complete.
     pub fn proof(&self) -> Proof {
-        Proof { epoch: self.table.layout().epoch.number, superstep: self.summary.stamp.superstep }
+        Proof::new(&self.table.layout().epoch, self.summary.stamp.superstep)
     }
 }
 
@@ -72,8 +78,13 @@ impl ResultVersions {
         newest
     }
 
-    /// Results that are no older than `proof`, and laid out as its epoch's are.
+    /// Results that are no older than `proof`, and laid out as its term's are.
     pub fn at_least(&self, proof: Proof) -> Option<Arc<Published>> {
+        self.at_least_in_any_term(proof).filter(|newest| newest.proof().has_layout_of(proof))
+    }
+
+    /// Results that are no older than `proof`, and of its epoch.
+    pub fn at_least_in_any_term(&self, proof: Proof) -> Option<Arc<Published>> {
         self.complete(proof).filter(|newest| newest.proof().epoch == proof.epoch && newest.proof() >= proof)
     }
 

@@ -172,7 +172,7 @@ impl Catalog {
         if let Some((name, _)) = names.find(|(name, next)| name == next) {
             return Err(CatalogError::Repeated(name.clone()));
         }
-        let make = |(spec, number): (&ProgramSpec, u8)| (!spec.is_off).then(|| self.make(spec, number, homes));
+        let make = |(spec, number): (&ProgramSpec, u8)| (!spec.is_off).then(|| self.make(spec, number, homes.clone()));
         programs.iter().zip(0..=u8::MAX).map(make).map(Option::transpose).collect()
     }
 

@@ -6,15 +6,16 @@
 use std::marker::PhantomData;
 
 use tidewater_graph::{Checked, PREFETCH_BATCH};
-use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
+use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Program;
+use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
 use super::members::Members;
 use super::publication::{PublicationWriter, RankChange};
 use super::wire::Keyed;
-use crate::exchange::{Channel, Inbox};
+use crate::exchange::{Channel, Inbox, SendBuffers};
 
 /// The groups whose home is this worker, each with its members in the order of their ids.
 pub(super) struct Groups<P: Program>(Map<Checked<u64>, Members>, PhantomData<P>);
@@ -67,6 +68,19 @@ impl<P: Program> Groups<P> {
         }
         self.apply(program, changes, writer);
         Ok(())
+    }
+
+    /// Gives up the groups that have another home now, and addresses their members to it, for [`Groups::absorb`].
+    pub(super) fn hand_over(&mut self, homes: &Homes, rank: Rank) -> SendBuffers {
+        let mut buffers = SendBuffers::default();
+        let mut members = Vec::<Keyed<P::Outcome>>::new();
+        let mut scratch = Vec::new();
+        for (key, packed) in self.0.extract_if(|key, _| homes.of_group(key.get()) != rank) {
+            packed.unpack(&mut members, &mut scratch);
+            let home = homes.of_group(key.get());
+            members.iter().for_each(|member| buffers.write_plain(home, member));
+        }
+        buffers
     }
 
     /// Writes every member's row and every group's rank, as if all were new.
@@ -154,8 +168,6 @@ fn publish<P: Program>(
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::epoch::Homes;
-
     use super::*;
     use crate::rounds::fixture::{ByDegree, rows};
 

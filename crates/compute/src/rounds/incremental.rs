@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::{Checked, Partition, Renumbering, Slot};
-use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
+use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{Program, Schema, Totals};
-use tidewater_protocol::epoch::Homes;
+use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
 
 use super::active::ActiveSet;
@@ -70,7 +70,7 @@ impl<P: Program> Incremental<P> {
             totals: vec![Checked::default(); schema.rounds],
             tallies: Tallies::new(schema.rounds),
             margins: Margins::new(schema.rounds),
-            outcomes: Outcomes::new(homes),
+            outcomes: Outcomes::new(homes.clone()),
             groups: Groups::new(),
             visible: VisibleChanges::default(),
             active: ActiveSet::default(),
@@ -352,6 +352,23 @@ impl<P: Program> Computation for Incremental<P> {
             self.tallies.unpack(slot, &tallies);
         }
         Ok(())
+    }
+
+    fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
+        self.workers = homes.count();
+        self.outcomes.set_homes(homes);
+        self.writer.set_homes(homes);
+        outbox.post(Channel::Members(self.number), self.groups.hand_over(homes, rank));
+        if rank == Epoch::LEADER {
+            self.totals.iter().for_each(|totals| outbox.broadcast(Channel::Totals(self.number), &totals.get()));
+        }
+    }
+
+    fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        for (totals, item) in self.totals.iter_mut().zip(inbox.items(Channel::Totals(self.number))) {
+            *totals = Checked::new(item?.1);
+        }
+        self.groups.absorb(&self.program, self.number, inbox, None)
     }
 
     fn compact(&mut self, renumbering: &Arc<Renumbering>, partition: &Partition) {

@@ -55,7 +55,9 @@ pub(crate) mod words;
 use std::sync::Arc;
 
 use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_model::Rank;
 use tidewater_programs::Schema;
+use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
 pub use self::catalog::Catalog;
@@ -149,6 +151,14 @@ trait Computation: Send {
 
     /// Takes in what [`Computation::pack`] sent, once the vertices have arrived.
     fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// Goes by a new term's homes from now on, and sends what other workers need for that.
+    fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox);
+
+    /// Takes in what [`Computation::hand_over`] sent. A worker that has just joined has had nothing else.
+    fn take_over(&mut self, _inbox: &Inbox) -> Result<(), EpochError> {
+        Ok(())
+    }
 
     /// Follows a compaction, without moving any value yet.
     fn compact(&mut self, renumbering: &Arc<Renumbering>, partition: &Partition);

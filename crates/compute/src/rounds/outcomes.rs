@@ -30,6 +30,10 @@ impl<P: Program> Outcomes<P> {
         Self { homes, by_slot: SlotVec::new() }
     }
 
+    pub(super) fn set_homes(&mut self, homes: &Homes) {
+        self.homes = homes.clone();
+    }
+
     #[inline]
     pub(super) fn view(&self) -> SlotView<'_, P::Outcome> {
         self.by_slot.view()
@@ -54,7 +58,7 @@ impl<P: Program> Outcomes<P> {
         graph: &Graph,
         writer: &mut PublicationWriter,
     ) -> GroupMessages {
-        let (homes, GroupMessages { mut members, mut leavers }) = (self.homes, GroupMessages::default());
+        let (homes, GroupMessages { mut members, mut leavers }) = (&self.homes, GroupMessages::default());
         let mut leave = |key: u64, id| leavers.write_plain(homes.of_group(key), &Keyed { id, data: key });
         for &slot in vanished {
             program.group(self.view().get(slot)).into_iter().for_each(|key| leave(key, graph.id(slot)));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
 use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_model::Rank;
 use tidewater_programs::ProgramSpec;
 use tidewater_protocol::control::{Cause, SwitchOff};
 use tidewater_protocol::epoch::Homes;
@@ -130,6 +131,16 @@ impl Programs {
     pub fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
         self.common.iter_mut().try_for_each(|common| common.unpack(partition, inbox))?;
         self.computations.iter_mut().try_for_each(|computation| computation.unpack(partition, inbox))
+    }
+
+    /// Goes by a new term's homes from now on, and sends the groups whose home this worker no longer is.
+    pub fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
+        self.computations.iter_mut().for_each(|computation| computation.hand_over(homes, rank, outbox));
+    }
+
+    /// Takes in what [`Programs::hand_over`] sent.
+    pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        self.computations.iter_mut().try_for_each(|computation| computation.take_over(inbox))
     }
 
     /// Follows a compaction. The values stay where they are until [`Programs::continue_compaction`] has moved them.

@@ -41,6 +41,10 @@ impl PublicationWriter {
         Self { schema, homes, publication: Publication::default(), misfit: None }
     }
 
+    pub(super) fn set_homes(&mut self, homes: &Homes) {
+        self.homes = homes.clone();
+    }
+
     #[inline]
     pub(super) fn schema(&self) -> &Schema {
         &self.schema

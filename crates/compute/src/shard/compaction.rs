@@ -62,6 +62,8 @@ pub(super) struct Compactor {
     memory: MemoryGuard,
     own_turn: usize,
     turns: usize,
+    /// A worker that is draining has ever more free slots, and no use for them.
+    is_draining: bool,
     /// The same on every worker. `None` while no compaction is under way. After the last comes one that is nobody's,
     /// in which the programs finish following.
     turn: Option<usize>,
@@ -76,9 +78,14 @@ impl Compactor {
             memory: peers.memory().clone(),
             own_turn: peers.rank() % TURNS,
             turns: peers.size().min(TURNS),
+            is_draining: false,
             turn: None,
             copy: None,
         }
+    }
+
+    pub(super) fn set_draining(&mut self, is_draining: bool) {
+        self.is_draining = is_draining;
     }
 
     pub(super) fn is_under_way(&self) -> bool {
@@ -89,7 +96,8 @@ impl Compactor {
     pub(super) fn vote(&mut self, partition: &mut Partition, is_migrating: bool) -> CompactionVotes {
         if self.turn.is_none() {
             let short = (!self.memory.can_copy(partition)).into();
-            return CompactionVotes { needing: is_needed(partition, is_migrating).into(), short, copying: 0, ready: 0 };
+            let needing = (!self.is_draining && is_needed(partition, is_migrating)).into();
+            return CompactionVotes { needing, short, copying: 0, ready: 0 };
         }
         self.copy.as_mut().map(FutureExt::now_or_never);
         let is_ready = match &mut self.copy {

@@ -8,7 +8,7 @@ use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::WorkerReport;
 
-use crate::exchange::{Channel, Inbox};
+use crate::exchange::{Channel, Inbox, SendBuffers};
 
 /// New vertices stop joining a worker whose load is this many percent of the mean.
 const JOIN_LOAD_PERCENT_MAX: u64 = 104;
@@ -18,6 +18,10 @@ const NEWCOMER_LOAD: u64 = 8;
 pub(super) struct Directory {
     rank: Rank,
     homes: Homes,
+    /// The rank of each member. Hints and reports name workers by their positions here.
+    ranks: Vec<Rank>,
+    /// Those that are not draining.
+    staying_ranks: Vec<Rank>,
     index: IdIndex,
     places: Vec<Checked<Place>>,
     checksum: u64,
@@ -29,14 +33,41 @@ pub(super) struct Directory {
 
 impl Directory {
     pub(super) fn new(epoch: &Epoch, rank: Rank) -> Self {
-        let homes = epoch.homes();
-        let vacancies = if epoch.settings.placement == Strategy::Hash { Vec::new() } else { vec![0; homes.count()] };
-        Self { rank, homes, index: IdIndex::default(), places: Vec::new(), checksum: 0, vacancies, hints: None }
+        Self {
+            rank,
+            homes: epoch.homes(),
+            ranks: epoch.ranks().collect(),
+            staying_ranks: epoch.staying_ranks().collect(),
+            index: IdIndex::default(),
+            places: Vec::new(),
+            checksum: 0,
+            vacancies: vec![0; if epoch.settings.placement == Strategy::Hash { 0 } else { epoch.rank_count() }],
+            hints: None,
+        }
     }
 
     #[inline]
     pub(super) fn homes(&self) -> Homes {
-        self.homes
+        self.homes.clone()
+    }
+
+    /// Goes by a new term from now on. Returns the entries that have another home in it, for [`Directory::absorb`].
+    pub(super) fn hand_over(&mut self, epoch: &Epoch) -> SendBuffers {
+        Self {
+            homes: self.homes,
+            ranks: self.ranks,
+            staying_ranks: self.staying_ranks,
+            vacancies: self.vacancies,
+            ..
+        } = Self::new(epoch, self.rank);
+        let leaving = self.index.slots_from(0).filter(|&slot| self.homes.of(self.index.id(slot)) != self.rank);
+        let mut buffers = SendBuffers::default();
+        for slot in Vec::from_iter(leaving) {
+            let entry = VertexRef { id: self.index.id(slot), place: self.places[slot as usize].get() };
+            buffers.write(self.homes.of(entry.id), &entry);
+            self.set(entry.id, None);
+        }
+        buffers
     }
 
     /// The wrapping sum of [`owner_checksum`] over the entries.
@@ -65,7 +96,7 @@ impl Directory {
     /// and on a worker with room. Otherwise it stays here.
     pub(super) fn find_or_place(&mut self, id: VertexId, other_end: Option<Place>) -> Place {
         self.find(id).unwrap_or_else(|| {
-            let hinted = self.hints.as_ref().and_then(|hints| hints.owner(id));
+            let hinted = self.hints.as_ref().and_then(|hints| self.ranks.get(hints.owner(id)?).copied());
             let joined = || {
                 other_end.filter(|place| !place.is_hub()).map(Place::owner).filter(|&owner| {
                     let vacancies = self.vacancies.get_mut(owner).filter(|vacancies| **vacancies > 0);
@@ -80,17 +111,20 @@ impl Directory {
 
     /// Shares each worker's spare room among the homes, so that newcomers cannot all pick the same worker.
     pub(super) fn allot_vacancies(&mut self, workers: &[WorkerReport]) {
-        let homes = self.homes.count() as u64;
+        let homes = self.staying_ranks.len() as u64;
         let mean = workers.iter().map(|worker| worker.share.load).sum::<u64>() / homes;
-        for (vacancies, worker) in self.vacancies.iter_mut().zip(workers) {
-            let room = (mean * JOIN_LOAD_PERCENT_MAX / 100).saturating_sub(worker.share.load);
-            *vacancies = room.div_ceil(homes * NEWCOMER_LOAD);
+        for (rank, worker) in self.ranks.iter().zip(workers) {
+            let is_staying = self.staying_ranks.binary_search(rank).is_ok();
+            if let Some(vacancies) = self.vacancies.get_mut(*rank).filter(|_| is_staying) {
+                let room = (mean * JOIN_LOAD_PERCENT_MAX / 100).saturating_sub(worker.share.load);
+                *vacancies = room.div_ceil(homes * NEWCOMER_LOAD);
+            }
         }
     }
 
     /// Takes in the new places on a channel, which may be meant for mirrors too, and forgets the vertices that vanished.
     pub(super) fn absorb(&mut self, channel: Channel, inbox: &Inbox) -> Result<(), EpochError> {
-        let (rank, homes) = (self.rank, self.homes);
+        let (rank, homes) = (self.rank, self.homes());
         for batch in inbox.batches::<VertexRef>(channel) {
             let (_, batch) = batch?;
             let homed = batch.iter().filter(|vertex| homes.of(vertex.id) == rank);

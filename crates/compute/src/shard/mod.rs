@@ -8,6 +8,7 @@ mod imports;
 mod invariants;
 mod routed;
 mod staging;
+mod terms;
 mod updates;
 
 use std::ops::Range;
@@ -112,7 +113,7 @@ impl Shard {
         changes: impl IntoIterator<Item = Change>,
     ) -> Result<(), EpochError> {
         let mut buffers = SendBuffers::default();
-        changes.into_iter().for_each(|change| address(change, &mut buffers, peers.homes()));
+        changes.into_iter().for_each(|change| address(change, &mut buffers, &peers.homes()));
         let inbox = peers.exchange(Outbox::of(Channel::Updates, buffers)).await?;
         self.apply(peers, inbox, None, 0..0).await
     }

@@ -154,6 +154,6 @@ impl From<RoutedExpiry> for EdgeExpiry {
 }
 
 /// Starts an update on its way to its owners, by way of the home of its callee.
-pub fn address(update: Change, updates: &mut SendBuffers, homes: Homes) {
+pub fn address(update: Change, updates: &mut SendBuffers, homes: &Homes) {
     updates.write_plain(homes.of(update.ends().1), &RoutedUpdate::new(update));
 }

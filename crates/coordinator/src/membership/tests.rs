@@ -106,6 +106,7 @@ impl Scene {
                     is_voluntary: false,
                     nonce: 0,
                     home_key: 0,
+                    term: Default::default(),
                     members,
                     settings: Settings::default(),
                     reason,
@@ -442,7 +443,7 @@ fn a_worker_that_is_blamed_as_soon_as_it_is_back_stays_out_for_twice_as_long() {
 fn an_epoch_that_works_is_not_given_up_while_the_next_could_not_reach_the_store() {
     for (names, slow, next) in [("abc", "c", "ab"), ("abcd", "", "abcd")] {
         let mut scene = Scene::running(3, "abc");
-        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: 1 });
+        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
         names.chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
         slow.chars().for_each(|name| scene.worker(name).checks.network = SLOW);
         assert!(scene.run(names, 60).is_empty());
@@ -537,7 +538,7 @@ fn workers_on_several_machines_that_stay_without_the_store_are_left_out_in_the_e
 fn a_worker_that_was_only_silent_is_taken_back_while_the_store_is_down() {
     for (restarts, epochs) in [(0, 1), (1, 0)] {
         let mut scene = Scene::running(3, "abc");
-        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: 1 });
+        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
         "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
         assert_eq!(scene.run("ab", 10), ["ab"]);
         scene.worker('c').member.incarnation += restarts;
@@ -549,7 +550,7 @@ fn a_worker_that_was_only_silent_is_taken_back_while_the_store_is_down() {
 fn a_quick_recovery_that_needed_no_store_is_repeated_for_a_wiped_worker() {
     for (has_read_store, seconds, epochs) in [(false, 20, 1), (true, 20, 0), (false, 200, 0)] {
         let mut scene = Scene::running(3, "abc");
-        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: 1 });
+        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
         "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
         scene.is_serving = false;
         assert_eq!(scene.run("ab", seconds), ["ab"]);
@@ -567,7 +568,7 @@ fn a_quick_recovery_that_needed_no_store_is_repeated_for_a_wiped_worker() {
 #[test]
 fn without_the_store_the_leader_of_the_newest_checkpoint_leads_again() {
     let mut scene = Scene::running(3, "bc");
-    scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff: 1 });
+    scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
     assert_eq!(scene.run("abc", 10), ["abc"]);
     assert_eq!(scene.run("ab", 10), ["ab"]);
     "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));

@@ -109,7 +109,7 @@ mod tests {
         let mut state = ControlState::default();
         state.apply(1, ControlRecord::Claim(Arc::new(Epoch { number: 1, ..Epoch::on_machines(["m"]) })));
         let declaration = Declaration { superstep: 7, ..Declaration::default() };
-        state.apply(2, ControlRecord::Declare { epoch: 1, declaration });
+        state.apply(2, ControlRecord::Declare { epoch: 1, term: 0, declaration });
         let compare = |key: &str| Notes(Some(vec![key.into()])).compare(&state);
         let write = LogRange::of(Landmark { position: 12, checksum: 0xab });
         assert_eq!(compare("receipts/c-12-00000000000000ab"), Ok(vec![write]));

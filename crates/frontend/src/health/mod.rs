@@ -255,7 +255,7 @@ impl Prober {
             self.reader.control().until_claimed(|state| state.replica_numbers().contains(&replica).then_some(())).await;
             let Known { claimed, completed_epoch, .. } = self.known(replica);
             if let Some(epoch) = claimed {
-                let everyone = epoch.addresses(0..epoch.members.len());
+                let everyone = epoch.addresses(epoch.ranks());
                 let pulses = ask_all(&self.host, &everyone, &to_worker::Probe {}, PROBE_LIMIT).await;
                 let answers = pulses.into_iter().map(|pulse| Some(pulse?.at_work)).collect();
                 self.results.lock()[replica].note_worker_probe(WorkerProbe::new(&epoch, completed_epoch, answers));

@@ -82,8 +82,8 @@ pub(super) async fn keep_up_with_completions(control: &Control, view: &View) {
         if has_come(&completion) {
             continue;
         }
-        let request =
-            to_worker::Completed { proof: Proof { epoch: completion.epoch, superstep: completion.superstep } };
+        let Completion { epoch, term, superstep, .. } = completion;
+        let request = to_worker::Completed { proof: Proof { epoch, term, superstep } };
         let asking = completion.witnesses.iter().map(|address| {
             let request = &request;
             Box::pin(async move { ask(host, address, request, READ_LIMIT).await.flatten().ok_or(()) })

@@ -22,11 +22,12 @@ use futures::channel::oneshot;
 use futures::future::{join, join_all, join3};
 use tidewater_cluster::control::Control;
 use tidewater_host::{Host, Semaphore, Task};
-use tidewater_model::{Position, Rank, Superstep, Time, VertexId};
+use tidewater_model::{Position, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{REPLICAS_MAX, SwitchOff};
 use tidewater_protocol::error::ControlError;
+use tidewater_protocol::homes::{Bucket, RANKING_BUCKET};
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Stamped, Summary, VertexResult};
 use tidewater_protocol::rpc::Request;
@@ -235,7 +236,7 @@ impl Reader {
     /// One vertex's results; `None` if it is not in the graph. This works through the loss of any one machine.
     pub async fn vertex(&self, id: VertexId, wanted: Wanted) -> Result<Answer<Option<VertexResult>>, ReadError> {
         let question = |replica: &ReplicaView| {
-            Ok((replica.layout().epoch.homes().of(id), to_worker::Vertex { proof: replica.proof(), id }))
+            Ok((replica.layout().epoch.homes().bucket(id), to_worker::Vertex { proof: replica.proof(), id }))
         };
         self.read(wanted, question).await
     }
@@ -245,7 +246,7 @@ impl Reader {
         let question = |replica: &ReplicaView| {
             let program = replica.layout().program(program).ok_or_else(|| ReadError::UnknownProgram(program.into()))?;
             ensure_on(&self.0.control, replica.layout(), program)?;
-            Ok((replica.layout().epoch.ranking_home(), to_worker::Ranking { proof: replica.proof(), program, limit }))
+            Ok((RANKING_BUCKET, to_worker::Ranking { proof: replica.proof(), program, limit }))
         };
         self.read(wanted, question).await
     }
@@ -353,12 +354,12 @@ impl Reader {
     async fn read<T: Send, R: Request<Response = Option<Stamped<T>>>>(
         &self,
         wanted: Wanted,
-        question: impl Fn(&ReplicaView) -> Result<(Rank, R), ReadError>,
+        question: impl Fn(&ReplicaView) -> Result<(Bucket, R), ReadError>,
     ) -> Result<Answer<T>, ReadError> {
         let ask = |replica: &ReplicaView| {
-            let (home, request) = question(replica)?;
+            let (bucket, request) = question(replica)?;
             let epoch = Arc::clone(&replica.layout().epoch);
-            Ok(async move { replica::ask_home(&self.0.host, &epoch, home, &request).await })
+            Ok(async move { replica::ask_home(&self.0.host, &epoch, bucket, &request).await })
         };
         self.0.selector.read(wanted, ask).await
     }

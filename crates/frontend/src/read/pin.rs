@@ -15,8 +15,8 @@ use tidewater_programs::Row;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::messages::{AboutPin, to_worker};
 use tidewater_protocol::results::{
-    Contacts, Cursor, Digests, Layout, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Selection, Stamp, Summary,
-    VertexResult, pinned_query,
+    Contacts, Cursor, Digests, Layout, News, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Proof, Selection, Stamp,
+    Summary, VertexResult, pinned_query,
 };
 use tidewater_protocol::rpc::{Request, ask, ask_all};
 
@@ -94,12 +94,13 @@ impl Pin {
         layout: Arc<Layout>,
         moment: PinMoment,
     ) -> Option<Self> {
-        let (epoch, leader) = (layout.epoch.number, &layout.epoch.members[Epoch::LEADER].address);
-        let request = to_worker::Pin { epoch, moment };
+        let leader = &layout.epoch.member(Epoch::LEADER).address;
+        let request = to_worker::Pin { known: Proof::new(&layout.epoch, 0), moment };
         let limit = if moment == PinMoment::FullRun { FULL_RUN_LIMIT } else { PINNING_LIMIT };
         let superseded = control.until_claimed(|state| state.has_superseded(&layout.epoch).then_some(None));
         let granted = race(superseded, ask(host, leader, &request, limit)).await;
-        let (id, summary) = granted.flatten()?;
+        let (id, News { summary, layout: later }) = granted.flatten()?;
+        let layout = later.map_or(Some(layout), |later| later.epoch.is_coherent().then_some(later))?;
         let (control, selector) = (control.clone(), Arc::clone(selector));
         let superstep = summary.stamp.superstep;
         Some(Self::new(
@@ -299,20 +300,22 @@ impl Pin {
 }
 
 impl Handle {
-    fn ranks(&self) -> std::ops::Range<Rank> {
-        0..self.layout.epoch.members.len()
+    fn ranks(&self) -> std::vec::IntoIter<Rank> {
+        Vec::from_iter(self.layout.epoch.ranks()).into_iter()
     }
 
     async fn ask<T: DeserializeOwned + Send>(&self, rank: Rank, query: impl Query<T>) -> Result<T, ReadError> {
-        let address = &self.layout.epoch.members[rank].address;
+        let address = &self.layout.epoch.member(rank).address;
         let answer = ask(&self.host, address, &AboutPin { pin: self.id, query }, QUERY_LIMIT).await;
         let epoch = &self.layout.epoch;
         match answer {
             Some(Some(answer)) if self.is_unfiltered || self.selector.view().allows(epoch, self.superstep) => {
                 Ok(answer)
             }
-            // A worker that stays silent after its epoch has ended is not waited for: it may never come back.
-            None if !self.control.read(|state| state.has_superseded(epoch)) => Err(ReadError::Unavailable),
+            // A worker that stays silent after its part in the epoch is not waited for: it may never come back.
+            None if !self.control.read(|state| state.has_superseded(epoch) || state.has_vacated(epoch, rank)) => {
+                Err(ReadError::Unavailable)
+            }
             _ => Err(ReadError::PinLost),
         }
     }

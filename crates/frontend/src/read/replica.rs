@@ -8,6 +8,7 @@ use tidewater_cluster::control::Control;
 use tidewater_host::{Host, race};
 use tidewater_model::Rank;
 use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::homes::Bucket;
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::Stamped;
 use tidewater_protocol::rpc::{Request, ask};
@@ -33,13 +34,15 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
         let number = claimed.as_ref().map_or(0, |epoch| epoch.number);
         let superseded = control.until_claimed(|state| (state.replica(replica).epoch_number() != number).then_some(()));
         let epochs = claimed.into_iter().chain(known.as_ref().map(|known| Arc::clone(&known.layout().epoch)));
-        let Some(epoch) = epochs.max_by_key(|epoch| epoch.number) else {
+        let Some(epoch) = epochs.max_by_key(|epoch| epoch.version()) else {
             superseded.await;
             continue;
         };
         let after = known.as_ref().map_or(0, ReplicaView::summarised);
         let request = to_worker::Watch { after, proof: known.as_ref().map(ReplicaView::proof) };
-        let asking = ask(host, &epoch.members[attempt % epoch.members.len()].address, &request, LONG_POLL_LIMIT);
+        // A worker that is draining will leave without a word of the supersteps that follow.
+        let rank = epoch.staying_ranks().nth(attempt % epoch.staying_ranks().count()).unwrap_or(Epoch::LEADER);
+        let asking = ask(host, &epoch.member(rank).address, &request, LONG_POLL_LIMIT);
         let interrupted = async {
             superseded.await;
             Some(None)
@@ -69,24 +72,24 @@ pub(super) async fn keep_above_floor(host: &Host, view: &View, replica: usize) {
     }
 }
 
-/// Asks a home, and its backup too if the home is slow or has no answer.
+/// Asks a bucket's home, and its backup too if the home is slow or has no answer.
 pub(super) async fn ask_home<T: Send>(
     host: &Host,
     epoch: &Epoch,
-    home: Rank,
+    bucket: Bucket,
     request: &impl Request<Response = Option<Stamped<T>>>,
 ) -> Option<Stamped<T>> {
     let ask = |rank: Rank| {
-        let address = &epoch.members[rank].address;
+        let address = &epoch.member(rank).address;
         Box::pin(async move { ask(host, address, request, READ_LIMIT).await.flatten().ok_or(()) })
     };
-    let mut primary = ask(home);
+    let mut primary = ask(epoch.homes().of_bucket(bucket));
     let still_asking = match host.runtime.within(HEDGE_DELAY, &mut primary).await {
         Some(Ok(answer)) => return Some(answer),
         Some(Err(())) => None,
         None => Some(primary),
     };
-    let asking: Vec<_> = still_asking.into_iter().chain(epoch.backup(home).map(ask)).collect();
+    let asking: Vec<_> = still_asking.into_iter().chain(epoch.holders(bucket).backup.map(ask)).collect();
     if asking.is_empty() { None } else { select_ok(asking).await.ok().map(|(answer, _)| answer) }
 }
 

@@ -66,7 +66,7 @@ impl ReplicaView {
     }
 
     pub(crate) fn proof(&self) -> Proof {
-        Proof { epoch: self.layout.epoch.number, superstep: self.stamp.superstep }
+        Proof::new(&self.layout.epoch, self.stamp.superstep)
     }
 
     /// The last superstep whose summary has come.
@@ -160,9 +160,9 @@ impl View {
         self.0.until(recent).await.into_summary()
     }
 
-    /// Waits until a later epoch of the same replica has completed a superstep.
+    /// Waits until a later epoch or term of the same replica has completed a superstep.
     pub(crate) async fn epoch_after(&self, epoch: &Epoch) {
-        let is_later = |it: &&ReplicaView| it.layout.epoch.number > epoch.number;
+        let is_later = |it: &&ReplicaView| it.layout.epoch.version() > epoch.version();
         self.0.until(|known| known.replicas[epoch.replica].as_ref().filter(is_later).map(drop)).await;
     }
 
@@ -240,8 +240,9 @@ impl View {
             if is_allowed {
                 known.floor = known.floor.max(stamp.superstep);
             }
-            let same_epoch = known.replicas[epoch.replica].as_mut().filter(|it| it.layout.epoch.number == epoch.number);
-            same_epoch.filter(|it| it.stamp.superstep < stamp.superstep).map(|it| it.stamp = stamp).is_some()
+            let same_term =
+                known.replicas[epoch.replica].as_mut().filter(|it| it.layout.epoch.version() == epoch.version());
+            same_term.filter(|it| it.stamp.superstep < stamp.superstep).map(|it| it.stamp = stamp).is_some()
         });
         is_allowed
     }
@@ -249,8 +250,11 @@ impl View {
     /// Takes in word of a superstep that a replica has completed. It comes without a layout if that is the same as
     /// `asked_with`'s. Returns whether it was of that replica: a spare may still have another's results.
     pub(super) fn note_news(&self, replica: usize, news: News, asked_with: Option<ReplicaView>) -> bool {
+        if news.layout.as_ref().is_some_and(|layout| !layout.epoch.is_coherent()) {
+            return false;
+        }
         let (summary, layout) = (news.summary, news.layout.or(asked_with.map(|it| it.layout)));
-        let is_own = |layout: &Arc<Layout>| layout.epoch.replica == replica && !layout.epoch.members.is_empty();
+        let is_own = |layout: &Arc<Layout>| layout.epoch.replica == replica;
         let Some(layout) = layout.filter(is_own) else { return false };
         self.0.update(|known| {
             // News comes by two ways, and one may overtake the other.

@@ -174,8 +174,7 @@ impl Feed {
         let replica = reached.await.ok_or(ReadError::Unavailable)?;
         // In a lull a frozen replica does not lag, and a search there would hold up the attempts on the others.
         let epoch = &replica.layout().epoch;
-        let pulses =
-            ask_all(&self.reader.0.host, &epoch.addresses(0..epoch.members.len()), &to_worker::Probe {}, LAG_MAX).await;
+        let pulses = ask_all(&self.reader.0.host, &epoch.addresses(epoch.ranks()), &to_worker::Probe {}, LAG_MAX).await;
         if pulses.iter().any(Option::is_none) {
             return Err(ReadError::Unavailable);
         }
@@ -216,7 +215,7 @@ impl Feed {
         let request =
             to_worker::Crossings { proof: replica.proof(), threshold: (self.threshold)(replica.layout())?, after };
         let epoch = &replica.layout().epoch;
-        let homes = epoch.addresses(0..epoch.members.len());
+        let homes = epoch.addresses(epoch.ranks());
         let asking = ask_all(&self.reader.0.host, &homes, &request, SEARCH_LIMIT);
         let answers = race(asking, self.view().epoch_after(epoch).map(|()| Vec::new())).await;
         let answers: Option<_> = answers.into_iter().map(Option::flatten).collect();

@@ -35,6 +35,11 @@ impl Partition {
         self.continue_advance(&mut pending, usize::MAX, tell);
     }
 
+    /// Stream time, as of the last move.
+    pub fn stream_time(&self) -> Time {
+        self.clock().now
+    }
+
     /// Moves stream time from the start of `times` to its end. No update may be applied until
     /// [`Partition::continue_advance`] has ended the calls of the callers whose ticks come.
     pub fn begin_advance(&mut self, times: Range<Time>) -> PendingExpiry {

@@ -68,6 +68,7 @@ mod tests {
             members,
             settings: Settings::default(),
             reason: String::new(),
+            term: Default::default(),
         });
         let checkpoints = vec![Checkpoint { epoch: Arc::clone(&epoch), base: 1, head: 1, cutoff: 0 }; 3];
         let state = ControlState {

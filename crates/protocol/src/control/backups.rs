@@ -24,7 +24,7 @@ const CHECKPOINTS_HELD: usize = 3;
 /// Keeps some checkpoints, and the log after them, for a backup or a verification that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
-    checkpoints: Vec<Checkpoint>,
+    pub(super) checkpoints: Vec<Checkpoint>,
     /// The position of the record that last asked for it. The coordinator ends a hold that is no longer renewed.
     pub renewed: Position,
 }
@@ -226,7 +226,7 @@ mod tests {
 
     #[test]
     fn a_held_checkpoint_and_the_log_after_it_outlast_any_number_of_newer_ones() {
-        let saved = |base| ControlRecord::Checkpoint { epoch: 1, base, head: base, cutoff: 10 * base };
+        let saved = |base| ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: 10 * base };
         let mut state = fold([claim(1), saved(1), ControlRecord::Hold(7)].into_iter().chain((2..9).map(saved)));
         let object = |barrier| Origin { cluster: ClusterId::from_seed(1), epoch: 1, nonce: 0, barrier };
         assert_eq!([1, 2].map(|barrier| object(barrier).is_garbage(&state)), [false, true]);

@@ -13,6 +13,7 @@ use super::state::ControlState;
 use super::worker_status::WorkerStatus;
 use crate::epoch::{Epoch, Member};
 use crate::settings::Settings;
+use crate::term::Term;
 
 /// A replica borrows checkpoints that are this many meetings newer than its own, since that saves replaying the log.
 const BORROWING_MEETINGS: usize = 6;
@@ -200,6 +201,7 @@ impl ControlState {
             && !self.is_being_restored()
             && self.lost_writes.halt().is_none()
             && !epoch.members.is_empty()
+            && epoch.term == Term::default()
             && epoch.replica < epoch.replicas
             && epoch.replicas <= REPLICAS_MAX
             && is_count_right

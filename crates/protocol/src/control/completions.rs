@@ -16,6 +16,7 @@ use crate::epoch::Epoch;
 pub struct Completion {
     pub replica: usize,
     pub epoch: u64,
+    pub term: u64,
     pub superstep: Superstep,
     /// Two of those workers, on different machines if there are any. The epoch may have been replaced since.
     pub witnesses: Vec<Address>,
@@ -28,16 +29,17 @@ impl ControlState {
     }
 
     /// A shadow's supersteps are shown to nobody. A disputed replica's count, since a gateway may not know of that yet.
-    pub(super) fn complete(&mut self, epoch: u64, superstep: Superstep) {
+    pub(super) fn complete(&mut self, epoch: u64, term: u64, superstep: Superstep) {
         self.note_ready(epoch);
         let replica = self.replicas.iter().find(|it| it.is_running(epoch) && it.declared.superstep == superstep);
         let Some(epoch) = replica.filter(|it| !it.is_shadow()).and_then(|it| it.epoch.as_ref()) else { return };
         if superstep > self.highest_completed() {
             let witnesses = match self.completed.take() {
-                Some(last) if last.epoch == epoch.number => last.witnesses,
+                Some(last) if (last.epoch, last.term) == (epoch.number, term) => last.witnesses,
                 _ => epoch.addresses([Epoch::LEADER].into_iter().chain(epoch.backup(Epoch::LEADER))),
             };
-            self.completed = Some(Completion { replica: epoch.replica, epoch: epoch.number, superstep, witnesses });
+            self.completed =
+                Some(Completion { replica: epoch.replica, epoch: epoch.number, term, superstep, witnesses });
         }
     }
 }
@@ -55,9 +57,10 @@ mod tests {
         let claim = |number| ControlRecord::Claim(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
         let declare = |superstep| ControlRecord::Declare {
             epoch: 1,
+            term: 0,
             declaration: Declaration { superstep, ..Declaration::default() },
         };
-        let complete = |superstep| ControlRecord::Complete { epoch: 1, superstep };
+        let complete = |superstep| ControlRecord::Complete { epoch: 1, term: 0, superstep };
         let mut state = ControlState::default();
         for (record, highest) in [
             (claim(1), 0),

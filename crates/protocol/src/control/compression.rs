@@ -65,7 +65,7 @@ mod tests {
             let epoch = Epoch { number, replica, replicas: REPLICAS_MAX, members, ..Epoch::on_machines(["m"]) };
             state.apply(1, ControlRecord::Claim(Arc::new(epoch)));
             for base in 1..=3 {
-                state.apply(1, ControlRecord::Checkpoint { epoch: number, base, head: base, cutoff: 0 });
+                state.apply(1, ControlRecord::Checkpoint { epoch: number, term: 0, base, head: base, cutoff: 0 });
             }
         }
         assert_eq!(state.checkpoints().count(), 3 * REPLICAS_MAX);

@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn a_replaced_leader_and_a_deposed_coordinator_change_no_history() {
         let dated = |term, unix_ms| ControlRecord::Dated { term, event: Claimed(1), unix_ms };
-        let complete = |epoch| ControlRecord::Complete { epoch, superstep: 1 };
+        let complete = |epoch| ControlRecord::Complete { epoch, term: 0, superstep: 1 };
         let take_over = ControlRecord::TakeOver { term: 1, coordinator: "c".into() };
         let state =
             after([take_over, claim(1), dated(0, 5), dated(1, 6), dated(1, 7), claim(2), complete(1), complete(2)]);

@@ -64,7 +64,7 @@ mod tests {
 
     #[test]
     fn the_checkpoint_before_a_leap_outlasts_newer_ones_and_a_replica_that_lags() {
-        let saved = |base| ControlRecord::Checkpoint { epoch: 1, base, head: base, cutoff: 10 * base };
+        let saved = |base| ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: 10 * base };
         let hold = |cutoff, leap| ControlRecord::LeapHold { cutoff, leap };
         let claim = ControlRecord::Claim(Arc::new(Epoch::on_machines(["m"])));
         let records = [claim, saved(1), saved(2), hold(21, Some(15)), hold(12, None)];

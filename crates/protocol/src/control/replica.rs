@@ -8,6 +8,7 @@ use tidewater_model::{Omission, Position, Superstep};
 
 use super::disputes::Dispute;
 use super::shadows::Promotion;
+use super::terms::Transition;
 use crate::epoch::{Epoch, Member};
 use crate::landmark::Landmark;
 
@@ -72,7 +73,7 @@ pub struct Declaration {
 /// A graph in the store: for each worker of an epoch, a base and the deltas after it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// The epoch that wrote it, without its programs: a graph does not depend on them, and their models are large.
+    /// The epoch that wrote it, without its programs and buckets: a graph does not depend on them, and they are large.
     pub epoch: Arc<Epoch>,
     /// The number of the barrier at which the bases were taken.
     pub base: u64,
@@ -85,7 +86,7 @@ pub struct Checkpoint {
 /// A replica's newest epoch, and what its epochs have logged. A record from any but the newest epoch changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaState {
-    /// The newest epoch.
+    /// The newest epoch, in its newest term.
     pub epoch: Option<Arc<Epoch>>,
     /// Its newest superstep, or the cluster's highest as of its newest claim. It may never complete.
     pub declared: Declaration,
@@ -107,6 +108,8 @@ pub struct ReplicaState {
     pub dispute: Option<Dispute>,
     /// The last of its shadow epochs that was promoted.
     pub promotion: Option<Promotion>,
+    /// Set until the newest term has completed a superstep, unless a claim began it.
+    pub transition: Option<Transition>,
 }
 
 impl ReplicaState {
@@ -123,6 +126,7 @@ impl ReplicaState {
         missed: 0,
         dispute: None,
         promotion: None,
+        transition: None,
     };
 
     /// The number of the newest epoch, or 0.
@@ -130,9 +134,10 @@ impl ReplicaState {
         self.epoch.as_ref().map_or(0, |epoch| epoch.number)
     }
 
-    /// The workers of the newest epoch, by rank.
+    /// The workers of the newest epoch in the order of their ranks, with any that are just leaving it.
     pub fn members(&self) -> &[Member] {
-        self.epoch.as_ref().map_or(&[], |epoch| &epoch.members)
+        let former = self.transition.as_ref().and_then(|transition| transition.former_members.as_deref());
+        former.unwrap_or(self.epoch.as_ref().map_or(&[], |epoch| &epoch.members))
     }
 
     pub(crate) fn has_member(&self, name: &str) -> bool {
@@ -195,6 +200,7 @@ impl ReplicaState {
         self.earlier_declarations = self.declarations;
         self.halted = None;
         self.dismissal = None;
+        self.transition = None;
         self.met = 0;
         self.missed = newest_meeting;
     }
@@ -241,10 +247,11 @@ impl ReplicaState {
             return;
         };
         let epoch = match self.checkpoints.first() {
-            Some(last) if last.epoch.number == epoch => Arc::clone(&last.epoch),
+            Some(last) if last.epoch.version() == newest.version() => Arc::clone(&last.epoch),
             _ => {
                 let mut writer = Epoch::clone(newest);
                 writer.settings.programs.clear();
+                writer.term.buckets = None;
                 Arc::new(writer)
             }
         };

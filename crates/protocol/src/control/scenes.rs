@@ -85,7 +85,13 @@ impl Scene {
     }
 
     fn save(&mut self, replica: usize, base: u64) {
-        self.log(ControlRecord::Checkpoint { epoch: self.epoch(replica), base, head: base, cutoff: self.meeting });
+        self.log(ControlRecord::Checkpoint {
+            epoch: self.epoch(replica),
+            term: 0,
+            base,
+            head: base,
+            cutoff: self.meeting,
+        });
     }
 
     fn arrive(&mut self, replica: usize, digest: char) {
@@ -93,6 +99,7 @@ impl Scene {
         let superstep = cutoff * 1000 + replica as u64;
         self.log(ControlRecord::Declare {
             epoch,
+            term: 0,
             declaration: Declaration { superstep, cutoff, ..Declaration::default() },
         });
         self.log(ControlRecord::Met { cutoff, arrival: Arrival { replica, epoch, superstep, digest: digest.into() } });
@@ -175,7 +182,11 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         is_complete: true,
     };
     for record in [
-        ControlRecord::Complete { epoch: scene.epoch(0), superstep: scene.state.replica(0).declared.superstep },
+        ControlRecord::Complete {
+            epoch: scene.epoch(0),
+            term: 0,
+            superstep: scene.state.replica(0).declared.superstep,
+        },
         ControlRecord::Try {
             revision: 3,
             trial: Some(Trial { replica: 2, programs: vec![program], is_automatic: false }),
@@ -186,6 +197,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
             worker_statuses: [("w".into(), WorkerStatus::Sick(Sickness::NoStore))].into(),
         },
         ControlRecord::Dated { term: 1, event: super::history::EpochEvent::Claimed(1), unix_ms: 17 },
+        ControlRecord::Amend(Box::new(crate::term::Amendment::example())),
         ControlRecord::Orders(orders),
         ControlRecord::Time(TimeNote { revision: 1, time: 14, boots: vec![-15], is_of_one_machine: true }),
         ControlRecord::Retention(Retention::default().after(Duration::ZERO, 5, Duration::from_secs(60)).unwrap()),

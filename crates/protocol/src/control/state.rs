@@ -39,6 +39,7 @@ use crate::epoch::{Epoch, Member};
 use crate::landmark::Landmark;
 use crate::settings::ClusterSettings;
 use crate::site::Site;
+use crate::term::Amendment;
 
 pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 15 };
 
@@ -49,11 +50,11 @@ pub enum ControlRecord {
     /// Starts the next epoch, and ends the last of the same replica. The first claim of a number wins.
     Claim(Arc<Epoch>),
     /// Fixes a superstep's cutoff. Nothing of that superstep may be shown until this has been accepted.
-    Declare { epoch: u64, declaration: Declaration },
+    Declare { epoch: u64, term: u64, declaration: Declaration },
     /// Proposes the next cutoff for all replicas. The first proposal to follow a cutoff wins.
     Cutoff { epoch: u64, after: Position, cutoff: Position },
     /// Says that every part of a checkpoint is in the store.
-    Checkpoint { epoch: u64, base: u64, head: u64, cutoff: Position },
+    Checkpoint { epoch: u64, term: u64, base: u64, head: u64, cutoff: Position },
     /// Stops a replica until something has changed, or an operator has skipped what could not be read.
     Halt { epoch: u64, halt: Halt },
     /// An operator's decision that this position of the update log counts as empty, for ever. If it is a stray
@@ -108,7 +109,7 @@ pub enum ControlRecord {
     /// An operator's order to switch a served program on or off. It shares the revisions of [`ControlRecord::Try`].
     Switch { revision: u64, program: String, is_on: bool },
     /// Every worker has staged this superstep. Nothing of it may be shown until this has been accepted too.
-    Complete { epoch: u64, superstep: Superstep },
+    Complete { epoch: u64, term: u64, superstep: Superstep },
     /// Nothing, but unlike any other record. A gateway asks other nodes whether their log has it.
     Greeting(u64),
     /// A new name, from whoever has the logs to itself.
@@ -135,6 +136,8 @@ pub enum ControlRecord {
     Leap { epoch: u64, present: Superstep },
     /// Most witnesses have anchored all that those from before the change of their list at this position had.
     HandedOver(Position),
+    /// Begins the next term of a running epoch. The first record of a term wins.
+    Amend(Box<Amendment>),
 }
 
 /// Why a position may not be skipped.
@@ -387,13 +390,17 @@ impl ControlState {
     /// Takes the next record into account.
     pub fn apply(&mut self, position: Position, record: ControlRecord) {
         self.position = position;
+        if !self.admit_by_term(&record) {
+            return;
+        }
         match record {
+            ControlRecord::Amend(amendment) => self.amend(*amendment),
             ControlRecord::Claim(epoch) if self.may_claim(&epoch) => self.begin(epoch),
-            ControlRecord::Declare { epoch, declaration } => self.declare(epoch, declaration),
+            ControlRecord::Declare { epoch, declaration, .. } => self.declare(epoch, declaration),
             ControlRecord::Cutoff { epoch, after, cutoff } => self.propose_cutoff(epoch, after, cutoff),
-            ControlRecord::Complete { epoch, superstep } => self.complete(epoch, superstep),
+            ControlRecord::Complete { epoch, term, superstep } => self.complete(epoch, term, superstep),
             ControlRecord::Dated { term, event, unix_ms } => self.date(term, event, unix_ms),
-            ControlRecord::Checkpoint { epoch, base, head, cutoff } => {
+            ControlRecord::Checkpoint { epoch, base, head, cutoff, .. } => {
                 // A late record of an epoch that has ended could bring back what has been skipped since.
                 let may_commit = |replica: &&mut ReplicaState| replica.is_running(epoch) || self.skipped.is_empty();
                 self.replicas
@@ -517,7 +524,11 @@ mod tests {
     }
 
     fn declare(epoch: u64, superstep: Superstep, cutoff: Position) -> ControlRecord {
-        ControlRecord::Declare { epoch, declaration: Declaration { superstep, cutoff, ..Declaration::default() } }
+        ControlRecord::Declare {
+            epoch,
+            term: 0,
+            declaration: Declaration { superstep, cutoff, ..Declaration::default() },
+        }
     }
 
     fn fold(records: impl IntoIterator<Item = ControlRecord>) -> ControlState {
@@ -567,7 +578,7 @@ mod tests {
 
     #[test]
     fn a_new_replica_borrows_checkpoints_and_keeps_them_when_the_lender_has_moved_on() {
-        let checkpoint = |base| ControlRecord::Checkpoint { epoch: 1, base, head: base, cutoff: base };
+        let checkpoint = |base| ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: base };
         let state =
             fold([claim_for(0, 2, 1), checkpoint(1), claim_for(1, 2, 2)].into_iter().chain((2..6).map(checkpoint)));
         assert_eq!(Vec::from_iter(state.checkpoints().map(|kept| kept.base)), [5, 4, 3, 1]);
@@ -575,7 +586,7 @@ mod tests {
 
     #[test]
     fn a_dropped_replicas_checkpoints_are_kept_until_the_survivor_has_new_ones() {
-        let saved = |epoch, base| ControlRecord::Checkpoint { epoch, base, head: base, cutoff: 5 };
+        let saved = |epoch, base| ControlRecord::Checkpoint { epoch, term: 0, base, head: base, cutoff: 5 };
         let writers = |state: &ControlState| Vec::from_iter(state.checkpoints().map(|kept| kept.epoch.number));
         let mut state = fold([claim_for(0, 2, 1), claim_for(1, 2, 2), saved(1, 1), saved(2, 1), claim_for(0, 1, 3)]);
         assert_eq!(writers(&state), [1, 2]);
@@ -605,7 +616,7 @@ mod tests {
     }
 
     fn saved(epoch: u64, cutoff: Position) -> ControlRecord {
-        ControlRecord::Checkpoint { epoch, base: cutoff, head: cutoff, cutoff }
+        ControlRecord::Checkpoint { epoch, term: 0, base: cutoff, head: cutoff, cutoff }
     }
 
     #[test]
@@ -647,7 +658,7 @@ mod tests {
             }
         };
         let skip = |position, accepts_loss| ControlRecord::Skip { position, accepts_loss, log_end: 9 };
-        let checkpoint = |cutoff| ControlRecord::Checkpoint { epoch: 1, base: 1, head: 1, cutoff };
+        let checkpoint = |cutoff| ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff };
         for (records, is_skipped) in [
             (vec![halt(false), skip(7, false)], true),
             (vec![checkpoint(6), halt(true), skip(7, true), claim(2, 0)], true),

@@ -3,31 +3,31 @@
 //! The layouts here never change. A nested type is shared with today's records until its own layout changes: its old
 //! form is then copied here, with those of the types that contain it. The test of `samples/14.txt` fails otherwise.
 
+mod epochs;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use serde::Deserialize;
 use tidewater_host::Address;
 use tidewater_model::{ClusterId, Omission, Position, Superstep};
 
-use super::backups::{FinishedBackup, Hold, Restoration};
+use self::epochs::{Completion, Epoch, Hold, ReplicaState, Restoration};
+use super::backups::FinishedBackup;
 use super::chunks::Chunks;
 use super::claims::Configuration;
-use super::completions::Completion;
 use super::cutoffs::Cutoffs;
 use super::lost_writes::LostWrites;
 use super::meetings::{Arrival, Meetings};
 use super::numbering::Numbering;
 use super::past_programs::PastPrograms;
-use super::replica::{Declaration, Halt, ReplicaState};
+use super::replica::{Declaration, Halt};
 use super::retention::Retention;
 use super::shadows::{Served, Trial};
 use super::state::Orders;
 use super::switches::SwitchOff;
 use super::time_note::TimeNote;
 use super::worker_status::WorkerStatuses;
-use crate::epoch::Epoch;
 use crate::landmark::Landmark;
 use crate::site::Site;
 
@@ -35,7 +35,7 @@ pub(super) const VERSION: u8 = 14;
 
 #[derive(Debug, Deserialize)]
 pub(super) enum ControlRecord {
-    Claim(Arc<Epoch>),
+    Claim(Box<Epoch>),
     Declare { epoch: u64, declaration: Declaration },
     Checkpoint { epoch: u64, base: u64, head: u64, cutoff: Position },
     Halt { epoch: u64, halt: Halt },
@@ -131,9 +131,11 @@ impl From<PastClaim> for super::lineage::PastClaim {
 impl From<ControlRecord> for super::state::ControlRecord {
     fn from(old: ControlRecord) -> Self {
         match old {
-            ControlRecord::Claim(value) => Self::Claim(value),
-            ControlRecord::Declare { epoch, declaration } => Self::Declare { epoch, declaration },
-            ControlRecord::Checkpoint { epoch, base, head, cutoff } => Self::Checkpoint { epoch, base, head, cutoff },
+            ControlRecord::Claim(value) => Self::Claim((*value).into()),
+            ControlRecord::Declare { epoch, declaration } => Self::Declare { epoch, term: 0, declaration },
+            ControlRecord::Checkpoint { epoch, base, head, cutoff } => {
+                Self::Checkpoint { epoch, term: 0, base, head, cutoff }
+            }
             ControlRecord::Halt { epoch, halt } => Self::Halt { epoch, halt },
             ControlRecord::Skip { position, accepts_loss, log_end } => Self::Skip { position, accepts_loss, log_end },
             ControlRecord::TakeOver { term, coordinator } => Self::TakeOver { term, coordinator },
@@ -150,14 +152,14 @@ impl From<ControlRecord> for super::state::ControlRecord {
             ControlRecord::Hold(value) => Self::Hold(value),
             ControlRecord::EndHold { id, backup } => Self::EndHold { id, backup },
             ControlRecord::Name(value) => Self::Name(value),
-            ControlRecord::Restore(value) => Self::Restore(value),
+            ControlRecord::Restore(value) => Self::Restore(Box::new((*value).into())),
             ControlRecord::Release { epoch } => Self::Release { epoch },
             ControlRecord::Try { revision, trial } => Self::Try { revision, trial },
             ControlRecord::Promote { epoch } => Self::Promote { epoch },
             ControlRecord::Trust { epoch } => Self::Trust { epoch },
             ControlRecord::Failed { epoch, failure } => Self::Failed { epoch, failure },
             ControlRecord::Switch { revision, program, is_on } => Self::Switch { revision, program, is_on },
-            ControlRecord::Complete { epoch, superstep } => Self::Complete { epoch, superstep },
+            ControlRecord::Complete { epoch, superstep } => Self::Complete { epoch, term: 0, superstep },
             ControlRecord::Greeting(value) => Self::Greeting(value),
             ControlRecord::Rename(value) => Self::Rename(value),
             ControlRecord::Acknowledged(value) => Self::Acknowledged(value),
@@ -185,15 +187,15 @@ impl From<ControlState> for super::state::ControlState {
             cluster: old.cluster,
             name: old.name,
             site: old.site,
-            restoration: old.restoration,
-            holds: old.holds,
+            restoration: old.restoration.map(Into::into),
+            holds: old.holds.into_iter().map(|(id, hold)| (id, hold.into())).collect(),
             leap_hold: Default::default(),
             chunks: old.chunks,
             last_backup: old.last_backup,
             snapshot_position: old.snapshot_position,
-            replicas: old.replicas,
+            replicas: old.replicas.into_iter().map(Into::into).collect(),
             declared: old.declared,
-            completed: old.completed,
+            completed: old.completed.map(Into::into),
             acknowledged: old.waiting_writes.0.last().copied(),
             enrolled_witnesses: Vec::new(),
             listed_by_workers: Vec::new(),

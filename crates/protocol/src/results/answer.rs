@@ -51,7 +51,7 @@ impl FromIterator<usize> for ProgramSet {
 /// A value, with the superstep that it comes from.
 pub type Stamped<T> = (Stamp, T);
 
-/// Where an epoch's results are, and what they look like.
+/// Where a term's results are, and what they look like.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// The workers and the settings.
@@ -84,7 +84,20 @@ pub struct VertexResult {
 #[allow(missing_docs)]
 pub struct Proof {
     pub epoch: u64,
+    pub term: u64,
     pub superstep: Superstep,
+}
+
+impl Proof {
+    /// That of a superstep in this term.
+    pub fn new(epoch: &Epoch, superstep: Superstep) -> Self {
+        Self { epoch: epoch.number, term: epoch.term.number, superstep }
+    }
+
+    /// Whether both supersteps are of one term, so that their results are laid out alike.
+    pub fn has_layout_of(self, other: Self) -> bool {
+        (self.epoch, self.term) == (other.epoch, other.term)
+    }
 }
 
 /// Word of a completed superstep.

@@ -100,6 +100,18 @@ impl Leg {
         Self { choices: (0..count).map(choice).collect(), receivers, senders: senders.collect() }
     }
 
+    /// Routes are laid out over the positions of the members, so that they skip vacant ranks. This is the leg in ranks.
+    pub fn in_ranks(self, epoch: &Epoch) -> Self {
+        if epoch.term.vacant.is_empty() {
+            return self;
+        }
+        let ranks = Vec::from_iter(epoch.ranks());
+        let in_ranks = |positions: &[usize]| positions.iter().map(|&position| ranks[position]).collect();
+        let choice = |rank| if epoch.is_vacant(rank) { None } else { self.choices[epoch.position(rank)] };
+        let choices = (0..epoch.rank_count()).map(choice).collect();
+        Self { receivers: in_ranks(&self.receivers), senders: in_ranks(&self.senders), choices }
+    }
+
     /// Which of the receivers takes a message on towards `addressee`.
     pub fn choose(&self, addressee: Rank) -> Option<usize> {
         self.choices.get(addressee).copied().flatten().map(usize::from)

@@ -8,9 +8,13 @@ use tidewater_model::{ClusterId, Position, Rank};
 use crate::control::{Checkpoint, ControlState};
 use crate::epoch::{Epoch, Member};
 use crate::settings::Settings;
+use crate::term::Term;
 
 /// Where checkpoints are, in the store and in a worker's cache.
 pub const FOLDER: &str = "checkpoints";
+
+/// Stands for a vacant rank in a list of names. No command line or host name can have it.
+const VACANT: &str = "\0";
 
 /// What an object of a checkpoint holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +106,7 @@ impl Origin {
 
 impl Checkpoint {
     /// A backup's checkpoint in the cluster that is restored from it. It is of epoch 0, which comes before every claim.
+    /// The `workers` are its [names by rank](Self::names_by_rank).
     pub fn restored(cluster: ClusterId, workers: &[String], barriers: RangeInclusive<u64>, cutoff: Position) -> Self {
         let member =
             |name: &String| Member { name: name.clone(), machine: String::new(), address: "".into(), incarnation: 0 };
@@ -114,11 +119,21 @@ impl Checkpoint {
             is_voluntary: false,
             nonce: 0,
             home_key: 0,
-            members: workers.iter().map(member).collect(),
+            members: workers.iter().filter(|name| *name != VACANT).map(member).collect(),
             settings: Settings::default(),
             reason: "restored from a backup".into(),
+            term: Term {
+                vacant: (0..workers.len()).filter(|&rank| workers[rank] == VACANT).collect(),
+                ..Term::default()
+            },
         };
         Self { epoch: Arc::new(epoch), base: *barriers.start(), head: *barriers.end(), cutoff }
+    }
+
+    /// The names of the workers that saved it. Vacant ranks keep their places.
+    pub fn names_by_rank(&self) -> Vec<String> {
+        let name = |rank| if self.epoch.is_vacant(rank) { VACANT.into() } else { self.epoch.member(rank).name.clone() };
+        (0..self.epoch.rank_count()).map(name).collect()
     }
 
     /// The names of its objects, but for the further parts of bases, which only their first parts name.
@@ -127,7 +142,7 @@ impl Checkpoint {
             let deltas = (self.base + 1..=self.head).map(move |barrier| name(barrier, Kind::Delta(rank)));
             deltas.chain([name(self.base, Kind::Base(rank, 0))])
         };
-        (0..self.epoch.members.len()).flat_map(of_rank).chain([self.sequencer_name()]).collect()
+        self.epoch.ranks().flat_map(of_rank).chain([self.sequencer_name()]).collect()
     }
 
     /// The name of the object with the ids that were seen.

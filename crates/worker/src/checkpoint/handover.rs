@@ -52,20 +52,20 @@ impl Aggregate for Unfinished {
 
 impl Handover {
     /// Adds a partition whose vertices all go to their homes, as every other's do.
-    pub(super) fn add_by_homes(&mut self, mut graph: Graph, homes: Homes) {
+    pub(super) fn add_by_homes(&mut self, mut graph: Graph, homes: &Homes) {
         for slot in Vec::from_iter(graph.index().slots_from(0)) {
             graph.set_place(slot, Place::new(homes.of(graph.id(slot)), false));
         }
         self.graphs.push(graph);
     }
 
-    /// Adds a partition that is left over. `readers` says who has read each old partition, and `new_owner` what
+    /// Adds a partition that is left over. `reader_of` says who has read each old partition, and `new_owner` what
     /// becomes of a mirror, unless another handover announces otherwise.
     pub(super) fn add_in_pieces(
         &mut self,
         mut graph: Graph,
         line: Line,
-        readers: &[Rank],
+        reader_of: impl Fn(Rank) -> Option<Rank>,
         new_owner: impl Fn(VertexRef) -> Rank,
     ) {
         let total = graph.owned().map(|slot| graph.load(slot)).sum();
@@ -78,7 +78,7 @@ impl Handover {
             places.push((slot, place));
 
             let mirrors = graph.neighbours(slot).map(|(other, _)| other).filter(|&other| !graph.owns(other));
-            audience.extend(mirrors.filter_map(|mirror| readers.get(graph.place(mirror).owner()).copied()));
+            audience.extend(mirrors.filter_map(|mirror| reader_of(graph.place(mirror).owner())));
             audience.sort_unstable();
             audience.dedup();
             audience

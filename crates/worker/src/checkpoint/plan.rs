@@ -32,6 +32,8 @@ pub enum Urgency {
 #[derive(Debug)]
 pub(crate) struct Planner {
     epoch: u64,
+    /// The term since which the workers have been the present ones.
+    term: u64,
     interval: Duration,
     deltas_max: u64,
     /// The last barrier: its number, its cutoff, and when it was made.
@@ -58,6 +60,7 @@ impl Planner {
     pub(crate) fn new(epoch: &Epoch) -> Self {
         Self {
             epoch: epoch.number,
+            term: epoch.term.number,
             interval: epoch.settings.checkpoint_interval,
             deltas_max: epoch.settings.limits.deltas_max,
             head: 0,
@@ -143,7 +146,7 @@ impl Planner {
         };
         (self.is_head_saved && (base, head) != self.committed).then(|| {
             self.committed = (base, head);
-            ControlRecord::Checkpoint { epoch: self.epoch, base, head, cutoff }
+            ControlRecord::Checkpoint { epoch: self.epoch, term: self.term, base, head, cutoff }
         })
     }
 }

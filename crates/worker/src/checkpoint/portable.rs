@@ -57,7 +57,7 @@ pub fn changes(
         let name = name(barrier, kind);
         open(&name, objects.get(&name).ok_or(FormatError::Malformed(OBJECT.name))?)
     };
-    for rank in 0..checkpoint.epoch.members.len() {
+    for rank in checkpoint.epoch.ranks() {
         let (parts, _) = split_part(&read(checkpoint.base, Kind::Base(rank, 0))?)?;
         let base = (0..parts).map(|part| read(checkpoint.base, Kind::Base(rank, part))).collect::<Result<_, _>>()?;
         let deltas = (checkpoint.base + 1..=checkpoint.head).map(|barrier| read(barrier, Kind::Delta(rank)));

@@ -33,12 +33,15 @@ impl Restored {
     ) -> Result<Self, EpochError> {
         let (epoch, homes) = (peers.epoch(), peers.homes());
         let successors = successors(&checkpoint.epoch.members, &epoch.members);
-        let leftovers = Vec::from_iter((0..successors.len()).filter(|&old_rank| successors[old_rank].is_none()));
+        let leftovers = Vec::from_iter((0..successors.len()).filter(|&old| successors[old].is_none()));
         let readers = readers(&successors, peers.size());
         // Hash placement has no other way to give new workers their share, or to undo what another strategy did.
         let is_rehashed = epoch.settings.placement == Strategy::Hash
             && (peers.size() > successors.len() || checkpoint.epoch.settings.placement != Strategy::Hash);
-        let new_owner = |mirror: VertexRef| match successors.get(mirror.place.owner()) {
+        // The lists above leave out the ranks that were vacant.
+        let position_of = |old_rank| checkpoint.epoch.position(old_rank);
+        let reader_of = |old_rank| readers.get(position_of(old_rank)).copied();
+        let new_owner = |mirror: VertexRef| match successors.get(position_of(mirror.place.owner())) {
             Some(&Some(successor)) if !is_rehashed => successor,
             // Where a vertex of a partition that is left over goes instead, the handover tells.
             _ => homes.of(mirror.id),
@@ -46,15 +49,15 @@ impl Restored {
 
         let mut graph = Graph::new(peers.rank());
         let mut handover = Handover::default();
-        for old_rank in (0..readers.len()).filter(|&old_rank| readers[old_rank] == peers.rank()) {
+        for old_rank in checkpoint.epoch.ranks().filter(|&old_rank| reader_of(old_rank) == Some(peers.rank())) {
             let stored = loader.partition(checkpoint, old_rank).await?;
             end_stage("fetch");
             let mut loaded = stored.into_graph(|bytes| peers.memory().ensure_room(bytes), &mut end_stage)?;
-            match leftovers.binary_search(&old_rank) {
-                _ if is_rehashed => handover.add_by_homes(loaded, homes),
+            match leftovers.binary_search(&position_of(old_rank)) {
+                _ if is_rehashed => handover.add_by_homes(loaded, &homes),
                 Ok(position) => {
                     let line = Line { position, partitions: leftovers.len(), workers: peers.size() };
-                    handover.add_in_pieces(loaded, line, &readers, new_owner);
+                    handover.add_in_pieces(loaded, line, reader_of, new_owner);
                 }
                 Err(_) => {
                     loaded.reassign(peers.rank(), new_owner);

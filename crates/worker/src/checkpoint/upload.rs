@@ -126,7 +126,8 @@ impl Writer {
     /// for the store, since the graph's pages would be held, and they are larger.
     async fn save_base(&self, graph: Graph, seal: u64) {
         let (rank, members) = (graph.rank(), &self.epoch.members);
-        let on_this_machine = members.iter().filter(|member| member.machine == members[rank].machine).count() as u32;
+        let on_this_machine =
+            members.iter().filter(|member| member.machine == self.epoch.member(rank).machine).count() as u32;
         let (sender, mut parts) = mpsc::unbounded();
         let storing = async {
             let mut rest = Duration::ZERO;

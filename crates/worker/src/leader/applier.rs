@@ -281,7 +281,7 @@ impl LogApplier {
         let is_mark = |update: &Update| update.change.is_mark();
         let fits = |logged: &Logged, chunks: usize, sequencer: &Sequencer| match &logged.record {
             Record::Bulk(chunk) => {
-                chunks < homes.count() && (logged.position == self.examined || !sequencer.doubts_latest(chunk))
+                chunks < homes.worker_count() && (logged.position == self.examined || !sequencer.doubts_latest(chunk))
             }
             Record::Batch(batch) => chunks == 0 || batch.updates.iter().all(is_mark),
             Record::Advance(_) | Record::Source(_) | Record::Omitted(_) | Record::Meeting | Record::Restored => true,
@@ -308,11 +308,11 @@ impl LogApplier {
             if logged.record == Record::Meeting {
                 self.meeting = Some(logged.position);
             }
-            let apply = |update| address(update, updates, homes);
+            let apply = |update| address(update, updates, &homes);
             chunks.extend(self.sequencer.admit(logged.record, logged.dating, &self.epoch.settings, apply));
         }
         let times = time_before..self.sequencer.stream_time();
-        let (is_full_run, next_chunks) = (self.full_run.is_some(), first_chunks(&self.backlog, homes.count()));
+        let (is_full_run, next_chunks) = (self.full_run.is_some(), first_chunks(&self.backlog, homes.worker_count()));
         Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, next_chunks, times, plan: None })
     }
 

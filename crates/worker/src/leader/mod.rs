@@ -180,8 +180,11 @@ impl Leader {
     /// later claim before it.
     pub async fn complete(&mut self) -> Result<(), EpochError> {
         let began = self.now();
-        let record =
-            ControlRecord::Complete { epoch: self.epoch.number, superstep: self.scheduler.declared().superstep };
+        let record = ControlRecord::Complete {
+            epoch: self.epoch.number,
+            term: self.epoch.term.number,
+            superstep: self.scheduler.declared().superstep,
+        };
         let superseded = self.control.until(|state| state.has_superseded(&self.epoch).then_some(()));
         let completing = self.declaring().anchored().and_then(|()| self.control.propose(&record).err_into());
         race(superseded.err_into(), completing).await?;
@@ -308,7 +311,11 @@ impl Leader {
         if let Some(record) = self.control.read(|state| state.due_leap_hold(plan.cutoff, plan.stream_time.kept_leap)) {
             self.holding = Some(self.propose_in_background(record));
         }
-        let record = ControlRecord::Declare { epoch: self.epoch.number, declaration: self.scheduler.declared() };
+        let record = ControlRecord::Declare {
+            epoch: self.epoch.number,
+            term: self.epoch.term.number,
+            declaration: self.scheduler.declared(),
+        };
         self.declaring = Some(Declaring::start(&self.control, record, taken));
         plan
     }

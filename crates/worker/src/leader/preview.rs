@@ -121,7 +121,7 @@ impl Preview {
             let is_worth_placing = self.wait.rows() >= settings.limits.placed_rows_min;
             return wave(Purpose::EndPreview { is_worth_placing }, chunks, Vec::new());
         }
-        while let Some(mut logged) = self.backlog.pop_front_if(|_| chunks.len() < homes.count()) {
+        while let Some(mut logged) = self.backlog.pop_front_if(|_| chunks.len() < homes.worker_count()) {
             self.sequencer.enter(&mut logged);
             if let Some(import) = self.sequencer.import_of(&logged.record) {
                 let rows = self.sequencer.count_effective(&logged.record, settings.window);
@@ -132,12 +132,12 @@ impl Preview {
             let horizon = Horizon { window: settings.window, time: self.sequencer.stream_time().max(self.latest) };
             let chunk = self.sequencer.admit(logged.record, logged.dating, settings, |update| {
                 if matches!(update, Change::Insert(call) if horizon.counts(call)) {
-                    address(update, updates, homes);
+                    address(update, updates, &homes);
                 }
             });
             chunks.extend(chunk.map(|chunk| chunk.within(horizon)));
         }
-        wave(Purpose::Preview, chunks, first_chunks(&self.backlog, homes.count()))
+        wave(Purpose::Preview, chunks, first_chunks(&self.backlog, homes.worker_count()))
     }
 }
 

@@ -173,7 +173,7 @@ pub(super) fn tagged(reads: &[Read], control_log: &[Logged]) -> Verdict {
                 newest.resize(epoch.replicas, 0);
                 (last_claim, newest[epoch.replica]) = (epoch.number, epoch.number);
             }
-            Ok(ControlRecord::Declare { epoch, declaration }) if newest.contains(&epoch) => {
+            Ok(ControlRecord::Declare { epoch, declaration, .. }) if newest.contains(&epoch) => {
                 let (_, first, _) = *declared.entry(declaration.superstep).or_insert((*at, epoch, declaration.cutoff));
                 require!("tagged", first == epoch, "epochs {first} and {epoch} both declared {declaration:?}");
             }

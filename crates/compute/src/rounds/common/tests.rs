@@ -102,7 +102,7 @@ fn counts_are_exact_while_vertices_cross_the_limit_alone_together_and_in_opposit
 
 #[test]
 fn a_vertex_that_shrinks_out_of_a_workers_sight_is_counted_there_when_it_comes_back() {
-    let homes = in_memory(3, Settings::default(), async |peers| Ok(peers.homes())).unwrap()[0];
+    let homes = in_memory(3, Settings::default(), async |peers| Ok(peers.homes())).unwrap().remove(0);
     let [near, far] = [0, 1].map(|rank| Vec::from_iter((0..).filter(|&id| homes.of(id) == rank).take(80)));
     let (star, spokes) = (near[0], &near[1..]);
     let supersteps = [

@@ -23,7 +23,7 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Checked, PREFETCH_BATCH, Partition, Renumbering, Slot, SlotSet, WeightChange};
 use tidewater_model::{Rank, Weights};
 use tidewater_programs::{ConvergingProgram, Hubs, ROUND_LIMIT_MAX, Schema};
-use tidewater_protocol::epoch::Homes;
+use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::HISTORY_BYTES_PER_SENT_BYTE;
 
@@ -331,6 +331,19 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
 
     fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
         self.read_histories(Channel::MigratedValues(self.number), partition, inbox)
+    }
+
+    fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
+        self.workers = homes.count();
+        self.writer.set_homes(homes);
+        if rank == Epoch::LEADER {
+            outbox.add_for(self.number, Restless(self.restless.get()));
+        }
+    }
+
+    fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        self.restless = Checked::new(inbox.sum_for::<Restless>(self.number).0);
+        Ok(())
     }
 
     fn compact(&mut self, renumbering: &Arc<Renumbering>, _partition: &Partition) {

@@ -285,6 +285,10 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
         for_each_number(channel, partition, inbox, |slot, count| _ = self.counts.set(slot, count))
     }
 
+    fn hand_over(&mut self, homes: &Homes, _rank: Rank, _outbox: &mut Outbox) {
+        self.writer.set_homes(homes);
+    }
+
     fn compact(&mut self, renumbering: &Arc<Renumbering>, _partition: &Partition) {
         self.counts.compact(renumbering);
     }

@@ -94,8 +94,8 @@ pub struct Saved {
 }
 
 impl Saved {
-    pub fn of(Checkpoint { epoch, base, head, cutoff }: &Checkpoint) -> Self {
-        let workers = epoch.members.iter().map(|member| member.name.clone()).collect();
+    pub fn of(checkpoint @ Checkpoint { base, head, cutoff, .. }: &Checkpoint) -> Self {
+        let workers = checkpoint.names_by_rank();
         Self { workers, base: *base, head: *head, cutoff: *cutoff }
     }
 

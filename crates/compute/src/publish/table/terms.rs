@@ -1,0 +1,140 @@
+//! A table's part in a change of term: giving up buckets, and taking them over.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_model::format::FormatError;
+use tidewater_model::{Rank, VertexId};
+use tidewater_protocol::epoch::{Epoch, Homes};
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::homes::{BUCKETS, Bucket, Holders, RANKING_BUCKET};
+use tidewater_protocol::results::Layout;
+
+use super::{Ranking, Table, checked_summary, is_sealed};
+use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
+use crate::rounds::RankChange;
+
+/// The buckets that a worker holds, if it is the backup of only some of a home's. It is sent all that the home is, so
+/// that senders need not divide their messages, and passes over the rest.
+#[derive(Clone)]
+pub(super) struct BucketFilter(Option<(Homes, Arc<[bool]>)>);
+
+impl BucketFilter {
+    pub(super) fn new(epoch: &Epoch, rank: Rank) -> Self {
+        let is_needed = epoch.backups().iter().any(|backups| backups.len() > 1 && backups.contains(&rank));
+        let is_held = |bucket| epoch.holders(bucket).contains(rank);
+        Self(is_needed.then(|| (epoch.homes(), (0..BUCKETS).map(is_held).collect())))
+    }
+
+    #[inline]
+    pub(super) fn passes(&self, id: VertexId) -> bool {
+        self.0.as_ref().is_none_or(|(homes, is_held)| is_held[homes.bucket(id)])
+    }
+
+    pub(super) fn passes_rankings(&self) -> bool {
+        self.0.as_ref().is_none_or(|(_, is_held)| is_held[RANKING_BUCKET])
+    }
+}
+
+/// The shares of the running digest that the leaving workers have.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct LeftShares(u64);
+
+impl Aggregate for LeftShares {
+    const TAG: [u8; 4] = *b"left";
+}
+
+impl Table {
+    /// Goes by a new term from now on. A bucket's old home sends its results to each new holder, and a worker that no
+    /// longer holds a bucket drops them. No result changes by this, so the history and the digest note nothing.
+    pub(in crate::publish) fn hand_over(&mut self, epoch: &Arc<Epoch>, rank: Rank, outbox: &mut Outbox) {
+        let before = self.layout.epoch.buckets();
+        let after = epoch.buckets();
+        let receivers = |bucket: Bucket| new_holders(before.holders(bucket), after.holders(bucket), rank);
+        let homes = epoch.homes();
+        let is_moving =
+            Vec::from_iter((0..BUCKETS).map(|bucket| {
+                before.holders(bucket).contains(rank) && before.holders(bucket) != after.holders(bucket)
+            }));
+        let first = if is_moving.contains(&true) { 0 } else { self.index.slot_count() };
+        let moving = self.index.slots_from(first).filter(|&slot| is_moving[homes.bucket(self.index.id(slot))]);
+
+        let mut rows = SendBuffers::default();
+        for slot in Vec::from_iter(moving) {
+            let id = self.index.id(slot);
+            let bucket = homes.bucket(id);
+            let record = self.checked_record(slot);
+            for receiver in receivers(bucket) {
+                rows.to(receiver).extend(id.to_le_bytes().iter().chain(record));
+            }
+            if !after.holders(bucket).contains(rank) {
+                self.record_mut(slot).fill(0);
+                self.index.remove(id, slot);
+            }
+        }
+        outbox.post(Channel::BucketRows, rows);
+
+        receivers(RANKING_BUCKET).for_each(|receiver| self.send_rankings(receiver, outbox));
+        if !after.holders(RANKING_BUCKET).contains(rank) {
+            self.rankings.fill(Ranking::new_sync());
+        }
+        self.layout = Arc::new(Layout { epoch: Arc::clone(epoch), ..Layout::clone(&self.layout) });
+        self.filter = BucketFilter::new(epoch, rank);
+        self.history.begin_term(&self.layout);
+        self.digest.begin_term(epoch);
+    }
+
+    /// Takes in what [`Table::hand_over`] sent.
+    pub(in crate::publish) fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        for (_, body) in inbox.messages(Channel::BucketRows) {
+            for item in body.chunks(size_of::<VertexId>() + self.record_bytes) {
+                let (id, record) = item.split_first_chunk().ok_or(FormatError::Malformed("message"))?;
+                let id = VertexId::from_le_bytes(*id);
+                if record.len() != self.record_bytes || !is_sealed(id, record) || self.index.slot(id).is_some() {
+                    return Err(EpochError::Inconsistent("a result was handed over damaged, or twice"));
+                }
+                let (slot, _) = self.index.insert(id);
+                self.record_mut(slot).copy_from_slice(record);
+            }
+        }
+        let digest = self.digest.clone();
+        for program in 0..self.rankings.len() {
+            for item in inbox.items(Channel::Ranks(program as u8)) {
+                self.rank(program, item?.1)?;
+            }
+        }
+        self.digest = digest;
+        Ok(())
+    }
+
+    /// Sends what a worker that holds no buckets still has, before it leaves the epoch.
+    pub(in crate::publish) fn pass_on_rest(&self, outbox: &mut Outbox) {
+        self.history.pass_on(outbox);
+        outbox.add(LeftShares(self.digest.sum()));
+    }
+
+    /// Takes in what [`Table::pass_on_rest`] sent.
+    pub(in crate::publish) fn adopt_rest(&mut self, inbox: &Inbox, rank: Rank) -> Result<(), EpochError> {
+        if rank == Epoch::LEADER {
+            self.digest.add(inbox.sum::<LeftShares>().0);
+        }
+        self.history.adopt(inbox)
+    }
+
+    fn send_rankings(&self, receiver: Rank, outbox: &mut Outbox) {
+        for (ranking, program) in self.rankings.iter().zip(0..) {
+            let mut buffers = SendBuffers::default();
+            for group @ (&(rank, key), _) in ranking {
+                let summary = checked_summary(group);
+                buffers.write(receiver, &RankChange { key, old_rank: 0, new_rank: rank.0, summary });
+            }
+            outbox.post(Channel::Ranks(program), buffers);
+        }
+    }
+}
+
+/// The workers to which `sender` must send a bucket.
+fn new_holders(before: Holders, after: Holders, sender: Rank) -> impl Iterator<Item = Rank> {
+    after.ranks().filter(move |&holder| before.home == sender && !before.contains(holder))
+}

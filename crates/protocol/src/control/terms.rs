@@ -1,0 +1,158 @@
+//! How the control log takes a replica from one term to the next.
+//!
+//! An amendment counts at once, so the coordinators watch the new term's workers from then on. The leader takes it up
+//! after a superstep of its choice. Until it declares a superstep in the new term the old term's records count, and from
+//! then on they do not. The next amendment must wait until a superstep of the new term is complete.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::Rank;
+
+use super::replica::ReplicaState;
+use super::state::{ControlRecord, ControlState};
+use crate::epoch::{Epoch, Member};
+use crate::term::Amendment;
+
+/// A term that has been logged, and has yet to complete a superstep.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transition {
+    /// How it differs from the term before.
+    pub amendment: Amendment,
+    /// The workers of the term before, if some of them leave. Those are still needed, and are not free for other work.
+    pub former_members: Option<Vec<Member>>,
+    /// Whether it has declared a superstep.
+    pub is_declared: bool,
+}
+
+impl ReplicaState {
+    /// The number of the newest epoch's newest term.
+    pub fn term_number(&self) -> u64 {
+        self.epoch.as_ref().map_or(0, |epoch| epoch.term.number)
+    }
+
+    /// The term of the newest declaration.
+    fn declared_term(&self) -> u64 {
+        self.term_number() - u64::from(self.transition.as_ref().is_some_and(|transition| !transition.is_declared))
+    }
+}
+
+impl ControlState {
+    /// Whether a later term has let go of the worker that has this rank in `epoch`.
+    pub fn has_vacated(&self, epoch: &Epoch, rank: Rank) -> bool {
+        let newest = self.replica(epoch.replica).epoch.as_ref();
+        newest.is_some_and(|newest| newest.version() > epoch.version() && !newest.members.contains(epoch.member(rank)))
+    }
+
+    pub(super) fn amend(&mut self, amendment: Amendment) {
+        if amendment.joining.iter().any(|member| self.has_member(&member.name)) {
+            return;
+        }
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.is_running(amendment.epoch)) else {
+            return;
+        };
+        let is_ready = replica.transition.is_none() && replica.has_recovered();
+        let Some(amended) = replica.epoch.as_ref().filter(|_| is_ready).and_then(|epoch| amendment.apply_to(epoch))
+        else {
+            return;
+        };
+        self.worker_statuses.retain(|name, _| amendment.joining.iter().all(|member| member.name != *name));
+        let former_members = (!amendment.vacated.is_empty()).then(|| replica.members().to_vec());
+        replica.transition = Some(Transition { amendment, former_members, is_declared: false });
+        replica.epoch = Some(Arc::new(amended));
+        self.revision += 1;
+    }
+
+    /// Whether a record is from a term whose records count. If so, notes how far that shows a new term to have come.
+    pub(super) fn admit_by_term(&mut self, record: &ControlRecord) -> bool {
+        let (ControlRecord::Declare { epoch, term, .. }
+        | ControlRecord::Complete { epoch, term, .. }
+        | ControlRecord::Checkpoint { epoch, term, .. }) = *record
+        else {
+            return true;
+        };
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.epoch_number() == epoch) else {
+            return true;
+        };
+        let is_newest = term == replica.term_number();
+        match (record, &mut replica.transition) {
+            // A checkpoint is listed with the newest term's workers, so they must be the ones that saved it.
+            (ControlRecord::Checkpoint { .. }, _) => {
+                return replica.epoch.as_ref().is_some_and(|epoch| term >= epoch.term.members_since);
+            }
+            (ControlRecord::Declare { .. }, Some(transition)) if is_newest => transition.is_declared = true,
+            (ControlRecord::Complete { .. }, Some(Transition { is_declared: true, .. })) if is_newest => {
+                replica.transition = None;
+                self.revision += 1;
+            }
+            _ => {}
+        }
+        term == replica.declared_term()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_model::Superstep;
+
+    use super::*;
+    use crate::control::Declaration;
+
+    fn log(state: &mut ControlState, record: ControlRecord) {
+        state.apply(state.position + 1, record);
+    }
+
+    fn declare(term: u64, superstep: Superstep) -> ControlRecord {
+        ControlRecord::Declare { epoch: 1, term, declaration: Declaration { superstep, ..Declaration::default() } }
+    }
+
+    fn admit(term: u64, name: &str) -> ControlRecord {
+        let member = Member { name: name.into(), machine: name.into(), ..Epoch::on_machines(["m"]).members.remove(0) };
+        ControlRecord::Amend(Box::new(Amendment { epoch: 1, term, joining: vec![member], ..Amendment::default() }))
+    }
+
+    /// Two workers that have declared two supersteps, and a third that joins in term 1.
+    fn amended() -> ControlState {
+        let mut state = ControlState::default();
+        let claim = ControlRecord::Claim(Arc::new(Epoch::on_machines(["a", "b"])));
+        for record in [claim, declare(0, 1), admit(1, "early"), declare(0, 2), admit(1, "c"), admit(1, "late")] {
+            log(&mut state, record);
+        }
+        assert_eq!(Vec::from_iter(state.members().map(|member| &*member.machine)), ["a", "b", "c"]);
+        state
+    }
+
+    #[test]
+    fn the_old_term_counts_until_the_new_one_declares() {
+        let mut state = amended();
+        let complete = |term, superstep| ControlRecord::Complete { epoch: 1, term, superstep };
+        for (record, declared, completed, term) in [
+            (complete(1, 2), 2, 0, 1),
+            (complete(0, 2), 2, 2, 1),
+            (declare(0, 3), 3, 2, 1),
+            (declare(2, 4), 3, 2, 1),
+            (declare(1, 4), 4, 2, 1),
+            (declare(0, 5), 4, 2, 1),
+            (complete(0, 4), 4, 2, 1),
+            (admit(2, "d"), 4, 2, 1),
+            (complete(1, 4), 4, 4, 1),
+            (admit(2, "c"), 4, 4, 1),
+            (admit(2, "d"), 4, 4, 2),
+        ] {
+            log(&mut state, record.clone());
+            let found = (state.declared.superstep, state.highest_completed(), state.replica(0).term_number());
+            assert_eq!(found, (declared, completed, term), "{record:?}");
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_is_listed_only_with_the_workers_that_saved_it() {
+        let mut state = amended();
+        let saved = |term, base| ControlRecord::Checkpoint { epoch: 1, term, base, head: base, cutoff: 0 };
+        let complete = ControlRecord::Complete { epoch: 1, term: 1, superstep: 3 };
+        for record in [saved(0, 1), declare(1, 3), complete, saved(1, 2), admit(2, "d"), saved(1, 3), saved(2, 4)] {
+            log(&mut state, record);
+        }
+        assert_eq!(Vec::from_iter(state.checkpoints().map(|it| (it.base, it.epoch.members.len()))), [(4, 4), (2, 3)]);
+    }
+}
