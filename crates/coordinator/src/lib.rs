@@ -69,6 +69,8 @@ pub struct CoordinatorConfig {
     pub address: Address,
     /// Nodes with the same machine have one vote between them on what the store holds.
     pub machine: String,
+    /// The group of machines that may all be lost at once, if it has been given one.
+    pub zone: Option<String>,
     /// How many replicas the cluster should have, from 1 to [`REPLICAS_MAX`].
     pub replicas: usize,
     /// How many workers each should have. More are welcome; spares make up for fewer.
@@ -142,6 +144,7 @@ pub struct CoordinatorVitals {
 /// let config = CoordinatorConfig {
 ///     address: "coordinator".into(),
 ///     machine: "m".into(),
+///     zone: None,
 ///     replicas: 1,
 ///     expected_workers: 3,
 ///     failure_timeout: std::time::Duration::from_secs(2),
@@ -175,9 +178,7 @@ impl Coordinator {
         assert!(config.failure_timeout >= FAILURE_TIMEOUT_MIN, "the failure timeout is too short");
         let (host, appends) = Appends::observe(host);
         let witness = Witness::new(config.seed, config.address.clone());
-        let state =
-            CoordinatorState::new(&host, appends, witness, &config.machine, config.replicas, config.failure_timeout);
-        let state = Arc::new(state.wanting(config.replicas * config.expected_workers));
+        let state = Arc::new(CoordinatorState::new(&host, appends, witness, &config));
         let CoordinatorConfig { settings, replicas, programs_as_written, .. } = config.clone();
         let configuration = Configuration { settings, replicas, programs_as_written };
         Self { created: host.runtime.now(), host, config, configuration, state }

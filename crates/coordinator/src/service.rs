@@ -20,9 +20,9 @@ use tidewater_protocol::messages::{Heartbeat, HeartbeatReply, Standing, ToCoordi
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::store::{Vote, Voters};
 
-use crate::CoordinatorVitals;
 use crate::witness::Witness;
 use crate::worker_pool::WorkerPool;
+use crate::{CoordinatorConfig, CoordinatorVitals};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
@@ -34,6 +34,7 @@ pub(crate) struct CoordinatorState {
     host: Host,
     appends: Appends,
     machine: String,
+    zone: Option<String>,
     heartbeat_hold: Duration,
     workers_wanted: usize,
     replicas_wanted: usize,
@@ -51,21 +52,16 @@ pub(crate) struct CoordinatorState {
 }
 
 impl CoordinatorState {
-    pub(crate) fn new(
-        host: &Host,
-        appends: Appends,
-        witness: Witness,
-        machine: &str,
-        replicas: usize,
-        failure_timeout: Duration,
-    ) -> Self {
+    pub(crate) fn new(host: &Host, appends: Appends, witness: Witness, config: &CoordinatorConfig) -> Self {
+        let CoordinatorConfig { replicas, expected_workers, failure_timeout, .. } = *config;
         let pool = |replica| Mutex::new(WorkerPool::new(replica, failure_timeout, host.runtime.now()));
         Self {
             host: host.clone(),
             appends,
-            machine: machine.into(),
+            machine: config.machine.clone(),
+            zone: config.zone.clone(),
             heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
-            workers_wanted: replicas,
+            workers_wanted: replicas * expected_workers,
             replicas_wanted: replicas,
             replicas: replicas.into(),
             pools: (0..REPLICAS_MAX).map(pool).collect(),
@@ -74,11 +70,6 @@ impl CoordinatorState {
             connected: Mutex::default(),
             assignment: Mutex::default(),
         }
-    }
-
-    /// The same, for a cluster that should have this many workers in all.
-    pub(crate) fn wanting(self, workers_wanted: usize) -> Self {
-        Self { workers_wanted, ..self }
     }
 
     /// From now on it answers from this view of the control log. Returns the store, as checked against that.
@@ -258,6 +249,7 @@ impl Service for CoordinatorState {
                     reply.with(self.standing())
                 }
                 ToCoordinator::IsFreeOf { fault, reply } => reply.with(is_free_of(&self.host, fault).await),
+                ToCoordinator::Zone { reply } => reply.with(self.zone.clone()),
                 ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
                 ToCoordinator::WorkersWanted { reply } => reply.with(self.workers_wanted),
                 ToCoordinator::Voters { reply } => reply.with(self.control().map(|control| control.read(Voters::of))),

@@ -55,6 +55,20 @@ pub trait Log: Send + Sync {
 
     /// Allows the records before `position` to be deleted.
     async fn trim_before(&self, position: Position) -> Result<(), LogError>;
+
+    /// Where its copies are just now, if it can tell.
+    async fn copies(&self) -> Option<LogCopies> {
+        None
+    }
+}
+
+/// The copies of a log that are in sync.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogCopies {
+    /// The zone of each, if it has one.
+    pub zones: Vec<Option<String>>,
+    /// How many an append needs.
+    pub required: usize,
 }
 
 /// A place in a log. It sees only durable records.

@@ -57,6 +57,8 @@ requests! {
         ForeignStore { name: String } -> ();
         /// How many workers the cluster should have, in all its replicas.
         WorkersWanted -> usize;
+        /// Its zone, if it has been given one.
+        Zone -> Option<String>;
         /// Its vote as a witness. It waits a while for the records to be read and synced.
         Attest { motion: Motion } -> Result<Vote, Objection>;
         /// Its id as a witness, and the anchors on its disk. `None` until it has read those.

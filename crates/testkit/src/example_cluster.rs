@@ -15,6 +15,7 @@ use tidewater_worker::{Worker, WorkerConfig};
 pub fn example_cluster(workers: usize) -> MemoryCluster {
     let cluster = MemoryCluster::default();
     let config = CoordinatorConfig {
+        zone: None,
         address: "coordinator".into(),
         machine: "coordinator".into(),
         expected_workers: workers,

@@ -225,6 +225,7 @@ impl Cluster {
             self.setup.lock().clone();
         let (address, seed) = (address(number, 0), self.world.rng().u64(..));
         let config = CoordinatorConfig {
+            zone: None,
             address,
             machine: self.node(number).machine.to_string(),
             replicas,

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join;
-use tidewater_host::{Host, Log, LogError, LogName, LogReader};
+use tidewater_host::{Host, Log, LogCopies, LogError, LogName, LogReader};
 use tidewater_model::Position;
 use tidewater_protocol::log_fault::{LogFault, PROBE_LIMIT, probe, trial};
 
@@ -87,6 +87,10 @@ impl Log for ObservedLog {
             self.append(trial(self.name)).await?;
         }
         Ok(())
+    }
+
+    async fn copies(&self) -> Option<LogCopies> {
+        self.log.copies().await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

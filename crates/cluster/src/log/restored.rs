@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tidewater_host::{Entry, Host, Log, LogError, LogReader, RETRY_PAUSE, StoreError};
+use tidewater_host::{Entry, Host, Log, LogCopies, LogError, LogReader, RETRY_PAUSE, StoreError};
 use tidewater_model::format::{Format, FormatError, take};
 use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::control::ControlState;
@@ -95,6 +95,10 @@ impl<P: Fn() -> Prefix + Send + Sync> Log for WholeLog<P> {
 
     async fn check_appends(&self) -> Result<(), LogError> {
         self.host.updates.check_appends().await
+    }
+
+    async fn copies(&self) -> Option<LogCopies> {
+        self.host.updates.copies().await
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

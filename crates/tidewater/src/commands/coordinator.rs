@@ -55,6 +55,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     let dir = own.dir.clone().unwrap_or_else(|| default_dir(&settings, &address));
     let engine = settings.engine.resolve(catalog).map_err(fatal)?;
     let config = CoordinatorConfig {
+        zone: settings.cluster.zone.as_ref().map(ToString::to_string),
         address,
         machine: own.machine.clone().unwrap_or_else(node::host_name),
         replicas: own.replicas.map_or(1, usize::from),

@@ -38,6 +38,9 @@ pub struct Cluster {
     /// Where checkpoints are kept: s3://BUCKET/PREFIX or a folder that all nodes share
     #[arg(long, env = "TIDEWATER_STORE")]
     pub store: Option<Written<StoreSpec>>,
+    /// This node's zone: a group of machines that may all be lost at once
+    #[arg(long, env = "TIDEWATER_ZONE", value_name = "NAME")]
+    pub zone: Option<Written<Name>>,
 }
 
 /// `[engine]`: what is computed, and how. Coordinators read it, and tell the workers.
