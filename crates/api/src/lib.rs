@@ -33,7 +33,7 @@ pub use shadows::{
 };
 pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus};
 pub use status::{
-    ProgramInfo, ReplicaStatus, RosterEntry, Status, SwitchedOff, WaitingCalls, WorkerStatus, WrongClock,
+    ProgramInfo, ReplicaStatus, RosterEntry, Status, SwitchedOff, WaitingCalls, WorkerStatus, WrongClock, ZoneStatus,
 };
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{

@@ -54,6 +54,9 @@ pub struct Status {
     pub replicas: Vec<ReplicaStatus>,
     /// What needs attention among several replicas: their results differ, or some are not in step.
     pub replicas_warning: Option<String>,
+    /// Each zone that has a node at work, as of a few seconds ago. It is empty if no worker has a zone.
+    #[serde(default)]
+    pub zones: Vec<ZoneStatus>,
     /// How many epochs have had results that differed from another replica's, in the cluster's whole life.
     pub differences: usize,
     /// Counts the recoveries and changes of workers, from 1.
@@ -114,6 +117,15 @@ pub struct Status {
     /// Every worker as of now, at work or not, if `workers=true` was asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub roster: Vec<RosterEntry>,
+}
+
+/// A zone, and what the cluster would not survive of its loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ZoneStatus {
+    /// Its name, or null for the nodes and the logs' copies that have no zone.
+    pub zone: Option<String>,
+    /// What its loss would cost, worst first. It is empty if writes and results would go on.
+    pub harms: Vec<String>,
 }
 
 /// Where a worker stands.
@@ -245,6 +257,8 @@ pub struct WorkerStatus {
     pub name: String,
     /// Workers that may fail together have the same machine.
     pub machine: String,
+    /// Its zone, if it has been given one.
+    pub zone: Option<String>,
     /// The vertices that it owns.
     pub vertices: u64,
     /// The edges that start at them.

@@ -71,7 +71,7 @@ impl<'a> Roster<'a> {
         let at_least = |fitness: Fitness| {
             let is_eligible = |member: &Member| is_willing(member) && self.pool.fitness(member, self.now) >= fitness;
             let heard = self.pool.detector().responsive(self.now);
-            self.fill_from_one_build(&Vec::from_iter(heard.filter(|heartbeat| is_eligible(&heartbeat.member))))
+            self.fill_from_one_zone(&Vec::from_iter(heard.filter(|heartbeat| is_eligible(&heartbeat.member))))
         };
         let well = at_least(Fitness::Well);
         let able = at_least(Fitness::Slow);
@@ -117,6 +117,37 @@ impl<'a> Roster<'a> {
         heard.any(|member| !self.is_stand_in(member) && !self.pool.is_examined(member))
     }
 
+    /// The loss of a zone should harm one replica. So a replica keeps to the zones of its own workers, or moves whole to
+    /// one that has more to offer. Only a lone replica, or the last that could serve, takes workers from anywhere.
+    fn fill_from_one_zone(&self, eligible: &[&'a Heartbeat]) -> Vec<Member> {
+        let members = || eligible.iter().map(|heartbeat| &heartbeat.member);
+        let all = zones(members());
+        if all.len() < 2 {
+            return self.fill_from_one_build(eligible);
+        }
+        let within = |allowed: &BTreeSet<&str>| {
+            let is_allowed = |it: &&Heartbeat| it.member.zone.as_deref().is_none_or(|zone| allowed.contains(zone));
+            self.fill_from_one_build(&Vec::from_iter(eligible.iter().copied().filter(is_allowed)))
+        };
+        let occupied = zones(self.members_of_others());
+        let at_work = names(self.members());
+        let rank = |chosen: &Vec<Member>| {
+            let own = chosen.iter().filter(|member| !self.is_stand_in(member)).count();
+            let staying = chosen.iter().filter(|member| at_work.contains(&*member.name)).count();
+            (chosen.len(), own, Reverse(zones(chosen).len()), zones(chosen).is_disjoint(&occupied), staying)
+        };
+        let own = zones(members().filter(|member| !self.is_stand_in(member)));
+        let confined = all.iter().map(|&zone| within(&BTreeSet::from([zone]))).chain([within(&own)]);
+        let best = confined.max_by_key(rank).unwrap_or_default();
+        let may_spread = self.target.replicas == 1 || (!self.is_covered() && !self.has_room(best.len()));
+        if may_spread { std::cmp::max_by_key(within(&all), best, rank) } else { best }
+    }
+
+    fn members_of_others(&self) -> impl Iterator<Item = &'a Member> {
+        let (own, wanted) = (self.pool.replica(), self.target.replicas);
+        self.state.epochs().filter(move |it| it.replica != own && it.replica < wanted).flat_map(|epoch| &epoch.members)
+    }
+
     /// An epoch's workers all have one build: that which gives the most of them. In a draw it is that of the replica's
     /// own workers, and then the one at work.
     fn fill_from_one_build(&self, eligible: &[&'a Heartbeat]) -> Vec<Member> {
@@ -131,10 +162,7 @@ impl<'a> Roster<'a> {
     }
 
     fn fill(&self, eligible: impl Iterator<Item = &'a Heartbeat>) -> Vec<Member> {
-        let replica = self.pool.replica();
-        let others =
-            self.state.epochs().filter(|epoch| epoch.replica != replica && epoch.replica < self.target.replicas);
-        let elsewhere = Vec::from_iter(others.flat_map(|epoch| &epoch.members));
+        let elsewhere = Vec::from_iter(self.members_of_others());
         let taken = names(elsewhere.iter().copied());
         let candidates = eligible.map(|heartbeat| &heartbeat.member).filter(|member| !taken.contains(&*member.name));
         let (mut stand_ins, mut chosen): (Vec<_>, Vec<_>) = candidates.partition(|member| self.is_stand_in(member));
@@ -155,7 +183,7 @@ impl<'a> Roster<'a> {
         self.rank_stand_ins(&mut stand_ins);
         chosen.extend(stand_ins.into_iter().take(self.wanted().saturating_sub(chosen.len())));
         // Shorter names first puts worker-9 before worker-10.
-        chosen.sort_by_key(|member| (member.machine.len(), &member.machine, member.name.len(), &member.name));
+        chosen.sort_by_key(|it| (&it.zone, it.machine.len(), &it.machine, it.name.len(), &it.name));
         chosen.into_iter().cloned().collect()
     }
 
@@ -208,4 +236,8 @@ pub(crate) fn names<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeS
 
 fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str> {
     members.into_iter().map(|member| &*member.machine).dedup().collect()
+}
+
+fn zones<'a>(members: impl IntoIterator<Item = &'a Member>) -> BTreeSet<&'a str> {
+    members.into_iter().filter_map(|member| member.zone.as_deref()).dedup().collect()
 }

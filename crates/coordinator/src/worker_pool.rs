@@ -229,7 +229,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     fn member(name: &str) -> Member {
-        Member { name: name.into(), machine: name.into(), address: name.into(), incarnation: 0 }
+        Member { name: name.into(), machine: name.into(), address: name.into(), incarnation: 0, zone: None }
     }
 
     #[test]

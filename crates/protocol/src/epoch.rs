@@ -27,6 +27,8 @@ pub struct Member {
     pub address: Address,
     /// Drawn at random for each run, so that a restarted worker is never taken for its former self.
     pub incarnation: u64,
+    /// The group of machines that may all be lost at once, if it has been given one.
+    pub zone: Option<String>,
 }
 
 /// The workers of an epoch in one of its terms, and what they run.
@@ -174,10 +176,24 @@ impl Epoch {
         self.members.len().min(2)
     }
 
-    /// The worker that should keep the second copy of a home's results: the nearest one that is on another machine,
-    /// starting from the same position there so that a machine's copies are spread evenly. Backups are chosen nowhere
-    /// else. During a resize some buckets have yet to get this one, so readers go by [`Epoch::holders`].
+    /// The worker that should keep the second copy of a home's results. Backups are chosen nowhere else.
+    /// During a resize some buckets have yet to get this one, so readers go by [`Epoch::holders`].
     pub fn backup(&self, home: Rank) -> Option<Rank> {
+        self.backup_in_another_zone(home).or_else(|| self.backup_on_another_machine(home))
+    }
+
+    /// `None` if the other zones have so few workers that one would keep more than two of this zone's copies.
+    fn backup_in_another_zone(&self, home: Rank) -> Option<Rank> {
+        let zone = Some(self.member(home).zone.as_ref()?);
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            self.staying_ranks().partition(|&rank| self.member(rank).zone.as_ref() == zone);
+        let before = |ranks: &[Rank]| ranks.partition_point(|&rank| rank < home);
+        (inside.len().max(1) <= 2 * outside.len())
+            .then(|| outside[(before(&outside) + before(&inside)) % outside.len()])
+    }
+
+    /// The nearest worker there, starting from the same position so that a machine's copies are spread evenly.
+    fn backup_on_another_machine(&self, home: Rank) -> Option<Rank> {
         let is_beside = |rank: &Rank| self.member(*rank).machine == self.member(home).machine;
         let later = self.staying_ranks().filter(|&rank| rank > home);
         let mut others = later.chain(self.staying_ranks().take_while(|&rank| rank < home));
@@ -214,7 +230,8 @@ impl Epoch {
 
     /// A first epoch with the default settings, and a nameless worker for each item.
     pub fn on_machines(machines: impl IntoIterator<Item = impl ToString>) -> Self {
-        let member = |machine: String| Member { name: String::new(), machine, address: "".into(), incarnation: 0 };
+        let member =
+            |machine: String| Member { name: String::new(), machine, address: "".into(), incarnation: 0, zone: None };
         let members = machines.into_iter().map(|machine| member(machine.to_string())).collect();
         Self {
             cluster: ClusterId::default(),
@@ -273,6 +290,18 @@ mod tests {
     fn backups(machines: &str) -> Vec<Option<Rank>> {
         let epoch = Epoch::on_machines(machines.chars());
         epoch.ranks().map(|home| epoch.backup(home)).collect()
+    }
+
+    #[test]
+    fn second_copies_go_to_another_zone_unless_that_has_too_few_workers() {
+        let backups = |zones: &str| {
+            let mut epoch = Epoch::on_machines(0..zones.len());
+            epoch.members.iter_mut().zip(zones.chars()).for_each(|(member, zone)| member.zone = Some(zone.into()));
+            Vec::from_iter(epoch.ranks().filter_map(|home| epoch.backup(home)))
+        };
+        assert_eq!(backups("aabbcc"), [2, 3, 4, 5, 0, 1]);
+        assert_eq!(backups("aaabb"), [3, 4, 3, 0, 1]);
+        assert_eq!(backups("aaab"), [1, 2, 3, 0]);
     }
 
     #[test]

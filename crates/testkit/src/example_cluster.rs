@@ -31,7 +31,13 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
     for name in (0..workers).map(|rank| format!("worker-{rank}")) {
         let config = WorkerConfig {
             build: 0,
-            member: Member { name: name.clone(), machine: name.clone(), address: (&*name).into(), incarnation: 0 },
+            member: Member {
+                name: name.clone(),
+                machine: name.clone(),
+                address: (&*name).into(),
+                incarnation: 0,
+                zone: None,
+            },
             coordinators: vec!["coordinator".into()],
             is_spare: false,
             replica: 0,

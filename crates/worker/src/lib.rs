@@ -118,7 +118,7 @@ pub struct WorkerVitals {
 ///
 /// let cluster = example_cluster(2);
 /// let config = WorkerConfig {
-///     member: Member { name: "third".into(), machine: "m".into(), address: "third".into(), incarnation: 7 },
+///     member: Member { name: "third".into(), machine: "m".into(), address: "third".into(), incarnation: 7, zone: None },
 ///     coordinators: vec!["coordinator".into()],
 ///     is_spare: false,
 ///     replica: 0,

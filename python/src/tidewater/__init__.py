@@ -30,6 +30,7 @@ from .answers import (
     WaitingCalls,
     Written,
     WrongClock,
+    Zone,
 )
 from .client import Client
 from .errors import EarlyWarning, LateWarning, OtherCluster, Refused, RepeatsWarning, TidewaterError, Unreachable
@@ -86,4 +87,5 @@ __all__ = [
     "WaitingCalls",
     "Written",
     "WrongClock",
+    "Zone",
 ]

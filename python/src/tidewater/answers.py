@@ -64,6 +64,13 @@ class WaitingCalls(Struct, frozen=True):
     latest: int
 
 
+class Zone(Struct, frozen=True):
+    """A zone, and what its loss would cost. The nodes that have no zone count as one with no name."""
+
+    zone: str | None
+    harms: list[str]
+
+
 class Status(Stamp, frozen=True):
     """The state of the cluster."""
 
@@ -81,6 +88,7 @@ class Status(Stamp, frozen=True):
     bytes_sent: int
     replica: int
     replicas_warning: str | None
+    zones: list[Zone]
     differences: int
     replicas: list[Replica]
     epoch: int

@@ -265,7 +265,7 @@ impl Cluster {
         // With two ports to choose from, a worker sometimes gets the frames that were meant for its former self.
         let address = address(number, rng.u16(..2));
         let name = name(node.namesake.unwrap_or(number));
-        let member = Member { name, machine: node.machine.to_string(), address, incarnation: rng.u64(..) };
+        let member = Member { name, machine: node.machine.to_string(), address, incarnation: rng.u64(..), zone: None };
         let flaw = Arc::clone(&node.flaw);
         let crack = Arc::clone(&node.crack);
         let config = WorkerConfig {

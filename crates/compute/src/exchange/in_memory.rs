@@ -21,7 +21,8 @@ pub fn in_memory<T>(
     settings: Settings,
     work: impl AsyncFn(Peers) -> Result<T, EpochError>,
 ) -> Result<Vec<T>, EpochError> {
-    let member = |name: String| Member { machine: name.clone(), address: (&*name).into(), name, incarnation: 0 };
+    let member =
+        |name: String| Member { machine: name.clone(), address: (&*name).into(), name, incarnation: 0, zone: None };
     let members = (0..size).map(|rank| member(format!("worker-{rank}"))).collect();
     let epoch = Arc::new(Epoch {
         cluster: Default::default(),

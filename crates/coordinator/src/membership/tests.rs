@@ -1,5 +1,7 @@
 //! Who is in the next epoch, in scenes played on a made-up clock.
 
+mod zones;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -46,7 +48,7 @@ impl Scene {
     }
 
     fn worker(&mut self, name: char) -> &mut Heartbeat {
-        let member = Member { name: name.into(), machine: "m".into(), address: "".into(), incarnation: 0 };
+        let member = Member { name: name.into(), machine: "m".into(), address: "".into(), incarnation: 0, zone: None };
         self.workers.entry(name).or_insert(Heartbeat {
             member,
             build: 0,

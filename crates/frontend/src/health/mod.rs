@@ -7,12 +7,13 @@
 //! of the engine's. Each replica has a health of its own, and the cluster's is the best of those that are not shadows.
 
 mod probe_results;
+mod zones;
 
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all, join4};
 use parking_lot::Mutex;
 use tidewater_host::{Host, LogName, Task};
 use tidewater_protocol::anchor::Objection;
@@ -23,9 +24,12 @@ use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::rpc::ask_all;
 
 use self::probe_results::{Known, ProbeResults, Reach, WorkerProbe};
+use self::zones::ZoneLayout;
+pub use self::zones::{ZoneHarm, ZoneLoss};
 use crate::read::Reader;
 
 const PROBE_PAUSE: Duration = Duration::from_secs(1);
+const ZONE_PROBE_PAUSE: Duration = Duration::from_secs(5);
 const PROBE_LIMIT: Duration = Duration::from_secs(3);
 
 /// The state of the cluster and of the way to it. Where several of these hold, the first is reported.
@@ -158,18 +162,24 @@ struct Prober {
     reader: Reader,
     /// By replica.
     results: Mutex<[ProbeResults; REPLICAS_MAX]>,
+    zone_losses: Mutex<Vec<ZoneLoss>>,
 }
 
 impl Monitor {
     /// Starts to probe the cluster that `reader` reads.
     pub fn start(host: &Host, reader: &Reader) -> Self {
-        let prober = Arc::new(Prober { host: host.clone(), reader: reader.clone(), results: Mutex::default() });
+        let prober = Arc::new(Prober {
+            host: host.clone(),
+            reader: reader.clone(),
+            results: Mutex::default(),
+            zone_losses: Mutex::default(),
+        });
         let probing = Arc::clone(&prober);
         let probes = Task::spawn(&*host.runtime, async move {
             let updates = probing.probe_log(Dependency::UpdateLog, LogName::Updates);
             let control = probing.probe_log(Dependency::ControlLog, LogName::Control);
             let of_replica = |replica| join(probing.probe_workers(replica), probing.count_epochs(replica));
-            join3(updates, control, join_all((0..REPLICAS_MAX).map(of_replica))).await;
+            join4(updates, control, join_all((0..REPLICAS_MAX).map(of_replica)), probing.probe_zones()).await;
         });
         Self { prober, _probes: probes }
     }
@@ -187,6 +197,11 @@ impl Monitor {
     /// How long the oldest update that no superstep has is known to have been in the log, whoever wrote it.
     pub fn behind(&self) -> Duration {
         self.serving(self.prober.conclude(ProbeResults::behind)).min().unwrap_or_default()
+    }
+
+    /// What the loss of each zone would cost, as of a few seconds ago. It is empty until some worker has had a zone.
+    pub fn zone_losses(&self) -> Vec<ZoneLoss> {
+        self.prober.zone_losses.lock().clone()
     }
 
     /// Leaves out what concerns a shadow, since however well that is, no reader gains from it.
@@ -261,6 +276,16 @@ impl Prober {
                 self.results.lock()[replica].note_worker_probe(WorkerProbe::new(&epoch, completed_epoch, answers));
             }
             self.host.runtime.sleep(PROBE_PAUSE).await;
+        }
+    }
+
+    async fn probe_zones(&self) {
+        let control = self.reader.control();
+        control.until_claimed(|state| state.members().any(|member| member.zone.is_some()).then_some(())).await;
+        loop {
+            let layout = ZoneLayout::probe(control).await;
+            *self.zone_losses.lock() = layout.losses();
+            self.host.runtime.sleep(ZONE_PROBE_PAUSE).await;
         }
     }
 

@@ -135,6 +135,11 @@ impl Cluster {
         self.monitor.get().map_or(Duration::ZERO, Monitor::behind)
     }
 
+    /// What the loss of each zone would cost.
+    pub fn zone_losses(&self) -> Vec<tidewater_frontend::ZoneLoss> {
+        self.monitor.get().map(Monitor::zone_losses).unwrap_or_default()
+    }
+
     /// The newest epoch, whether or not it has completed a superstep.
     pub fn claimed_epoch(&self) -> u64 {
         self.connected().map_or(0, |reader| reader.control().read(|state| state.epoch_number()))

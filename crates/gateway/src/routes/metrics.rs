@@ -61,6 +61,8 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     gauge("gateway_audit_failing", "1 while the audit log cannot be written", security.audit().is_failing().into());
     gauge("behind_seconds", "How long the oldest update that no superstep has is known to have waited", behind);
     gauge("memory_full", "1 while inserts are refused for lack of memory", cluster.is_memory_full().into());
+    let exposed = cluster.zone_losses().iter().filter(|loss| !loss.harms.is_empty()).count();
+    gauge("critical_zones", "Zones whose loss would stop writes or results", exposed as f64);
     gauge("epoch", "Counts recoveries and changes of workers, as they begin", cluster.claimed_epoch() as f64);
     if let Some(reader) = cluster.connected() {
         gauge("clocks_agree", "1 while enough nodes' clocks agree on the time", reader.agreed_time().is_some().into());

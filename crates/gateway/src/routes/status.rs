@@ -50,6 +50,7 @@ pub async fn status(
     let mut status = reader.control().read(|state| describe(&summary, &layout, state, health));
     status.replicas = cluster.replicas();
     status.replicas_warning = replicas::warning(&status.replicas);
+    status.zones = cluster.zone_losses().into_iter().map(describe_zone).collect();
     status.loading = status.vertices == 0 && has_updates_after(cluster.update_log().await?, stamp.cutoff).await;
     status.memory_full = cluster.is_memory_full();
     status.region = numbering.name();
@@ -156,6 +157,7 @@ fn describe(
         replica: layout.epoch.replica,
         replicas: Vec::new(),
         replicas_warning: None,
+        zones: Vec::new(),
         differences: control.refused_epochs().len(),
         epoch: layout.epoch.number,
         worker_count: summary.workers.len(),
@@ -203,6 +205,10 @@ fn describe_waiting(waiting: tidewater_protocol::results::Waiting) -> api::Waiti
     api::WaitingCalls { count: waiting.calls, earliest: waiting.earliest, latest: waiting.latest }
 }
 
+fn describe_zone(loss: tidewater_frontend::ZoneLoss) -> api::ZoneStatus {
+    api::ZoneStatus { zone: loss.zone, harms: loss.harms.iter().map(ToString::to_string).collect() }
+}
+
 fn describe_clock(clock: tidewater_frontend::WrongClock) -> WrongClock {
     WrongClock { node: clock.node, ahead_s: clock.ahead_seconds }
 }
@@ -215,6 +221,7 @@ fn describe_worker((member, report): (&Member, &WorkerReport)) -> WorkerStatus {
     WorkerStatus {
         name: member.name.clone(),
         machine: member.machine.clone(),
+        zone: member.zone.clone(),
         vertices: report.share.vertices,
         edges: report.share.edges,
         cut_edges: report.share.cut_edges,

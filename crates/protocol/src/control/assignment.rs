@@ -53,6 +53,7 @@ mod tests {
                 machine: format!("host{machine}"),
                 address: address.as_str().into(),
                 incarnation: mix(number),
+                zone: None,
             }
         };
         let members = (0..1_000).map(member).collect();

@@ -58,6 +58,7 @@ mod tests {
             machine: format!("ip-10-0-{}-{}.eu-west-2.compute.internal", number / 2048, number / 8 % 256),
             address: format!("10.1.{}.{}:7410", number / 256, number % 256).into(),
             incarnation: mix(number),
+            zone: None,
         };
         let mut state = ControlState::default();
         for (replica, number) in (0..REPLICAS_MAX).zip(1..) {

@@ -108,8 +108,13 @@ impl Checkpoint {
     /// A backup's checkpoint in the cluster that is restored from it. It is of epoch 0, which comes before every claim.
     /// The `workers` are its [names by rank](Self::names_by_rank).
     pub fn restored(cluster: ClusterId, workers: &[String], barriers: RangeInclusive<u64>, cutoff: Position) -> Self {
-        let member =
-            |name: &String| Member { name: name.clone(), machine: String::new(), address: "".into(), incarnation: 0 };
+        let member = |name: &String| Member {
+            name: name.clone(),
+            machine: String::new(),
+            address: "".into(),
+            incarnation: 0,
+            zone: None,
+        };
         let epoch = Epoch {
             cluster,
             number: 0,

@@ -81,6 +81,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("clocks", clocks(status)),
         ("programs", status.programs.iter().map(describe_program).join(", ")),
         ("workers", format!("{} in epoch {}{replica}{others}", status.worker_count, status.epoch)),
+        ("zones", zones(status)),
         ("memory", BinaryBytes(status.resident_bytes).to_string()),
         ("cut", format!("{:.1}%, with an imbalance of {:.2}", 100.0 * status.cut, status.imbalance)),
         ("migration", format!("{}; {} moves", describe_cap(&status.orders), HumanCount(status.moves))),
@@ -110,6 +111,20 @@ fn by_replica(replicas: &[ReplicaStatus]) -> String {
         ]
     });
     table(["replica", "standing", "state", "epoch", "workers", "cutoff", "agreed at", "cut", "memory"], rows)
+}
+
+fn zones(status: &Status) -> String {
+    if status.zones.is_empty() {
+        return "none are known, so the loss of one may stop everything".into();
+    }
+    let verdicts = status.zones.iter().map(|it| {
+        let name = it.zone.as_deref().unwrap_or("the nodes with no zone");
+        match &it.harms[..] {
+            [] => format!("survives the loss of {name}"),
+            harms => format!("WITHOUT {name}, {}", harms.join(", and ")),
+        }
+    });
+    verdicts.format("; ").to_string()
 }
 
 fn graph(status: &Status) -> String {

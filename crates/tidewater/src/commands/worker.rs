@@ -78,8 +78,9 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
 
     let coordinators = required(&settings.cluster.coordinators, "cluster", "coordinators")?;
     let (server, address) = node::listen(settings, listen, own.advertise.as_deref())?;
+    let zone = settings.cluster.zone.as_ref().map(ToString::to_string);
     let config = WorkerConfig {
-        member: Member { name: name.clone(), machine, address, incarnation: getrandom::u64()? },
+        member: Member { name: name.clone(), machine, address, incarnation: getrandom::u64()?, zone },
         coordinators: coordinators.iter().map(|coordinator| coordinator.0.clone()).collect(),
         replica: own.replica.unwrap_or(0).into(),
         is_spare: own.spare == Some(true),

@@ -95,7 +95,13 @@ mod tests {
 
     #[test]
     fn a_partition_goes_to_its_namesake_or_a_newcomer_or_else_to_everyone() {
-        let member = |name: char| Member { name: name.into(), machine: "m".into(), address: "".into(), incarnation: 0 };
+        let member = |name: char| Member {
+            name: name.into(),
+            machine: "m".into(),
+            address: "".into(),
+            incarnation: 0,
+            zone: None,
+        };
         let [old, new] = ["abcd", "cxa"].map(|names| names.chars().map(member).collect::<Vec<_>>());
         assert_eq!(successors(&old, &new), [Some(2), Some(1), Some(0), None]);
     }

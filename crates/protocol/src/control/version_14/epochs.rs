@@ -9,9 +9,23 @@ use tidewater_model::hash::Digest;
 use tidewater_model::{ClusterId, Omission, Position, Superstep, Time};
 
 use crate::control::{self, Declaration, Dismissal, Dispute, Halt, Promotion, SwitchOff};
-use crate::epoch::{self, Member};
+use crate::epoch;
 use crate::settings::Settings;
 use crate::term::Term;
+
+#[derive(Debug, Deserialize)]
+struct Member {
+    name: String,
+    machine: String,
+    address: Address,
+    incarnation: u64,
+}
+
+impl From<Member> for epoch::Member {
+    fn from(Member { name, machine, address, incarnation }: Member) -> Self {
+        Self { name, machine, address, incarnation, zone: None }
+    }
+}
 
 #[derive(Debug, Deserialize)]
 pub(in crate::control) struct Epoch {
@@ -39,7 +53,7 @@ impl From<Epoch> for Arc<epoch::Epoch> {
             is_voluntary: old.is_voluntary,
             nonce: old.nonce,
             home_key: old.home_key,
-            members: old.members,
+            members: old.members.into_iter().map(Into::into).collect(),
             settings: old.settings,
             reason: old.reason,
             term: Term::default(),
