@@ -23,7 +23,8 @@ class Cluster:
 
     def __init__(self, folder: Path, cleanup: ExitStack, options: tuple[str, ...]) -> None:
         self._report = folder / "cluster.json"
-        command = [BINARY, "up", "--dir", str(folder), "--port", str(_free_ports(cleanup)), "--workers", "2", *options]
+        workers = () if "--workers" in options else ("--workers", "2")
+        command = [BINARY, "up", "--dir", str(folder), "--port", str(_free_ports(cleanup)), *workers, *options]
         supervisor = cleanup.enter_context(subprocess.Popen(command))
         cleanup.callback(supervisor.kill)
         deadline = time.monotonic() + PATIENCE

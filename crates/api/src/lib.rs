@@ -7,6 +7,7 @@ mod evidence;
 mod health;
 mod inquiries;
 mod problem;
+mod query;
 mod reads;
 mod shadows;
 mod sources;
@@ -26,6 +27,7 @@ pub use inquiries::{
     Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, Region, RingParts, Suspects,
 };
 pub use problem::Problem;
+pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};
 pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
 pub use shadows::{
     BUILT_IN_MODEL, ColumnDifference, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Shift, Trust,
@@ -49,6 +51,9 @@ pub const CUTOFF_HEADER: &str = "tidewater-cutoff";
 
 /// The header of an export of edges that says how exact its times are: each is less than so many seconds early.
 pub const TIME_RESOLUTION_HEADER: &str = "tidewater-time-resolution";
+
+/// The header in which a query's CSV or Parquet names the stream time of its superstep.
+pub const STREAM_TIME_HEADER: &str = "tidewater-stream-time";
 
 /// The header in which every answer names its cluster. A request that names another in it is refused with 409.
 pub const CLUSTER_HEADER: &str = "tidewater-cluster";

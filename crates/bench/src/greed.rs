@@ -35,7 +35,9 @@ pub enum Abuse {
     Exports,
     /// The largest inquiries that there are
     Inquiries,
-    /// The same inquiries and exports, given up within milliseconds
+    /// Queries that scan whole tables, and the longest walks
+    Queries,
+    /// The largest inquiries and exports, given up within milliseconds
     Abandoned,
     /// Large answers and exports that are never read
     Unread,
@@ -50,12 +52,13 @@ pub enum Abuse {
 }
 
 /// Each abuse, and how many tasks keep it up against each gateway.
-const TASKS: [(Abuse, usize); 9] = [
+const TASKS: [(Abuse, usize); 10] = [
     (Abuse::Reads, 1000),
     (Abuse::Waits, 400),
     (Abuse::Pins, 16),
     (Abuse::Exports, 16),
     (Abuse::Inquiries, 32),
+    (Abuse::Queries, 32),
     (Abuse::Abandoned, 16),
     (Abuse::Unread, 64),
     (Abuse::Feeds, 64),
@@ -152,6 +155,7 @@ impl Target {
                 Abuse::Pins => self.fetch(self.get(&format!("/v1/subscribers/{id}/contacts?limit=1"))).await,
                 Abuse::Exports => self.fetch(self.export(turn)).await,
                 Abuse::Inquiries => self.fetch(self.inquiry(turn, id)).await,
+                Abuse::Queries => self.fetch(self.query(turn, id)).await,
                 Abuse::Abandoned => {
                     let request = if task.is_multiple_of(2) { self.export(turn) } else { self.inquiry(turn, id) };
                     if timeout(Duration::from_millis(1 << (turn % 7)), self.fetch(request)).await.is_err() {
@@ -194,6 +198,21 @@ impl Target {
                 self.request(Method::POST, path).header("content-type", "application/json").body(body)
             }
         }
+    }
+
+    fn query(&self, turn: usize, id: u64) -> RequestBuilder {
+        let sql = match turn % 8 {
+            0 => "SELECT * FROM edges".into(),
+            1 => "SELECT * FROM subscribers WHERE id % 7 <> 0 ORDER BY 3 DESC LIMIT 1000".into(),
+            2 => "SELECT src, sum(weight) AS n, max(time) FROM edges GROUP BY src ORDER BY n DESC LIMIT 100".into(),
+            3 => "SELECT dst % 99991, count(*), min(first_time) FROM edges GROUP BY 1".into(),
+            4 => format!("SELECT * FROM neighbours({id}, hops => 4) ORDER BY 4 DESC LIMIT 100"),
+            5 => format!("SELECT * FROM path({id}, {}, max_hops => 12)", self.ids[0]),
+            6 => "SELECT max(time) FROM edges WHERE dst IN (SELECT id FROM subscribers LIMIT 100000)".into(),
+            _ => format!("SELECT count(*) FROM edges WHERE {}false", "src * dst % (weight + 7) = 99 OR ".repeat(400)),
+        };
+        let body = json!({ "sql": sql, "stream": turn.is_multiple_of(8) }).to_string();
+        self.request(Method::POST, "/v1/query").header("content-type", "application/json").body(body)
     }
 
     fn at(&self, path: &str) -> Url {

@@ -3,6 +3,8 @@
 //! Sending a write twice does what sending it once does. The `limit` of an analyst's read is from 1 to 1,024, and an
 //! unknown subscriber or label gives `None`.
 
+mod queries;
+
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -353,7 +355,11 @@ impl Client {
             let request = gateway.request(Method::GET, path).query(options).query(&wanted);
             Ok(Download::new(gateway.url(), gateway.send(request).await?))
         });
-        let download = download.await?;
+        self.noted(download.await?)
+    }
+
+    /// Keeps later reads from going behind a download's superstep.
+    fn noted(&self, download: Download) -> Result<Download, Error> {
         let Stamp { superstep, cutoff } = download.stamp()?;
         self.session.saw(superstep, cutoff);
         Ok(download)

@@ -1,6 +1,7 @@
-//! Several exports of one superstep.
+//! Several exports and queries of one superstep.
 
-use tidewater_api::{Export, ExportOptions, Stamp, Wanted};
+use serde::de::DeserializeOwned;
+use tidewater_api::{Export, ExportOptions, Rows, Stamp, Stamped, Wanted};
 
 use crate::{Client, Download, Error};
 
@@ -21,6 +22,11 @@ impl Pin {
     pub async fn export(&self, table: Export, options: &ExportOptions) -> Result<Download, Error> {
         let options = ExportOptions { pin: Some(self.name.clone()), ..options.clone() };
         self.client.export(table, &options, Wanted::LATEST).await
+    }
+
+    /// Answers a `SELECT` from this superstep, as [`Client::query`] does from the latest.
+    pub async fn query<Row: DeserializeOwned>(&self, sql: &str) -> Result<Stamped<Rows<Vec<Row>>>, Error> {
+        self.client.query_on(Some(self.name.clone()), sql, Wanted::LATEST).await
     }
 
     /// Lets the cluster free the superstep. If the gateway cannot be told, the pin lapses by itself.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidewater_api::CHUNK_ROWS_MAX;
 use tidewater_model::IndexNode;
+use tidewater_query::SQL_BYTES_MAX;
 
 /// Something that requests hold, of which a gateway has only so much.
 #[derive(Clone, Copy, Debug)]
@@ -178,6 +179,8 @@ pub const INDEX_BODY: BodyLimits = BodyLimits { bytes_max: IndexNode::BYTES_MAX,
 /// The ids of a lookup, or the runs of a closing.
 pub const LOOKUP_BODY: BodyLimits =
     BodyLimits { bytes_max: 512 << 10, resource: Resource::QuestionBytes, arrival: Duration::from_secs(10) };
+/// Well over the longest query, so that the sender of a longer one has finished, and hears why it is refused.
+pub const QUERY_BODY: BodyLimits = BodyLimits { bytes_max: 32 * SQL_BYTES_MAX, ..LOOKUP_BODY };
 /// Everything else, which is a line of JSON.
 pub const SMALL_BODY: BodyLimits =
     BodyLimits { bytes_max: 4 << 10, resource: Resource::QuestionBytes, arrival: Duration::from_secs(10) };

@@ -9,6 +9,7 @@ use tidewater_frontend::ReadError;
 use tidewater_host::{LogError, StoreError};
 use tidewater_inquiry::InquiryError;
 use tidewater_model::{Position, Superstep};
+use tidewater_query::QueryError;
 
 use crate::stamps::stamp_headers;
 
@@ -93,6 +94,16 @@ impl From<InquiryError> for Refusal {
                 let detail = format!("{error}; please report this, and run `tidewater verify`");
                 Self::new(StatusCode::INTERNAL_SERVER_ERROR, detail)
             }
+        }
+    }
+}
+
+impl From<QueryError> for Refusal {
+    fn from(error: QueryError) -> Self {
+        match error {
+            QueryError::Invalid(_) => Self::malformed(error),
+            QueryError::OverBudget(_) | QueryError::TooLarge(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            QueryError::Read(error) => error.into(),
         }
     }
 }

@@ -93,6 +93,16 @@ impl Column {
         Self { name: name.to_owned(), meaning, bytes }
     }
 
+    /// The value that some packed bytes begin with.
+    #[inline]
+    fn unpack(&self, bytes: &[u8]) -> u64 {
+        let packed = match bytes.first_chunk() {
+            Some(word) => u64::from_le_bytes(*word) & u64::MAX >> (64 - 8 * self.bytes),
+            None => bytes[..self.bytes].iter().rfold(0, |value, &byte| value << 8 | u64::from(byte)),
+        };
+        packed.wrapping_sub(self.bias())
+    }
+
     /// What is added to a value while it is packed, so that zero bytes stand for [`ABSENT`] and not for a true 0.
     #[inline]
     fn bias(&self) -> u64 {
@@ -141,12 +151,19 @@ impl Schema {
         self.unpack(&[0; size_of::<Row>()])
     }
 
+    /// A way to read one column of packed rows, without unpacking the others.
+    pub fn column_reader(&self, column: usize) -> impl Fn(&[u8]) -> u64 + '_ {
+        let start = self.columns[..column].iter().map(|column| column.bytes).sum::<usize>();
+        let column = &self.columns[column];
+        #[inline]
+        move |row| column.unpack(&row[start..])
+    }
+
     /// The inverse of [`Schema::pack`].
     pub fn unpack(&self, mut bytes: &[u8]) -> Row {
         let mut row = Row::default();
         for (column, value) in self.columns.iter().zip(&mut row) {
-            let packed = bytes[..column.bytes].iter().rfold(0, |value, &byte| value << 8 | u64::from(byte));
-            *value = packed.wrapping_sub(column.bias());
+            *value = column.unpack(bytes);
             bytes = &bytes[column.bytes..];
         }
         row

@@ -15,6 +15,7 @@ mod log_watch;
 mod own_logs;
 mod recovery;
 mod report;
+mod scans;
 mod scrubber;
 mod service;
 mod status;

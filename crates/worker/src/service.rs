@@ -6,14 +6,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tidewater_cluster::log::is_free_of;
+use tidewater_compute::publish::Scanner;
 use tidewater_host::{Semaphore, SemaphorePermit, Service};
 use tidewater_model::Superstep;
 use tidewater_protocol::messages::{Pulse, ToWorker};
-use tidewater_protocol::results::{News, Proof};
+use tidewater_protocol::results::{News, PinnedQuery, Proof};
 use tidewater_protocol::rpc::serve;
 
 use crate::WorkerState;
 use crate::checks::call_back;
+use crate::scans::ScanScheduler;
 
 /// How long a watch is held before the reader is told that there is nothing new.
 const WATCH_HOLD: Duration = Duration::from_millis(500);
@@ -26,6 +28,7 @@ pub(crate) struct WorkerService {
     /// for the other, and checkpoints wait for neither.
     scans: Semaphore,
     alert_searches: Semaphore,
+    queries: ScanScheduler,
 }
 
 #[async_trait]
@@ -41,7 +44,12 @@ impl Service for WorkerService {
 
 impl WorkerService {
     pub(crate) fn new(worker: &Arc<WorkerState>) -> Self {
-        Self { worker: Arc::clone(worker), scans: Semaphore::new(1), alert_searches: Semaphore::new(1) }
+        Self {
+            worker: Arc::clone(worker),
+            scans: Semaphore::new(1),
+            alert_searches: Semaphore::new(1),
+            queries: ScanScheduler::new(&worker.host.runtime),
+        }
     }
 
     async fn handle(&self, request: ToWorker) -> Bytes {
@@ -114,6 +122,10 @@ impl WorkerService {
             ToWorker::ReleasePin { pin, reply } => {
                 pins.release(pin);
                 reply.with(())
+            }
+            ToWorker::QueryPin { pin, query: PinnedQuery::Scan { scan, cursor, reply }, .. } => {
+                let scanner = self.queries.run(Scanner::new(scan, cursor), pins, pin, &self.scans).await;
+                self.in_background(self.scans.acquire().await, || reply.with(scanner.map(Scanner::into_page))).await
             }
             ToWorker::QueryPin { pin, query, reply } => {
                 // The pin is looked up afterwards, so that a question in the queue does not keep it from being evicted.

@@ -1,5 +1,7 @@
 """What reads are answered with. The terms are those of docs/scoring.md."""
 
+from typing import Any
+
 from msgspec import Struct
 
 
@@ -8,6 +10,14 @@ class Stamp(Struct, frozen=True):
 
     superstep: int
     cutoff: int
+
+
+class Rows(Stamp, frozen=True):
+    """A query's answer. A value is a number, a boolean, a kind's name, or None for an empty result."""
+
+    stream_time: int
+    columns: list[str]
+    rows: list[list[Any]]
 
 
 class Health(Struct, frozen=True):

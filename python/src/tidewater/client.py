@@ -23,6 +23,7 @@ from .answers import (
     Found,
     Reasons,
     Rings,
+    Rows,
     Source,
     Stamp,
     Status,
@@ -227,6 +228,10 @@ class Client:
     def evidence(self, label: int) -> Evidence | None:
         """The same for the community with this label."""
         return self._find(Evidence, f"/v1/rings/{operator.index(label)}/evidence", {})
+
+    def query(self, sql: str) -> Rows:
+        """Answers one SELECT from one superstep. `pd.DataFrame(answer.rows, columns=answer.columns)` gives a frame."""
+        return self._read(Rows, "/v1/query", {}, msgspec.json.encode({"sql": sql}))
 
     def number(self, text: str, *, region: str | None = None) -> int:
         """The id of a number as a person wrote it. A national one is read in `region`, by default the gateway's."""

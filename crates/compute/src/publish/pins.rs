@@ -4,6 +4,8 @@
 //! it is held, and it lapses unless its reader keeps renewing it. Updates matter more than readers, so it is also
 //! evicted when memory is short.
 
+mod scanner;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use tidewater_protocol::results::{
     Contact, Contacts, Cursor, Digests, PIN_LEASE, Page, PinId, PinnedQuery, Selection, VertexResult,
 };
 
+pub use self::scanner::Scanner;
 use super::digest::share_of_digests;
 use super::versions::Published;
 
@@ -189,6 +192,7 @@ impl Pinned {
                 ids.retain(|&id| graph.index().slot(id).is_some_and(|slot| graph.owns(slot) && graph.is_cleared(slot)));
                 reply.with(Some(ids))
             }
+            PinnedQuery::Scan { .. } => unreachable!("a scan goes in turns, through a `Scanner`"),
             PinnedQuery::Digest { reply } => reply.with(Some(share_of_digests(table, graph.rank()))),
             PinnedQuery::ReplacedDigest { reply } => reply.with(Some(self.replaced)),
         }

@@ -103,11 +103,27 @@ impl Table {
     /// The slots in use, from `first` upwards. Those that are passed over are checked too, and so is each id, since a
     /// scan may leave a slot out for that alone.
     pub(crate) fn slots_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
-        (first..self.index.slot_count()).filter(|&slot| {
-            let (is_used, record) = (self.index.is_used(slot), self.record(slot));
-            ensure_whole(if is_used { is_sealed(self.index.id(slot), record) } else { is_vacant(record) });
-            is_used
-        })
+        (first..self.index.slot_count()).filter(|&slot| self.scanned_record(slot).is_some())
+    }
+
+    /// The ids and records in some slots, checked in the same way.
+    pub(crate) fn records(&self, slots: Range<Slot>) -> impl Iterator<Item = (VertexId, &[u8])> {
+        slots.filter_map(|slot| self.scanned_record(slot))
+    }
+
+    #[inline]
+    fn scanned_record(&self, slot: Slot) -> Option<(VertexId, &[u8])> {
+        let id = self.index.is_used(slot).then(|| self.index.id(slot));
+        let record = self.record(slot);
+        ensure_whole(id.map_or_else(|| is_vacant(record), |id| is_sealed(id, record)));
+        Some((id?, record))
+    }
+
+    /// A way to read one column of any record, without unpacking its row.
+    pub(crate) fn column_of_record(&self, program: usize, column: usize) -> impl Fn(&[u8]) -> u64 {
+        let read = self.layout.schemas[program].column_reader(column);
+        let start = self.fields[program].start;
+        move |record| read(&record[start..])
     }
 
     pub(crate) fn result(&self, slot: Slot) -> VertexResult {
@@ -119,11 +135,9 @@ impl Table {
 
     /// A way to read one column of any slot, without unpacking its row.
     pub(crate) fn column(&self, program: usize, column: usize) -> Option<impl Fn(Slot) -> u64> {
-        let (before, rest) = self.layout.schemas.get(program)?.columns.split_at_checked(column)?;
-        let start = before.iter().map(|column| column.bytes).sum::<usize>();
-        let end = start + rest.first()?.bytes;
-        let bytes = move |slot| &self.checked_record(slot)[self.fields[program].start..][start..end];
-        Some(move |slot| bytes(slot).iter().rfold(0, |value, &byte| value << 8 | u64::from(byte)))
+        self.layout.schemas.get(program)?.columns.get(column)?;
+        let read = self.column_of_record(program, column);
+        Some(move |slot| read(self.checked_record(slot)))
     }
 
     /// This walks the ranking, which is kept in the order of rank.

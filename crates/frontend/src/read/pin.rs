@@ -15,8 +15,8 @@ use tidewater_programs::Row;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::messages::{AboutPin, to_worker};
 use tidewater_protocol::results::{
-    Contacts, Cursor, Digests, Layout, News, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Proof, Selection, Stamp,
-    Summary, VertexResult, pinned_query,
+    Contacts, Cursor, Digests, Layout, News, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Proof, Scan, ScanPage,
+    Selection, Stamp, Summary, VertexResult, pinned_query,
 };
 use tidewater_protocol::rpc::{Request, ask, ask_all};
 
@@ -266,6 +266,16 @@ impl Pin {
         });
         let found = BTreeMap::from_iter(try_join_all(asking).await?.into_iter().flatten());
         vertices.iter().map(|vertex| found[&vertex.id].clone()).collect::<Option<_>>().ok_or(ReadError::Unavailable)
+    }
+
+    /// The workers that hold it.
+    pub fn ranks(&self) -> Vec<Rank> {
+        self.handle.ranks().collect()
+    }
+
+    /// One page of one worker's part of a query.
+    pub async fn scan(&self, rank: Rank, scan: Scan, cursor: Cursor) -> Result<ScanPage, ReadError> {
+        self.handle.ask(rank, pinned_query::Scan { scan, cursor }).await
     }
 
     /// Checksums of all results, and of their second copies.

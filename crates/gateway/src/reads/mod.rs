@@ -1,6 +1,7 @@
 //! What the routes that read have in common: floors, pins, numbers, and the forms in which results are shown.
 
 pub mod comparison;
+pub mod download;
 pub mod floors;
 pub mod numbers;
 pub mod pins;

@@ -12,7 +12,7 @@ use tidewater_model::VertexId;
 use tidewater_records::{NumberFlaw, Numbering, Reading};
 
 use super::floors::Floored;
-use super::pins::{Pins, SharedPin};
+use super::pins::{Moment, Pins, SharedPin};
 use crate::budget::Account;
 use crate::cluster::Cluster;
 use crate::http::Segment;
@@ -87,5 +87,5 @@ pub async fn ensure_in_graph(pins: &Pins, account: &Account, doubts: &[Doubt]) -
     let ids = Vec::from_iter(doubts.iter().map(|doubt| doubt.id));
     let first_missing =
         async |shared: Arc<SharedPin>| Ok(shared.pin().lookup(&ids).await?.iter().position(Option::is_none));
-    pins.inquire(account, Wanted::LATEST, first_missing).await?.map_or(Ok(()), |index| Err(doubts[index].refusal()))
+    pins.inquire(account, Moment::LATEST, first_missing).await?.map_or(Ok(()), |index| Err(doubts[index].refusal()))
 }

@@ -1,20 +1,33 @@
-//! Rows of numbers as CSV or Parquet, a page at a time, so that an export of any size takes little memory.
+//! Rows of numbers as JSON, or as CSV or Parquet a page at a time, so that a table of any size takes little memory.
 
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use bytes::Bytes;
-use parquet::basic::Compression;
-use parquet::data_type::{DoubleType, Int64Type};
+use parquet::basic::{Compression, LogicalType, Repetition, Type as PhysicalType};
+use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, FixedLenByteArray, FixedLenByteArrayType, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::parser::parse_message_type;
+use parquet::schema::types::Type;
+use serde::{Serialize, Serializer};
 use tidewater_api::ExportFormat;
 use tidewater_programs::ABSENT;
 
-const ROW_GROUP_ROWS: usize = 1 << 19;
+use crate::refusal::Refusal;
 
-/// One column of an export.
+const ROW_GROUP_BYTES: usize = 16 << 20;
+/// The most digits that a decimal of 16 bytes may have in Parquet.
+const DECIMAL_DIGITS: u32 = 38;
+
+/// The integers of a table: `u64` in an export, and `i128` in a query's answer.
+pub trait Cell: Copy + Into<i128> + itoa::Integer + Serialize + Send + Sync + 'static {}
+
+impl Cell for u64 {}
+
+impl Cell for i128 {}
+
+/// One column of a table.
 #[derive(Clone, Debug)]
 pub struct Column {
     pub name: String,
@@ -24,13 +37,38 @@ pub struct Column {
 /// How a column's integers are shown.
 #[derive(Clone, Copy, Debug)]
 pub enum Form {
+    /// They fit a `u64`.
     Integer,
+    /// They may be negative or need 128 bits, so Parquet has them as decimals.
+    Wide,
     /// As true or false in JSON, and as 1 or 0 in a table.
     Boolean,
     /// As integers, but [`ABSENT`] as nothing.
     Optional,
     /// As fractions of this.
     Over(f64),
+    /// As the name at that position.
+    Name(&'static [&'static str]),
+}
+
+/// One cell in JSON.
+pub struct JsonCell<C>(pub Form, pub C);
+
+/// Whole rows in JSON, as a list of lists.
+pub struct JsonRows<'a, C> {
+    pub columns: &'a [Column],
+    pub cells: &'a [C],
+}
+
+/// A table being written.
+pub struct Encoder<C> {
+    columns: Vec<Column>,
+    output: Output<C>,
+}
+
+enum Output<C> {
+    Csv(Vec<u8>),
+    Parquet { writer: Box<SerializedFileWriter<Vec<u8>>>, cells: Vec<C> },
 }
 
 impl Column {
@@ -39,23 +77,39 @@ impl Column {
     }
 }
 
-/// A table being written.
-pub struct Encoder {
-    columns: Vec<Column>,
-    output: Output,
+impl<C: Cell> Serialize for JsonCell<C> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self(form, cell) = *self;
+        match form {
+            Form::Integer | Form::Wide => cell.serialize(serializer),
+            Form::Boolean => serializer.serialize_bool(cell.into() != 0),
+            Form::Optional => (!is_absent(cell)).then_some(cell).serialize(serializer),
+            Form::Over(divisor) => serializer.serialize_f64(cell.into() as f64 / divisor),
+            Form::Name(names) => serializer.serialize_str(names[cell.into() as usize]),
+        }
+    }
 }
 
-enum Output {
-    Csv(Vec<u8>),
-    Parquet { writer: Box<SerializedFileWriter<Vec<u8>>>, cells: Vec<u64> },
+impl<C: Cell> Serialize for JsonRows<'_, C> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let shown = |row: &[C]| Vec::from_iter(self.columns.iter().zip(row).map(|(it, &cell)| JsonCell(it.form, cell)));
+        serializer.collect_seq(self.cells.chunks(self.columns.len()).map(shown))
+    }
 }
 
-impl Encoder {
-    pub fn new(format: ExportFormat, columns: Vec<Column>) -> Result<Self, ParquetError> {
+impl From<ParquetError> for Refusal {
+    fn from(error: ParquetError) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl<C: Cell> Encoder<C> {
+    pub fn new(format: ExportFormat, columns: Vec<Column>) -> Result<Self, Refusal> {
         let output = match format {
             ExportFormat::Csv => {
-                let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
-                Output::Csv(format!("{}\n", names.join(",")).into())
+                let mut header = csv::Writer::from_writer(Vec::new());
+                header.write_record(columns.iter().map(|column| &column.name)).map_err(Refusal::unavailable)?;
+                Output::Csv(header.into_inner().map_err(Refusal::unavailable)?)
             }
             ExportFormat::Parquet => Output::Parquet { writer: Box::new(parquet_writer(&columns)?), cells: Vec::new() },
         };
@@ -63,7 +117,7 @@ impl Encoder {
     }
 
     /// Takes whole rows, one after another, and returns whatever bytes are ready.
-    pub fn push(&mut self, page: &[u64]) -> Result<Bytes, ParquetError> {
+    pub fn push(&mut self, page: &[C]) -> Result<Bytes, Refusal> {
         assert!(page.len().is_multiple_of(self.columns.len()), "a page holds whole rows");
         match &mut self.output {
             Output::Csv(text) => {
@@ -72,7 +126,7 @@ impl Encoder {
             }
             Output::Parquet { writer, cells } => {
                 cells.extend(page);
-                if cells.len() >= ROW_GROUP_ROWS * self.columns.len() {
+                if size_of_val(&cells[..]) >= ROW_GROUP_BYTES {
                     write_row_group(writer, &self.columns, &std::mem::take(cells))?;
                 }
                 Ok(std::mem::take(writer.inner_mut()).into())
@@ -81,7 +135,7 @@ impl Encoder {
     }
 
     /// The last bytes.
-    pub fn finish(self) -> Result<Bytes, ParquetError> {
+    pub fn finish(self) -> Result<Bytes, Refusal> {
         match self.output {
             Output::Csv(text) => Ok(text.into()),
             Output::Parquet { mut writer, cells } => {
@@ -94,12 +148,27 @@ impl Encoder {
     }
 }
 
-fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[u64]) {
+pub fn media_type(format: ExportFormat) -> &'static str {
+    match format {
+        ExportFormat::Csv => "text/csv",
+        ExportFormat::Parquet => "application/vnd.apache.parquet",
+    }
+}
+
+fn is_absent(cell: impl Cell) -> bool {
+    cell.into() == i128::from(ABSENT)
+}
+
+fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[impl Cell]) {
     for (column, &cell) in columns.iter().zip(row) {
         match column.form {
-            Form::Optional if cell == ABSENT => {}
-            Form::Integer | Form::Boolean | Form::Optional => text.extend(itoa::Buffer::new().format(cell).as_bytes()),
-            Form::Over(divisor) => text.extend(format!("{:e}", cell as f64 / divisor).as_bytes()),
+            // Readers of CSV skip an empty line.
+            Form::Optional if is_absent(cell) => text.extend(if row.len() == 1 { &b"\"\""[..] } else { b"" }),
+            Form::Integer | Form::Wide | Form::Boolean | Form::Optional => {
+                text.extend(itoa::Buffer::new().format(cell).as_bytes());
+            }
+            Form::Over(divisor) => text.extend(format!("{:e}", cell.into() as f64 / divisor).as_bytes()),
+            Form::Name(names) => text.extend(names[cell.into() as usize].as_bytes()),
         }
         text.push(b',');
     }
@@ -108,42 +177,72 @@ fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[u64]) {
 }
 
 fn parquet_writer(columns: &[Column]) -> Result<SerializedFileWriter<Vec<u8>>, ParquetError> {
-    let field = |Column { name, form }: &Column| match form {
-        Form::Integer | Form::Boolean => format!("required int64 {name} (integer(64, false));"),
-        Form::Optional => format!("optional int64 {name} (integer(64, false));"),
-        Form::Over(_) => format!("required double {name};"),
+    let field = |Column { name, form }: &Column| {
+        let required = |physical, logical| {
+            Type::primitive_type_builder(name, physical)
+                .with_logical_type(logical)
+                .with_repetition(Repetition::REQUIRED)
+        };
+        let unsigned = || required(PhysicalType::INT64, Some(LogicalType::integer(64, false)));
+        let digits = DECIMAL_DIGITS as i32;
+        let field = match form {
+            Form::Integer | Form::Boolean => unsigned(),
+            Form::Optional => unsigned().with_repetition(Repetition::OPTIONAL),
+            Form::Wide => required(PhysicalType::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::decimal(0, digits)))
+                .with_length(size_of::<i128>() as i32)
+                .with_precision(digits)
+                .with_scale(0),
+            Form::Over(_) => required(PhysicalType::DOUBLE, None),
+            Form::Name(_) => required(PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+        };
+        field.build().map(Arc::new)
     };
-    let schema =
-        parse_message_type(&format!("message export {{ {} }}", columns.iter().map(field).collect::<String>()))?;
+    let schema = Type::group_type_builder("export").with_fields(columns.iter().map(field).collect::<Result<_, _>>()?);
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-    SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties))
+    SerializedFileWriter::new(Vec::new(), Arc::new(schema.build()?), Arc::new(properties))
 }
 
 fn write_row_group(
     writer: &mut SerializedFileWriter<Vec<u8>>,
     columns: &[Column],
-    cells: &[u64],
-) -> Result<(), ParquetError> {
+    cells: &[impl Cell],
+) -> Result<(), Refusal> {
     let mut group = writer.next_row_group()?;
     for (index, column) in columns.iter().enumerate() {
-        let values = cells[index..].iter().step_by(columns.len());
+        let values = cells[index..].iter().step_by(columns.len()).map(|&cell| -> i128 { cell.into() });
         let mut sink = group.next_column()?.expect("the schema was made from these columns");
         match column.form {
             Form::Optional => {
-                let levels: Vec<_> = values.clone().map(|&cell| i16::from(cell != ABSENT)).collect();
-                let values: Vec<_> = values.filter(|&&cell| cell != ABSENT).map(|cell| cell.cast_signed()).collect();
+                let levels: Vec<_> = values.clone().map(|cell| i16::from(!is_absent(cell))).collect();
+                let values: Vec<_> = values.filter(|&cell| !is_absent(cell)).map(|cell| cell as i64).collect();
                 sink.typed::<Int64Type>().write_batch(&values, Some(&levels), None)?
             }
             Form::Integer | Form::Boolean => {
-                let values: Vec<_> = values.map(|cell| cell.cast_signed()).collect();
+                let values: Vec<_> = values.map(|cell| cell as i64).collect();
                 sink.typed::<Int64Type>().write_batch(&values, None, None)?
             }
+            Form::Wide => {
+                let values: Vec<_> = values.map(decimal).collect::<Result<_, _>>()?;
+                sink.typed::<FixedLenByteArrayType>().write_batch(&values, None, None)?
+            }
             Form::Over(divisor) => {
-                let values: Vec<_> = values.map(|&cell| cell as f64 / divisor).collect();
+                let values: Vec<_> = values.map(|cell| cell as f64 / divisor).collect();
                 sink.typed::<DoubleType>().write_batch(&values, None, None)?
+            }
+            Form::Name(names) => {
+                let values: Vec<_> = values.map(|cell| ByteArray::from(names[cell as usize])).collect();
+                sink.typed::<ByteArrayType>().write_batch(&values, None, None)?
             }
         };
         sink.close()?;
     }
-    group.close().map(drop)
+    Ok(group.close().map(drop)?)
+}
+
+fn decimal(value: i128) -> Result<FixedLenByteArray, Refusal> {
+    if value.unsigned_abs() >= 10_u128.pow(DECIMAL_DIGITS) {
+        let detail = format!("a number has over {DECIMAL_DIGITS} digits, which Parquet cannot hold; ask for CSV");
+        return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
+    }
+    Ok(value.to_be_bytes().to_vec().into())
 }

@@ -5,10 +5,10 @@ use tidewater_cluster::control::Control;
 use tidewater_frontend::{ReadError, ensure_on};
 use tidewater_inquiry::Scorers;
 use tidewater_programs as programs;
-use tidewater_programs::{ABSENT, Meaning, Row};
+use tidewater_programs::{Meaning, Row};
 use tidewater_protocol::results::{Layout, Stamp};
 
-use super::table::{Column, Form};
+use super::table::{Column, Form, JsonCell};
 use crate::refusal::Refusal;
 
 /// The first columns of some rows, as a client sees them.
@@ -94,12 +94,7 @@ impl Serialize for Object<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut object = serializer.serialize_map(Some(self.columns.len()))?;
         for (column, &value) in self.columns.iter().zip(self.row) {
-            match column.form {
-                Form::Integer => object.serialize_entry(&column.name, &value)?,
-                Form::Boolean => object.serialize_entry(&column.name, &(value != 0))?,
-                Form::Optional => object.serialize_entry(&column.name, &(value != ABSENT).then_some(value))?,
-                Form::Over(divisor) => object.serialize_entry(&column.name, &(value as f64 / divisor))?,
-            }
+            object.serialize_entry(&column.name, &JsonCell(column.form, value))?;
         }
         object.end()
     }

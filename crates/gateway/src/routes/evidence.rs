@@ -11,9 +11,8 @@ use tidewater_inquiry::{Inquiry, InquiryError, Json, Profile, Scorers};
 use super::inquiries::Score;
 use crate::http::Query;
 use crate::limits::{INQUIRY_ITEMS_MAX, Resource};
-use crate::reads::floors::Floored;
 use crate::reads::numbers::{Id, Label};
-use crate::reads::pins::{Pins, SharedPin};
+use crate::reads::pins::{Moment, PinName, Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
@@ -23,7 +22,7 @@ use crate::wall_clock::unix_time;
 /// A subscriber's community, as evidence
 ///
 /// Its members, up to 1,024 of them, the calls among them and the reasons for every score. The audit log records it.
-#[utoipa::path(get, path = "/v1/subscribers/{id}/evidence", tag = "Reads", params(("id" = u64, Path), Score, Wanted),
+#[utoipa::path(get, path = "/v1/subscribers/{id}/evidence", tag = "Reads", params(("id" = u64, Path), Score, PinName, Wanted),
     responses((status = OK, description = "The evidence", body = Stamped<Evidence>)),
 )]
 pub async fn of_subscriber(
@@ -33,17 +32,17 @@ pub async fn of_subscriber(
     Extension(caller): Extension<Caller>,
     Id(id): Id,
     Query(score): Query<Score>,
-    Floored(wanted): Floored,
+    moment: Moment,
 ) -> Result<Response, Refusal> {
     let answer = async |shared: Arc<SharedPin>| {
         let inquiry = score.open(&scorers, &shared)?;
         gather(&inquiry, inquiry.community_of(id, INQUIRY_ITEMS_MAX), &security, &caller).await
     };
-    pins.inquire(&caller.account, wanted, answer).await
+    pins.inquire(&caller.account, moment, answer).await
 }
 
 /// The community with a label, as evidence
-#[utoipa::path(get, path = "/v1/rings/{label}/evidence", tag = "Reads", params(("label" = u64, Path), Score, Wanted),
+#[utoipa::path(get, path = "/v1/rings/{label}/evidence", tag = "Reads", params(("label" = u64, Path), Score, PinName, Wanted),
     responses((status = OK, description = "The evidence", body = Stamped<Evidence>)),
 )]
 pub async fn of_ring(
@@ -53,13 +52,13 @@ pub async fn of_ring(
     Extension(caller): Extension<Caller>,
     Label(label): Label,
     Query(score): Query<Score>,
-    Floored(wanted): Floored,
+    moment: Moment,
 ) -> Result<Response, Refusal> {
     let answer = async |shared: Arc<SharedPin>| {
         let inquiry = score.open(&scorers, &shared)?;
         gather(&inquiry, inquiry.community(label, INQUIRY_ITEMS_MAX), &security, &caller).await
     };
-    pins.inquire(&caller.account, wanted, answer).await
+    pins.inquire(&caller.account, moment, answer).await
 }
 
 async fn gather(

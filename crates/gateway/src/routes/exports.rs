@@ -1,32 +1,32 @@
 //! Whole tables of one superstep, which the workers hold still while later ones go on.
 
+use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tidewater_api::{Export, ExportFormat, ExportOptions, Pinned, Stamped, TIME_RESOLUTION_HEADER, Wanted};
-use tidewater_frontend::{Pages, Pin, ReadError};
+use tidewater_api::{Export, ExportOptions, Pinned, Stamped, TIME_RESOLUTION_HEADER, Wanted};
+use tidewater_frontend::{Pages, Pin};
 use tidewater_inquiry::{Scorers, time_resolution};
 use utoipa::IntoParams;
 
 use crate::budget::Account;
-use crate::http::streaming::{self, ensure_framed};
+use crate::http::streaming::ensure_framed;
 use crate::http::{Query, Segment};
 use crate::limits::Resource;
-use crate::reads::floors::{Asked, Floored};
-use crate::reads::pins::Pins;
-use crate::reads::table::{Column, Encoder};
+use crate::reads::download::Download;
+use crate::reads::floors::Floored;
+use crate::reads::pins::{Moment, Pins};
+use crate::reads::table::Column;
 use crate::reads::view::View;
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::stamps::{stamp_headers, stamped};
+use crate::stamps::stamped;
 
 /// Export a table
 ///
@@ -44,65 +44,20 @@ pub async fn export(
     Extension(caller): Extension<Caller>,
     Segment(table): Segment,
     Query(options): Query<ExportOptions>,
-    asked: Asked,
+    moment: Moment,
     version: Version,
 ) -> Result<Response, Refusal> {
     let no_table = || format!("the tables are {}", Export::ALL.map(Export::name).join(", "));
     let table = Export::named(&table).ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, no_table()))?;
     ensure_framed(version)?;
-    let wanted = asked.floored_unless(options.pin.is_some()).await?;
-    let held = options.pin.as_deref().map(|name| held_pin(&pins, name, wanted)).transpose()?;
-    let (lease, _) = pins.admit_scan(&account, Resource::Exports, wanted).await?;
-    let refuse = |error| match (&error, &options.pin) {
-        (ReadError::PinLost, Some(_)) => Refusal::new(StatusCode::GONE, format!("{error}; make a new pin")),
-        _ => error.into(),
-    };
-    let pin = match held {
-        Some(pin) => pin.ensure_held().await.map(|()| pin).map_err(refuse)?,
-        None => pins.new_pin(&account, wanted).await?,
-    };
-    let (columns, mut pages) = cells(&pin, &scorers, table, &options)?;
-    let mut encoder = Encoder::new(options.format, columns).map_err(Refusal::unavailable)?;
-    // The first page is fetched while a failure can still be put in words.
-    let timer = account.scans.timer();
-    let mut next_page = pages.try_next().await.map_err(refuse)?;
-    drop(timer);
-    security
-        .audit()
-        .record(&caller, vec![Action::Export { table: table.name(), superstep: pin.stamp().superstep }])
-        .await?;
-
-    let body = streaming::stream(lease, async move |sender| {
-        while let Some(page) = next_page {
-            account.scans.admit(Duration::ZERO).await;
-            let timer = account.scans.timer();
-            let bytes = encoder.push(&page).map_err(Refusal::unavailable)?;
-            drop(timer);
-            sender.send(bytes).await?;
-            // A long export keeps its pin alive for the next one.
-            options.pin.as_deref().map(|name| pins.named().renew(name));
-            let _timer = account.scans.timer();
-            next_page = pages.try_next().await?;
-        }
-        sender.send(encoder.finish().map_err(Refusal::unavailable)?).await
-    });
-    let media_type = match options.format {
-        ExportFormat::Csv => "text/csv",
-        ExportFormat::Parquet => "application/vnd.apache.parquet",
-    };
-    let stamp = stamp_headers(pin.stamp().superstep, pin.stamp().cutoff);
+    let download = Download::admit(pins, account, moment).await?;
+    let pin = download.pin().clone();
+    let (columns, pages) = cells(&pin, &scorers, table, &options)?;
+    let response = download.begin(options.format, columns, ready(Ok(pages.err_into().boxed()))).await?;
+    let action = Action::Export { table: table.name(), superstep: pin.stamp().superstep };
+    security.audit().record(&caller, vec![action]).await?;
     let resolution = (table == Export::Edges).then(|| [(TIME_RESOLUTION_HEADER, time_resolution(&pin).to_string())]);
-    Ok((stamp, resolution, [(CONTENT_TYPE, media_type)], body).into_response())
-}
-
-fn held_pin(pins: &Pins, name: &str, wanted: Wanted) -> Result<Pin, Refusal> {
-    let pin = pins.named().renew(name)?;
-    let is_recent = pin.stamp().superstep >= wanted.min_superstep && pin.stamp().cutoff >= wanted.min_cutoff;
-    if is_recent {
-        Ok(pin)
-    } else {
-        Err(Refusal::malformed("this pin is older than min_superstep or min_cutoff allows"))
-    }
+    Ok((resolution, response).into_response())
 }
 
 /// A table's columns, and pages of its cells, row after row.
@@ -171,7 +126,8 @@ pub struct Check {
 
 /// Pin a superstep
 ///
-/// Exports on this gateway that name the pin all come from its superstep. It lapses two minutes after its last use,
+/// Exports, queries and inquiries on this gateway that name the pin all come from its superstep.
+/// It lapses two minutes after its last use,
 /// or six hours after it was made. It does not survive a recovery, and gives way when a worker's memory is short.
 #[utoipa::path(post, path = "/v1/pins", tag = "Reads", params(Check, Wanted),
     responses((status = OK, description = "The pin", body = Stamped<Pinned>)),

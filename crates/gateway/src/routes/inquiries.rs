@@ -17,9 +17,8 @@ use utoipa::IntoParams;
 use crate::budget::Account;
 use crate::http::{Query, Upload};
 use crate::limits::{INQUIRY_ITEMS_MAX, LOOKUP_BODY};
-use crate::reads::floors::Floored;
 use crate::reads::numbers::{Id, Label};
-use crate::reads::pins::{Pins, SharedPin};
+use crate::reads::pins::{Moment, PinName, Pins, SharedPin};
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
 
@@ -56,7 +55,7 @@ impl Length {
 }
 
 /// Many subscribers at once
-#[utoipa::path(post, path = "/v1/lookup", tag = "Reads", params(Score, Wanted), request_body = Lookup,
+#[utoipa::path(post, path = "/v1/lookup", tag = "Reads", params(Score, PinName, Wanted), request_body = Lookup,
     responses((status = OK, description = "Their results", body = Stamped<Found>)),
 )]
 pub async fn lookup(
@@ -64,7 +63,7 @@ pub async fn lookup(
     State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Query(score): Query<Score>,
-    Floored(wanted): Floored,
+    moment: Moment,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Response, Refusal> {
@@ -74,7 +73,7 @@ pub async fn lookup(
         let program = scorers.choose(shared.pin().layout(), score.program.as_deref())?;
         Ok(stamped(shared.pin().stamp(), inquiry::lookup(shared.pin(), program, &ids).await?))
     };
-    pins.inquire(&account, wanted, answer).await
+    pins.inquire(&account, moment, answer).await
 }
 
 /// How many contacts of each subscriber.
@@ -89,14 +88,14 @@ pub struct Breadth {
 /// The contacts of many subscribers at once
 ///
 /// For walking the graph. The number of ids times `limit` may be up to 1,048,576.
-#[utoipa::path(post, path = "/v1/neighbourhoods", tag = "Reads", params(Breadth, Wanted), request_body = Lookup,
+#[utoipa::path(post, path = "/v1/neighbourhoods", tag = "Reads", params(Breadth, PinName, Wanted), request_body = Lookup,
     responses((status = OK, description = "Their contacts", body = Stamped<Neighbourhoods>)),
 )]
 pub async fn neighbourhoods(
     State(pins): State<Arc<Pins>>,
     Extension(account): Extension<Arc<Account>>,
     Query(Breadth { limit }): Query<Breadth>,
-    Floored(wanted): Floored,
+    moment: Moment,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Response, Refusal> {
@@ -105,7 +104,7 @@ pub async fn neighbourhoods(
     let answer = async |shared: Arc<SharedPin>| {
         Ok(stamped(shared.pin().stamp(), inquiry::neighbourhoods(shared.pin(), &ids, limit).await?))
     };
-    pins.inquire(&account, wanted, answer).await
+    pins.inquire(&account, moment, answer).await
 }
 
 fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> {
@@ -117,7 +116,7 @@ fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> 
 }
 
 /// The unflagged subscribers with the highest scores
-#[utoipa::path(get, path = "/v1/suspects", tag = "Reads", params(Length, Score, Wanted),
+#[utoipa::path(get, path = "/v1/suspects", tag = "Reads", params(Length, Score, PinName, Wanted),
     responses((status = OK, description = "The suspects", body = Stamped<Suspects>)),
 )]
 pub async fn suspects(
@@ -126,13 +125,13 @@ pub async fn suspects(
     Extension(account): Extension<Arc<Account>>,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Floored(wanted): Floored,
+    moment: Moment,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
         Ok(stamped(shared.pin().stamp(), shared.suspects(&score.open(&scorers, &shared)?, limit).await?))
     };
-    pins.inquire(&account, wanted, answer).await
+    pins.inquire(&account, moment, answer).await
 }
 
 /// Where a page starts.
@@ -148,7 +147,7 @@ pub struct Start {
 ///
 /// Pages go by number. They may come from different supersteps, but none repeats a contact or skips one who stayed.
 #[utoipa::path(get, path = "/v1/subscribers/{id}/contacts", tag = "Reads",
-    params(("id" = u64, Path), Start, Length, Score, Wanted),
+    params(("id" = u64, Path), Start, Length, Score, PinName, Wanted),
     responses((status = OK, description = "The page", body = Stamped<Contacts>)),
 )]
 pub async fn contacts(
@@ -159,20 +158,20 @@ pub async fn contacts(
     Query(Start { from }): Query<Start>,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Floored(wanted): Floored,
+    moment: Moment,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
         Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.contacts(id, from, limit).await?))
     };
-    pins.inquire(&account, wanted, answer).await
+    pins.inquire(&account, moment, answer).await
 }
 
 /// Why a subscriber's score is what it is
 ///
 /// All divisions round down. With `limit=1024` every live contact is listed, and their parts add up to the totals.
 #[utoipa::path(get, path = "/v1/subscribers/{id}/explanation", tag = "Reads",
-    params(("id" = u64, Path), Length, Score, Wanted),
+    params(("id" = u64, Path), Length, Score, PinName, Wanted),
     responses((status = OK, description = "The score's parts", body = Stamped<Explanation>)),
 )]
 pub async fn explanation(
@@ -182,20 +181,20 @@ pub async fn explanation(
     Id(id): Id,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Floored(wanted): Floored,
+    moment: Moment,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
         Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.explain(id, limit).await?))
     };
-    pins.inquire(&account, wanted, answer).await
+    pins.inquire(&account, moment, answer).await
 }
 
 /// The community that a subscriber is in
 ///
 /// Use this to follow a case, since a label can change while its ring lives on.
 #[utoipa::path(get, path = "/v1/subscribers/{id}/ring", tag = "Reads",
-    params(("id" = u64, Path), Length, Score, Wanted),
+    params(("id" = u64, Path), Length, Score, PinName, Wanted),
     responses((status = OK, description = "Its members, and the calls among them", body = Stamped<Community>)),
 )]
 pub async fn ring_of(
@@ -205,17 +204,17 @@ pub async fn ring_of(
     Id(id): Id,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Floored(wanted): Floored,
+    moment: Moment,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
         Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.community_of(id, limit).await?))
     };
-    pins.inquire(&account, wanted, answer).await
+    pins.inquire(&account, moment, answer).await
 }
 
 /// The community with a label
-#[utoipa::path(get, path = "/v1/rings/{label}", tag = "Reads", params(("label" = u64, Path), Length, Score, Wanted),
+#[utoipa::path(get, path = "/v1/rings/{label}", tag = "Reads", params(("label" = u64, Path), Length, Score, PinName, Wanted),
     responses((status = OK, description = "Its members, and the calls among them", body = Stamped<Community>)),
 )]
 pub async fn ring(
@@ -225,11 +224,11 @@ pub async fn ring(
     Label(label): Label,
     Query(length): Query<Length>,
     Query(score): Query<Score>,
-    Floored(wanted): Floored,
+    moment: Moment,
 ) -> Result<Response, Refusal> {
     let limit = length.checked()?;
     let answer = async |shared: Arc<SharedPin>| {
         Ok(stamped(shared.pin().stamp(), score.open(&scorers, &shared)?.community(label, limit).await?))
     };
-    pins.inquire(&account, wanted, answer).await
+    pins.inquire(&account, moment, answer).await
 }

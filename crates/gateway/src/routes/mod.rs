@@ -15,6 +15,7 @@ mod inquiries;
 pub mod log;
 mod metrics;
 mod numbers;
+mod query;
 mod reads;
 mod shadows;
 mod sources;
@@ -66,6 +67,7 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(evidence::of_subscriber))
         .routes(routes!(evidence::of_ring))
         .routes(routes!(exports::export))
+        .routes(routes!(query::query))
         .route_layer(from_fn(background::route));
     let readers = OpenApiRouter::new()
         .routes(routes!(reads::subscriber))

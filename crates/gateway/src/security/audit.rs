@@ -57,6 +57,7 @@ pub enum Action<'a> {
     Refused { route: &'a str, status: u16, requests: u64 },
     Administer { route: &'a str },
     Export { table: &'a str, superstep: Superstep },
+    Query { sql: &'a str, superstep: Superstep },
     Evidence { label: VertexId, members: usize, superstep: Superstep },
     Skip { position: Position, accept_loss: bool },
     ExportLog { cutoff: Position },

@@ -4,6 +4,7 @@ mod answer;
 mod crossings;
 mod digests;
 mod pins;
+mod scans;
 mod summary;
 
 pub use self::answer::{Layout, News, ProgramSet, Proof, Stamp, Stamped, VertexResult};
@@ -12,4 +13,5 @@ pub use self::digests::Digests;
 pub use self::pins::{
     Contact, Contacts, Cursor, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Selection, pinned_query,
 };
+pub use self::scans::{ResultColumn, Scan, ScanPage, ScannedTable, edge_columns};
 pub use self::summary::{Reach, StreamTime, Summary, Traffic, Waiting, WorkerReport};

@@ -56,6 +56,8 @@ requests! {
         ReplacedDigest -> Option<Option<Digests>>;
         /// Those of the numbers that it holds as cleared, be they vertices or not.
         Cleared { ids: Vec<VertexId> } -> Option<Vec<VertexId>>;
+        /// A page of a query's scan.
+        Scan { scan: crate::results::Scan, cursor: Cursor } -> Option<crate::results::ScanPage>;
     }
 }
 

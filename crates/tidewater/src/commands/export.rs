@@ -36,8 +36,7 @@ fn table_named(name: String) -> Result<Export> {
 }
 
 pub async fn run(Arguments { table, out, program, raw, output, connection }: Arguments) -> Result<()> {
-    let is_parquet = out.as_deref().and_then(Path::extension).is_some_and(|extension| extension == "parquet");
-    let format = if is_parquet { ExportFormat::Parquet } else { ExportFormat::Csv };
+    let format = if out.as_deref().is_some_and(is_parquet) { ExportFormat::Parquet } else { ExportFormat::Csv };
     let options = ExportOptions { program, format, raw, pin: None };
     let download = connection.client()?.export(table, &options, Wanted::LATEST).await?;
     let stamp = download.stamp()?;
@@ -45,18 +44,25 @@ pub async fn run(Arguments { table, out, program, raw, output, connection }: Arg
         eprintln!("Exact times are not kept: an edge's latest call was at its time, or less than {seconds} s later.");
     }
     let Some(out) = out else { return copy(download, &mut stdout()).await };
-
-    // The file gets its name only once it is whole.
-    let cannot_write = || format!("cannot write {}", out.display());
-    let folder = out.parent().with_context(cannot_write)?;
-    let mut file = NamedTempFile::new_in(folder).with_context(cannot_write)?;
-    copy(download, &mut file).await?;
-    file.persist(&out).with_context(cannot_write)?;
+    save(download, &out).await?;
     output
         .print(&stamp, |_| format!("Wrote the {} of superstep {} to {}.", table.name(), stamp.superstep, out.display()))
 }
 
-async fn copy(mut download: Download, to: &mut impl Write) -> Result<()> {
+pub(super) fn is_parquet(file: &Path) -> bool {
+    file.extension().is_some_and(|extension| extension == "parquet")
+}
+
+/// The file gets its name only once it is whole.
+pub(super) async fn save(download: Download, out: &Path) -> Result<()> {
+    let cannot_write = || format!("cannot write {}", out.display());
+    let folder = out.parent().with_context(cannot_write)?;
+    let mut file = NamedTempFile::new_in(folder).with_context(cannot_write)?;
+    copy(download, &mut file).await?;
+    file.persist(out).with_context(cannot_write).map(drop)
+}
+
+pub(super) async fn copy(mut download: Download, to: &mut impl Write) -> Result<()> {
     while let Some(bytes) = download.next_bytes().await.context("the export was cut short; run it again")? {
         match to.write_all(&bytes) {
             // The reader has seen enough, as `head` does.

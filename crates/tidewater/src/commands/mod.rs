@@ -18,6 +18,7 @@ mod import;
 mod kafka;
 mod migration;
 mod program;
+mod query;
 mod rebuild;
 mod restore;
 mod retire;
@@ -68,6 +69,8 @@ pub enum Command {
     Clear(flag::Arguments),
     /// Take either mark away
     Unflag(flag::Arguments),
+    /// Ask a question in SQL, which one superstep answers
+    Query(query::Arguments),
     /// Write a whole table of one superstep, as CSV or Parquet
     Export(export::Arguments),
     /// Recompute a superstep from the log on this machine, and compare every value and owner
@@ -146,6 +149,7 @@ impl Command {
             Self::Flag(arguments) => block_on(flag::run(arguments, Change::Flag)),
             Self::Clear(arguments) => block_on(flag::run(arguments, Change::Clear)),
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
+            Self::Query(arguments) => block_on(query::run(arguments)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments, &catalog)),
             Self::Backup(arguments) => block_on(backup::run(arguments)),

@@ -101,6 +101,9 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         "POST /v1/imports/begin" => [names(10_000), names(50_000), [names(9_999), vec!["star".into()]].concat()]
             .map(|sources| json(json!({ "sources": sources, "rows": MAX, "latest": 0 })))
             .into(),
+        "POST /v1/query" => ["1+".repeat(8_000), "src=1 OR ".repeat(1_800), "src,".repeat(63)]
+            .map(|start| json(json!({ "sql": format!("SELECT {start}true FROM edges") })))
+            .into(),
         "POST /v1/imports/end" => vec![json(json!({ "import": MAX }))],
         "POST /v1/imports/files" => {
             let index = Some(FileIndex { earliest: 0, latest: u32::MAX, line: MAX });

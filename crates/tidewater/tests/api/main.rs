@@ -28,6 +28,7 @@ mod monitoring;
 mod numbers;
 mod overlaps;
 mod pressure;
+mod queries;
 mod reads;
 mod reasons;
 mod rebuild;

@@ -1,5 +1,6 @@
 //! Pinned supersteps, and the budgets of the requests that need them.
 
+mod moment;
 mod named;
 mod shared;
 
@@ -12,6 +13,7 @@ use tidewater_frontend::Pin;
 use tidewater_protocol::results::Stamp;
 use tokio::time::timeout;
 
+pub use self::moment::{Moment, PinName};
 use self::named::NamedPins;
 pub use self::shared::SharedPin;
 use self::shared::SharedPins;
@@ -37,18 +39,23 @@ impl Pins {
         &self.named
     }
 
-    /// Works out an answer from one superstep. If its workers fail it and there are other replicas, it starts again.
+    /// Works out an answer from one superstep. If its workers fail it and there are other replicas, it starts again,
+    /// unless the request has named its pin.
     pub async fn inquire<T>(
         &self,
         account: &Account,
-        wanted: Wanted,
+        moment: Moment,
         work: impl AsyncFnOnce(Arc<SharedPin>) -> Result<T, Refusal> + Clone,
     ) -> Result<T, Refusal> {
-        let (_lease, recent) = self.admit_scan(account, Resource::Inquiries, wanted).await?;
-        let wanted = Wanted { min_superstep: recent.superstep, ..wanted };
+        let held = moment.held_pin(&self.named)?;
+        let (_lease, recent) = self.admit_scan(account, Resource::Inquiries, moment.wanted()).await?;
+        if let Some(pin) = held {
+            let _timer = account.scans.timer();
+            return in_time(work(Arc::new(SharedPin::new(pin)))).await.map_err(|refusal| moment.refusal(refusal));
+        }
+        let wanted = Wanted { min_superstep: recent.superstep, ..moment.wanted() };
         let shared = self.shared.acquire(wanted, self.new_pin(account, wanted)).await?;
-        let (late, _timer) =
-            (|_| format!("this inquiry took over {INQUIRY_LIMIT:?}; ask for less"), account.scans.timer());
+        let _timer = account.scans.timer();
         let working = async {
             let is_broken = |refusal: &Refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE;
             if let Some(outcome) = shared.pin().unless_replaced(work.clone()(Arc::clone(&shared)), is_broken).await {
@@ -59,7 +66,7 @@ impl Pins {
             drop(shared);
             work(self.shared.acquire(later, self.new_pin(account, wanted)).await?).await
         };
-        timeout(INQUIRY_LIMIT, working).await.map_err(late).map_err(Refusal::unavailable)?
+        in_time(working).await
     }
 
     /// Waits for the wanted superstep, and only then for the account's budget, so that requests for the far future
@@ -99,4 +106,10 @@ impl Pins {
         account.scans.charge(PIN_COST);
         self.cluster.read(wanted, |reader, wanted| reader.pin(wanted)).await
     }
+}
+
+/// Gives up on work that takes longer than an inquiry may.
+pub async fn in_time<T>(work: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
+    let late = |_| Refusal::unavailable(format!("this inquiry took over {INQUIRY_LIMIT:?}; ask for less"));
+    timeout(INQUIRY_LIMIT, work).await.map_err(late)?
 }

@@ -32,7 +32,7 @@ pub struct SharedPin {
 }
 
 impl SharedPin {
-    fn new(pin: Pin) -> Self {
+    pub(super) fn new(pin: Pin) -> Self {
         Self { suspects: vec![OnceCell::new(); pin.layout().schemas.len()], pin }
     }
 

@@ -1,0 +1,180 @@
+//! One worker's part of a query: it reads a pinned superstep's rows into batches, and feeds them to a pipeline.
+
+use tidewater_graph::{Graph, Slot};
+use tidewater_model::CallKind;
+use tidewater_programs::ABSENT;
+use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScanPage, ScannedTable, edge_columns};
+use tidewater_scan::{Batch, Execution, Expr, OverBudget, Value};
+
+use super::{Pinned, ensure_whole};
+
+/// A page is full when it has this many values for each item of an export's page.
+const VALUES_PER_ITEM: usize = 4;
+/// The same for groups or the first rows of an order. Each page starts those anew, so a larger one saves traffic.
+const REDUCED_VALUES_PER_ITEM: usize = 32;
+
+/// A row of any table that is kept with the graph's vertices, followed by zeros.
+type GraphRow = [u64; 6];
+
+/// A scan in progress. It goes in short steps, between which the worker may rest, and holds no pin meanwhile.
+pub struct Scanner {
+    scan: Scan,
+    columns: Vec<usize>,
+    /// The filter's conditions that read only the vertex's id. A vertex that fails them has its rows left unread.
+    vertex_filter: Vec<Expr>,
+    /// Whether each group has the rows of only one vertex, and so can be finished here.
+    has_local_groups: bool,
+    execution: Execution,
+    /// Where the next step starts, if there are more rows.
+    next: Result<Option<Cursor>, OverBudget>,
+}
+
+impl Scanner {
+    /// A scan that starts at `cursor`.
+    pub fn new(scan: Scan, cursor: Cursor) -> Self {
+        let vertex_column = scan.table.vertex_column();
+        let reads_only_vertex = |condition: &&Expr| Expr::columns_of([*condition]) == [vertex_column];
+        Self {
+            columns: scan.pipeline.columns(),
+            vertex_filter: scan.pipeline.filter.iter().filter(reads_only_vertex).cloned().collect(),
+            has_local_groups: scan.pipeline.groups_by(vertex_column),
+            execution: Execution::new(&scan.pipeline),
+            next: Ok(Some(cursor)),
+            scan,
+        }
+    }
+
+    /// Reads one batch. Returns whether there are more rows, and the page has room for them.
+    pub fn step(&mut self, pinned: &Pinned) -> bool {
+        let Ok(Some(cursor)) = self.next else { return false };
+        let size = Batch::ROWS.min(pinned.page_items_max());
+        let (batch, next) = match self.scan.table {
+            ScannedTable::Subscribers => self.read_results(pinned, cursor, size),
+            _ => self.read_graph(pinned, cursor, size),
+        };
+        self.next = self.execution.push(batch).map(|()| next);
+        if self.has_local_groups && self.next.is_ok() && self.can_end_page() {
+            self.execution.close_groups();
+        }
+        let is_reducing = self.scan.pipeline.grouping.is_some() || self.scan.pipeline.output.limit.is_some();
+        let values_per_item = if is_reducing { REDUCED_VALUES_PER_ITEM } else { VALUES_PER_ITEM };
+        let is_full = self.execution.size() >= values_per_item * pinned.page_items_max();
+        matches!(self.next, Ok(Some(_))) && !(is_full && self.can_end_page())
+    }
+
+    /// False in the middle of a vertex whose groups are to be finished here.
+    pub fn can_end_page(&self) -> bool {
+        !(self.has_local_groups && matches!(self.next, Ok(Some(Cursor(_, 1..)))))
+    }
+
+    /// What has been made of the rows so far.
+    pub fn into_page(self) -> ScanPage {
+        assert!(self.can_end_page(), "a group is not split between pages");
+        self.next.map(|next| (self.execution.into_partial(), next))
+    }
+
+    fn read_results(&self, pinned: &Pinned, Cursor(first, _): Cursor, size: usize) -> (Batch, Option<Cursor>) {
+        let table = &pinned.published.table;
+        let homes = table.layout().epoch.homes();
+        let end = table.index().slot_count().min(first + size as Slot);
+        let mut records = Vec::with_capacity(size);
+        records.extend(table.records(first..end).filter(|&(id, _)| homes.of(id) == pinned.graph.rank()));
+        let batch = Batch::of_columns(records.len(), &self.columns, |number| match ResultColumn::numbered(number) {
+            ResultColumn::Id => records.iter().map(|&(id, _)| id.into()).collect(),
+            ResultColumn::Hops => vec![0; records.len()],
+            ResultColumn::Published { program, column } => {
+                let read = table.column_of_record(program, column);
+                records.iter().map(|(_, record)| read(record).into()).collect()
+            }
+        });
+        (batch, (end < table.index().slot_count()).then_some(Cursor(end, 0)))
+    }
+
+    /// A batch ends with a vertex's last row, unless that vertex has many batches' worth.
+    fn read_graph(&self, pinned: &Pinned, cursor: Cursor, size: usize) -> (Batch, Option<Cursor>) {
+        let graph = &pinned.graph;
+        let count = self.scan.only.as_ref().map_or(graph.index().slot_count(), |ids| ids.len() as Slot);
+        // A vertex has about eight rows.
+        let end = count.min(cursor.0 + size.div_ceil(8) as Slot);
+        let (places, slots) = self.vertices(graph, cursor.0..end);
+        let mut next = (end < count).then_some(Cursor(end, 0));
+        let mut rows = Vec::with_capacity(2 * size);
+        let mut finished = 0;
+        for (slot, place) in graph.prefetching(&slots, |slot| graph.index().prefetch_id(slot)).zip(places) {
+            if rows.len() >= 2 * size {
+                next = Some(Cursor(place, 0));
+                break;
+            }
+            let skipped = if place == cursor.0 { cursor.1 } else { 0 };
+            let wanted = skipped..skipped + 16 * size;
+            let before = rows.len();
+            self.read_vertex(graph, slot, wanted.clone(), &mut rows);
+            if rows.len() - before == wanted.len() {
+                next = Some(Cursor(place, wanted.end));
+                break;
+            }
+            finished += 1;
+        }
+        ensure_whole(graph.are_whole(slots[..finished].iter().copied()));
+        let read = |column: usize| rows.iter().map(|row| row[column].into()).collect();
+        (Batch::of_columns(rows.len(), &self.columns, read), next)
+    }
+
+    /// The owned vertices at some places of the scan that pass the vertex filter: their places, and their slots.
+    fn vertices(&self, graph: &Graph, places: std::ops::Range<Slot>) -> (Vec<Slot>, Vec<Slot>) {
+        let slot_at = |place: Slot| match &self.scan.only {
+            Some(ids) => graph.index().slot(ids[place as usize]),
+            None => Some(place),
+        };
+        let owned = places.filter_map(|place| Some((place, slot_at(place).filter(|&slot| graph.owns(slot))?)));
+        let mut vertices = Vec::from_iter(owned);
+        for condition in &self.vertex_filter {
+            let ids = |_| vertices.iter().map(|&(_, slot)| Value::from(graph.id(slot))).collect();
+            let batch = Batch::of_columns(vertices.len(), &[self.scan.table.vertex_column()], ids);
+            let outcomes = condition.evaluate(&batch, &self.scan.pipeline.sets);
+            let mut outcomes = outcomes.iter();
+            vertices.retain(|_| outcomes.next() != Some(&0));
+        }
+        vertices.into_iter().unzip()
+    }
+
+    /// Appends the `wanted` of one vertex's rows.
+    fn read_vertex(&self, graph: &Graph, slot: Slot, wanted: std::ops::Range<usize>, rows: &mut Vec<GraphRow>) {
+        let id = graph.id(slot);
+        let last_column = self.columns.last().copied().unwrap_or(0);
+        match self.scan.table {
+            ScannedTable::Subscribers => unreachable!("results are not kept with the graph"),
+            ScannedTable::Calls => {
+                rows.extend(graph.activity(slot).recent().skip(wanted.start).take(wanted.len()).map(|call| {
+                    let is_voice = call.kind == CallKind::Voice;
+                    [id, call.dst, call.time.into(), call.duration.into(), is_voice.into(), call.is_answered.into()]
+                }));
+            }
+            ScannedTable::Links => {
+                let activity = graph.activity(slot);
+                let links = activity.cells().map(|cell| (0, cell)).chain(activity.handsets().map(|imei| (1, imei)));
+                let links = links.skip(wanted.start).take(wanted.len());
+                rows.extend(links.map(|(kind, link)| [id, kind, link.value, link.time.into(), 0, 0]));
+            }
+            ScannedTable::EdgesByCallee => {
+                let callers = graph.neighbours(slot).filter(|(_, weights)| weights.received > 0);
+                let callers = callers.skip(wanted.start).take(wanted.len());
+                rows.extend(callers.map(|(other, weights)| [graph.id(other), id, weights.received.into(), 0, 0, 0]));
+            }
+            ScannedTable::EdgesByCaller if last_column < edge_columns::TIME => {
+                let callees = graph.neighbours(slot).filter(|(_, weights)| weights.made > 0);
+                let callees = callees.skip(wanted.start).take(wanted.len());
+                rows.extend(callees.map(|(other, weights)| [id, graph.id(other), weights.made.into(), 0, 0, 0]));
+            }
+            ScannedTable::EdgesByCaller => {
+                let callees = graph.edge_pairs(slot).filter(|neighbour| neighbour.edges.weights().made > 0);
+                rows.extend(callees.skip(wanted.start).take(wanted.len()).map(|neighbour| {
+                    let edge = graph.edge(slot, neighbour).expect("calls were made");
+                    let is_first_read = last_column == edge_columns::FIRST_TIME;
+                    let first_time = is_first_read.then(|| graph.first_call(slot, neighbour)).flatten();
+                    [id, edge.dst, edge.weight.into(), edge.time.into(), first_time.map_or(ABSENT, u64::from), 0]
+                }));
+            }
+        }
+    }
+}

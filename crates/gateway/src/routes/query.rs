@@ -1,0 +1,101 @@
+//! SQL on one superstep.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode, Version};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, TryStreamExt};
+use tidewater_api::{ExportFormat, QueryFormat, QueryOptions, Rows, STREAM_TIME_HEADER, Stamped, Statement, Wanted};
+use tidewater_frontend::Pin;
+use tidewater_query::{Catalog, Plan, Type};
+
+use crate::http::streaming::ensure_framed;
+use crate::http::{Query, Upload};
+use crate::limits::QUERY_BODY;
+use crate::reads::download::Download;
+use crate::reads::pins::{Moment, Pins, SharedPin};
+use crate::reads::table::{Column, Encoder, Form, JsonRows, media_type};
+use crate::refusal::Refusal;
+use crate::security::audit::Action;
+use crate::security::{Caller, Security};
+use crate::stamps::{stamp_headers, stamped};
+
+/// Ask in SQL
+///
+/// One `SELECT`, answered from one superstep. SQL that is malformed or unsupported gets 400, and a query that is over a
+/// budget 422. No answer is cut short: a stream that cannot be finished breaks the connection. The audit log keeps the SQL.
+#[utoipa::path(post, path = "/v1/query", tag = "Reads", params(QueryOptions, Wanted), request_body = Statement,
+    responses((status = OK, description = "The answer",
+        content((Stamped<Rows> = "application/json"), (String = "text/csv"), ("application/vnd.apache.parquet")))),
+)]
+pub async fn query(
+    State(pins): State<Arc<Pins>>,
+    State(security): State<Arc<Security>>,
+    Extension(caller): Extension<Caller>,
+    Query(options): Query<QueryOptions>,
+    moment: Moment,
+    version: Version,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Response, Refusal> {
+    let received = body.receive(QUERY_BODY).await.map_err(|refusal| match refusal.status {
+        StatusCode::PAYLOAD_TOO_LARGE => Refusal::malformed("the query is too long: the limit is 16 KiB"),
+        _ => refusal,
+    })?;
+    let Statement { sql, stream } = received.json(&headers)?;
+    tidewater_query::check_length(&sql)?;
+    let format = match options.format {
+        Some(QueryFormat::Json) if stream => return Err(Refusal::malformed("a stream's format is csv or parquet")),
+        Some(QueryFormat::Parquet) => Some(ExportFormat::Parquet),
+        format => (stream || format == Some(QueryFormat::Csv)).then_some(ExportFormat::Csv),
+    };
+    let audit = |superstep| security.audit().record(&caller, vec![Action::Query { sql: &sql, superstep }]);
+    if !stream {
+        let work = async |shared: Arc<SharedPin>| {
+            // The line is synced while the workers scan, and no answer or refusal leaves without it.
+            let (audited, answer) =
+                futures::join!(audit(shared.pin().stamp().superstep), answer(shared.pin(), &sql, format));
+            audited.and(answer)
+        };
+        return pins.inquire(&caller.account, moment, work).await;
+    }
+    ensure_framed(version)?;
+    let download = Download::admit(pins, Arc::clone(&caller.account), moment).await?;
+    let pin = download.pin().clone();
+    audit(pin.stamp().superstep).await?;
+    let plan = Plan::new(&sql, &Catalog::of(&pin))?;
+    let pages = async { Ok(tidewater_query::stream(&plan, &pin).await?.err_into().boxed()) };
+    let response = download.begin(format.unwrap_or_default(), columns(&plan), pages).await?;
+    Ok(([(STREAM_TIME_HEADER, pin.summary().stream_time.time)], response).into_response())
+}
+
+/// The whole answer, as a table or else as JSON.
+async fn answer(pin: &Pin, sql: &str, format: Option<ExportFormat>) -> Result<Response, Refusal> {
+    let plan = Plan::new(sql, &Catalog::of(pin))?;
+    let cells = tidewater_query::answer(&plan, pin).await?;
+    let columns = columns(&plan);
+    let stream_time = pin.summary().stream_time.time;
+    let Some(format) = format else {
+        let names = columns.iter().map(|column| column.name.clone()).collect();
+        let rows = JsonRows { columns: &columns, cells: &cells };
+        return Ok(stamped(pin.stamp(), Rows { stream_time, columns: names, rows }));
+    };
+    let mut encoder = Encoder::new(format, columns)?;
+    let table = [encoder.push(&cells)?, encoder.finish()?].concat();
+    let stamp = stamp_headers(pin.stamp().superstep, pin.stamp().cutoff);
+    Ok((stamp, [(STREAM_TIME_HEADER, stream_time)], [(CONTENT_TYPE, media_type(format))], table).into_response())
+}
+
+fn columns(plan: &Plan) -> Vec<Column> {
+    let form = |shown_as| match shown_as {
+        Type::Boolean => Form::Boolean,
+        Type::Unsigned => Form::Integer,
+        Type::Optional => Form::Optional,
+        Type::Integer => Form::Wide,
+        Type::Kind(names) => Form::Name(names),
+    };
+    plan.columns().iter().map(|column| Column { name: column.name.clone(), form: form(column.shown_as) }).collect()
+}

@@ -1,0 +1,356 @@
+//! From the tree of an expression to one that workers can evaluate: names are resolved, and types checked.
+
+use sqlparser::ast::{self, BinaryOperator, FunctionArg, FunctionArgExpr, UnaryOperator};
+use tidewater_model::Fields;
+use tidewater_programs::ABSENT;
+use tidewater_scan::{Aggregate, Batch, Expr, Operator, Value};
+
+use crate::error::{Result, invalid};
+use crate::plan::{Planner, Set};
+use crate::tables::{Field, Table, Type};
+
+/// Until the groups' rows are laid out, an aggregate stands in expressions as a column with a number from here up.
+pub(crate) const FIRST_AGGREGATE: usize = 1 << 16;
+
+/// An expression and its type.
+#[derive(Clone, Debug)]
+pub(crate) struct Typed {
+    pub(crate) expr: Expr,
+    pub(crate) shown_as: Type,
+}
+
+/// Binds the expressions of one `SELECT`, and collects the sets and aggregates in them.
+pub(crate) struct Binder<'a> {
+    planner: &'a Planner<'a>,
+    /// The table, and what the query calls it. Where only constants are allowed, there is none.
+    table: Option<(Table, &'a str)>,
+    /// The names that `AS` has given.
+    pub(crate) aliases: Vec<(String, Typed)>,
+    /// Set once the rows are grouped. An alias then hides a column of the same name, unless that is one of these.
+    pub(crate) keys: Option<Vec<Expr>>,
+    pub(crate) aggregates: Vec<Aggregate>,
+    pub(crate) sets: Vec<Set>,
+}
+
+impl Typed {
+    /// An operation on constants is worked out at once.
+    fn new(expr: Expr, shown_as: Type) -> Self {
+        let is_constant = !matches!(expr, Expr::Column(_) | Expr::In(..))
+            && expr.operands().iter().all(|operand| matches!(operand, Expr::Constant(_)));
+        let expr = if is_constant { Expr::Constant(expr.evaluate(&Batch::new(1, Vec::new()), &[])[0]) } else { expr };
+        Self { expr, shown_as }
+    }
+
+    fn number(value: Value) -> Self {
+        Self::new(Expr::Constant(value), if u64::try_from(value).is_ok() { Type::Unsigned } else { Type::Integer })
+    }
+
+    fn condition(expr: Expr, is_negated: bool) -> Self {
+        let plain = Self::new(expr, Type::Boolean);
+        if is_negated {
+            Self::condition(Expr::binary(Operator::Equal, plain.expr, Expr::Constant(0)), false)
+        } else {
+            plain
+        }
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub(crate) fn new(planner: &'a Planner<'a>, table: Option<(Table, &'a str)>) -> Self {
+        Self { planner, table, aliases: Vec::new(), keys: None, aggregates: Vec::new(), sets: Vec::new() }
+    }
+
+    pub(crate) fn bind(&mut self, tree: &ast::Expr) -> Result<Typed> {
+        self.planner.spend(1)?;
+        match tree {
+            ast::Expr::Identifier(name) => self.name(&name.value),
+            ast::Expr::Value(literal) => literal_value(&literal.value),
+            _ => self.planner.nested(|| self.operation(tree)),
+        }
+    }
+
+    pub(crate) fn condition(&mut self, tree: &ast::Expr) -> Result<Expr> {
+        match self.bind(tree)? {
+            Typed { expr, shown_as: Type::Boolean } => Ok(expr),
+            _ => invalid("a value is used where a condition is needed; compare it with something, as in score > 0"),
+        }
+    }
+
+    pub(crate) fn number(&mut self, tree: &ast::Expr) -> Result<Expr> {
+        match self.bind(tree)? {
+            Typed { shown_as: Type::Kind(names), .. } => not_a_kind(names),
+            Typed { expr, .. } => Ok(expr),
+        }
+    }
+
+    pub(crate) fn field(&self, field: &Field) -> Typed {
+        if self.table.is_some_and(|(table, _)| table.has_results()) {
+            self.planner.note_result_column(field.number);
+        }
+        Typed::new(Expr::Column(field.number), field.shown_as)
+    }
+
+    pub(crate) fn alias(&self, name: &str) -> Result<Option<Typed>> {
+        let found = self.aliases.iter().find(|(alias, _)| alias.eq_ignore_ascii_case(name));
+        found.map(|(_, typed)| self.planner.copy(typed)).transpose()
+    }
+
+    fn name(&self, name: &str) -> Result<Typed> {
+        let Some((table, _)) = self.table else { return invalid(format!("a constant is needed in place of {name}")) };
+        let is_visible =
+            |field: &Field| self.keys.as_ref().is_none_or(|keys| keys.contains(&Expr::Column(field.number)));
+        match (self.planner.catalog.find(table, name), self.alias(name)?) {
+            (Ok(Some(field)), alias) if alias.is_none() || is_visible(&field) => Ok(self.field(&field)),
+            (_, Some(alias)) => Ok(alias),
+            (found, None) => found.and_then(|_| self.planner.catalog.unknown_column(table, name)),
+        }
+    }
+
+    fn qualified_name(&self, parts: &[ast::Ident]) -> Result<Typed> {
+        match (parts, self.table) {
+            ([qualifier, name], Some((table, known))) if qualifier.value.eq_ignore_ascii_case(known) => {
+                match self.planner.catalog.find(table, &name.value)? {
+                    Some(field) => Ok(self.field(&field)),
+                    None => self.planner.catalog.unknown_column(table, &name.value),
+                }
+            }
+            _ => invalid(format!("{} is not this SELECT's table; correlated subqueries are not supported", parts[0])),
+        }
+    }
+
+    fn operation(&mut self, tree: &ast::Expr) -> Result<Typed> {
+        match tree {
+            ast::Expr::Nested(inner) => self.bind(inner),
+            ast::Expr::CompoundIdentifier(parts) => self.qualified_name(parts),
+            ast::Expr::UnaryOp { op: UnaryOperator::Not, expr } => Ok(Typed::condition(self.condition(expr)?, true)),
+            ast::Expr::UnaryOp { op: op @ (UnaryOperator::Plus | UnaryOperator::Minus), expr } => {
+                let operator = if *op == UnaryOperator::Plus { Operator::Add } else { Operator::Subtract };
+                Ok(Typed::new(Expr::binary(operator, Expr::Constant(0), self.number(expr)?), Type::Integer))
+            }
+            ast::Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.chain(tree, op),
+            ast::Expr::BinaryOp { left, op, right } => self.binary(left, op, right),
+            ast::Expr::Between { expr, negated, low, high } => {
+                let Typed { expr, shown_as } = self.bind(expr)?;
+                let operands = [expr, self.comparable(low, shown_as)?, self.comparable(high, shown_as)?];
+                Ok(Typed::condition(Expr::Between(Box::new(operands)), *negated))
+            }
+            ast::Expr::In { expr, target, negated, .. } => {
+                let Typed { expr, shown_as } = self.bind(expr)?;
+                let set = self.set(target, shown_as)?;
+                Ok(Typed::condition(Expr::In(Box::new(expr), position_or_push(&mut self.sets, set)), *negated))
+            }
+            ast::Expr::IsNull(operand) | ast::Expr::IsNotNull(operand) => {
+                let is_null = match self.bind(operand)? {
+                    Typed { expr, shown_as: Type::Optional } => {
+                        Expr::binary(Operator::Equal, expr, Expr::Constant(ABSENT.into()))
+                    }
+                    _ => Expr::Constant(0),
+                };
+                Ok(Typed::condition(is_null, matches!(tree, ast::Expr::IsNotNull(_))))
+            }
+            ast::Expr::IsTrue(it) | ast::Expr::IsNotFalse(it) => Ok(Typed::condition(self.condition(it)?, false)),
+            ast::Expr::IsFalse(it) | ast::Expr::IsNotTrue(it) => Ok(Typed::condition(self.condition(it)?, true)),
+            ast::Expr::Function(function) => self.function(function),
+            ast::Expr::Subquery(_) => invalid("a subquery is supported only after IN"),
+            ast::Expr::Tuple(_) => invalid("a list of values is supported only after IN"),
+            _ => invalid(
+                "an expression is not supported; there are comparisons, AND, OR, NOT, BETWEEN, IN and + - * / %",
+            ),
+        }
+    }
+
+    /// A chain of `AND`s, or of `OR`s, is one level deep however long it is.
+    fn chain(&mut self, mut tree: &ast::Expr, operator: &BinaryOperator) -> Result<Typed> {
+        let mut links = Vec::new();
+        while let ast::Expr::BinaryOp { left, op, right } = tree
+            && op == operator
+        {
+            links.push(&**right);
+            tree = left;
+        }
+        links.push(tree);
+        let conditions = links.into_iter().rev().map(|link| self.condition(link)).collect::<Result<_>>()?;
+        let combine = if *operator == BinaryOperator::And { Expr::All } else { Expr::Any };
+        Ok(Typed::condition(combine(conditions), false))
+    }
+
+    fn binary(&mut self, left: &ast::Expr, op: &BinaryOperator, right: &ast::Expr) -> Result<Typed> {
+        let (operator, shown_as) = match op {
+            BinaryOperator::Plus => (Operator::Add, Type::Integer),
+            BinaryOperator::Minus => (Operator::Subtract, Type::Integer),
+            BinaryOperator::Multiply => (Operator::Multiply, Type::Integer),
+            BinaryOperator::Divide => (Operator::Divide, Type::Integer),
+            BinaryOperator::Modulo => (Operator::Remainder, Type::Integer),
+            BinaryOperator::Eq => (Operator::Equal, Type::Boolean),
+            BinaryOperator::NotEq => (Operator::NotEqual, Type::Boolean),
+            BinaryOperator::Lt => (Operator::Less, Type::Boolean),
+            BinaryOperator::LtEq => (Operator::LessOrEqual, Type::Boolean),
+            BinaryOperator::Gt => (Operator::Greater, Type::Boolean),
+            BinaryOperator::GtEq => (Operator::GreaterOrEqual, Type::Boolean),
+            _ => return invalid(format!("the operator {op} is not supported")),
+        };
+        let operands = if shown_as == Type::Integer {
+            [self.number(left)?, self.number(right)?]
+        } else if text(left).is_some() {
+            let right = self.bind(right)?;
+            [self.comparable(left, right.shown_as)?, right.expr]
+        } else {
+            let left = self.bind(left)?;
+            [left.expr, self.comparable(right, left.shown_as)?]
+        };
+        Ok(Typed::new(Expr::Binary(operator, Box::new(operands)), shown_as))
+    }
+
+    /// Binds what is compared with a value of the type `other`.
+    fn comparable(&mut self, tree: &ast::Expr, other: Type) -> Result<Expr> {
+        if let (Type::Kind(names), Some(text)) = (other, text(tree)) {
+            let position = names.iter().position(|name| name.eq_ignore_ascii_case(text));
+            let unknown = || invalid(format!("there is no kind '{text}'; this table has '{}'", names.join("' and '")));
+            return position.map_or_else(unknown, |position| Ok(Expr::Constant(position as Value)));
+        }
+        let Typed { expr, shown_as } = self.bind(tree)?;
+        check_comparable(shown_as, other).map(|()| expr)
+    }
+
+    fn set(&mut self, target: &ast::InTarget, member: Type) -> Result<Set> {
+        match target {
+            ast::InTarget::List(list) => {
+                let values = list.iter().map(|item| match self.comparable(item, member)? {
+                    Expr::Constant(value) => Ok(value),
+                    _ => invalid("a list after IN may have only constants"),
+                });
+                Ok(Set::listed(values.collect::<Result<_>>()?))
+            }
+            ast::InTarget::Subquery(query) => {
+                let plan = self.planner.query(query)?;
+                let [column] = plan.columns() else { return invalid("a subquery must select exactly one column") };
+                check_comparable(column.shown_as, member)?;
+                Ok(Set::selected(plan))
+            }
+            _ => invalid("IN takes a list or a subquery, in parentheses"),
+        }
+    }
+
+    fn function(&mut self, function: &ast::Function) -> Result<Typed> {
+        let name = function.name.to_string().to_ascii_lowercase();
+        let ast::FunctionArguments::List(list) = &function.args else { return misused(&name) };
+        let is_distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+        let has_more = !list.clauses.is_empty() || !matches!(function.parameters, ast::FunctionArguments::None);
+        if has_more || (is_distinct && name != "count") {
+            return misused(&name);
+        }
+        if name == "count" && !is_distinct && matches!(list.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)])
+        {
+            return Ok(self.aggregate(Aggregate::Count, Type::Unsigned));
+        }
+        let arguments = list.args.iter().map(|argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Ok(argument),
+            _ => misused(&name),
+        });
+        match (&*name, &arguments.collect::<Result<Vec<_>>>()?[..]) {
+            ("stream_time", []) => Ok(Typed::number(self.planner.catalog.stream_time.into())),
+            ("key", [argument]) if let Some(text) = text(argument) => {
+                Ok(Typed::number(Fields::key(text.as_bytes()).into()))
+            }
+            ("starts_with", [number, prefix]) if let Some(prefix) = text(prefix) => self.starts_with(number, prefix),
+            ("count" | "sum" | "min" | "max" | "avg", [operand]) => self.aggregate_of(&name, is_distinct, operand),
+            _ => misused(&name),
+        }
+    }
+
+    fn starts_with(&mut self, number: &ast::Expr, digits: &str) -> Result<Typed> {
+        let number = self.number(number)?;
+        let prefix = digits.parse::<Value>().ok().filter(|_| digits.bytes().all(|byte| byte.is_ascii_digit()));
+        let expr = match prefix {
+            None => return misused("starts_with"),
+            Some(_) if digits == "0" => Expr::binary(Operator::Equal, number, Expr::Constant(0)),
+            Some(_) if digits.starts_with('0') => Expr::Constant(0),
+            Some(prefix) => Expr::StartsWith(Box::new(number), prefix),
+        };
+        Ok(Typed::condition(expr, false))
+    }
+
+    fn aggregate_of(&mut self, name: &str, is_distinct: bool, operand: &ast::Expr) -> Result<Typed> {
+        // The operand reads the table's rows, in which no alias hides a column.
+        let keys = self.keys.take();
+        let Typed { expr, shown_as } = self.bind(operand)?;
+        self.keys = keys;
+        refuse_aggregates(&expr, "another aggregate")?;
+        Ok(match (name, shown_as) {
+            ("count", _) if is_distinct => self.aggregate(Aggregate::CountDistinct(expr), Type::Unsigned),
+            ("count", _) => self.aggregate(Aggregate::Count, Type::Unsigned),
+            ("min", _) => self.aggregate(Aggregate::Min(expr), shown_as),
+            ("max", _) => self.aggregate(Aggregate::Max(expr), shown_as),
+            (_, Type::Kind(names)) => return not_a_kind(names),
+            ("sum", _) => self.aggregate(Aggregate::Sum(expr), Type::Integer),
+            _ => {
+                let operands =
+                    [Aggregate::Sum(expr), Aggregate::Count].map(|it| self.aggregate(it, Type::Integer).expr);
+                Typed::new(Expr::Binary(Operator::Divide, Box::new(operands)), Type::Integer)
+            }
+        })
+    }
+
+    fn aggregate(&mut self, aggregate: Aggregate, shown_as: Type) -> Typed {
+        Typed::new(Expr::Column(FIRST_AGGREGATE + position_or_push(&mut self.aggregates, aggregate)), shown_as)
+    }
+}
+
+pub(crate) fn refuse_aggregates(expr: &Expr, place: &str) -> Result<()> {
+    match Expr::columns_of([expr]).last() {
+        Some(FIRST_AGGREGATE..) => invalid(format!("an aggregate is not allowed in {place}")),
+        _ => Ok(()),
+    }
+}
+
+/// The position of an item in a list, to which it is added if need be.
+pub(crate) fn position_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter().position(|other| *other == item).unwrap_or_else(|| {
+        list.push(item);
+        list.len() - 1
+    })
+}
+
+fn literal_value(literal: &ast::Value) -> Result<Typed> {
+    match literal {
+        ast::Value::Number(digits, false) if let Ok(value) = digits.parse() => Ok(Typed::number(value)),
+        ast::Value::Number(..) => invalid(format!("{literal} is not supported: numbers are whole, and fit 128 bits")),
+        ast::Value::Boolean(value) => Ok(Typed::condition(Expr::Constant((*value).into()), false)),
+        ast::Value::Null => invalid("NULL is supported only in IS NULL and IS NOT NULL"),
+        _ => invalid(format!("the text {literal} is not a value here; write a number without quotes, or use key()")),
+    }
+}
+
+fn text(tree: &ast::Expr) -> Option<&str> {
+    match tree {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) => Some(text),
+        ast::Expr::Nested(inner) => text(inner),
+        _ => None,
+    }
+}
+
+fn check_comparable(left: Type, right: Type) -> Result<()> {
+    match (left, right) {
+        (Type::Kind(names), _) | (_, Type::Kind(names)) if left != right => not_a_kind(names),
+        _ => Ok(()),
+    }
+}
+
+fn not_a_kind<T>(names: &[&str]) -> Result<T> {
+    invalid(format!("a kind is not a number, and can only be compared with '{}'", names.join("' or '")))
+}
+
+fn misused<T>(function: &str) -> Result<T> {
+    let usage = match function {
+        "count" => "count(*) or count(DISTINCT value)".into(),
+        "sum" | "min" | "max" | "avg" => format!("{function}(value)"),
+        "starts_with" => "starts_with(number, 'digits')".into(),
+        "key" => "key('text')".into(),
+        "stream_time" => "stream_time()".into(),
+        _ => {
+            let known = "count, sum, min, max, avg, starts_with, key and stream_time";
+            return invalid(format!("there is no function {function}; there are {known}"));
+        }
+    };
+    invalid(format!("{function} is supported only as {usage}"))
+}

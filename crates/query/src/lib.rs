@@ -1,0 +1,37 @@
+//! Plans SQL, and answers it from one pinned superstep.
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `syntax` | From text to a tree, within limits on length and depth |
+//! | `tables`, `bind`, `plan` | From that tree to a [`Plan`]: a source of rows, and a pipeline for them |
+//! | `access` | Which vertices, and which end of the edges, a plan has to read |
+//! | `execute`, `walk` | Asking the workers, and merging what they send |
+//!
+//! ```
+//! use tidewater_query::{Catalog, Plan};
+//!
+//! let catalog = Catalog::default();
+//! let plan = Plan::new("SELECT src, sum(weight) AS calls FROM edges GROUP BY src", &catalog)?;
+//! assert_eq!(plan.columns()[1].name, "calls");
+//! assert!(Plan::new("SELECT colour FROM edges", &catalog).is_err_and(|fault| fault.to_string().contains("colour")));
+//! # Ok::<(), tidewater_query::QueryError>(())
+//! ```
+
+mod access;
+mod bind;
+mod error;
+mod execute;
+mod plan;
+mod syntax;
+mod tables;
+#[cfg(test)]
+mod tests;
+mod walk;
+
+pub use tidewater_scan::Value;
+
+pub use self::error::QueryError;
+pub use self::execute::{answer, stream};
+pub use self::plan::{Column, Plan};
+pub use self::syntax::{SQL_BYTES_MAX, check_length};
+pub use self::tables::{Catalog, Type};

@@ -1,0 +1,168 @@
+//! The tables, and the names and types of their columns.
+
+use tidewater_frontend::{Pin, ReadError, ensure_on};
+use tidewater_model::Time;
+use tidewater_programs::{Meaning, Schema};
+use tidewater_protocol::results::ResultColumn;
+
+use crate::error::{Result, invalid};
+
+/// What a value stands for, and so how it is shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Type {
+    /// 1 or 0. It may be used as a number.
+    Boolean,
+    /// A number that fits a `u64`.
+    Unsigned,
+    /// The same, but [`ABSENT`](tidewater_programs::ABSENT) is shown as null.
+    Optional,
+    /// Any number.
+    Integer,
+    /// A position among these names, which are in alphabetical order.
+    Kind(&'static [&'static str]),
+}
+
+/// What a query's meaning depends on, besides its text.
+#[derive(Debug, Default)]
+pub struct Catalog {
+    pub(crate) programs: Vec<Program>,
+    pub(crate) stream_time: Time,
+}
+
+#[derive(Debug)]
+pub(crate) struct Program {
+    pub(crate) schema: Schema,
+    /// An error if it is switched off.
+    pub(crate) state: std::result::Result<(), ReadError>,
+    pub(crate) has_converged: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Table {
+    Subscribers,
+    /// The subscribers that a walk has reached.
+    Reached,
+    Edges,
+    Calls,
+    Links,
+}
+
+/// One column of a table.
+#[derive(Clone, Debug)]
+pub(crate) struct Field {
+    pub(crate) name: String,
+    pub(crate) number: usize,
+    pub(crate) shown_as: Type,
+}
+
+impl Catalog {
+    /// That of a pinned superstep.
+    pub fn of(pin: &Pin) -> Self {
+        let program = |(number, schema): (usize, &Schema)| Program {
+            schema: schema.clone(),
+            state: ensure_on(pin.control(), pin.layout(), number),
+            has_converged: pin.stamp().has_converged(number),
+        };
+        let programs = pin.layout().schemas.iter().enumerate().map(program).collect();
+        Self { programs, stream_time: pin.summary().stream_time.time }
+    }
+
+    /// What `*` stands for. A program's column has its bare name if that is what the bare name means.
+    pub(crate) fn fields(&self, table: Table) -> Vec<Field> {
+        let mut fields = table.fixed_fields();
+        for (number, program) in self.programs_of(table).filter(|(_, program)| program.state.is_ok()) {
+            for column in 0..program.schema.shown_columns().len() {
+                let field = program.field(number, column);
+                let is_bare = matches!(self.find(table, &field.name), Ok(Some(found)) if found.number == field.number);
+                fields.push(if is_bare { field } else { program.qualified(field) });
+            }
+        }
+        fields
+    }
+
+    /// The column with this name, in either case.
+    pub(crate) fn find(&self, table: Table, name: &str) -> Result<Option<Field>> {
+        let is_named = |field: &Field| field.name.eq_ignore_ascii_case(name);
+        let running = self.programs_of(table).filter(|(_, program)| program.state.is_ok());
+        let qualified = running.flat_map(|(number, program)| program.fields(number).map(|it| program.qualified(it)));
+        if let Some(field) = table.fixed_fields().into_iter().chain(qualified).find(is_named) {
+            return Ok(Some(field));
+        }
+        for (number, program) in self.programs_of(table) {
+            // A program that is off has no known columns, and a later one's must not be passed off as its own.
+            program.state.clone()?;
+            if let Some(field) = program.fields(number).find(is_named) {
+                return Ok(Some(field));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) fn unknown_column<T>(&self, table: Table, name: &str) -> Result<T> {
+        let known = Vec::from_iter(self.fields(table).into_iter().map(|field| field.name));
+        invalid(format!("there is no column \"{name}\"; this table has {}", known.join(", ")))
+    }
+
+    fn programs_of(&self, table: Table) -> impl Iterator<Item = (usize, &Program)> {
+        self.programs.iter().enumerate().filter(move |_| table.has_results())
+    }
+}
+
+impl Program {
+    fn fields(&self, program: usize) -> impl Iterator<Item = Field> {
+        (0..self.schema.columns.len()).map(move |column| self.field(program, column))
+    }
+
+    fn field(&self, program: usize, column: usize) -> Field {
+        let shown_as = match self.schema.columns[column].meaning {
+            Meaning::Boolean | Meaning::Unscored => Type::Boolean,
+            Meaning::Optional => Type::Optional,
+            Meaning::Id | Meaning::Number | Meaning::Share { .. } | Meaning::Fraction { .. } => Type::Unsigned,
+        };
+        let number = ResultColumn::Published { program, column }.number();
+        Field { name: self.schema.columns[column].name.clone(), number, shown_as }
+    }
+
+    fn qualified(&self, field: Field) -> Field {
+        Field { name: format!("{}_{}", self.schema.name, field.name), ..field }
+    }
+}
+
+impl Table {
+    pub(crate) fn has_results(self) -> bool {
+        matches!(self, Self::Subscribers | Self::Reached)
+    }
+
+    /// The columns that do not depend on the programs.
+    fn fixed_fields(self) -> Vec<Field> {
+        use Type::{Boolean, Kind, Optional, Unsigned};
+        let field = |(number, &(name, shown_as)): (usize, &(&str, Type))| Field { name: name.into(), number, shown_as };
+        let in_order = |columns: &[(&str, Type)]| columns.iter().enumerate().map(field).collect();
+        let id = field((ResultColumn::Id.number(), &("id", Unsigned)));
+        match self {
+            Self::Subscribers => vec![id],
+            Self::Reached => vec![field((ResultColumn::Hops.number(), &("hops", Unsigned))), id],
+            Self::Calls => in_order(&[
+                ("src", Unsigned),
+                ("dst", Unsigned),
+                ("time", Unsigned),
+                ("duration", Unsigned),
+                ("kind", Kind(&["sms", "voice"])),
+                ("answered", Boolean),
+            ]),
+            Self::Links => in_order(&[
+                ("subscriber", Unsigned),
+                ("kind", Kind(&["cell", "imei"])),
+                ("value", Unsigned),
+                ("time", Unsigned),
+            ]),
+            Self::Edges => in_order(&[
+                ("src", Unsigned),
+                ("dst", Unsigned),
+                ("weight", Unsigned),
+                ("time", Unsigned),
+                ("first_time", Optional),
+            ]),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! `neighbours` and `path`: breadth-first searches, which the gateway leads a layer at a time.
+
+use tidewater_frontend::Pin;
+use tidewater_model::VertexId;
+use tidewater_model::hash::Map;
+use tidewater_protocol::results::VertexResult;
+
+use crate::error::{QueryError, Result};
+
+/// The most contacts that one walk may read.
+const CONTACTS_MAX: usize = 1_000_000;
+/// The most ids that are looked up at once, so that no worker is given much work in one question.
+pub(crate) const LOOKUP_IDS_MAX: usize = 16_384;
+
+/// A search along calls in either direction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Walk {
+    pub(crate) start: VertexId,
+    /// With this it finds a path, and otherwise everyone within reach.
+    pub(crate) end: Option<VertexId>,
+    pub(crate) hops: u64,
+    /// A vertex with more contacts is not walked through, unless it is the start or the end.
+    pub(crate) max_degree: u64,
+}
+
+/// A vertex, and its distance from the start.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reached {
+    pub(crate) id: VertexId,
+    pub(crate) hops: u64,
+}
+
+/// The search from one vertex.
+struct Search<'a> {
+    pin: &'a Pin,
+    /// For each vertex that it has reached, the one from which it first did. The origin has none.
+    parents: Map<VertexId, Option<VertexId>>,
+    /// The vertices of the last layer that may be walked through.
+    frontier: Vec<VertexResult>,
+    /// The sum of their degrees.
+    frontier_contacts: usize,
+}
+
+impl Walk {
+    pub(crate) async fn run(self, pin: &Pin) -> Result<Vec<Reached>> {
+        let search = Search::from(pin, self.start).await?;
+        match self.end {
+            None => self.neighbours(search).await,
+            Some(end) if end == self.start => Ok(vec![Reached { id: end, hops: 0 }]),
+            Some(end) => self.path(search, Search::from(pin, end).await?).await,
+        }
+    }
+
+    async fn neighbours(self, mut search: Search<'_>) -> Result<Vec<Reached>> {
+        let mut budget = CONTACTS_MAX;
+        let mut reached = vec![Reached { id: self.start, hops: 0 }];
+        for hops in 1..=self.hops {
+            let layer = search.expand(&mut budget).await?;
+            reached.extend(layer.iter().map(|&id| Reached { id, hops }));
+            if hops < self.hops {
+                search.advance_to(&layer, self.max_degree).await?;
+            }
+        }
+        Ok(reached)
+    }
+
+    /// Searches from both ends, always from the one that has fewer contacts to read.
+    ///
+    /// Of the shortest paths it finds the one whose ids are smallest, read from the start. The start's layers are in
+    /// the order of their best paths, so that path meets the other search at the first vertex of the layer that does.
+    /// The end's layers are in the order of their ids, so a parent there is the smallest next step.
+    async fn path<'a>(self, mut forward: Search<'a>, mut backward: Search<'a>) -> Result<Vec<Reached>> {
+        let mut budget = CONTACTS_MAX;
+        for hops in 1..=self.hops {
+            if forward.frontier.is_empty() || backward.frontier.is_empty() {
+                break;
+            }
+            let (search, layer, meeting) = if forward.frontier_contacts <= backward.frontier_contacts {
+                let layer = forward.expand(&mut budget).await?;
+                let meets = |id: &VertexId| backward.frontier.binary_search_by_key(id, |vertex| vertex.id).is_ok();
+                let meeting = layer.iter().copied().find(meets);
+                (&mut forward, layer, meeting)
+            } else {
+                let mut layer = backward.expand(&mut budget).await?;
+                layer.sort_unstable();
+                let meeting =
+                    forward.frontier.iter().map(|vertex| vertex.id).find(|id| layer.binary_search(id).is_ok());
+                (&mut backward, layer, meeting)
+            };
+            if let Some(meeting) = meeting {
+                let first_part = Vec::from_iter(forward.way_back(meeting));
+                let ids = first_part.into_iter().rev().chain(backward.way_back(meeting).skip(1));
+                return Ok(ids.zip(0..).map(|(id, hops)| Reached { id, hops }).collect());
+            }
+            if hops < self.hops {
+                search.advance_to(&layer, self.max_degree).await?;
+            }
+        }
+        Ok(Vec::new())
+    }
+}
+
+impl<'a> Search<'a> {
+    async fn from(pin: &'a Pin, origin: VertexId) -> Result<Self> {
+        let parents = Map::from_iter([(origin, None)]);
+        let mut search = Self { pin, parents, frontier: Vec::new(), frontier_contacts: 0 };
+        search.advance_to(&[origin], u64::MAX).await?;
+        Ok(search)
+    }
+
+    /// Makes a layer the frontier, in the same order, without the vertices that have too many contacts.
+    async fn advance_to(&mut self, layer: &[VertexId], max_degree: u64) -> Result<()> {
+        self.frontier.clear();
+        self.frontier_contacts = 0;
+        for ids in layer.chunks(LOOKUP_IDS_MAX) {
+            let vertices: Vec<_> = self.pin.lookup(ids).await?.into_iter().flatten().collect();
+            let degrees = self.pin.contacts(&Vec::from_iter(&vertices), 0, 0).await?;
+            for (vertex, contacts) in vertices.into_iter().zip(degrees) {
+                if contacts.degree as u64 <= max_degree {
+                    self.frontier.push(vertex);
+                    self.frontier_contacts += contacts.degree;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The next layer, in the order of the parents and then of the ids.
+    async fn expand(&mut self, budget: &mut usize) -> Result<Vec<VertexId>> {
+        let excess =
+            || format!("the walk reads over {CONTACTS_MAX} contacts; ask for fewer hops or a lower max_degree");
+        *budget = budget.checked_sub(self.frontier_contacts).ok_or_else(|| QueryError::TooLarge(excess()))?;
+        let pages = self.pin.contacts(&Vec::from_iter(&self.frontier), 0, CONTACTS_MAX).await?;
+        let mut layer = Vec::new();
+        for (vertex, page) in self.frontier.iter().zip(pages) {
+            for contact in page.contacts {
+                if self.parents.try_insert(contact.id, Some(vertex.id)).is_ok() {
+                    layer.push(contact.id);
+                }
+            }
+        }
+        Ok(layer)
+    }
+
+    /// From a vertex that it has reached to its origin.
+    fn way_back(&self, vertex: VertexId) -> impl Iterator<Item = VertexId> {
+        std::iter::successors(Some(vertex), |vertex| self.parents[vertex])
+    }
+}

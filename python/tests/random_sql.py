@@ -1,0 +1,106 @@
+"""Seeded random queries, each with a text that means the same in DuckDB.
+
+Where the two dialects differ, a text has both forms, as in `«/¦//»`: first Tidewater's, and then DuckDB's.
+"""
+
+import random
+import re
+from dataclasses import dataclass
+
+# DuckDB gives null for a division by zero, and for most aggregates of no rows.
+MACROS = """
+    CREATE MACRO zero(x) AS coalesce(x, 0);
+    CREATE MACRO quotient(x, y) AS zero(x::HUGEINT // nullif(y, 0));
+    CREATE MACRO remainder(x, y) AS zero(x::HUGEINT % nullif(y, 0));
+    CREATE MACRO whole_avg(x) AS quotient(sum(x), count(*));
+"""
+# Each table's columns of ids, and its smaller numbers.
+TABLES = {"subscribers": (["id", "community"], ["score", "fraud_risk"]), "edges": (["src", "dst"], ["weight", "time"])}
+
+
+@dataclass
+class Query:
+    sql: str
+    for_duckdb: str
+    can_stream: bool
+
+
+class Generator:
+    def __init__(self, draw: random.Random, ids: list[int]) -> None:
+        self._draw, self._ids = draw, ids
+        self._table = draw.choice(["subscribers", "edges", "edges"])
+        self._id_columns, self._number_columns = TABLES[self._table]
+
+    def query(self) -> Query:
+        draw = self._draw
+        where = f" WHERE {self._condition(3)}" if draw.random() < 0.85 else ""
+        grouping, hidden = "", [self._number(1)]
+        is_grouped = draw.random() < 0.55
+        if is_grouped:
+            keys = [self._key() for _ in range(draw.choice([0, 1, 1, 1, 2]))]
+            columns, hidden = [*keys, *(self._aggregate() for _ in range(draw.randint(1, 3)))], [self._aggregate()]
+            named = [draw.choice([key, f"c{place}", str(place)]) for place, key in enumerate(keys, 1)]
+            grouping = f" GROUP BY {', '.join(named)}" if keys else ""
+            grouping += f" HAVING {self._aggregate()} > {draw.randrange(4)}" if draw.random() < 0.3 else ""
+        else:
+            columns = [draw.choice([self._key(), self._number(2)]) for _ in range(draw.randint(1, 3))]
+        distinct = "DISTINCT " if draw.random() < 0.2 else ""
+        names = [f"c{place}" for place in range(1, len(columns) + 1)]
+        sortable = names if distinct else [*names, f"({hidden[0]} + 0)"]
+        order = [draw.choice(sortable) + draw.choice(["", " ASC", " DESC"]) for _ in range(draw.randrange(3))]
+        ordering = f" ORDER BY {', '.join(order)}«¦, " if order else "«¦ ORDER BY "
+        limit = f" LIMIT {draw.choice([0, 1, 7, 100, 900])}" if draw.random() < 0.6 else ""
+        selected = ", ".join(f"{column} AS {name}" for column, name in zip(columns, names, strict=True))
+        text = f"SELECT {distinct}{selected} FROM {self._table}{where}{grouping}{ordering}{', '.join(names)}»{limit}"
+        sql, for_duckdb = (re.sub("«(.*?)¦(.*?)»", form, text) for form in (r"\1", r"\2"))
+        return Query(sql, for_duckdb, can_stream=not (is_grouped or distinct or order or limit))
+
+    def _subquery(self, depth: int) -> str:
+        limit = self._draw.choice(["", " ORDER BY 1 DESC LIMIT 40"])
+        return f"SELECT {self._draw.choice(self._id_columns)} FROM {self._table} WHERE {self._condition(depth)}{limit}"
+
+    def _key(self) -> str:
+        draw = self._draw
+        id, number = draw.choice(self._id_columns), draw.choice(self._number_columns)
+        return draw.choice([id, id, number, f"{id} % {draw.randint(2, 50)}", f"{number} > 1"])
+
+    def _aggregate(self) -> str:
+        value = self._number(1)
+        plain = [f"«¦zero»({function}({value}))" for function in ("sum", "min", "max")]
+        return self._draw.choice([*plain, "count(*)", f"count(DISTINCT {self._key()})", f"«avg¦whole_avg»({value})"])
+
+    def _number(self, depth: int) -> str:
+        """Products stay within 128 bits, where DuckDB would fail and Tidewater saturate."""
+        draw = self._draw
+        if depth == 0 or draw.random() < 0.3:
+            return draw.choice([*self._id_columns, *self._number_columns, f"({draw.randint(-3, 90)})«¦::HUGEINT»"])
+        left, right = self._number(depth - 1), self._number(depth - 1)
+        sums = [f"({left} + {right})", f"({left} - {right} * {draw.randint(-9, 999)})", f"(- {left})"]
+        return draw.choice([*sums, f"«¦quotient»({left} «/¦,» {right})", f"«¦remainder»({left} «%¦,» {right})"])
+
+    def _condition(self, depth: int) -> str:
+        draw = self._draw
+        id, negation = draw.choice(self._id_columns), draw.choice(["", "", "NOT "])
+        some_ids = [
+            draw.choice(draw.choice([self._ids, self._ids[:3], [-1, 2**64]])) for _ in range(draw.randint(1, 9))
+        ]
+        match draw.randrange(10 if depth else 6):
+            case 0:
+                return f"{self._number(2)} {draw.choice(['=', '<>', '!=', '<', '<=', '>', '>='])} {self._number(1)}"
+            case 1:
+                return f"{self._number(1)} {negation}BETWEEN {draw.randrange(3)} AND {self._number(1)}"
+            case 2:
+                return f"{id} = {some_ids[0]}"
+            case 3:
+                return f"{id} {negation}IN ({', '.join(map(str, some_ids))})"
+            case 4:
+                return f"starts_with({id}«¦::VARCHAR», '{str(draw.choice(self._ids))[: draw.randint(1, 10)]}')"
+            case 5 if self._table == "subscribers":
+                return negation + draw.choice(["flagged", "depth > 9", f"depth «IS NULL¦= {2**64 - 1}»"])
+            case 5:
+                return f"{draw.choice(self._number_columns)} % 7 < 3"
+            case 6:
+                return f"{id} {negation}IN ({Generator(draw, self._ids)._subquery(depth - 1)})"
+            case _:
+                operator = draw.choice(["AND", "OR"])
+                return f"{negation}({self._condition(depth - 1)} {operator} {self._condition(depth - 1)})"
