@@ -1,7 +1,7 @@
 //! Dense slots for sparse ids.
 //!
 //! A library's hash map would store each id a second time, and could not be cloned cheaply for a pinned view. This is
-//! linear probing over four-byte buckets, each holding a slot, a few bits of its id's hash, and a bit of parity. The hash is
+//! linear probing over five-byte buckets, each holding a slot, a few bits of its id's hash, and parity. The hash is
 //! keyed, since outsiders choose the ids.
 
 mod checked;
@@ -13,12 +13,10 @@ use tidewater_model::hash::TableKey;
 pub use self::checked::CheckedIndex;
 pub(crate) use self::ids::Ids;
 use crate::column::Column;
-use crate::parity::{ensure_parity, is_odd};
 use crate::{Checked, PREFETCH_BATCH, Slot, prefetch};
 
 pub(crate) const SLOT_BITS: u32 = 27;
 const SLOT_MASK: u32 = (1 << SLOT_BITS) - 1;
-const PARITY_BIT: u32 = 1 << (u32::BITS - 1);
 const EMPTY: u32 = 0;
 const BUCKETS_MIN: usize = 16;
 /// How full the buckets are when they are made, and when they are made again. There may be any number of them: with a
@@ -39,7 +37,7 @@ const WORD_SLOTS: usize = u32::BITS as usize;
 #[derive(Clone, Debug)]
 pub struct IdIndex {
     ids: Ids,
-    buckets: Column<u32>,
+    buckets: Column<Checked<u32>>,
     bucket_count: usize,
     key: TableKey,
     /// A bit for each slot.
@@ -172,7 +170,7 @@ impl IdIndex {
         }
         let slot = self.take_free_slot();
         self.ids.set(slot, id);
-        self.buckets[bucket] = with_parity(entry(self.key.hash(id), slot));
+        self.buckets[bucket] = Checked::new(entry(self.key.hash(id), slot));
         self.reserve(self.length);
         (slot, true)
     }
@@ -191,7 +189,7 @@ impl IdIndex {
             }
             next = self.after(next);
         }
-        self.buckets[hole] = EMPTY;
+        self.buckets[hole] = Checked::new(EMPTY);
         self.free[slot as usize / WORD_SLOTS].update(|word| word | 1 << (slot as usize % WORD_SLOTS));
         self.length -= 1;
         self.search_from = self.search_from.min(slot);
@@ -220,9 +218,7 @@ impl IdIndex {
     /// What a bucket holds.
     #[inline]
     fn entry(&self, bucket: usize) -> u32 {
-        let stored = self.buckets[bucket];
-        ensure_parity(!is_odd(stored.into()));
-        stored & !PARITY_BIT
+        self.buckets[bucket].get()
     }
 
     /// The bucket where `id` is or would go.
@@ -298,10 +294,10 @@ impl IdIndex {
                 batch.iter().for_each(|&(_, hash)| prefetch(buckets.item(self.ideal(hash))));
                 for (slot, hash) in batch.drain(..) {
                     let mut bucket = self.ideal(hash);
-                    while *buckets.item(bucket) != EMPTY {
+                    while buckets.item(bucket).get() != EMPTY {
                         bucket = self.after(bucket);
                     }
-                    *buckets.item(bucket) = with_parity(entry(hash, slot));
+                    *buckets.item(bucket) = Checked::new(entry(hash, slot));
                 }
             }
         });
@@ -311,16 +307,11 @@ impl IdIndex {
 /// Bits from above those that choose the bucket.
 #[inline]
 fn tag(hash: u64) -> u32 {
-    (hash >> 8) as u32 & !SLOT_MASK & !PARITY_BIT
+    (hash >> 8) as u32 & !SLOT_MASK
 }
 
 fn entry(hash: u64, slot: Slot) -> u32 {
     tag(hash) | (slot + 1)
-}
-
-#[inline]
-fn with_parity(entry: u32) -> u32 {
-    if is_odd(entry.into()) { entry | PARITY_BIT } else { entry }
 }
 
 #[inline]
@@ -336,6 +327,7 @@ mod tests {
     use tidewater_model::hash::{mix, unmix};
 
     use super::*;
+    use crate::parity::tests::{flip, is_noticed, one_or_two};
 
     /// How many buckets a lookup of each id visits, on average.
     fn probes(ids: impl Iterator<Item = VertexId>) -> f64 {
@@ -367,11 +359,11 @@ mod tests {
 
     #[test]
     fn an_id_whose_bucket_has_changed_is_not_given_a_second_slot() {
-        for bit in 0..u32::BITS {
+        for bits in one_or_two(0..40) {
             let mut index = IdIndex::from_ids((700..720_u32).map(VertexId::from));
             let (bucket, _) = index.probe(707);
-            index.buckets[bucket] ^= 1 << bit;
-            assert!(crate::parity::tests::is_noticed(|| index.insert(707)));
+            bits.iter().for_each(|&bit| flip(std::slice::from_mut(&mut index.buckets[bucket]), bit));
+            assert!(is_noticed(|| index.insert(707)));
         }
     }
 

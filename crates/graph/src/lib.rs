@@ -13,6 +13,7 @@ mod activities;
 mod adjacency;
 mod base;
 mod bits;
+pub mod check;
 mod clock;
 mod column;
 mod counts;
@@ -41,7 +42,7 @@ pub use index::{CheckedIndex, IdIndex};
 pub use journal::Journal;
 pub use neighbour::{EdgePair, Neighbour, Place};
 pub use pages::Pages;
-pub use parity::{Checked, CrossChecked, ensure_parity};
+pub use parity::{CheckBits, Checked, CrossChecked, ensure_parity};
 pub use partition::{
     Changes, Compacted, EdgeExpiry, Partition, PendingExpiry, Recount, Renumbering, StagedCalls, VertexRef,
     WeightChange,

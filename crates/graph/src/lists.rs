@@ -261,24 +261,18 @@ mod tests {
 
     use super::*;
 
-    impl Folded for (Slot, u32) {
-        fn folded(&self) -> u64 {
-            (self.0 ^ self.1).into()
-        }
-    }
-
-    impl Item for (Slot, u32) {
+    impl Item for [u32; 2] {
         fn key(&self) -> Slot {
-            self.0
+            self[0]
         }
 
         fn counts(&self) -> [u32; 2] {
-            [1, self.1]
+            [1, self[1]]
         }
     }
 
-    fn contents(lists: &Lists<(Slot, u32)>) -> BTreeMap<(Slot, Slot), u32> {
-        (0..2_000).flat_map(|slot| lists.iter(slot).map(move |&(key, value)| ((slot, key), value))).collect()
+    fn contents(lists: &Lists<[u32; 2]>) -> BTreeMap<(Slot, Slot), u32> {
+        (0..2_000).flat_map(|slot| lists.iter(slot).map(move |&[key, value]| ((slot, key), value))).collect()
     }
 
     proptest! {
@@ -290,9 +284,9 @@ mod tests {
             let (mut lists, mut model) = (Lists::default(), BTreeMap::new());
             lists.grow(2_000);
             for (slot, key, value) in steps {
-                let old = model.remove(&(slot, key)).map(|value| (key, value));
+                let old = model.remove(&(slot, key)).map(|value| [key, value]);
                 prop_assert_eq!(lists.get(slot, key), old);
-                prop_assert_eq!(lists.set(slot, key, value.map(|value| (key, value))), old);
+                prop_assert_eq!(lists.set(slot, key, value.map(|value| [key, value])), old);
                 model.extend(value.map(|value| ((slot, key), value)));
             }
             let pinned = (lists.clone(), model.clone());

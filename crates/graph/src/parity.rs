@@ -1,8 +1,8 @@
 //! Parity bits that lie beside what is kept in memory, and are checked whenever it is read.
 //!
 //! The [seals](crate::SealedGraph) notice nearly any change, but checking one takes a hash of every edge of 16 vertices.
-//! Parity is sure to notice only a single bit, which is how memory usually fails, and costs so little that no reading
-//! need do without it. So a bit that changes while it rests is never computed with.
+//! Parity is sure to notice [any two changed bits](crate::check), and costs so little that no reading need do without it.
+//! So bits that change while they rest are not computed with.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -10,6 +10,8 @@ use std::hash::{Hash, Hasher};
 
 use bytemuck::Pod;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::check;
 
 /// Wrong parity ends the process, since nothing else in its memory can be trusted either.
 #[inline(always)]
@@ -26,48 +28,39 @@ pub fn ensure_parity(is_right: bool) {
 
 /// Something that a list can keep the parity of.
 pub(crate) trait Folded: Copy {
-    /// All its bits in one word, of which one changes if any one of them does.
-    fn folded(&self) -> u64;
+    /// Continues a [CRC](check::crc) over all the bits of some items.
+    fn fold(seed: u32, items: &[Self]) -> u32;
 }
 
-impl Folded for u8 {
-    #[inline]
-    fn folded(&self) -> u64 {
-        (*self).into()
+impl<T: Pod> Folded for T {
+    #[inline(always)]
+    fn fold(seed: u32, items: &[Self]) -> u32 {
+        check::crc(seed, bytemuck::cast_slice(items))
     }
 }
 
-impl Folded for u16 {
-    #[inline]
-    fn folded(&self) -> u64 {
-        (*self).into()
+/// The parity of a [`Checked`]: a `u8` for up to 15 bytes, or a `u32` for more. No three changed bits cancel in either.
+pub trait CheckBits: Pod + Eq {
+    /// The parity of some data.
+    fn of<T: Pod>(data: &T) -> Self;
+}
+
+impl CheckBits for u8 {
+    #[inline(always)]
+    fn of<T: Pod>(data: &T) -> Self {
+        const { assert!(size_of::<T>() <= check::HAMMING_BYTES_MAX, "so large a type needs a `Checked<T, u32>`") };
+        check::hamming(bytemuck::bytes_of(data))
     }
 }
 
-impl Folded for u32 {
-    #[inline]
-    fn folded(&self) -> u64 {
-        (*self).into()
+impl CheckBits for u32 {
+    #[inline(always)]
+    fn of<T: Pod>(data: &T) -> Self {
+        check::crc(0, bytemuck::bytes_of(data))
     }
 }
 
-/// The parity of some items, for each bit of a byte.
-#[inline]
-pub(crate) fn parity_of<T: Folded>(items: &[T]) -> u8 {
-    fold_word(items.iter().fold(0, |all, item| all ^ item.folded()))
-}
-
-#[inline(always)]
-pub(crate) fn is_odd(word: u64) -> bool {
-    word.count_ones() % 2 == 1
-}
-
-#[inline(always)]
-fn fold_word(word: u64) -> u8 {
-    [32, 16, 8].into_iter().fold(word, |word, shift| word ^ word >> shift) as u8
-}
-
-/// Plain data with a byte of parity. It compares, hashes and is serialised as the data alone, and each of those checks it.
+/// Plain data with parity. It compares, hashes and is serialised as the data alone, and each of those checks it.
 /// So a map notices a key that has changed, when it looks for the one that was there.
 ///
 /// ```
@@ -76,23 +69,23 @@ fn fold_word(word: u64) -> u8 {
 /// ```
 #[derive(Clone, Copy, Pod, bytemuck::Zeroable)]
 #[repr(C, packed)]
-pub struct Checked<T> {
+pub struct Checked<T, Parity = u8> {
     data: T,
-    parity: u8,
+    parity: Parity,
 }
 
-impl<T: Pod> Checked<T> {
+impl<T: Pod, Parity: CheckBits> Checked<T, Parity> {
     /// Adds the parity.
     #[inline(always)]
     pub fn new(data: T) -> Self {
-        Self { data, parity: Self::parity(&data) }
+        Self { data, parity: Parity::of(&data) }
     }
 
     /// The data. Panics if it has changed in memory.
     #[inline(always)]
     pub fn get(self) -> T {
         let data = self.data;
-        ensure_parity(Self::parity(&data) == self.parity);
+        ensure_parity(Parity::of(&data) == { self.parity });
         data
     }
 
@@ -101,142 +94,69 @@ impl<T: Pod> Checked<T> {
     pub fn update(&mut self, change: impl FnOnce(T) -> T) {
         *self = Self::new(change(self.get()));
     }
-
-    #[inline(always)]
-    fn parity(data: &T) -> u8 {
-        let (words, rest) = bytemuck::bytes_of(data).as_chunks();
-        let mut last = [0; size_of::<u64>()];
-        last[..rest.len()].copy_from_slice(rest);
-        fold_word(words.iter().fold(u64::from_le_bytes(last), |all, word| all ^ u64::from_le_bytes(*word)))
-    }
 }
 
-impl<T: Pod> Default for Checked<T> {
+impl<T: Pod, Parity: CheckBits> Default for Checked<T, Parity> {
     #[inline]
     fn default() -> Self {
         Self::new(T::zeroed())
     }
 }
 
-impl<T: Pod + fmt::Debug> fmt::Debug for Checked<T> {
+impl<T: Pod + fmt::Debug, Parity: CheckBits> fmt::Debug for Checked<T, Parity> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.get().fmt(formatter)
     }
 }
 
-impl<T: Pod + PartialEq> PartialEq for Checked<T> {
+impl<T: Pod + PartialEq, Parity: CheckBits> PartialEq for Checked<T, Parity> {
     #[inline]
     fn eq(&self, other: &Self) -> bool {
         self.get() == other.get()
     }
 }
 
-impl<T: Pod + Eq> Eq for Checked<T> {}
+impl<T: Pod + Eq, Parity: CheckBits> Eq for Checked<T, Parity> {}
 
-impl<T: Pod + Ord> PartialOrd for Checked<T> {
+impl<T: Pod + Ord, Parity: CheckBits> PartialOrd for Checked<T, Parity> {
     #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl<T: Pod + Ord> Ord for Checked<T> {
+impl<T: Pod + Ord, Parity: CheckBits> Ord for Checked<T, Parity> {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         self.get().cmp(&other.get())
     }
 }
 
-impl<T: Pod + Hash> Hash for Checked<T> {
+impl<T: Pod + Hash, Parity: CheckBits> Hash for Checked<T, Parity> {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.get().hash(state);
     }
 }
 
-impl<T: Pod + Serialize> Serialize for Checked<T> {
+impl<T: Pod + Serialize, Parity: CheckBits> Serialize for Checked<T, Parity> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         self.get().serialize(serializer)
     }
 }
 
-impl<'de, T: Pod + Deserialize<'de>> Deserialize<'de> for Checked<T> {
+impl<'de, T: Pod + Deserialize<'de>, Parity: CheckBits> Deserialize<'de> for Checked<T, Parity> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         T::deserialize(deserializer).map(Self::new)
     }
 }
 
-/// A number with parity across each byte, and across each place in a byte. No two or three changed bits cancel in that.
-/// It is for what no seal, scrub or digest ever reads.
-///
-/// ```
-/// let position = tidewater_graph::CrossChecked::new(7);
-/// assert_eq!((position.get(), size_of_val(&position)), (7, 10));
-/// ```
-#[derive(Clone, Copy, Debug, Default, Pod, bytemuck::Zeroable, Serialize, Deserialize)]
-#[serde(from = "u64", into = "u64")]
-#[repr(C, packed)]
-pub struct CrossChecked {
-    number: u64,
-    parities: [u8; 2],
-}
-
-impl CrossChecked {
-    /// Adds the parities.
-    #[inline]
-    pub fn new(number: u64) -> Self {
-        let nibbles = number ^ number >> 4;
-        let pairs = nibbles ^ nibbles >> 2;
-        let of_each_byte = (pairs ^ pairs >> 1) & 0x0101_0101_0101_0101;
-        // The product has those eight bits side by side, in its highest byte.
-        Self { number, parities: [fold_word(number), (of_each_byte.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8] }
-    }
-
-    /// The number. Panics if it has changed in memory.
-    #[inline]
-    pub fn get(self) -> u64 {
-        ensure_parity(Self::new(self.number).parities == self.parities);
-        self.number
-    }
-}
-
-impl From<u64> for CrossChecked {
-    fn from(number: u64) -> Self {
-        Self::new(number)
-    }
-}
-
-impl From<CrossChecked> for u64 {
-    fn from(checked: CrossChecked) -> Self {
-        checked.get()
-    }
-}
-
-impl PartialEq for CrossChecked {
-    #[inline]
-    fn eq(&self, other: &Self) -> bool {
-        self.get() == other.get()
-    }
-}
-
-impl Eq for CrossChecked {}
-
-impl PartialOrd for CrossChecked {
-    #[inline]
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl Ord for CrossChecked {
-    #[inline]
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.get().cmp(&other.get())
-    }
-}
+/// A number in which no three changed bits cancel.
+pub type CrossChecked = Checked<u64>;
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use std::ops::Range;
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use tidewater_model::hash::Map;
@@ -253,12 +173,18 @@ pub(crate) mod tests {
         bytemuck::cast_slice_mut::<T, u8>(items)[bit / 8] ^= 1 << (bit % 8);
     }
 
+    /// Every way of changing one or two of these bits.
+    pub(crate) fn one_or_two(bits: Range<usize>) -> impl Iterator<Item = Vec<usize>> {
+        let with_later = move |first: usize| (first + 1..bits.end).map(move |second| vec![first, second]);
+        bits.flat_map(move |first| with_later(first).chain([vec![first]]))
+    }
+
     #[test]
-    fn any_bit_that_changes_is_noticed() {
-        for bit in 0..8 * 12 {
+    fn any_two_bits_that_change_are_noticed() {
+        for bits in one_or_two(0..8 * 12) {
             let mut checked = [Checked::new(*b"eleven long")];
             assert_eq!(&checked[0].get(), b"eleven long");
-            flip(&mut checked, bit);
+            bits.iter().for_each(|&bit| flip(&mut checked, bit));
             assert!(is_noticed(|| checked[0].get()) && is_noticed(|| checked[0].update(|_| [0; 11])));
         }
     }
@@ -269,14 +195,5 @@ pub(crate) mod tests {
         flip(&mut keys, 3);
         assert!(is_noticed(|| keys[1] == keys[0]) && is_noticed(|| keys[1] < keys[0]));
         assert!(is_noticed(|| Map::default().insert(keys[0], ())));
-    }
-
-    #[test]
-    fn no_three_changed_bits_cancel_in_a_cross_checked_number() {
-        let sound = CrossChecked::new(0x1234_5678_9ABC_DEF0);
-        let bits = || (0..64).map(|bit| 1_u64 << bit);
-        for changes in bits().flat_map(|a| bits().flat_map(move |b| bits().map(move |c| a | b | c))) {
-            assert_ne!(CrossChecked::new(sound.get() ^ changes).parities, sound.parities, "{changes:b}");
-        }
     }
 }

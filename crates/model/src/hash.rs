@@ -74,7 +74,8 @@ static TABLE_KEY: AtomicU64 = AtomicU64::new(0);
 ///
 /// [`mix`] is published and can be inverted, so whoever chooses phone numbers could otherwise choose ones that collide.
 /// No result, checksum or stored byte's meaning may depend on it, and so no two processes need agree on it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
 pub struct TableKey(u64);
 
 impl TableKey {

@@ -36,7 +36,7 @@ pub(super) struct Incremental<P: Program> {
     // What lasts from one superstep to the next.
     values: RoundValues<P::Value>,
     /// By round, over the whole graph.
-    totals: Vec<Checked<Totals>>,
+    totals: Vec<Checked<Totals, u32>>,
     tallies: Tallies,
     margins: Margins,
     outcomes: Outcomes<P>,

@@ -2,13 +2,15 @@
 //!
 //! Each 64-bit word of a member is kept as its difference (exclusive or) from the same word of the member before: a
 //! byte for the length, and then the bytes up to the highest that differs. So the key, which every outcome repeats,
-//! takes one byte, and the engine need not know where in an outcome it is. A byte of parity comes last.
+//! takes one byte, and the engine need not know where in an outcome it is. A CRC comes last.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{ensure_parity, prefetch_all};
+use tidewater_graph::{check, ensure_parity, prefetch_all};
 
 use super::words::{WORD_BYTES, from_words, width, word};
 use crate::rounds::words;
+
+const CRC_BYTES: usize = size_of::<u32>();
 
 /// A packed list of members. Each call borrows a buffer to work in, where whole words can be read and written.
 #[derive(Default)]
@@ -25,11 +27,12 @@ impl Members {
     pub(super) fn unpack<Member: Pod>(&self, members: &mut Vec<Member>, buffer: &mut Vec<u8>) {
         buffer.clear();
         buffer.extend_from_slice(&self.0);
-        ensure_parity(parity(buffer) == 0);
+        // Bytes that end in their own CRC have a CRC of zero.
+        ensure_parity(check::crc(0, buffer) == 0);
         buffer.extend_from_slice(&[0; WORD_BYTES]);
         members.clear();
         let (mut next, mut member) = (0, Member::zeroed());
-        while next + 1 < self.0.len() {
+        while next + CRC_BYTES < self.0.len() {
             member = from_words(|index| {
                 let [length, bytes @ ..]: [u8; 1 + WORD_BYTES] = *buffer[next..].first_chunk().expect("it is padded");
                 next += 1 + usize::from(length);
@@ -42,7 +45,7 @@ impl Members {
     /// Replaces these with `members`.
     #[inline]
     pub(super) fn pack<Member: Pod>(&mut self, members: impl ExactSizeIterator<Item = Member>, buffer: &mut Vec<u8>) {
-        buffer.resize(members.len() * words::count::<Member>() * (1 + WORD_BYTES) + 1, 0);
+        buffer.resize(members.len() * words::count::<Member>() * (1 + WORD_BYTES) + CRC_BYTES, 0);
         let (mut next, mut previous) = (0, Zeroable::zeroed());
         for member in members {
             for index in 0..words::count::<Member>() {
@@ -55,8 +58,9 @@ impl Members {
             }
             previous = member;
         }
-        buffer[next] = parity(&buffer[..next]);
-        next += 1;
+        let crc = check::crc(0, &buffer[..next]);
+        buffer[next..next + CRC_BYTES].copy_from_slice(&crc.to_le_bytes());
+        next += CRC_BYTES;
         if next == self.0.len() {
             self.0.copy_from_slice(&buffer[..next]);
         } else {
@@ -65,31 +69,26 @@ impl Members {
     }
 }
 
-#[inline]
-fn parity(bytes: &[u8]) -> u8 {
-    bytes.iter().fold(0, |all, byte| all ^ byte)
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::rounds::fixture::{flip, is_noticed};
+    use crate::rounds::fixture::{flip, is_noticed, one_or_two};
 
     #[test]
     fn a_word_that_all_members_share_is_kept_once() {
         let mut packed = Members::default();
         packed.pack((1..11_u32).map(|id| [id.into(), u64::MAX]), &mut Vec::new());
-        assert_eq!(packed.0.len(), 10 * 3 + 8 + 1);
+        assert_eq!(packed.0.len(), 10 * 3 + 8 + CRC_BYTES);
     }
 
     #[test]
-    fn members_of_which_a_bit_has_changed_are_not_unpacked() {
-        for bit in 0..8 * 6 {
+    fn members_of_which_one_or_two_bits_have_changed_are_not_unpacked() {
+        for bits in one_or_two(0..8 * (5 + CRC_BYTES)) {
             let mut packed = Members::default();
             packed.pack([7_u64, 700].into_iter(), &mut Vec::new());
-            flip(&mut packed.0, bit);
+            bits.iter().for_each(|&bit| flip(&mut packed.0, bit));
             assert!(is_noticed(|| packed.unpack::<u64>(&mut Vec::new(), &mut Vec::new())));
         }
     }

@@ -8,16 +8,16 @@
 //! Growing and widening copy one page, so neither costs more in a larger partition. After a compaction too, the items
 //! are moved a few pages at a time. Until its page is reached, a slot is read and written under its old number.
 //!
-//! Each item is followed by a bit of parity, which is checked whenever the item is read or replaced. An item that was read
-//! from the wrong bits would pass half the time, so each page's layout has parity too. Checking that at every reading
+//! Each item is followed by its parity, which is checked whenever the item is read or replaced. An item that was read
+//! from the wrong bits could pass, so each page's layout has parity too. Checking that at every reading
 //! would cost too much. It is checked before the page is dropped, and in each superstep before any result counts.
 
 use std::sync::Arc;
 
-use bytemuck::{Pod, zeroed_vec};
-use tidewater_graph::{Renumbering, Slot, ensure_parity, prefetch};
+use bytemuck::{Pod, bytes_of, zeroed_vec};
+use tidewater_graph::{Renumbering, Slot, check, ensure_parity, prefetch};
 
-use super::words::{difference, from_words, is_odd, width, word};
+use super::words::{difference, from_words, width, word};
 use crate::rounds::words;
 
 /// Few enough to pack again within a millisecond, and enough that the list of pages stays in the cache.
@@ -37,24 +37,24 @@ pub(super) struct SlotVec<T> {
 #[derive(Clone, Copy)]
 struct WithParity<T> {
     item: T,
-    is_odd: bool,
+    parity: u32,
 }
 
 impl<T: Pod> WithParity<T> {
     #[inline(always)]
     fn new(item: T) -> Self {
-        Self { item, is_odd: is_odd(&item) }
+        Self { item, parity: check::of_item(&item) }
     }
 
     /// One check of this does for both.
     #[inline(always)]
     fn difference(self, other: Self) -> Self {
-        Self { item: difference(&self.item, &other.item), is_odd: self.is_odd != other.is_odd }
+        Self { item: difference(&self.item, &other.item), parity: self.parity ^ other.parity }
     }
 
     #[inline(always)]
     fn checked(self) -> T {
-        ensure_parity(is_odd(&self.item) == self.is_odd);
+        ensure_parity(check::of_item(&self.item) == self.parity);
         self.item
     }
 }
@@ -207,25 +207,29 @@ struct Page<T> {
     widths: T,
     /// and each of this has those bits set.
     masks: T,
+    /// The bits that are kept of an item's parity. The others are zero.
+    parity_mask: u32,
     /// Of all the above but the bits.
-    layout_parity: u64,
+    layout_parity: u32,
 }
 
 impl<T: Pod> Page<T> {
     /// A page of zeros, with room for `count` items or more, that is just wide enough for each of `items`.
     fn blank(count: usize, items: &[T]) -> Self {
         let widths: T = from_words(|index| width(items.iter().fold(0, |all, item| all | word(item, index))).into());
-        let masks = from_words(|index| ((1_u128 << word(&widths, index)) - 1) as u64);
+        let masks: T = from_words(|index| ((1_u128 << word(&widths, index)) - 1) as u64);
         let item_bits: usize = (0..words::count::<T>()).map(|index| word(&widths, index) as usize).sum();
-        let (capacity, stride) = (count.next_power_of_two(), item_bits + item_bits.min(1));
+        let capacity = count.next_power_of_two();
+        let stride = item_bits + check::width(&masks);
+        let parity_mask = ((1_u64 << (stride - item_bits)) - 1) as u32;
         let bits = zeroed_vec(capacity * stride / WORD_BITS + 2).into();
-        let page = Self { bits, capacity, item_bits, stride, widths, masks, layout_parity: 0 };
+        let page = Self { bits, capacity, item_bits, stride, widths, masks, parity_mask, layout_parity: 0 };
         Self { layout_parity: page.folded_layout(), ..page }
     }
 
-    fn folded_layout(&self) -> u64 {
-        let sizes = (self.capacity ^ self.item_bits ^ self.stride) as u64;
-        (0..words::count::<T>()).fold(sizes, |all, index| all ^ word(&self.widths, index) ^ word(&self.masks, index))
+    fn folded_layout(&self) -> u32 {
+        let sizes = [self.capacity, self.item_bits, self.stride, self.parity_mask as usize];
+        [bytes_of(&sizes), bytes_of(&self.widths), bytes_of(&self.masks)].into_iter().fold(0, check::crc)
     }
 
     fn ensure_layout(&self) {
@@ -242,7 +246,7 @@ impl<T: Pod> Page<T> {
                 let (field, width) = if index < words::count::<T>() {
                     (word(&item, index), word(&widths, index) as usize)
                 } else {
-                    (is_odd(&item).into(), parity_bits)
+                    (check::of_item(&item).into(), parity_bits)
                 };
                 pending |= u128::from(field) << (pending_bits % WORD_BITS);
                 pending_bits += width;
@@ -265,10 +269,10 @@ impl<T: Pod> Page<T> {
         let item = from_words(|index| {
             let (width, found) = (word(&self.widths, index) as usize, ahead & word(&self.masks, index));
             bit += width;
-            ahead = if self.item_bits < WORD_BITS { ahead >> (width % WORD_BITS) } else { self.read(bit) };
+            ahead = if self.stride <= WORD_BITS { ahead >> (width % WORD_BITS) } else { self.read(bit) };
             found
         });
-        WithParity { item, is_odd: ahead & 1 == 1 }
+        WithParity { item, parity: ahead as u32 & self.parity_mask }
     }
 
     #[inline(always)]
@@ -282,13 +286,16 @@ impl<T: Pod> Page<T> {
     fn set(&mut self, position: usize, item: &T) -> WithParity<T> {
         let old = self.get(position);
         let mut bit = position * self.stride;
-        for index in 0..words::count::<T>() {
-            let flipped = u128::from(word(&old.item, index) ^ word(item, index)) << (bit % WORD_BITS);
+        let mut flip = |bit: usize, changes: u64| {
+            let flipped = u128::from(changes) << (bit % WORD_BITS);
             self.bits[bit / WORD_BITS] ^= flipped as u64;
             self.bits[bit / WORD_BITS + 1] ^= (flipped >> WORD_BITS) as u64;
+        };
+        for index in 0..words::count::<T>() {
+            flip(bit, word(&old.item, index) ^ word(item, index));
             bit += word(&self.widths, index) as usize;
         }
-        self.bits[bit / WORD_BITS] ^= u64::from(old.is_odd != is_odd(item)) << (bit % WORD_BITS);
+        flip(bit, (old.parity ^ check::of_item(item)).into());
         old
     }
 
@@ -313,7 +320,7 @@ mod tests {
     use proptest::test_runner::TestCaseResult;
 
     use super::*;
-    use crate::rounds::fixture::{flip, is_noticed};
+    use crate::rounds::fixture::{flip, is_noticed, one_or_two};
 
     const SLOTS: Slot = 3 * PAGE_SLOTS as Slot;
 
@@ -358,8 +365,27 @@ mod tests {
     }
 
     #[test]
+    fn no_two_bits_cancel_in_an_item_of_any_size() {
+        fn assert_noticed<T: Pod>(item: T) {
+            let mut sound = SlotVec::zeroed();
+            sound.set(1, item);
+            for bits in one_or_two(sound.pages[0].stride..2 * sound.pages[0].stride) {
+                let mut items = sound.clone();
+                bits.iter().for_each(|&bit| flip(&mut items.pages[0].bits, bit));
+                assert!(is_noticed(|| items.view().get(1)), "{bits:?}");
+            }
+        }
+        assert_noticed(1_u8);
+        assert_noticed(u8::MAX);
+        assert_noticed(u64::MAX);
+        assert_noticed([u8::MAX; 9]);
+        assert_noticed([5_u64; 7]);
+    }
+
+    #[test]
     fn a_page_whose_layout_has_changed_is_neither_packed_again_nor_outlasts_a_superstep() {
-        let harms: [fn(&mut Page<u64>, usize); 5] = [
+        let harms: [fn(&mut Page<u64>, usize); 6] = [
+            |page, bit| page.parity_mask ^= 1 << bit,
             |page, bit| page.widths ^= 1 << bit,
             |page, bit| page.masks ^= 1 << bit,
             |page, bit| page.stride ^= 1 << bit,

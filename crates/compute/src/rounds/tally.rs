@@ -97,7 +97,7 @@ pub(super) struct Tally {
     amounts: Map<Checked<u64>, Checked<u64>>,
     total: Checked<u64>,
     /// The greatest amount, and the least key that has it. The amount is 0 if there are no votes.
-    winner: Checked<[u64; 2]>,
+    winner: Checked<[u64; 2], u32>,
     /// The winner has lost votes, so another key may be ahead. It holds a small share of a hub's votes, so this is
     /// rare.
     is_winner_in_doubt: bool,

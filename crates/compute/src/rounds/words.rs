@@ -37,12 +37,6 @@ pub(super) fn difference<T: Pod>(first: &T, second: &T) -> T {
     from_words(|index| word(first, index) ^ word(second, index))
 }
 
-/// Whether an odd number of an item's bits are set.
-#[inline(always)]
-pub(super) fn is_odd<T: Pod>(item: &T) -> bool {
-    (0..count::<T>()).fold(0, |all, index| all ^ word(item, index)).count_ones() % 2 == 1
-}
-
 /// How many bits a word has, up to its highest one.
 #[inline(always)]
 pub(super) fn width(word: u64) -> u32 {

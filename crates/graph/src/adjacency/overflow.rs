@@ -17,37 +17,50 @@ struct Entry<T> {
     value: T,
 }
 
-impl<T: Folded> Folded for Entry<T> {
+/// The true value of a field.
+pub(super) trait Value: Copy {
+    /// Continues a CRC over all its bits.
+    fn fold(self, seed: u32) -> u32;
+}
+
+impl<T: Value> Folded for Entry<T> {
     #[inline]
-    fn folded(&self) -> u64 {
-        self.other.folded() ^ self.value.folded()
+    fn fold(seed: u32, entries: &[Self]) -> u32 {
+        entries.iter().fold(seed, |crc, entry| entry.value.fold(Folded::fold(crc, &[entry.other])))
     }
 }
 
-impl Folded for Weights {
+impl Value for Weights {
     #[inline]
-    fn folded(&self) -> u64 {
-        (self.made ^ self.received).into()
+    fn fold(self, seed: u32) -> u32 {
+        Folded::fold(seed, &[self.made, self.received])
     }
 }
 
-impl Folded for TimedWeight {
+impl Value for u16 {
     #[inline]
-    fn folded(&self) -> u64 {
-        match *self {
-            Self::Total { weight, minute } => (weight ^ minute).into(),
-            Self::ByTick(ring) => ring.into_iter().fold(1, |all, weight| all ^ weight).into(),
+    fn fold(self, seed: u32) -> u32 {
+        Folded::fold(seed, &[self])
+    }
+}
+
+impl Value for TimedWeight {
+    #[inline]
+    fn fold(self, seed: u32) -> u32 {
+        match self {
+            Self::Total { weight, minute } => Folded::fold(seed, &[0, weight, minute]),
+            Self::ByTick(ring) => Folded::fold(Folded::fold(seed, &[1_u32]), &ring),
         }
     }
 }
 
-impl<T: Folded> Item for Entry<T> {
+impl<T: Value> Item for Entry<T> {
     fn key(&self) -> Slot {
         self.other
     }
 }
 
-impl<T: Folded> Overflow<T> {
+impl<T: Value> Overflow<T> {
     #[cold]
     pub(super) fn get(&self, slot: Slot, other: Slot) -> T {
         self.0.get(slot, other).expect("what is clipped is kept whole too").value

@@ -16,7 +16,6 @@ use tidewater_model::{Weights, Window};
 use crate::clock::TimedWeight;
 use crate::index::SLOT_BITS;
 use crate::lists::Item;
-use crate::parity::Folded;
 use crate::{Neighbour, Slot};
 
 const RECEIVED: Field = Field { shift: 0, width: 6 };
@@ -32,7 +31,8 @@ const FULLEST_SHIFT: u32 = COUNT_BITS * (Window::TICKS as u32 - 1);
 const BY_TICK: u32 = 0b11 << (FULLEST_SHIFT + Window::TICKS.ilog2());
 const _: () = assert!(BY_TICK >> (WHEN.width - 2) == 0b11);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
 pub(super) struct Packed(u64);
 
 impl Packed {
@@ -71,13 +71,6 @@ impl Packed {
     #[inline]
     pub(super) fn has_clipped_times(self) -> bool {
         WHEN.get(self.0) == WHEN.max()
-    }
-}
-
-impl Folded for Packed {
-    #[inline]
-    fn folded(&self) -> u64 {
-        self.0
     }
 }
 

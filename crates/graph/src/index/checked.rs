@@ -191,7 +191,7 @@ mod tests {
             for harm in [|_| EMPTY, |entry| entry ^ 2, |entry| entry ^ 1 << 30] {
                 assert_never_denies(|index| {
                     let (bucket, _) = index.probe(id);
-                    index.buckets[bucket] = crate::index::with_parity(harm(index.entry(bucket)));
+                    index.buckets[bucket] = crate::Checked::new(harm(index.entry(bucket)));
                 });
             }
         }

@@ -7,15 +7,13 @@ use std::sync::Arc;
 
 use tidewater_model::VertexId;
 
-use crate::parity::{ensure_parity, is_odd};
-use crate::{Pages, Slot, prefetch};
+use crate::{Pages, Slot, check, ensure_parity, prefetch};
 
 /// From four bytes an id, a page then just fits one of the allocator's sizes, which are 512 bytes apart.
-const PAGE_IDS: usize = 492;
-const PARITY_BYTES: usize = PAGE_IDS.div_ceil(8);
+const PAGE_IDS: usize = 508;
 const WORD_BYTES: usize = size_of::<VertexId>();
 
-/// A page's length tells its width. It ends in a bit of parity for each id, so a whole word can be read at every one.
+/// A page's length tells its width. Each id follows its byte of parity, and padding lets a whole word be read at the last.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ids(Pages<u8>);
 
@@ -38,11 +36,10 @@ impl Ids {
     #[inline]
     pub(crate) fn prefetch(&self, slot: Slot) {
         let page = &self.0[slot as usize / PAGE_IDS];
-        let start = slot as usize % PAGE_IDS * width(page);
-        // One word in nine lies across two cache lines.
+        let start = slot as usize % PAGE_IDS * (1 + width(page));
+        // One id in eight lies across two cache lines.
         prefetch(&page[start]);
-        prefetch(&page[start + WORD_BYTES - 1]);
-        prefetch(&page[parity_byte(page, slot as usize % PAGE_IDS)]);
+        prefetch(&page[start + WORD_BYTES]);
     }
 
     /// `slot` is at most one beyond the highest so far.
@@ -66,7 +63,7 @@ impl Ids {
 
 fn page_of(ids: &[VertexId]) -> Arc<[u8]> {
     let width = bytes_for(ids.iter().fold(0, |bits, id| bits | id));
-    let mut page = vec![0; PAGE_IDS * width + PARITY_BYTES];
+    let mut page = vec![0; PAGE_IDS * (1 + width) + WORD_BYTES - width];
     ids.iter().enumerate().for_each(|(position, &id)| write(&mut page, position, id));
     page.into()
 }
@@ -75,30 +72,26 @@ fn bytes_for(id: VertexId) -> usize {
     (id | 1).ilog2() as usize / 8 + 1
 }
 
-/// The length is about 512 bytes for each byte of width.
+/// The length is about 512 bytes for the parity, and as many for each byte of width.
 #[inline]
 fn width(page: &[u8]) -> usize {
-    (page.len() + 256) / 512
+    (page.len() + 256) / 512 - 1
 }
 
 #[inline]
 fn read(page: &[u8], position: usize) -> VertexId {
-    let word = page[position * width(page)..].first_chunk().expect("the parity comes after the last id");
-    let id = VertexId::from_le_bytes(*word) & VertexId::MAX >> (8 * (WORD_BYTES - width(page)));
-    ensure_parity(page[parity_byte(page, position)] >> (position % 8) & 1 == u8::from(is_odd(id)));
+    let stored = page[position * (1 + width(page))..].first_chunk().expect("a page is padded");
+    let [parity, word @ ..]: [u8; 1 + WORD_BYTES] = *stored;
+    let id = VertexId::from_le_bytes(word) & VertexId::MAX >> (8 * (WORD_BYTES - width(page)));
+    ensure_parity(parity == check::of_word(id));
     id
-}
-
-#[inline]
-fn parity_byte(page: &[u8], position: usize) -> usize {
-    page.len() - PARITY_BYTES + position / 8
 }
 
 fn write(page: &mut [u8], position: usize, id: VertexId) {
     let width = width(page);
-    page[position * width..][..width].copy_from_slice(&id.to_le_bytes()[..width]);
-    let (byte, shift) = (parity_byte(page, position), position % 8);
-    page[byte] = page[byte] & !(1 << shift) | u8::from(is_odd(id)) << shift;
+    let stored = &mut page[position * (1 + width)..][..1 + width];
+    stored[0] = check::of_word(id);
+    stored[1..].copy_from_slice(&id.to_le_bytes()[..width]);
 }
 
 #[cfg(test)]
@@ -106,7 +99,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::parity::tests::{flip, is_noticed};
+    use crate::parity::tests::{flip, is_noticed, one_or_two};
 
     fn id() -> impl Strategy<Value = VertexId> {
         (any::<VertexId>(), 0..64_u32).prop_map(|(bits, shift)| bits >> shift)
@@ -121,9 +114,9 @@ mod tests {
 
     #[test]
     fn an_id_that_has_changed_is_neither_read_nor_widened() {
-        for bit in 40..80 {
+        for bits in one_or_two(48..96) {
             let mut ids = Ids::new((447_700_900_000..).take(3));
-            flip(ids.0.edit(0), bit);
+            bits.iter().for_each(|&bit| flip(ids.0.edit(0), bit));
             assert_eq!(ids.get(2), 447_700_900_002);
             assert!(is_noticed(|| ids.get(1)) && is_noticed(|| ids.set(3, VertexId::MAX)));
         }

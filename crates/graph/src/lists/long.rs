@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_model::hash::{TableKey, below};
 
 use super::{Item, counts};
-use crate::parity::{Folded, ensure_parity, parity_of};
+use crate::parity::{Folded, ensure_parity};
 use crate::{Checked, Slot};
 
 const BUCKET_ITEMS: usize = 48;
@@ -13,7 +13,7 @@ const BUCKET_ITEMS: usize = 48;
 #[derive(Clone, Debug)]
 pub(super) struct LongList<T> {
     buckets: Vec<Arc<Bucket<T>>>,
-    secret: TableKey,
+    secret: Checked<TableKey>,
     length: Checked<usize>,
     counts: Checked<[u32; 2]>,
 }
@@ -21,13 +21,13 @@ pub(super) struct LongList<T> {
 #[derive(Clone, Debug)]
 pub(super) struct Bucket<T> {
     items: Vec<T>,
-    parity: u8,
+    parity: u32,
 }
 
 impl<T: Folded> Bucket<T> {
     #[inline]
     pub(super) fn items(&self) -> &[T] {
-        ensure_parity(parity_of(&self.items) == self.parity);
+        ensure_parity(T::fold(0, &self.items) == self.parity);
         &self.items
     }
 
@@ -36,13 +36,15 @@ impl<T: Folded> Bucket<T> {
         if self.items.len() == self.items.capacity() {
             self.items.reserve_exact(BUCKET_ITEMS / 4);
         }
-        self.parity ^= parity_of(&[item]);
+        self.parity = T::fold(self.parity, &[item]);
         self.items.push(item);
     }
 
+    /// The items must have just been checked.
     fn remove(&mut self, index: usize) -> T {
-        self.parity ^= parity_of(&[self.items[index]]);
-        self.items.swap_remove(index)
+        let item = self.items.swap_remove(index);
+        self.parity = T::fold(0, &self.items);
+        item
     }
 }
 
@@ -55,7 +57,7 @@ impl<T: Item> LongList<T> {
         }
         Self {
             buckets: buckets.into_iter().map(Arc::new).collect(),
-            secret,
+            secret: Checked::new(secret),
             length: Checked::new(items.len()),
             counts: Checked::new(counts(items)),
         }
@@ -81,11 +83,11 @@ impl<T: Item> LongList<T> {
 
     /// The only items that can have this key.
     pub(super) fn bucket(&self, key: Slot) -> &[T] {
-        self.buckets[number(self.secret, key, self.buckets.len())].items()
+        self.buckets[number(self.secret.get(), key, self.buckets.len())].items()
     }
 
     pub(super) fn set(&mut self, key: Slot, item: Option<T>) -> Option<T> {
-        let number = number(self.secret, key, self.buckets.len());
+        let number = number(self.secret.get(), key, self.buckets.len());
         let bucket = Arc::make_mut(&mut self.buckets[number]);
         let old = bucket.items().iter().position(|item| item.key() == key).map(|index| bucket.remove(index));
         if let Some(removed) = old.as_ref().map(Item::counts) {
@@ -113,14 +115,14 @@ fn number(secret: TableKey, key: Slot, bucket_count: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::parity::tests::{flip, is_noticed};
+    use crate::parity::tests::{flip, is_noticed, one_or_two};
 
     #[test]
     fn an_item_that_has_changed_is_noticed_by_whoever_reads_its_bucket_and_only_that_is_read() {
-        for bit in 0..32 {
+        for bits in one_or_two(0..40) {
             let mut list = LongList::new(&Vec::from_iter(0..500_u32));
             let [spoilt, sound] = [0, 1].map(|number| list.buckets[number].items[0]);
-            flip(&mut Arc::make_mut(&mut list.buckets[0]).items, bit);
+            bits.iter().for_each(|&bit| flip(&mut Arc::make_mut(&mut list.buckets[0]).items, bit));
             assert_eq!((list.set(sound, None), list.length()), (Some(sound), 499));
             assert!(is_noticed(|| list.bucket(spoilt).len()) && is_noticed(|| list.to_vec()));
             assert!(is_noticed(|| list.set(spoilt, Some(spoilt))));

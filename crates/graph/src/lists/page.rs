@@ -4,16 +4,28 @@ use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::SHORT_ITEMS_MAX;
 use crate::pages::ARC_BYTES;
-use crate::parity::{Folded, ensure_parity, parity_of};
+use crate::parity::{Folded, ensure_parity};
 use crate::prefetch::{prefetch, prefetch_all};
 
 pub(super) const PAGE_SLOTS: usize = 32;
 
-/// The low bits of a list's check are its length modulo three, which no single bit of a start can leave as it is,
-const LENGTH_MASK: u8 = 0b11;
-/// or else this, for a list that is kept apart. The other bits are its items' parity.
-const LONG: u8 = 3;
+/// A list's length is also kept modulo this, so that it can be checked without the items. No sum or difference of two
+/// powers of two is a multiple of it below 2,047, which is longer than any list.
+const LENGTH_MODULUS: usize = 23;
+/// The remainder of each length that a list can have, with a bit of parity.
+const LENGTH_CHECKS: [u8; SHORT_ITEMS_MAX + 2] = {
+    let mut checks = [0; SHORT_ITEMS_MAX + 2];
+    let mut length = 0;
+    while length < checks.len() {
+        checks[length] = with_parity_bit(length % LENGTH_MODULUS);
+        length += 1;
+    }
+    checks
+};
+/// Stands in their place for a list that is kept apart. It differs from an empty list's in every bit.
+const LONG: u8 = u8::MAX;
 
 /// Where the lists lie is kept here and not with the items, so that it is dense enough to stay in the cache.
 #[derive(Clone, Debug)]
@@ -21,18 +33,19 @@ const LONG: u8 = 3;
 pub(super) struct Page<T> {
     /// Shared with pinned views. After the last list comes a little spare room.
     items: Arc<[T]>,
-    checks: [u8; PAGE_SLOTS],
+    length_checks: [u8; PAGE_SLOTS],
     starts: [u16; PAGE_SLOTS + 1],
+    crcs: [u32; PAGE_SLOTS],
 }
 
 impl<T: Folded> Page<T> {
     /// `long` has a bit for each slot whose list is kept apart.
     pub(super) fn new(items: &[T], starts: [u16; PAGE_SLOTS + 1], long: u32) -> Self {
-        let checks = std::array::from_fn(|offset| {
-            let list = &items[starts[offset].into()..starts[offset + 1].into()];
-            if long >> offset & 1 == 1 { LONG } else { items_check(list) | length_check(list.len()) }
-        });
-        Self { items: join(&[items]), checks, starts }
+        let list = |offset: usize| &items[starts[offset].into()..starts[offset + 1].into()];
+        let length_checks =
+            std::array::from_fn(|offset| if long >> offset & 1 == 1 { LONG } else { LENGTH_CHECKS[list(offset).len()] });
+        let crcs = std::array::from_fn(|offset| T::fold(0, list(offset)));
+        Self { items: join(&[items]), length_checks, starts, crcs }
     }
 
     pub(super) fn empty() -> Self {
@@ -47,10 +60,10 @@ impl<T: Folded> Page<T> {
     /// A list's length, unless it is kept apart. This does not read its items.
     #[inline]
     pub(super) fn length(&self, offset: usize) -> Option<usize> {
-        let (start, end, check) = (self.starts[offset], self.starts[offset + 1], self.checks[offset]);
+        let (start, end, check) = (self.starts[offset], self.starts[offset + 1], self.length_checks[offset]);
         let is_long = check == LONG && start == end;
         let length = usize::from(end.wrapping_sub(start));
-        ensure_parity(is_long || start <= end && check & LENGTH_MASK == length_check(length));
+        ensure_parity(is_long || start <= end && LENGTH_CHECKS.get(length) == Some(&check));
         (!is_long).then_some(length)
     }
 
@@ -59,7 +72,7 @@ impl<T: Folded> Page<T> {
     pub(super) fn short(&self, offset: usize) -> Option<&[T]> {
         self.length(offset)?;
         let list = self.peek(offset);
-        ensure_parity(self.checks[offset] & !LENGTH_MASK == items_check(list));
+        ensure_parity(self.crcs[offset] == T::fold(0, list));
         Some(list)
     }
 
@@ -82,13 +95,14 @@ impl<T: Folded> Page<T> {
 
     pub(super) fn set_long(&mut self, offset: usize, is_long: bool) {
         assert!(self.list(offset).is_empty(), "a list that is kept apart has nothing in its page");
-        self.checks[offset] = if is_long { LONG } else { 0 };
+        self.length_checks[offset] = if is_long { LONG } else { LENGTH_CHECKS[0] };
     }
 
     #[inline]
     pub(super) fn prefetch(&self, offset: usize) {
         prefetch(&self.items);
-        prefetch(&self.checks[offset]);
+        prefetch(&self.length_checks[offset]);
+        prefetch(&self.crcs[offset]);
         prefetch(&self.starts[offset + 1]);
     }
 
@@ -105,8 +119,10 @@ impl<T: Folded> Page<T> {
             return;
         }
         let list = self.list(offset);
-        let parity = (self.checks[offset] & !LENGTH_MASK) ^ items_check(&list[stretch.clone()]) ^ items_check(new);
-        self.checks[offset] = parity | length_check(list.len() + new.len() - stretch.len());
+        let before = if stretch.start == list.len() { self.crcs[offset] } else { T::fold(0, &list[..stretch.start]) };
+        let crc = T::fold(T::fold(before, new), &list[stretch.end..]);
+        self.length_checks[offset] = LENGTH_CHECKS[list.len() + new.len() - stretch.len()];
+        self.crcs[offset] = crc;
         let (start, end) = (self.start(offset) + stretch.start, self.start(offset) + stretch.end);
         let used = self.start(PAGE_SLOTS);
         let length = used + new.len() - stretch.len();
@@ -132,15 +148,8 @@ impl<T: Folded> Page<T> {
     }
 }
 
-#[inline]
-fn length_check(length: usize) -> u8 {
-    (length as u16 % 3) as u8
-}
-
-#[inline]
-fn items_check<T: Folded>(items: &[T]) -> u8 {
-    let parity = parity_of(items);
-    (parity ^ parity << 6) & !LENGTH_MASK
+const fn with_parity_bit(remainder: usize) -> u8 {
+    (remainder as u8) << 1 | (remainder.count_ones() % 2) as u8
 }
 
 /// Puts items end to end in a block of their own, whose remainder is their room to grow.
@@ -165,7 +174,7 @@ fn room<T>(length: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::parity::tests::{flip, is_noticed};
+    use crate::parity::tests::{flip, is_noticed, one_or_two};
 
     /// The first list has five items, the second is kept apart, and the third has three.
     fn page() -> Page<u32> {
@@ -178,9 +187,9 @@ mod tests {
 
     #[test]
     fn an_item_that_has_changed_is_neither_read_nor_written_over_even_in_a_copy() {
-        for bit in 0..5 * 32 {
+        for bits in one_or_two(0..40).chain((40..5 * 32).map(|bit| vec![bit])) {
             let mut page = page();
-            flip(Arc::make_mut(&mut page.items), bit);
+            bits.iter().for_each(|&bit| flip(Arc::make_mut(&mut page.items), bit));
             page.splice(2, 0..1, &[]);
             let mut page = page.copied();
             assert_eq!(page.list(2), [70, 80]);
@@ -197,8 +206,27 @@ mod tests {
         }
         for bit in 0..4 * 8 {
             let mut page = page();
-            flip(&mut page.checks, bit);
+            flip(&mut page.length_checks, bit);
             assert!(is_noticed(|| page.list(bit / 8).len()));
+        }
+    }
+
+    #[test]
+    fn no_two_bits_give_a_list_another_length() {
+        for length in [0, 1, 64, 127, SHORT_ITEMS_MAX + 1] {
+            let mut sound = Page::empty();
+            sound.splice(0, 0..0, &[7_u32; 85]);
+            sound.splice(1, 0..0, &vec![7; length]);
+            for bits in one_or_two(0..40) {
+                let mut page = sound.clone();
+                for bit in bits {
+                    match bit.checked_sub(32) {
+                        Some(bit) => flip(&mut page.length_checks[1..], bit),
+                        None => flip(&mut page.starts[1..], bit),
+                    }
+                }
+                assert!(is_noticed(|| page.length(1)) || page.length(1) == Some(length));
+            }
         }
     }
 }

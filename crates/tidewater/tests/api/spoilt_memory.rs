@@ -32,11 +32,12 @@ async fn a_subscriber_whose_id_is_spoilt_is_never_denied() {
     apply(&cluster, "b", &[Change::Flag(OTHER)]).await;
     // An index keeps these side by side in five bytes each, in either order.
     let packed = |ids: [u64; 2]| Vec::from_iter(ids.iter().flat_map(|id| id.to_le_bytes().into_iter().take(5)));
-    // By two bits, which leaves it to the index's sums. Wrong parity in the graph's own index could also end the worker
-    // between these two, when the second would find no process.
+    // By four bits that cancel in its parity, which leaves it to the index's sums. Wrong parity in the graph's own index
+    // could also end the worker between these two, when the second would find no process.
+    assert_eq!(tidewater_graph::check::of_word(0b11_0110), 0);
     let harm = || {
-        spoil(&cluster, "worker-0", &packed([OTHER, FLAGGED]), &packed([OTHER, FLAGGED ^ 0b11]));
-        spoil(&cluster, "worker-0", &packed([FLAGGED, OTHER]), &packed([FLAGGED ^ 0b11, OTHER]));
+        spoil(&cluster, "worker-0", &packed([OTHER, FLAGGED]), &packed([OTHER, FLAGGED ^ 0b11_0110]));
+        spoil(&cluster, "worker-0", &packed([FLAGGED, OTHER]), &packed([FLAGGED ^ 0b11_0110, OTHER]));
     };
     assert_always_answered_rightly(&cluster, harm).await;
 }
@@ -68,16 +69,29 @@ async fn start_with_an_edge(checkpoint_interval: &str) -> Cluster {
 
 /// An edge at the caller's end, whose neighbour has slot 1.
 fn packed_edge(weight: u64) -> [u8; 8] {
-    (u64::from(MINUTE) << 38 | 1 << 11 | weight << 6).to_le_bytes()
+    ((u64::from(MINUTE) << 38 | 1 << 11) ^ weight << 6).to_le_bytes()
 }
 
-/// By two bits of its weight that cancel in the list's parity, so that it is left to the seals.
+/// Changes its weights and its minute by bits that cancel in the list's CRC, so that it is left to the seals.
 fn spoil_edge(cluster: &Cluster) {
-    spoil(cluster, "worker-0", &packed_edge(29), &packed_edge(29 ^ 0b101));
+    const CANCELLING: u64 = 0x4886_78C0_0000_0182;
+    assert_eq!(tidewater_graph::check::crc(0, &CANCELLING.to_le_bytes()), 0);
+    let changed = u64::from_le_bytes(packed_edge(29)) ^ CANCELLING;
+    spoil(cluster, "worker-0", &packed_edge(29), &changed.to_le_bytes());
 }
 
 #[tokio::test]
 async fn an_edge_of_which_a_bit_has_changed_is_never_computed_with() {
+    assert_never_computed_with(17 ^ 0b1_0000).await;
+}
+
+#[tokio::test]
+async fn an_edge_of_which_two_bits_have_changed_is_never_computed_with() {
+    assert_never_computed_with(17 ^ 0b1_0000 ^ 1 << 36).await;
+}
+
+/// Changes a weight of 17. Bits of `changed` from the 32nd up fall in the edge's minute.
+async fn assert_never_computed_with(changed: u64) {
     let cluster = start(&["--workers", "1", "--programs", "fraud", "--checkpoint-interval", "1h"]).await;
     let call = |src, dst, weight| insert(src, dst, weight, MINUTE * 60);
     let pairs = (1..=6).flat_map(|src| (1..=6).map(move |dst| (src, dst)));
@@ -87,7 +101,7 @@ async fn an_edge_of_which_a_bit_has_changed_is_never_computed_with() {
     // A slow machine may cause a recovery first, and then the harm is done again.
     eventually("the worker to notice", async || {
         let turn = turns.next().unwrap();
-        spoil(&cluster, "worker-0", &packed_edge(17), &packed_edge(1));
+        spoil(&cluster, "worker-0", &packed_edge(17), &packed_edge(changed));
         // The caller's flag goes and comes back, so that it is computed again from all its edges.
         apply(&cluster, &format!("gone-{turn}"), &[Change::Unflag(1)]).await;
         apply(&cluster, &format!("back-{turn}"), &[Change::Flag(1)]).await;

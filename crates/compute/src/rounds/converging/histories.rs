@@ -37,7 +37,7 @@ struct Entry<Value> {
 }
 
 /// An entry as the lists keep it.
-type Kept<Value> = Checked<Entry<Value>>;
+type Kept<Value> = Checked<Entry<Value>, u32>;
 
 /// What is kept by slot. Each number has a word to itself, so that its high zeros take no room.
 #[derive(Clone, Copy, Pod, Zeroable)]

@@ -11,7 +11,7 @@ const RING_SLICES: usize = 128;
 
 /// Counts of calls by slice of time, in a ring. Each place has a slice's number, and its count.
 #[derive(Clone, Debug)]
-pub(super) struct RecentCalls(Box<[Checked<[u64; 2]>; RING_SLICES]>);
+pub(super) struct RecentCalls(Box<[Checked<[u64; 2], u32>; RING_SLICES]>);
 
 impl Default for RecentCalls {
     fn default() -> Self {
