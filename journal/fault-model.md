@@ -42,8 +42,8 @@ Where it can know, it halts: `a_loss_halts_the_cluster_however_late_its_witness_
 
 ## Two bits that cancel
 
-**The claim is wider than the argument, so the bug stays listed.** The argument covers a change between a check and its use, and one that leaves any check right. Two bits that change in resting data pass only because the check is parity,
-and one bit in bookkeeping only because there is none. Longer checks would find both, at a price on every reading. Sources' names now have one.
+**The claim was wider than the argument, and the difference has been closed for what results are computed from.** The argument covers a change between a check and its use, and one that leaves any check right. Two bits in resting data passed only because the check was
+one bit of parity, and one bit in a model only because there was none. [Both are now noticed](bugs/spoilt-memory-is-computed-with.md#codes-in-which-no-two-bits-cancel). That entry lists the plain data that could have a check and still has none.
 The case that stands has `a_replica_with_wrong_results_is_refused_and_recomputes_or_halts`.
 
 ## One of two clocks

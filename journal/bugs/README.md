@@ -16,7 +16,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [One slow link between two workers is never noticed](one-slow-link-is-kept.md)
 - [A leader that was cut off and replaced made a sound feed stop, and ask for a new source](replaced-leader-stops-a-feed.md)
 - [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
-- [A bit that changed in a worker's graph or values was computed with, and several bits still can be](spoilt-memory-is-computed-with.md)
+- [A bit that changed in a worker's graph or values was computed with](spoilt-memory-is-computed-with.md)
 - [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
 - [Of two machines, one with a copy of the store is not left out](two-machines-differ-on-the-store.md)
 - [A first import that cannot be placed is acknowledged, and may not fit](unplaceable-import-does-not-fit.md)

@@ -1,4 +1,4 @@
-# A bit that changed in a worker's graph or values was computed with, and several bits still can be
+# A bit that changed in a worker's graph or values was computed with
 
 ## How it showed
 
@@ -34,7 +34,7 @@ Programs' values have no scrub: one that nobody reads is in no result.
 stream time and waiting calls. These have parity across both bytes and places (`CrossChecked`), in which no three bits cancel. That takes one more byte, where a checksum would have taken a gap past its 80 bytes.
 The tests are `two_changed_bits_of_a_name_do_not_cancel` and `no_three_changed_bits_cancel_in_a_cross_checked_number`.
 
-The rest stays open, so the machines' memory must correct errors.
+The rest stayed open until [the codes below](#codes-in-which-no-two-bits-cancel) replaced all these.
 
 - **Several bits can cancel.** The seals still find those in edges and flags, but only at an export, a base or the scrub. Longer checks would make this rarer, at a price on every reading, and none of any length sees every change.
 - **Work in progress has no check:** a value between its check and its use, a superstep's lists and messages, and a compaction's map of slots while the copy is made. A worker that is misled there has no state that differs from a sound run's
@@ -61,3 +61,28 @@ All these figures are from before the review's three additions.
 
 By the layout, a slot takes about a byte more for each kind of list that it has, one for its place, and a bit for each round of each program, both in values and in margins. A group takes nine bytes more, and a source eight.
 The estimates of a compacted copy and of a loaded graph have risen by four and two bytes a slot. No format has changed.
+
+## Codes in which no two bits cancel
+
+Every container above now takes its parity from `crates/graph/src/check.rs`.
+
+| What | Its code | Bits that never cancel |
+|---|---|---|
+| A `Checked` of up to 15 bytes, an id, a bucket of an index | Extended Hamming, one byte | 3 |
+| A value or margin of up to a word | The same, in as few bits as its page's width needs: five for a margin | 3 |
+| A value or outcome of up to 48 bytes | Bits 14 to 29 of CRC-32C | 2 |
+| A list, a hub's bucket, a group's members, totals, an entry of a history, a layout, a larger value | CRC-32C | 3 |
+| A short list's length | Its remainder by 23, with a bit of parity | 2 |
+| A model, a program's parameters and schema, the window, the rank | CRC-32C, compared in each superstep before it commits | 3 |
+
+What lost:
+
+- **Two bytes of CRC-32C for a list.** A part of a CRC has no distance of its own. Of the 17 runs of 16 bits, the best keeps all pairs apart for 423 bits, the low half for 307, and the exclusive or of the halves for 168. A list has up to 8,256.
+  A true CRC-16 would do, but no processor has an instruction for it. So a list's checks take five bytes, where they took one.
+- **A library's CRC.** Each chooses its instructions in a call, and a list is a few words. The instruction is written out for x86-64. Other processors use a table, a byte at a time, which is slower than the old parity for lists.
+- **One check for a group of narrow items.** Each reading would then read the group. Ordering the Hamming code's columns by size gives narrow items narrow checks instead.
+
+The codes are linear, so the tests in `check.rs` prove their distances from the checks of single bits, at each one's greatest length. The tests that reach the seals now change bits that cancel in the new codes, and assert that they do.
+
+**Plain data that could have a check and has none:** the running counts of vertices and edges, and a superstep's figures; the copies of the homes' key, and their table; the records of imports and of sources' owners;
+each node's view of the control log, from which the next epoch's settings come; and what gateways and coordinators keep.

@@ -8,6 +8,8 @@
 //! | Half of CRC-32C, in [`of_item`] | 16 | Up to 48 bytes | 2 |
 //! | CRC-32C, [`crc`] | 32 | Up to 255 MiB | 3 |
 
+use std::hash::Hasher;
+
 use bytemuck::{Pod, bytes_of};
 
 /// The most bytes that an extended Hamming code of eight bits covers.
@@ -113,6 +115,21 @@ pub fn width<T: Pod>(mask: &T) -> usize {
 #[inline(always)]
 pub fn crc(seed: u32, bytes: &[u8]) -> u32 {
     crc_by_instruction(seed, bytes).unwrap_or_else(|| crc_by_table(seed, bytes))
+}
+
+/// The [`crc`] of whatever is hashed into it, for settings that are compared once in each superstep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CrcHasher(u32);
+
+impl Hasher for CrcHasher {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = crc(self.0, bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        self.0.into()
+    }
 }
 
 #[inline(always)]

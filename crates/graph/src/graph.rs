@@ -45,7 +45,8 @@ pub struct Graph {
     adjacency: Adjacency,
     activities: Activities,
     /// These are not saved: the settings have the window, and the sequencer has stream time.
-    window: Option<Window>,
+    /// Without a window, its length is zero.
+    window_length: Checked<Time>,
     now: Checked<Time>,
     /// What the last delta that was replayed says that its [seal](Counts::seal) is, until that has been checked.
     expected_seal: Option<u64>,
@@ -164,7 +165,7 @@ impl Graph {
     /// What is kept of the fields of the calls that an owned slot has made. It is empty for any other slot.
     #[inline]
     pub fn activity(&self, slot: Slot) -> Activity<'_> {
-        match (self.activity_bytes(slot), self.window) {
+        match (self.activity_bytes(slot), self.clock().window) {
             (bytes @ [_, ..], Some(window)) => Activity::new(self.id(slot), window, bytes),
             _ => Activity::default(),
         }
@@ -389,11 +390,13 @@ impl Graph {
 
     #[inline]
     pub(crate) fn clock(&self) -> Clock {
-        Clock { window: self.window, now: self.now.get() }
+        let length = self.window_length.get();
+        Clock { window: (length > 0).then(|| Window::new(length)), now: self.now.get() }
     }
 
     pub(crate) fn set_clock(&mut self, clock: Clock) {
-        (self.window, self.now) = (clock.window, Checked::new(clock.now));
+        self.window_length = Checked::new(clock.window.map_or(0, Window::length));
+        self.now = Checked::new(clock.now);
     }
 
     pub(crate) fn reserve(&mut self, count: usize) {
@@ -480,6 +483,7 @@ impl Graph {
 
     /// Frees slots that nothing refers to.
     pub(crate) fn free(&mut self, slots: &[Slot]) {
+        self.index.ensure_layout();
         self.index.remove_all(slots);
     }
 
@@ -525,7 +529,7 @@ impl Graph {
         let marks = self.marks.renumbered(&new_slots);
         let copy = Self::assemble(self.rank, vertices, 0..owned_count as Slot, marks, adjacency);
         let activities = self.activities.renumbered(&old_slots[..owned_count]);
-        (Self { activities, window: self.window, now: self.now, ..copy }, old_slots)
+        (Self { activities, window_length: self.window_length, now: self.now, ..copy }, old_slots)
     }
 
     pub(crate) fn assemble(
@@ -547,7 +551,7 @@ impl Graph {
             marks,
             adjacency,
             activities: Activities::default(),
-            window: None,
+            window_length: Checked::default(),
             now: Checked::default(),
             expected_seal: None,
         }
@@ -560,10 +564,12 @@ mod tests {
     use crate::parity::tests::{flip, is_noticed};
 
     #[test]
-    fn a_stream_time_that_has_changed_dates_no_call() {
+    fn a_stream_time_or_window_that_has_changed_dates_no_call() {
         let mut graph = Graph::new(0);
         graph.set_clock(Clock { window: Some(Window::new(700)), now: 1_000 });
+        let mut other = graph.clone();
         flip(std::slice::from_mut(&mut graph.now), 12);
-        assert!(is_noticed(|| graph.clock()));
+        flip(std::slice::from_mut(&mut other.window_length), 3);
+        assert!(is_noticed(|| graph.clock()) && is_noticed(|| other.clock()));
     }
 }

@@ -13,6 +13,7 @@ use tidewater_model::hash::TableKey;
 pub use self::checked::CheckedIndex;
 pub(crate) use self::ids::Ids;
 use crate::column::Column;
+use crate::parity::{Folded, ensure_parity};
 use crate::{Checked, PREFETCH_BATCH, Slot, prefetch};
 
 pub(crate) const SLOT_BITS: u32 = 27;
@@ -46,6 +47,8 @@ pub struct IdIndex {
     length: usize,
     /// No slot below this one is free.
     search_from: Slot,
+    /// Of the key and the numbers above. A lookup that finds its id needs no check of those, but every miss and change does.
+    layout_parity: u32,
 }
 
 impl Default for IdIndex {
@@ -70,6 +73,7 @@ impl IdIndex {
             slot_count: length as Slot,
             length,
             search_from: length as Slot,
+            layout_parity: 0,
         };
         index.rehash(length);
         index
@@ -77,7 +81,8 @@ impl IdIndex {
 
     /// Becomes a clone of `source`, at a cost that depends on how much they differ.
     pub fn catch_up(&mut self, source: &Self) {
-        let Self { ref ids, ref buckets, bucket_count, key, ref free, slot_count, length, search_from } = *source;
+        let Self { ref ids, ref buckets, bucket_count, key, ref free, slot_count, length, search_from, layout_parity } =
+            *source;
         self.ids.catch_up(ids);
         self.buckets.catch_up(buckets);
         self.free.catch_up(free);
@@ -86,11 +91,13 @@ impl IdIndex {
         self.slot_count = slot_count;
         self.length = length;
         self.search_from = search_from;
+        self.layout_parity = layout_parity;
     }
 
     /// Makes room for `count` ids in all, so that the buckets are not made anew again and again as they come.
     pub fn reserve(&mut self, count: usize) {
         if count * 100 > self.bucket_count * FILL_PERCENT_MAX {
+            self.ensure_layout();
             self.rehash(count);
         }
     }
@@ -108,6 +115,7 @@ impl IdIndex {
 
     /// The slots in use, from `first` upwards.
     pub fn slots_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        self.ensure_layout();
         (first..self.slot_count).filter(|&slot| self.is_used(slot))
     }
 
@@ -177,6 +185,7 @@ impl IdIndex {
 
     /// Frees a slot that is in use.
     pub fn remove(&mut self, slot: Slot) {
+        self.ensure_layout();
         let (mut hole, found) = self.probe(self.id(slot));
         assert_eq!(found, Some(slot), "a slot is freed only once");
         // Later entries of the run move up, so that no tombstones pile up under churn.
@@ -193,6 +202,7 @@ impl IdIndex {
         self.free[slot as usize / WORD_SLOTS].update(|word| word | 1 << (slot as usize % WORD_SLOTS));
         self.length -= 1;
         self.search_from = self.search_from.min(slot);
+        self.layout_parity = self.folded_layout();
     }
 
     /// Frees many slots, having fetched their buckets and the ids of those that may move up.
@@ -215,6 +225,17 @@ impl IdIndex {
         })
     }
 
+    #[inline]
+    fn folded_layout(&self) -> u32 {
+        let slots = u64::from(self.slot_count) << Slot::BITS | u64::from(self.search_from);
+        Folded::fold(0, &[bytemuck::cast(self.key), self.bucket_count as u64, self.length as u64, slots])
+    }
+
+    #[inline]
+    pub(crate) fn ensure_layout(&self) {
+        ensure_parity(self.folded_layout() == self.layout_parity);
+    }
+
     /// What a bucket holds.
     #[inline]
     fn entry(&self, bucket: usize) -> u32 {
@@ -228,7 +249,10 @@ impl IdIndex {
         let (mut bucket, tag) = (self.ideal(hash), tag(hash));
         loop {
             match self.entry(bucket) {
-                EMPTY => return (bucket, None),
+                EMPTY => {
+                    self.ensure_layout();
+                    return (bucket, None);
+                }
                 entry if entry & !SLOT_MASK == tag && self.id(slot_of(entry)) == id => {
                     return (bucket, Some(slot_of(entry)));
                 }
@@ -278,15 +302,17 @@ impl IdIndex {
         };
         self.length += 1;
         self.search_from = slot as Slot;
+        self.layout_parity = self.folded_layout();
         slot as Slot
     }
 
     /// Makes the buckets anew, for `count` ids.
     fn rehash(&mut self, count: usize) {
         self.bucket_count = (count * 100 / FILL_PERCENT_MIN).max(BUCKETS_MIN);
+        self.layout_parity = self.folded_layout();
         // The old ones go first, so that the new can have their memory.
         self.buckets = Column::default();
-        self.buckets = Column::filled(self.bucket_count, |buckets| {
+        self.buckets = Column::<Checked<u32>>::filled(self.bucket_count, |buckets| {
             let mut slots = self.slots_from(0).peekable();
             let mut batch = Vec::with_capacity(PREFETCH_BATCH);
             while slots.peek().is_some() {
@@ -364,6 +390,24 @@ mod tests {
             let (bucket, _) = index.probe(707);
             bits.iter().for_each(|&bit| flip(std::slice::from_mut(&mut index.buckets[bucket]), bit));
             assert!(is_noticed(|| index.insert(707)));
+        }
+    }
+
+    #[test]
+    fn an_index_whose_key_or_counts_have_changed_denies_no_id_and_gives_out_no_slot() {
+        let harms: [fn(&mut IdIndex); 5] = [
+            |index| flip(std::slice::from_mut(&mut index.key), 9),
+            |index| index.bucket_count ^= 2,
+            |index| index.slot_count ^= 4,
+            |index| index.length ^= 4,
+            |index| index.search_from ^= 4,
+        ];
+        for harm in harms {
+            let mut index = IdIndex::from_ids((700..720_u32).map(VertexId::from));
+            harm(&mut index);
+            assert!(
+                is_noticed(|| index.slot(800)) && is_noticed(|| index.insert(800)) && is_noticed(|| index.remove(0))
+            );
         }
     }
 

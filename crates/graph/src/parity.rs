@@ -64,7 +64,7 @@ impl CheckBits for u32 {
 /// So a map notices a key that has changed, when it looks for the one that was there.
 ///
 /// ```
-/// let total = tidewater_graph::Checked::new(7_u64);
+/// let total = tidewater_graph::Checked::<u64>::new(7);
 /// assert_eq!((total.get(), size_of_val(&total)), (7, 9));
 /// ```
 #[derive(Clone, Copy, Pod, bytemuck::Zeroable)]
@@ -182,7 +182,7 @@ pub(crate) mod tests {
     #[test]
     fn any_two_bits_that_change_are_noticed() {
         for bits in one_or_two(0..8 * 12) {
-            let mut checked = [Checked::new(*b"eleven long")];
+            let mut checked = [Checked::<_>::new(*b"eleven long")];
             assert_eq!(&checked[0].get(), b"eleven long");
             bits.iter().for_each(|&bit| flip(&mut checked, bit));
             assert!(is_noticed(|| checked[0].get()) && is_noticed(|| checked[0].update(|_| [0; 11])));
@@ -191,7 +191,7 @@ pub(crate) mod tests {
 
     #[test]
     fn a_key_that_has_changed_is_neither_compared_nor_hashed() {
-        let mut keys = [Checked::new(7_u64); 2];
+        let mut keys = [Checked::<u64>::new(7); 2];
         flip(&mut keys, 3);
         assert!(is_noticed(|| keys[1] == keys[0]) && is_noticed(|| keys[1] < keys[0]));
         assert!(is_noticed(|| Map::default().insert(keys[0], ())));

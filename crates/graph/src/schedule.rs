@@ -7,6 +7,7 @@ use tidewater_model::{Time, VertexId, Window};
 
 use crate::Slot;
 use crate::lists::Lists;
+use crate::parity::{Folded, ensure_parity};
 
 /// A step of up to a day and a half has a list for each second. In a longer one, neighbouring seconds share a list.
 const LISTS_MAX: Time = 1 << 17;
@@ -16,6 +17,8 @@ pub(crate) struct ExpirySchedule {
     window: Window,
     seconds_per_list: Time,
     lists: Lists<Slot>,
+    /// Of the window and the seconds.
+    parity: u32,
 }
 
 impl ExpirySchedule {
@@ -27,16 +30,18 @@ impl ExpirySchedule {
         let lists = Lists::build(window.step().div_ceil(seconds_per_list), |list, slots| {
             slots.extend(std::iter::from_fn(|| sorted.next_if(|&(its, _)| its == list)).map(|(_, slot)| slot));
         });
-        Self { window, seconds_per_list, lists }
+        Self { window, seconds_per_list, lists, parity: parity(window, seconds_per_list) }
     }
 
     pub(crate) fn set(&mut self, slot: Slot, id: VertexId, is_owned: bool) {
+        ensure_parity(parity(self.window, self.seconds_per_list) == self.parity);
         self.lists.set(self.window.phase(id) / self.seconds_per_list, slot, is_owned.then_some(slot));
     }
 
     /// Each vertex that has a tick as stream time goes from the start of `times` to its end, once however many it has.
     /// Where seconds share a list, the others in that list come too.
     pub(crate) fn ticking(&self, times: Range<Time>) -> impl Iterator<Item = Slot> {
+        ensure_parity(parity(self.window, self.seconds_per_list) == self.parity);
         let (step, list_count) = (self.window.step(), self.window.step().div_ceil(self.seconds_per_list));
         // Lists are counted on from one step into the next.
         let list = |time: u64| {
@@ -47,6 +52,10 @@ impl ExpirySchedule {
         let lists = lists.take(if times.is_empty() { 0 } else { list_count as usize });
         lists.flat_map(move |list| self.lists.iter((list % u64::from(list_count)) as Slot).copied())
     }
+}
+
+fn parity(window: Window, seconds_per_list: Time) -> u32 {
+    Folded::fold(0, &[window.length(), window.step(), seconds_per_list])
 }
 
 #[cfg(test)]

@@ -52,7 +52,7 @@ pub fn checksum(seed: u64, bytes: &[u8]) -> u64 {
 }
 
 /// A SHA-256. Anyone can make two things with the same [`checksum`], so what a client chooses is named by this instead.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(#[serde(with = "hex")] [u8; 32]);
 
 impl Digest {

@@ -1,5 +1,7 @@
 //! Community detection by label propagation, as LDBC Graphalytics defines it.
 
+use std::hash::{Hash, Hasher};
+
 use tidewater_model::{VertexId, Weights};
 
 use crate::{
@@ -18,6 +20,10 @@ impl Program for Cdlp {
     type Outcome = VertexId;
 
     const HUBS: Hubs = Hubs::Tallied;
+
+    fn hash_settings(&self, state: &mut impl Hasher) {
+        self.rounds.hash(state);
+    }
 
     fn schema(&self) -> Schema {
         let columns = vec![Column::new("label", Meaning::Id, 8)];

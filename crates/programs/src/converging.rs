@@ -1,5 +1,7 @@
 //! The trait of programs that run until nothing changes.
 
+use std::hash::Hasher;
+
 use tidewater_model::{VertexId, Weights};
 
 use crate::{NeighbourChange, Row, Schema, Vertex, Word};
@@ -65,6 +67,9 @@ pub trait ConvergingProgram: Send + Sync + 'static {
 
     /// The program's name, its limit on rounds, and the columns that it publishes. It has no groups.
     fn schema(&self) -> Schema;
+
+    /// See [`Program::hash_settings`](crate::Program::hash_settings).
+    fn hash_settings(&self, _state: &mut impl Hasher) {}
 
     /// The value in round 0.
     fn start(&self, vertex: &impl Vertex) -> Self::Value;

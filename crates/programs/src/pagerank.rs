@@ -3,6 +3,8 @@
 //! Ranks are multiples of an even share, not of the whole. A new vertex then does not rescale everyone else, and a rank
 //! is as precise among 400 million vertices as among ten.
 
+use std::hash::{Hash, Hasher};
+
 use tidewater_model::Weights;
 
 use crate::{Column, Hubs, Meaning, Program, Row, Schema, Totals, Vertex, VertexContext, Vote, row};
@@ -34,6 +36,10 @@ impl Program for PageRank {
     type Outcome = u64;
 
     const HUBS: Hubs = Hubs::Tallied;
+
+    fn hash_settings(&self, state: &mut impl Hasher) {
+        self.rounds.hash(state);
+    }
 
     fn schema(&self) -> Schema {
         let columns = vec![Column::new("rank", Meaning::Share { one: ONE }, 8)];

@@ -1,5 +1,7 @@
 //! Breadth-first search and shortest paths, as LDBC Graphalytics defines them. Both follow edges in their direction.
 
+use std::hash::{Hash, Hasher};
+
 use tidewater_model::{VertexId, Weights};
 
 use crate::{ABSENT, Column, ConvergingContext, ConvergingProgram, Meaning, NeighbourChange, Row, Schema, Vertex, row};
@@ -37,6 +39,10 @@ impl ShortestPaths {
 
 impl ConvergingProgram for ShortestPaths {
     type Value = u64;
+
+    fn hash_settings(&self, state: &mut impl Hasher) {
+        (self.source, self.is_weighted, self.limit).hash(state);
+    }
 
     fn schema(&self) -> Schema {
         let (name, column) = if self.is_weighted { ("sssp", "distance") } else { ("bfs", "depth") };

@@ -1,5 +1,7 @@
 //! The vertex-program trait.
 
+use std::hash::Hasher;
+
 use bytemuck::Pod;
 use tidewater_model::{Activity, VertexId, Weights};
 
@@ -172,6 +174,10 @@ pub trait Program: Send + Sync + 'static {
 
     /// The program's name, its number of rounds, and the columns that it publishes.
     fn schema(&self) -> Schema;
+
+    /// Hashes the parameters and the model that the program computes with. The engine asks in each superstep, and ends
+    /// the process if the answer changes, which only faulty memory can cause.
+    fn hash_settings(&self, _state: &mut impl Hasher) {}
 
     /// The value before the first round.
     fn start(&self, vertex: &impl Vertex) -> Self::Value;

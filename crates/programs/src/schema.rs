@@ -20,7 +20,7 @@ pub fn row<const N: usize>(values: [u64; N]) -> Row {
 }
 
 /// A program's name and columns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Schema {
     /// What readers call the program.
     pub name: String,
@@ -33,7 +33,7 @@ pub struct Schema {
 }
 
 /// One column of results.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Column {
     /// What readers call it.
     pub name: String,
@@ -44,7 +44,7 @@ pub struct Column {
 }
 
 /// How to show a column.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Meaning {
     /// A vertex's id.
     Id,

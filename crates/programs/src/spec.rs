@@ -3,6 +3,7 @@
 use std::any::type_name;
 use std::convert::Infallible;
 use std::fmt::{self, Display};
+use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ const MODEL_PACKED_BYTES_MAX: usize = 128 << 10;
 /// assert_eq!(ProgramSpec::from("bfs:source=7").name, "bfs");
 /// assert_eq!(ProgramSpec::from("cdlp:3").to_string(), "cdlp:rounds=3");
 /// ```
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ProgramSpec {
     /// What readers call the program.
     pub name: String,
@@ -107,6 +108,12 @@ impl PartialEq for ModelFile {
 }
 
 impl Eq for ModelFile {}
+
+impl Hash for ModelFile {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.digest.hash(state);
+    }
+}
 
 impl fmt::Debug for ModelFile {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

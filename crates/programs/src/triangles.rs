@@ -1,11 +1,16 @@
 //! Programs that need to know how a vertex's neighbours are linked to each other, and the one that ships.
 
+use std::hash::Hasher;
+
 use crate::{Column, Meaning, Row, Schema, Vertex, row};
 
 /// A result that follows from the triangles that a vertex is in. The engine counts those exactly, at hubs too.
 pub trait TriangleProgram: Send + Sync + 'static {
     /// The program's name and the columns that it publishes. It has one round, and no groups.
     fn schema(&self) -> Schema;
+
+    /// See [`Program::hash_settings`](crate::Program::hash_settings).
+    fn hash_settings(&self, _state: &mut impl Hasher) {}
 
     /// What is published for a vertex, given the number of directed edges that have a neighbour of it at both ends.
     fn row(&self, vertex: &impl Vertex, edges_among_neighbours: u64) -> Row;

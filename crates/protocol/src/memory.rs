@@ -41,7 +41,7 @@ pub const CHUNK_ROW_BYTES: u64 = 128;
 /// An arc in the partitioner, with its share of the coarser levels and the messages. A vertex counts as three arcs.
 pub const ARC_BYTES: u64 = 16;
 /// A compacted copy of a partition, for each slot in use,
-const COPY_SLOT_BYTES: u64 = 44;
+const COPY_SLOT_BYTES: u64 = 54;
 /// for each end of an edge,
 const COPY_END_BYTES: u64 = 9;
 /// and for each edge that is cut, as the mirrors' lists are made.
@@ -49,7 +49,7 @@ const COPY_CUT_BYTES: u64 = 16;
 /// A graph that has been loaded, for each byte that it takes in a checkpoint,
 pub const LOADED_BYTES_PER_STORED_BYTE: u64 = 4;
 /// and for each slot. Indexing it takes about as much again.
-pub const LOADED_SLOT_BYTES: u64 = 50;
+pub const LOADED_SLOT_BYTES: u64 = 60;
 /// A vertex of a call graph, packed for another worker.
 pub const PACKED_VERTEX_BYTES: usize = 200;
 /// One step of computing or publishing, for each new vertex. A full run computes a slice at a step, and publishes all,

@@ -13,7 +13,7 @@ pub(crate) const LEAVES: usize = 1 << DEPTH;
 const SLOW_SCORE: i32 = 800;
 
 /// Whether a feature is above a threshold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Split {
     pub feature: u8,
     pub threshold: u8,
@@ -26,7 +26,7 @@ impl Split {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Tree {
     /// The first gives the highest bit.
     pub splits: [Split; DEPTH],

@@ -16,7 +16,7 @@ const ROUNDS_MAX: usize = 8;
 const TREES_MAX: usize = 256;
 
 /// It covers the meaning of the features and the rule for who is scored, as well as the form of the file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Version {
     /// Hubs are not scored.
     Three = 3,
@@ -52,7 +52,7 @@ impl Version {
 /// assert_eq!(refusal.to_string(), "it has 0 rounds, and a model has from 1 to 8");
 /// # Ok::<(), tidewater_suspicion::ModelError>(())
 /// ```
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Model {
     version: Version,
     rounds: Vec<Vec<Tree>>,

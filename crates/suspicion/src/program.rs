@@ -1,5 +1,7 @@
 //! The score as a vertex program.
 
+use std::hash::{Hash, Hasher};
+
 use bytemuck::{Pod, Zeroable};
 use tidewater_model::hash::{mix, unmix};
 use tidewater_model::{VertexId, Weights};
@@ -152,6 +154,10 @@ impl Program for Suspicion {
     const HUBS: Hubs = Hubs::Tallied;
     const READS_COMMON_NEIGHBOURS: bool = true;
     const COMMON_MAX: u8 = features::COMMON_MAX as u8;
+
+    fn hash_settings(&self, state: &mut impl Hasher) {
+        self.model.hash(state);
+    }
 
     fn schema(&self) -> Schema {
         let (columns, group_columns) = (SubscriberRow::columns(&self.model), RingRow::columns());

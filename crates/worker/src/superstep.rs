@@ -3,6 +3,7 @@
 //! Only the driver sees all the parts. What one phase learns reaches the next as a value.
 
 use std::convert::Infallible;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
@@ -11,7 +12,8 @@ use tidewater_compute::migrate::{Migration, Migrator};
 use tidewater_compute::publish::Publisher;
 use tidewater_compute::rounds::{Programs, Publication};
 use tidewater_compute::shard::{Checksums, CompactionVotes, Shard};
-use tidewater_graph::Renumbering;
+use tidewater_graph::check::CrcHasher;
+use tidewater_graph::{Renumbering, ensure_parity};
 use tidewater_host::race;
 use tidewater_placement::MigrationStep;
 use tidewater_protocol::control::ControlState;
@@ -36,6 +38,15 @@ impl Aggregate for Overdue {
     const TAG: [u8; 4] = *b"ovrd";
 }
 
+/// The CRC of the settings on which results depend, by which a change in their memory is noticed.
+fn settings_crc(peers: &Peers, shard: &Shard) -> CrcHasher {
+    let mut state = CrcHasher::default();
+    let epoch = peers.epoch();
+    (epoch.settings.window, &epoch.settings.programs, epoch.home_key).hash(&mut state);
+    (peers.rank(), shard.partition().rank()).hash(&mut state);
+    state
+}
+
 /// One worker's parts in one epoch. None of them survives a failure, and none needs to.
 pub(crate) struct Driver<'a> {
     worker: &'a WorkerState,
@@ -50,6 +61,7 @@ pub(crate) struct Driver<'a> {
     checkpointer: Checkpointer,
     scrubber: Scrubber,
     reporter: Reporter,
+    settings_crc: CrcHasher,
     /// Only on worker 0.
     leader: Option<Leader>,
 }
@@ -73,6 +85,7 @@ impl<'a> Driver<'a> {
             migration: Migration::default(),
             checkpointer: Checkpointer::new(&peers),
             scrubber: Scrubber::new(&*worker.host.runtime),
+            settings_crc: settings_crc(&peers, &shard),
             worker,
             peers,
             shard,
@@ -170,6 +183,7 @@ impl<'a> Driver<'a> {
         results: Vec<Publication>,
         overdue: Overdue,
     ) -> Result<Inbox, EpochError> {
+        ensure_parity(settings_crc(&self.peers, &self.shard) == self.settings_crc);
         let migration = std::mem::take(&mut self.migration);
         let Self { peers, shard, programs, publisher, migrator, checkpointer, reporter, leader, .. } = self;
         let mut outbox = if shard.partition().changes().is_everything() {

@@ -1,5 +1,7 @@
 //! A program whose panics are known to be its own. The engine calls programs only through this.
 
+use std::hash::Hasher;
+
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{
     ConvergingContext, ConvergingProgram, Hubs, Margin, NeighbourChange, Program, Row, Schema, Totals, TriangleProgram,
@@ -36,6 +38,7 @@ impl<P: Program> Program for Blamed<P> {
 
     forward! {
         fn schema(&self) -> Schema;
+        fn hash_settings(&self, state: &mut impl Hasher) -> ();
         fn start(&self, vertex: &impl Vertex) -> P::Value;
         fn step(&self, round: usize, vertex: &impl VertexContext<P::Value>) -> P::Value;
         fn finish(&self, vertex: &impl VertexContext<P::Value>) -> P::Outcome;
@@ -60,6 +63,7 @@ impl<P: ConvergingProgram> ConvergingProgram for Blamed<P> {
 
     forward! {
         fn schema(&self) -> Schema;
+        fn hash_settings(&self, state: &mut impl Hasher) -> ();
         fn start(&self, vertex: &impl Vertex) -> P::Value;
         fn step(&self, vertex: &impl ConvergingContext<P::Value>) -> P::Value;
         fn row(&self, value: P::Value) -> Row;
@@ -73,6 +77,7 @@ impl<P: ConvergingProgram> ConvergingProgram for Blamed<P> {
 impl<P: TriangleProgram> TriangleProgram for Blamed<P> {
     forward! {
         fn schema(&self) -> Schema;
+        fn hash_settings(&self, state: &mut impl Hasher) -> ();
         fn row(&self, vertex: &impl Vertex, edges_among_neighbours: u64) -> Row;
     }
 }

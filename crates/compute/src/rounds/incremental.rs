@@ -1,8 +1,10 @@
 //! One program on one worker: the order of a round's steps, over parts that each keep their own state.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, Partition, Renumbering, Slot};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
@@ -376,6 +378,11 @@ impl<P: Program> Computation for Incremental<P> {
         self.outcomes.column().compact(renumbering);
         self.margins.columns().for_each(|margins| margins.compact(renumbering));
         self.tallies.compact(renumbering, partition);
+    }
+
+    fn hash_settings(&self, state: &mut CrcHasher) {
+        self.program.hash_settings(state);
+        (self.number, self.rounds, self.schema()).hash(state);
     }
 
     fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {

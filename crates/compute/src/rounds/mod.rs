@@ -54,6 +54,7 @@ pub(crate) mod words;
 
 use std::sync::Arc;
 
+use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Partition, Renumbering, Slot};
 use tidewater_model::Rank;
 use tidewater_programs::Schema;
@@ -162,6 +163,9 @@ trait Computation: Send {
 
     /// Follows a compaction, without moving any value yet.
     fn compact(&mut self, renumbering: &Arc<Renumbering>, partition: &Partition);
+
+    /// Hashes all that stays the same from one superstep to the next.
+    fn hash_settings(&self, state: &mut CrcHasher);
 
     /// Moves values to their new slots, and takes their number from `budget`, until none or nothing is left.
     fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize);

@@ -1,10 +1,12 @@
 //! The loop of rounds, whose exchanges all programs share.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
-use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_graph::check::CrcHasher;
+use tidewater_graph::{Partition, Renumbering, Slot, ensure_parity};
 use tidewater_model::Rank;
 use tidewater_programs::ProgramSpec;
 use tidewater_protocol::control::{Cause, SwitchOff};
@@ -77,6 +79,8 @@ pub struct Programs {
     switched_off: Vec<usize>,
     /// Only if some program reads them.
     common: Option<CommonNeighbours>,
+    /// Of the programs' settings and models, as they were made.
+    settings_crc: CrcHasher,
 }
 
 impl Programs {
@@ -84,8 +88,9 @@ impl Programs {
     pub fn new(catalog: &Catalog, specs: &[ProgramSpec], homes: Homes) -> Result<Self, CatalogError> {
         let computations = catalog.instantiate(specs, homes)?;
         let is_counting = computations.iter().any(|computation| computation.reads_common_neighbours());
-        let switched_off = specs.iter().positions(|spec| spec.is_off).collect();
-        Ok(Self { computations, switched_off, common: is_counting.then(CommonNeighbours::default) })
+        let switched_off: Vec<usize> = specs.iter().positions(|spec| spec.is_off).collect();
+        let settings_crc = settings_crc(&computations, &switched_off);
+        Ok(Self { computations, switched_off, common: is_counting.then(CommonNeighbours::default), settings_crc })
     }
 
     /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.
@@ -110,6 +115,7 @@ impl Programs {
             peers.memory().ensure_room_for_step(slice_vertices, 0)?;
             self.slice(beyond, 0, peers, shard.partition()).await?;
         }
+        ensure_parity(settings_crc(&self.computations, &self.switched_off) == self.settings_crc);
         let mut results: Vec<_> = self.computations.iter_mut().map(|it| it.take_publication()).try_collect()?;
         self.switched_off.iter().for_each(|&number| results.insert(number, Publication::default()));
         Ok(results)
@@ -307,6 +313,13 @@ fn vanished(partition: &Partition, homes: Homes) -> SendBuffers {
         buffers.write(homes.of(partition.id(slot)), &partition.id(slot));
     }
     buffers
+}
+
+fn settings_crc(computations: &[Box<dyn Computation>], switched_off: &[usize]) -> CrcHasher {
+    let mut state = CrcHasher::default();
+    computations.iter().for_each(|computation| computation.hash_settings(&mut state));
+    switched_off.hash(&mut state);
+    state
 }
 
 #[cfg(test)]

@@ -43,7 +43,9 @@ impl<T: Folded> Page<T> {
     pub(super) fn new(items: &[T], starts: [u16; PAGE_SLOTS + 1], long: u32) -> Self {
         let list = |offset: usize| &items[starts[offset].into()..starts[offset + 1].into()];
         let length_checks =
-            std::array::from_fn(|offset| if long >> offset & 1 == 1 { LONG } else { LENGTH_CHECKS[list(offset).len()] });
+            std::array::from_fn(
+                |offset| if long >> offset & 1 == 1 { LONG } else { LENGTH_CHECKS[list(offset).len()] },
+            );
         let crcs = std::array::from_fn(|offset| T::fold(0, list(offset)));
         Self { items: join(&[items]), length_checks, starts, crcs }
     }

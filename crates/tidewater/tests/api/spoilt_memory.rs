@@ -59,6 +59,32 @@ async fn an_update_does_not_count_again_when_two_bits_of_its_sources_name_have_c
     .await;
 }
 
+/// The change is made again in each turn, since a slow machine may cause a recovery first.
+async fn assert_next_superstep_notices(options: &[&str], sound: &[u8], changed: &[u8]) {
+    let cluster = start(&[&["--workers", "1"], options].concat()).await;
+    let mut turns = 0..;
+    eventually("the worker to notice", async || {
+        let turn = turns.next().unwrap();
+        apply(&cluster, &format!("before-{turn}"), &[Change::Flag(1)]).await;
+        spoil(&cluster, "worker-0", sound, changed);
+        apply(&cluster, &format!("after-{turn}"), &[Change::Unflag(1)]).await;
+        has_noticed(&cluster)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_model_or_a_window_that_has_changed_gives_no_result() {
+    let model: serde_json::Value = serde_json::from_str(include_str!("../../../suspicion/default-model.json")).unwrap();
+    let leaves = model["rounds"][0][1]["leaves"].as_array().unwrap().iter();
+    let sound = Vec::from_iter(leaves.flat_map(|leaf| (leaf.as_i64().unwrap() as i16).to_le_bytes()));
+    let changed = [&[sound[0] ^ 64], &sound[1..]].concat();
+    assert_next_superstep_notices(&["--programs", "suspicion"], &sound, &changed).await;
+
+    let some = |seconds: u32| [1_u32.to_le_bytes(), seconds.to_le_bytes()].concat();
+    assert_next_superstep_notices(&["--window", "1234567s"], &some(1_234_567), &some(1_234_567 ^ 1 << 20)).await;
+}
+
 const MINUTE: u32 = 23_456_789;
 
 async fn start_with_an_edge(checkpoint_interval: &str) -> Cluster {

@@ -17,9 +17,11 @@ mod inspect;
 #[cfg(test)]
 mod tests;
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
+use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, PREFETCH_BATCH, Partition, Renumbering, Slot, SlotSet, WeightChange};
 use tidewater_model::{Rank, Weights};
 use tidewater_programs::{ConvergingProgram, Hubs, ROUND_LIMIT_MAX, Schema};
@@ -348,6 +350,11 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
 
     fn compact(&mut self, renumbering: &Arc<Renumbering>, _partition: &Partition) {
         self.histories.compact(renumbering);
+    }
+
+    fn hash_settings(&self, state: &mut CrcHasher) {
+        self.program.hash_settings(state);
+        (self.number, self.limit, self.schema()).hash(state);
     }
 
     fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {

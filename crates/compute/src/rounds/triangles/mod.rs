@@ -13,9 +13,11 @@
 
 mod sides;
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Partition, Renumbering, Slot, SlotSet};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
@@ -291,6 +293,11 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
 
     fn compact(&mut self, renumbering: &Arc<Renumbering>, _partition: &Partition) {
         self.counts.compact(renumbering);
+    }
+
+    fn hash_settings(&self, state: &mut CrcHasher) {
+        self.program.hash_settings(state);
+        (self.number, self.schema()).hash(state);
     }
 
     fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
