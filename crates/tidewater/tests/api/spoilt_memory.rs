@@ -30,8 +30,9 @@ async fn a_subscriber_whose_id_is_spoilt_is_never_denied() {
     const OTHER: u64 = FLAGGED + 333;
     let cluster = start_with_a_flag(&["--workers", "1"]).await;
     apply(&cluster, "b", &[Change::Flag(OTHER)]).await;
-    // An index keeps these side by side in five bytes each, in either order.
-    let packed = |ids: [u64; 2]| Vec::from_iter(ids.iter().flat_map(|id| id.to_le_bytes().into_iter().take(5)));
+    // An index keeps these side by side, in either order, each in five bytes after its parity.
+    let stored = |id: u64| [tidewater_graph::check::of_word(id)].into_iter().chain(id.to_le_bytes()).take(6);
+    let packed = |ids: [u64; 2]| Vec::from_iter(ids.into_iter().flat_map(stored));
     // By four bits that cancel in its parity, which leaves it to the index's sums. Wrong parity in the graph's own index
     // could also end the worker between these two, when the second would find no process.
     assert_eq!(tidewater_graph::check::of_word(0b11_0110), 0);
