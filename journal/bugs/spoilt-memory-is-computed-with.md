@@ -71,7 +71,7 @@ Every container above now takes its parity from `crates/graph/src/check.rs`.
 | A `Checked` of up to 15 bytes, an id, a bucket of an index | Extended Hamming, one byte | 3 |
 | A value or margin of up to a word | The same, in as few bits as its page's width needs: five for a margin | 3 |
 | A value or outcome of up to 48 bytes | Bits 14 to 29 of CRC-32C | 2 |
-| A list, a hub's bucket, a group's members, totals, an entry of a history, a layout, a larger value | CRC-32C | 3 |
+| A list, a hub's bucket, an activity, a group's members, totals, an entry of a history, a layout, a larger value | CRC-32C | 3 |
 | A short list's length | Its remainder by 23, with a bit of parity | 2 |
 | A model, a program's parameters and schema, the window, the rank | CRC-32C, compared in each superstep before it commits | 3 |
 

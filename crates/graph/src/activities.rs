@@ -8,11 +8,9 @@ mod patch;
 
 use std::sync::Arc;
 
-use tidewater_model::hash::checksum;
-
 pub(crate) use self::parts::{ActivityEncoder, decode_part};
 pub(crate) use self::patch::ActivityPatch;
-use crate::{Slot, ensure_parity, prefetch, prefetch_all};
+use crate::{Slot, check, ensure_parity, prefetch, prefetch_all};
 
 /// A page of about a kilobyte is quick to copy, and its allocation costs each slot only a few bytes.
 const PAGE_SLOTS: usize = 8;
@@ -43,7 +41,7 @@ impl<'a> StoredActivity<'a> {
 
     #[inline]
     pub(crate) fn of(bytes: &'a [u8]) -> Self {
-        if bytes.is_empty() { Self::default() } else { Self { bytes, checksum: checksum(0, bytes) as u32 } }
+        if bytes.is_empty() { Self::default() } else { Self { bytes, checksum: check::crc(!0, bytes) } }
     }
 }
 

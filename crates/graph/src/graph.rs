@@ -296,7 +296,7 @@ impl Graph {
     /// The time of the earliest call that the same edge still counts, rounded down likewise. It is known only with a
     /// window.
     pub fn first_call(&self, slot: Slot, neighbour: Neighbour) -> Option<Time> {
-        self.calls(slot, neighbour, Some(self.window?), self.clock().now).next().map(|calls| calls.time)
+        self.calls(slot, neighbour, Some(self.clock().window?), self.clock().now).next().map(|calls| calls.time)
     }
 
     /// Inserts that would make the same edge, with each part of its weight ending when it does here. A graph
