@@ -14,6 +14,7 @@ import duckdb
 import networkx as nx
 import pyarrow as pa
 import pyarrow.parquet
+import pytest
 import urllib3
 from conftest import PATIENCE, Cluster
 from random_sql import MACROS, Generator
@@ -178,3 +179,40 @@ def smallest_paths(graph: nx.Graph, first: int, max_degree: int) -> dict[int, li
         longer = [[*path, id] for path in open_ends for id in graph[path[-1]] if id not in paths]
         layer = {path[-1]: path for path in sorted(longer, reverse=True)}
     return paths
+
+
+def test_a_query_plus_the_alerts_of_its_rule_equals_a_later_query(start: Callable[..., Cluster]) -> None:
+    draw, client = random.Random(3), loaded(start).client()
+    rules = [
+        "score >= 60 AND NOT flagged",
+        "risk * 2 > score + 9 OR flagged",
+        "depth IN (3, 4, 6)",
+        "depth IS NOT NULL",
+    ]
+    answers: list[list[tidewater.Rows]] = [[] for _ in rules]
+    for _ in range(12):
+        for rule, so_far in zip(rules, answers, strict=True):
+            so_far.append(client.query(f"SELECT id FROM subscribers WHERE {rule}"))
+        numbers = [*draw.sample(IDS, 20), *range(900_000, 900_005)]
+        marks = [tidewater.Flag(id) if draw.random() < 0.5 else tidewater.Unflag(id) for id in numbers]
+        client.write([*calls(draw, 100), *marks, *(tidewater.Expire(it.src, it.dst) for it in calls(draw, 3000))])
+
+    for rule, (first, *later) in zip(rules, answers, strict=True):
+        matching, told = {id for (id,) in first.rows}, set()
+        events = client.alerts_where(rule, after=first.superstep)
+        event = next(events)
+        for answer in later:
+            while event.superstep < answer.superstep:
+                assert not isinstance(event, tidewater.Gap)
+                for alert in event.alerts if isinstance(event, tidewater.Alerts) else []:
+                    assert alert["matches"] != (alert["id"] in matching), rule
+                    matching ^= {alert["id"]}
+                    told.add(alert["matches"])
+                event = next(events)
+            assert matching == {id for (id,) in answer.rows}, rule
+        assert told == {True, False}, rule
+
+    for rule, status in [("score > 1 AND depth < 2", 422), ("NOT flagged", 422), ("score >", 400)]:
+        with pytest.raises(tidewater.Refused) as refusal:
+            next(client.alerts_where(rule))
+        assert refusal.value.status == status

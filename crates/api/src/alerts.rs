@@ -5,11 +5,11 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{ClusterId, Superstep};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 use crate::{Health, Profile};
 
-/// What to be told of.
+/// A threshold in one column of one program.
 ///
 /// ```
 /// use tidewater_api::Subscription;
@@ -17,15 +17,13 @@ use crate::{Health, Profile};
 /// let risks = Subscription { column: Some("risk".into()), ..Subscription::at(500) };
 /// assert_eq!((risks.program, risks.threshold), (None, 500));
 /// ```
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subscription {
     /// Whose results to watch. By default the first of the cluster's programs that gives scores, or else its first.
     pub program: Option<String>,
     /// Which column. By default the program's score, or else its first column that holds no ids.
     pub column: Option<String>,
     /// Tell of values that reach this, and of those that fall below it again. It is an integer as `raw` shows them.
-    #[param(minimum = 1)]
     pub threshold: u64,
 }
 
@@ -33,6 +31,26 @@ impl Subscription {
     /// To the scores that cross a threshold.
     pub fn at(threshold: u64) -> Self {
         Self { program: None, column: None, threshold }
+    }
+}
+
+/// What a feed is to tell of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum Interest {
+    /// The values that cross a threshold.
+    Threshold(Subscription),
+    /// The subscribers that begin or cease to match a rule. Each alert has `id`, the program's columns and `matches`.
+    Rule {
+        /// A condition in SQL on one program's columns, such as `score >= 500 AND NOT flagged`.
+        #[serde(rename = "where")]
+        condition: String,
+    },
+}
+
+impl From<Subscription> for Interest {
+    fn from(subscription: Subscription) -> Self {
+        Self::Threshold(subscription)
     }
 }
 
@@ -91,6 +109,9 @@ pub enum AlertEvent<A = Alert> {
         superstep: u64,
         /// The last position of the log that it includes.
         cutoff: u64,
+        /// Its stream time, in Unix seconds: that of the latest call.
+        #[serde(default)]
+        time: u32,
         /// By number.
         alerts: Vec<A>,
         /// Those who had reached the threshold, and have now become hubs under a model that does not score hubs. They
@@ -145,6 +166,7 @@ impl<A> AlertEvent<A> {
 /// A score that has reached the threshold, or fallen below it. Outside the graph, a subscriber's results are all 0.
 ///
 /// For another program or column, the fields are `id`, that program's columns, and `previous_` with the column's name.
+/// A rule's alert has `matches` in place of that last one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alert {
     /// The subscriber, as of this superstep.

@@ -19,7 +19,7 @@ pub use admin::{
     ConfirmedTime, Hold, HoldEnd, LastBackup, LogEnd, MigrationCap, Orders, ProgramSwitch, Recomputation, Retirement,
     Skip, Skipped,
 };
-pub use alerts::{Alert, AlertEvent, AlertPlace, InvalidAlertPlace, Subscription};
+pub use alerts::{Alert, AlertEvent, AlertPlace, Interest, InvalidAlertPlace, Subscription};
 pub use evidence::{Evidence, Member};
 pub use health::{Health, State};
 pub use inquiries::{
@@ -54,6 +54,9 @@ pub const TIME_RESOLUTION_HEADER: &str = "tidewater-time-resolution";
 
 /// The header in which a query's CSV or Parquet names the stream time of its superstep.
 pub const STREAM_TIME_HEADER: &str = "tidewater-stream-time";
+
+/// The header in which a feed of alerts names the program that it watches.
+pub const PROGRAM_HEADER: &str = "tidewater-program";
 
 /// The header in which every answer names its cluster. A request that names another in it is refused with 409.
 pub const CLUSTER_HEADER: &str = "tidewater-cluster";

@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
-use tidewater_api::{Alert, AlertEvent, AlertPlace, Subscription, Wanted};
+use tidewater_api::{Alert, AlertEvent, AlertPlace, Interest, PROGRAM_HEADER, Wanted};
 
 use crate::Error;
 use crate::session::{Session, answer_limit};
@@ -39,20 +39,26 @@ type Events = BoxStream<'static, Result<Event, EventStreamError<Infallible>>>;
 /// ```
 pub struct Alerts<A = Alert> {
     session: Session,
-    subscription: Subscription,
+    interest: Interest,
+    program: Option<String>,
     place: AlertPlace,
     events: Option<Events>,
     alert: PhantomData<fn() -> A>,
 }
 
 impl<A: DeserializeOwned> Alerts<A> {
-    pub(crate) fn new(session: Session, subscription: Subscription, place: AlertPlace) -> Self {
-        Self { session, subscription, place, events: None, alert: PhantomData }
+    pub(crate) fn new(session: Session, interest: Interest, place: AlertPlace) -> Self {
+        Self { session, interest, program: None, place, events: None, alert: PhantomData }
     }
 
     /// Where the last event left it. [`Client::resume_alerts`](crate::Client::resume_alerts) goes on from there.
     pub fn place(&self) -> AlertPlace {
         self.place
+    }
+
+    /// The program that the last event came from.
+    pub fn program(&self) -> Option<&str> {
+        self.program.as_deref()
     }
 
     /// Waits for the next event. After an error it can be called again, and goes on where it left off.
@@ -61,7 +67,11 @@ impl<A: DeserializeOwned> Alerts<A> {
             let events = match &mut self.events {
                 Some(events) => events,
                 None => match self.connect().await {
-                    Ok(response) => self.events.insert(events(response.bytes_stream(), SILENCE_LIMIT)),
+                    Ok(response) => {
+                        let program = response.headers().get(PROGRAM_HEADER).and_then(|name| name.to_str().ok());
+                        self.program = program.map(String::from);
+                        self.events.insert(events(response.bytes_stream(), SILENCE_LIMIT))
+                    }
                     // The place still names the old cluster, so the new one opens with a gap.
                     Err(Error::OtherCluster { expected, .. }) => {
                         self.place.cluster.get_or_insert(expected);
@@ -86,9 +96,9 @@ impl<A: DeserializeOwned> Alerts<A> {
     }
 
     fn connect(&self) -> impl Future<Output = Result<reqwest::Response, Error>> + use<'_, A> {
-        let (subscription, place) = (&self.subscription, self.place);
+        let (interest, place) = (&self.interest, self.place);
         self.session.persist(answer_limit(Wanted::LATEST), move |gateway| async move {
-            let request = gateway.request(Method::GET, "/v1/alerts").query(subscription);
+            let request = gateway.request(Method::GET, "/v1/alerts").query(interest);
             gateway.send(request.query(&[("after", place.to_string())])).await
         })
     }

@@ -15,9 +15,9 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{
     Acknowledgement, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime, Contacts,
     Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning, ImportEnd,
-    ImportedFiles, LogEnd, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile, ProgramSwitch, Reasons,
-    Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery,
-    SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
+    ImportedFiles, Interest, LogEnd, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile, ProgramSwitch,
+    Reasons, Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList,
+    SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
 
@@ -532,14 +532,14 @@ impl Client {
         self.alerts_for(Subscription::at(threshold), after)
     }
 
-    /// The same for any program and column. `A` has `id`, the program's columns and `previous_COLUMN` as fields.
-    pub fn alerts_for<A: DeserializeOwned>(&self, subscription: Subscription, after: Superstep) -> Alerts<A> {
-        self.resume_alerts(subscription, AlertPlace { cluster: self.cluster(), superstep: after })
+    /// The same for any column or rule. `A` has `id`, the program's columns, and `previous_COLUMN` or `matches`.
+    pub fn alerts_for<A: DeserializeOwned>(&self, interest: impl Into<Interest>, after: Superstep) -> Alerts<A> {
+        self.resume_alerts(interest, AlertPlace { cluster: self.cluster(), superstep: after })
     }
 
     /// Goes on from a feed's saved [place](Alerts::place), with a gap first if that is another cluster's.
-    pub fn resume_alerts<A: DeserializeOwned>(&self, subscription: Subscription, place: AlertPlace) -> Alerts<A> {
-        Alerts::new(self.session.clone(), subscription, place)
+    pub fn resume_alerts<A: DeserializeOwned>(&self, interest: impl Into<Interest>, place: AlertPlace) -> Alerts<A> {
+        Alerts::new(self.session.clone(), interest.into(), place)
     }
 
     /// Starts to download the log from its beginning up to `cutoff`.

@@ -6,33 +6,31 @@
 use std::convert::Infallible;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use indexmap::IndexMap;
 use rdkafka::consumer::{CommitMode, Consumer, DefaultConsumerContext, StreamConsumer};
 use rdkafka::error::KafkaError;
 use rdkafka::producer::{FutureRecord, Producer};
 use rdkafka::util::Timeout;
 use rdkafka::{Offset, TopicPartitionList};
 use serde::Serialize;
-use tidewater_client::{AlertEvent, AlertPlace, Client, ClusterId, Subscription, Wanted};
-use tidewater_model::{Position, Superstep};
+use tidewater_client::{AlertEvent, AlertPlace, Client, ClusterId, Interest, Wanted};
+use tidewater_model::{Position, Superstep, Time};
 
 use crate::kafka::{QUESTION_LIMIT, TopicProducer, insist};
+use crate::matches::{Alert, all_matches};
 use crate::topic::Topic;
 use crate::{Error, Figures, Kafka, persist};
 
 const SENDS_AT_ONCE: usize = 10_000;
 
-/// The fields of an alert of any program, in the gateway's order.
-type Alert = IndexMap<String, serde_json::Value>;
-
-/// A feed of the values that cross one threshold. Run only one for each group.
+/// A feed of the values that cross one threshold, or of the changes in who matches one rule. Run only one for each group.
 ///
 /// ```no_run
 /// use tidewater_client::{Client, Subscription};
 /// use tidewater_feed::{AlertFeed, Figures, Kafka};
 ///
 /// # async fn example(kafka: Kafka, client: Client) -> Result<(), tidewater_feed::Error> {
-/// let feed = AlertFeed { kafka, topic: "alerts".into(), group: "alerts".into(), subscription: Subscription::at(500) };
+/// let interest = Subscription::at(500).into();
+/// let feed = AlertFeed { kafka, topic: "alerts".into(), group: "alerts".into(), interest, rule_name: None };
 /// match feed.run(&client, &Figures::default()).await? {}
 /// # }
 /// ```
@@ -43,8 +41,10 @@ pub struct AlertFeed {
     pub topic: String,
     /// The consumer group in which the feed keeps its place. Nothing else may use it.
     pub group: String,
-    /// The program, its column and the threshold.
-    pub subscription: Subscription,
+    /// The threshold or the rule.
+    pub interest: Interest,
+    /// What each record has as its `rule`.
+    pub rule_name: Option<String>,
 }
 
 /// One crossing, as a record of its own.
@@ -54,6 +54,7 @@ struct Crossing<'a> {
     r#type: &'static str,
     superstep: Superstep,
     cutoff: Position,
+    time: Time,
     #[serde(flatten)]
     alert: &'a Alert,
 }
@@ -62,19 +63,23 @@ struct Crossing<'a> {
 fn crossings<'a>(
     superstep: Superstep,
     cutoff: Position,
+    time: Time,
     alerts: &'a [Alert],
     unscored: &'a [Alert],
 ) -> impl Iterator<Item = Crossing<'a>> {
-    let of =
-        move |r#type, list: &'a [Alert]| list.iter().map(move |alert| Crossing { r#type, superstep, cutoff, alert });
+    let of = move |r#type, list: &'a [Alert]| {
+        list.iter().map(move |alert| Crossing { r#type, superstep, cutoff, time, alert })
+    };
     of("alert", alerts).chain(of("unscored", unscored))
 }
 
 /// Superstep numbers repeat after a restore, so every record says whose they are.
 #[derive(Serialize)]
-struct OfCluster<T> {
+struct OfCluster<'a, T> {
     #[serde(flatten)]
     record: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rule: Option<&'a str>,
     cluster: Option<ClusterId>,
 }
 
@@ -84,6 +89,7 @@ impl AlertFeed {
         self.kafka.provide(&self.topic).await?;
         let (producer, group) = (self.kafka.producer()?, self.kafka.consumer(&self.group, DefaultConsumerContext)?);
         let is_first = self.is_first().await;
+        let mut must_catch_up = false;
         let after = if let Some(place) = insist(|| self.place(&group)).await? {
             place
         } else {
@@ -93,16 +99,17 @@ impl AlertFeed {
                 tracing::warn!("Kafka has no place for the group {}, so the feed begins with a gap", self.group);
                 self.publish(&producer, &AlertEvent::Gap { after: 0, superstep }, cluster).await?;
                 figures.alert_gaps.inc();
+                must_catch_up = self.condition().is_some();
             }
             AlertPlace { cluster, superstep }
         };
-        insist(|| self.keep_place(&group, after)).await?;
+        insist(|| self.keep_place(&group, (!must_catch_up).then_some(after))).await?;
         tracing::info!("sending the alerts after {after} to {}", self.topic);
 
         // The consumer reads no records, but its reports pile up unless they are taken.
         let reports = group.stream().for_each(async |_| ());
         tokio::select! {
-            outcome = self.relay(client, after, &producer, &group, figures) => outcome,
+            outcome = self.relay(client, after, must_catch_up, &producer, &group, figures) => outcome,
             () = reports => Err(Error::Kafka("the consumer has closed".into())),
         }
     }
@@ -123,15 +130,19 @@ impl AlertFeed {
         made.unwrap_or(false) && is_empty.await.unwrap_or(false)
     }
 
+    /// After a gap, a rule's feed sends every match of some superstep, in that superstep's turn among the alerts.
+    /// Until then it keeps no place, so that a feed which is restarted meanwhile catches up too.
     async fn relay(
         &self,
         client: &Client,
         after: AlertPlace,
+        mut must_catch_up: bool,
         producer: &TopicProducer,
         group: &StreamConsumer,
         figures: &Figures,
     ) -> Result<Infallible, Error> {
-        let mut alerts = client.resume_alerts(self.subscription.clone(), after);
+        let mut alerts = client.resume_alerts(self.interest.clone(), after);
+        let mut unsent = None::<AlertEvent<Alert>>;
         loop {
             let event = match alerts.next().await {
                 Err(error) if error.is_temporary() => {
@@ -140,8 +151,22 @@ impl AlertFeed {
                 }
                 event => event?,
             };
-            self.publish(producer, &event, alerts.place().cluster).await?;
-            insist(|| self.keep_place(group, alerts.place())).await?;
+            let place = alerts.place();
+            if matches!(event, AlertEvent::Gap { .. }) && self.condition().is_some() {
+                (must_catch_up, unsent) = (true, None);
+                insist(|| self.keep_place(group, None)).await?;
+            }
+            if let Some(matches) = unsent.take_if(|matches| matches.superstep() <= event.superstep()) {
+                self.publish(producer, &matches, place.cluster).await?;
+                must_catch_up = false;
+            }
+            self.publish(producer, &event, place.cluster).await?;
+            if !must_catch_up {
+                insist(|| self.keep_place(group, Some(place))).await?;
+            } else if let (None, Some(condition), Some(program)) = (&unsent, self.condition(), alerts.program()) {
+                // The cluster may have been restored, and then the feed's next event is a gap, which discards these.
+                unsent = Some(all_matches(&client.anew(), condition, program).await?);
+            }
             match event {
                 AlertEvent::Alerts { alerts, .. } => _ = figures.alerts.inc_by(alerts.len() as u64),
                 AlertEvent::Gap { .. } => _ = figures.alert_gaps.inc(),
@@ -158,22 +183,23 @@ impl AlertFeed {
         event: &AlertEvent<Alert>,
         cluster: Option<ClusterId>,
     ) -> Result<(), Error> {
+        let rule = self.rule_name.as_deref();
         let records: Vec<_> = match *event {
             AlertEvent::Progress { .. } => Vec::new(),
             AlertEvent::Delayed { ref health, .. } => {
                 tracing::warn!("alerts are delayed; {health}");
                 Vec::new()
             }
-            AlertEvent::Alerts { superstep, cutoff, ref alerts, ref unscored } => {
+            AlertEvent::Alerts { superstep, cutoff, time, ref alerts, ref unscored } => {
                 let record = |crossing: Crossing| {
-                    (None, json(&crossing.alert.get("id")), json(&OfCluster { record: crossing, cluster }))
+                    (None, json(&crossing.alert.get("id")), json(&OfCluster { record: crossing, rule, cluster }))
                 };
-                crossings(superstep, cutoff, alerts, unscored).map(record).collect()
+                crossings(superstep, cutoff, time, alerts, unscored).map(record).collect()
             }
             AlertEvent::Gap { .. } => {
                 let metadata = insist(|| producer.client().fetch_metadata(Some(&self.topic), QUESTION_LIMIT)).await?;
                 let partitions = metadata.topics().first().map_or(0, |topic| topic.partitions().len()).max(1);
-                let gap = json(&OfCluster { record: event, cluster });
+                let gap = json(&OfCluster { record: event, rule, cluster });
                 (0..).take(partitions).map(|partition| (Some(partition), "gap".into(), gap.clone())).collect()
             }
         };
@@ -184,6 +210,10 @@ impl AlertFeed {
         sends.buffered(SENDS_AT_ONCE).map_ok(drop).map_err(|(error, _)| error.into()).try_collect().await
     }
 
+    fn condition(&self) -> Option<&str> {
+        if let Interest::Rule { condition } = &self.interest { Some(condition) } else { None }
+    }
+
     fn place(&self, group: &StreamConsumer) -> Result<Option<AlertPlace>, KafkaError> {
         let mut wanted = TopicPartitionList::new();
         wanted.add_partition(&self.topic, 0);
@@ -192,11 +222,11 @@ impl AlertFeed {
         note.error().map(|()| note.metadata().parse().ok())
     }
 
-    fn keep_place(&self, group: &StreamConsumer, place: AlertPlace) -> Result<(), KafkaError> {
+    fn keep_place(&self, group: &StreamConsumer, place: Option<AlertPlace>) -> Result<(), KafkaError> {
         let mut offsets = TopicPartitionList::new();
         let mut note = offsets.add_partition(&self.topic, 0);
         note.set_offset(Offset::Offset(0))?;
-        note.set_metadata(place.to_string());
+        note.set_metadata(place.map_or("none".into(), |place| place.to_string()));
         group.commit(&offsets, CommitMode::Sync)
     }
 }
@@ -213,10 +243,10 @@ mod tests {
     fn a_hub_that_is_not_scored_has_a_record_of_its_own_type() {
         let [alerts, unscored] = [1, 2].map(|id| [Alert::from([("id".into(), id.into())])]);
         assert_eq!(
-            Vec::from_iter(crossings(9, 4, &alerts, &unscored).map(|record| json(&record))),
+            Vec::from_iter(crossings(9, 4, 70, &alerts, &unscored).map(|record| json(&record))),
             [
-                r#"{"type":"alert","superstep":9,"cutoff":4,"id":1}"#,
-                r#"{"type":"unscored","superstep":9,"cutoff":4,"id":2}"#
+                r#"{"type":"alert","superstep":9,"cutoff":4,"time":70,"id":1}"#,
+                r#"{"type":"unscored","superstep":9,"cutoff":4,"time":70,"id":2}"#
             ]
         );
     }

@@ -14,6 +14,7 @@ mod inserts;
 mod kafka;
 mod ledger;
 mod mapping;
+mod matches;
 mod probe;
 mod progress;
 mod recovery;

@@ -69,17 +69,18 @@ impl Serialize for Profile {
     }
 }
 
-/// A profile, and under `previous_COLUMN` what the watched column held in the superstep before.
+/// A profile, and under `previous_COLUMN` what the watched column held in the superstep before. A rule's alert has
+/// `matches` instead.
 #[derive(Clone, Debug)]
 pub struct Alert {
     profile: Profile,
-    column: usize,
+    column: Option<usize>,
     previous: u64,
 }
 
 impl Alert {
-    /// A crossing of a threshold in one column of this schema.
-    pub fn new(schema: &Arc<Schema>, column: usize, crossing: &Crossing) -> Self {
+    /// A crossing of a threshold in one column of this schema, or without a column, of a rule.
+    pub fn new(schema: &Arc<Schema>, column: Option<usize>, crossing: &Crossing) -> Self {
         let profile = Profile::new(schema, crossing.id, crossing.after, crossing.has_converged);
         Self { profile, column, previous: crossing.before }
     }
@@ -87,9 +88,13 @@ impl Alert {
 
 impl Serialize for Alert {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut object, column) = (serializer.serialize_map(None)?, &self.profile.schema.columns[self.column]);
+        let mut object = serializer.serialize_map(None)?;
         self.profile.write(&mut object)?;
-        object.serialize_entry(&format_args!("previous_{}", column.name), &Cell(column.meaning, self.previous))?;
+        match self.column.map(|column| &self.profile.schema.columns[column]) {
+            Some(column) => object
+                .serialize_entry(&format_args!("previous_{}", column.name), &Cell(column.meaning, self.previous))?,
+            None => object.serialize_entry("matches", &(self.previous == 0))?,
+        }
         object.end()
     }
 }

@@ -14,7 +14,7 @@ use crate::control::{EpochAssignment, Halt, SwitchOff};
 use crate::epoch::Member;
 use crate::landmark::Landmark;
 use crate::log_fault::LogFault;
-use crate::results::{News, PinId, PinMoment, PinnedQuery, Proof, Stamped, Threshold, VertexResult};
+use crate::results::{News, PinId, PinMoment, PinnedQuery, Proof, Stamped, Trigger, VertexResult};
 use crate::rpc::{Request, requests};
 use crate::sickness::CheckResults;
 use crate::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
@@ -168,7 +168,7 @@ requests! {
         /// The head of a program's ranking, or likewise `None`.
         Ranking { proof: Proof, program: usize, limit: usize } -> Option<Stamped<Vec<Row>>>;
         /// The crossings up to the proof's superstep, or likewise `None`.
-        Crossings { proof: Proof, threshold: Threshold, after: Superstep } -> Option<crate::results::Crossings>;
+        Crossings { proof: Proof, trigger: Trigger, after: Superstep } -> Option<crate::results::Crossings>;
         /// Has the leader of the `known` epoch run a superstep that every worker pins. `None` if it refuses.
         Pin { known: Proof, moment: PinMoment } -> Option<(PinId, News)>;
         /// Keeps a pin for a while longer.

@@ -7,6 +7,7 @@ use tidewater_scan::{Aggregate, Batch, Expr, Operator, Value};
 
 use crate::error::{Result, invalid};
 use crate::plan::{Planner, Set};
+use crate::rule::unwatchable;
 use crate::tables::{Field, Table, Type};
 
 /// Until the groups' rows are laid out, an aggregate stands in expressions as a column with a number from here up.
@@ -248,7 +249,10 @@ impl<'a> Binder<'a> {
             _ => misused(&name),
         });
         match (&*name, &arguments.collect::<Result<Vec<_>>>()?[..]) {
-            ("stream_time", []) => Ok(Typed::number(self.planner.catalog.stream_time.into())),
+            ("stream_time", []) => match self.planner.catalog.stream_time {
+                Some(time) => Ok(Typed::number(time.into())),
+                None => unwatchable("a rule cannot read stream_time(), which changes while no row does"),
+            },
             ("key", [argument]) if let Some(text) = text(argument) => {
                 Ok(Typed::number(Fields::key(text.as_bytes()).into()))
             }

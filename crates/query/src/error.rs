@@ -15,6 +15,9 @@ pub enum QueryError {
     /// A walk or a subquery is over its budget.
     #[error("{0}")]
     TooLarge(String),
+    /// A condition is sound SQL, but no feed of alerts could follow it.
+    #[error("{0}")]
+    Unwatchable(String),
     /// The workers did not answer, or a program is switched off.
     #[error(transparent)]
     Read(#[from] ReadError),

@@ -6,6 +6,7 @@
 //! | `tables`, `bind`, `plan` | From that tree to a [`Plan`]: a source of rows, and a pipeline for them |
 //! | `access` | Which vertices, and which end of the edges, a plan has to read |
 //! | `execute`, `walk` | Asking the workers, and merging what they send |
+//! | `rule` | The same expressions as the conditions of alerts |
 //!
 //! ```
 //! use tidewater_query::{Catalog, Plan};
@@ -22,6 +23,7 @@ mod bind;
 mod error;
 mod execute;
 mod plan;
+mod rule;
 mod syntax;
 mod tables;
 #[cfg(test)]
@@ -33,5 +35,6 @@ pub use tidewater_scan::Value;
 pub use self::error::QueryError;
 pub use self::execute::{answer, stream};
 pub use self::plan::{Column, Plan};
+pub use self::rule::plan_rule;
 pub use self::syntax::{SQL_BYTES_MAX, check_length};
 pub use self::tables::{Catalog, Type};

@@ -124,10 +124,7 @@ impl<'a> Planner<'a> {
 
     /// Repeats an expression that an alias or a position stands for.
     pub(crate) fn copy(&self, typed: &Typed) -> Result<Typed> {
-        fn terms(expr: &Expr) -> usize {
-            1 + expr.operands().iter().map(terms).sum::<usize>()
-        }
-        self.spend(terms(&typed.expr)).map(|()| typed.clone())
+        self.spend(typed.expr.terms()).map(|()| typed.clone())
     }
 
     pub(crate) fn note_result_column(&self, number: usize) {

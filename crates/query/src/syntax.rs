@@ -39,7 +39,17 @@ pub(crate) fn too_deep<T>() -> Result<T> {
 
 /// Parses one statement, and has `plan` read its tree.
 pub(crate) fn with_query<T: Send>(sql: &str, plan: impl FnOnce(&ast::Query) -> Result<T> + Send) -> Result<T> {
-    on_large_stack(|| plan(&*parse(sql, |parser| parser.parse_query())?))
+    let statement = |parser: &mut Parser| {
+        let query = parser.parse_query()?;
+        while parser.consume_token(&Token::SemiColon) {}
+        Ok(query)
+    };
+    on_large_stack(|| plan(&*parse(sql, statement)?))
+}
+
+/// The same for what may follow a `WHERE`.
+pub(crate) fn with_condition<T: Send>(sql: &str, plan: impl FnOnce(&ast::Expr) -> Result<T> + Send) -> Result<T> {
+    on_large_stack(|| plan(&parse(sql, |parser| parser.parse_expr())?))
 }
 
 fn on_large_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
@@ -53,12 +63,9 @@ fn on_large_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 fn parse<Tree>(sql: &str, rule: fn(&mut Parser) -> std::result::Result<Tree, ParserError>) -> Result<Tree> {
     let parser = Parser::new(&AnsiDialect {}).with_recursion_limit(3 * DEPTH_MAX);
     let mut parser = parser.with_tokens_with_locations(tokens(sql)?);
-    let outcome = rule(&mut parser).and_then(|tree| {
-        while parser.consume_token(&Token::SemiColon) {}
-        match parser.peek_token() {
-            next if next.token == Token::EOF => Ok(tree),
-            next => parser.expected("the end of the one statement", next),
-        }
+    let outcome = rule(&mut parser).and_then(|tree| match parser.peek_token() {
+        next if next.token == Token::EOF => Ok(tree),
+        next => parser.expected("the end of the one statement or condition", next),
     });
     outcome.or_else(|error| match error {
         ParserError::RecursionLimitExceeded => too_deep(),

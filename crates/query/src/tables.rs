@@ -1,9 +1,10 @@
 //! The tables, and the names and types of their columns.
 
+use tidewater_cluster::control::Control;
 use tidewater_frontend::{Pin, ReadError, ensure_on};
 use tidewater_model::Time;
 use tidewater_programs::{Meaning, Schema};
-use tidewater_protocol::results::ResultColumn;
+use tidewater_protocol::results::{Layout, ResultColumn, Stamp};
 
 use crate::error::{Result, invalid};
 
@@ -26,7 +27,8 @@ pub enum Type {
 #[derive(Debug, Default)]
 pub struct Catalog {
     pub(crate) programs: Vec<Program>,
-    pub(crate) stream_time: Time,
+    /// A rule has none.
+    pub(crate) stream_time: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -56,15 +58,23 @@ pub(crate) struct Field {
 }
 
 impl Catalog {
-    /// That of a pinned superstep.
+    /// The catalog for queries of a pinned superstep.
     pub fn of(pin: &Pin) -> Self {
+        Self::new(pin.control(), pin.layout(), pin.stamp(), Some(pin.summary().stream_time.time))
+    }
+
+    /// The catalog for rules, which belong to no one superstep.
+    pub fn for_rules(control: &Control, layout: &Layout) -> Self {
+        Self::new(control, layout, Stamp::default(), None)
+    }
+
+    fn new(control: &Control, layout: &Layout, stamp: Stamp, stream_time: Option<Time>) -> Self {
         let program = |(number, schema): (usize, &Schema)| Program {
             schema: schema.clone(),
-            state: ensure_on(pin.control(), pin.layout(), number),
-            has_converged: pin.stamp().has_converged(number),
+            state: ensure_on(control, layout, number),
+            has_converged: stamp.has_converged(number),
         };
-        let programs = pin.layout().schemas.iter().enumerate().map(program).collect();
-        Self { programs, stream_time: pin.summary().stream_time.time }
+        Self { programs: layout.schemas.iter().enumerate().map(program).collect(), stream_time }
     }
 
     /// What `*` stands for. A program's column has its bare name if that is what the bare name means.

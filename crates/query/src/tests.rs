@@ -22,7 +22,7 @@ pub(crate) fn catalog() -> Catalog {
         program("first", &[("community", Meaning::Id), ("score", Meaning::Number), ("flagged", Meaning::Boolean)]),
         program("second", &[("score", Meaning::Number), ("depth", Meaning::Optional)]),
     ];
-    Catalog { programs, stream_time: 1000 }
+    Catalog { programs, stream_time: Some(1000) }
 }
 
 fn names(sql: &str, catalog: &Catalog) -> String {

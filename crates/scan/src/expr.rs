@@ -105,6 +105,11 @@ impl Expr {
         }
     }
 
+    /// How many columns, constants and operations it has.
+    pub fn terms(&self) -> usize {
+        1 + self.operands().iter().map(Self::terms).sum::<usize>()
+    }
+
     /// The columns that some expressions read, in order.
     pub fn columns_of<'a>(expressions: impl IntoIterator<Item = &'a Self>) -> Vec<usize> {
         let mut columns = BTreeSet::new();

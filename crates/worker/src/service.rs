@@ -89,10 +89,10 @@ impl WorkerService {
                     None => list(),
                 }
             }
-            ToWorker::Crossings { proof, threshold, after, reply } => {
+            ToWorker::Crossings { proof, trigger, after, reply } => {
                 let permit = self.alert_searches.acquire().await;
                 let history = versions.at_least(proof).map(|published| published.table.history().clone());
-                let search = move || reply.with(history.and_then(|it| it.crossings(threshold, after, proof.superstep)));
+                let search = move || reply.with(history.and_then(|it| it.crossings(&trigger, after, proof.superstep)));
                 self.in_background(permit, search).await
             }
             ToWorker::Judge { position, intent, budgets, reply } => {

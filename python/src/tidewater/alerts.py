@@ -18,8 +18,8 @@ class Alert(Profile, frozen=True):
     previous_score: int
 
 
-Fields = dict[str, int | bool]
-"""An alert of any program: `id`, the program's columns, and `previous_` with the watched column's name."""
+Fields = dict[str, int | bool | None]
+"""An alert of any program: `id`, the program's columns, and `previous_` with the watched column's name, or `matches`."""
 
 _A = TypeVar("_A")
 
@@ -37,6 +37,8 @@ class Alerts(_Event, Generic[_A], frozen=True, tag="alerts"):
     alerts: list[_A]
     unscored: list[_A] = []
     """Those who had reached the threshold, and are now hubs that the model does not score. They have not fallen."""
+    time: int = 0
+    """The superstep's stream time, in Unix seconds."""
 
 
 class Progress(_Event, frozen=True, tag="progress"):

@@ -252,6 +252,10 @@ class Client:
         """The same for any program and column. Each alert is a dictionary with that program's columns."""
         return self._alerts(_COLUMNS, {"threshold": threshold, "program": program, "column": column}, after)
 
+    def alerts_where(self, condition: str, *, after: int | str | None = None) -> Iterator[ColumnEvent]:
+        """The same for a rule: a condition in SQL on one program's columns. Each alert says if it now `matches`."""
+        return self._alerts(_COLUMNS, {"where": condition}, after)
+
     def _alerts(self, decoder: msgspec.json.Decoder[_E], query: Query, after: int | str | None) -> Iterator[_E]:
         events = _follow(self._gateways, decoder, query, str(self.status().superstep if after is None else after))
 

@@ -8,24 +8,26 @@
 //! It starts anew with each table, and forgets its oldest supersteps when it is full; an answer says what it covers.
 //! No answer spans a superstep that leapt, since another replica may have shown crossings within it.
 
+mod changes;
 mod terms;
 
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync;
-use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Schema};
 use tidewater_protocol::epoch::Homes;
-use tidewater_protocol::results::{Crossing, Crossings, HISTORY_MEETINGS, Layout, Stamp, Summary, Threshold};
+use tidewater_protocol::results::{Crossing, Crossings, HISTORY_MEETINGS, Layout, Summary, Threshold, Trigger};
 use tidewater_protocol::settings::Limits;
+use tidewater_scan::{Batch, Expr, Value};
 
-use super::seal::ensure_whole;
+use self::changes::ProgramHistory;
 
-/// What it takes to keep a superstep, besides its changes.
-const ENTRY_BYTES: usize = 200;
-/// For that it may grow to this many times its usual size.
+/// A search ends its run after about this many operations, so that a long rule does not hold up other feeds.
+const SEARCH_WORK_MAX: usize = 1 << 24;
+/// A history of counters has this many times the usual room. With several replicas any may grow so far, in order to
+/// reach back over the last meetings.
 const GROWTH_MAX: usize = 8;
 /// Over a minute of the shortest supersteps, if every one of them leaps.
 const LEAPS_MAX: usize = 8192;
@@ -35,23 +37,14 @@ pub struct History {
     layout: Arc<Layout>,
     homes: Homes,
     rank: Rank,
-    /// Every change after this superstep is kept. `None` during a table's first, which has nothing to compare with.
-    complete_after: Option<Superstep>,
-    /// Each with its [seal](seal_of).
-    past: RedBlackTreeMapSync<Superstep, (Stamp, Changes, u64)>,
-    past_bytes: usize,
+    programs: Vec<ProgramHistory>,
     /// For each recent superstep that leapt, the superstep before it.
     leaps: RedBlackTreeMapSync<Superstep, Superstep>,
     /// The last superstep that was closed.
     last: Superstep,
     /// The supersteps of the last meetings, oldest first.
     meetings: [Superstep; HISTORY_MEETINGS],
-    present: Changes,
-    present_bytes: usize,
 }
-
-/// For each program, a run of: an id, the packed row before, and the packed row after.
-type Changes = Vec<Vec<u8>>;
 
 impl History {
     pub(crate) fn new(layout: &Arc<Layout>, rank: Rank) -> Self {
@@ -59,30 +52,22 @@ impl History {
             layout: Arc::clone(layout),
             homes: layout.epoch.homes(),
             rank,
-            complete_after: None,
-            past: RedBlackTreeMapSync::new_sync(),
-            past_bytes: 0,
+            programs: vec![ProgramHistory::default(); layout.schemas.len()],
             leaps: RedBlackTreeMapSync::new_sync(),
             last: 0,
             meetings: [0; HISTORY_MEETINGS],
-            present: vec![Vec::new(); layout.schemas.len()],
-            present_bytes: 0,
         }
     }
 
     /// Second copies are left out: once a home is lost, so is its epoch.
     #[inline]
     pub(crate) fn note(&mut self, id: VertexId, program: usize, before: &[u8], after: &[u8]) {
-        let has_room = self.complete_after.is_some() && self.present_bytes <= self.bytes_max();
-        let is_homed = self.homes.of(id) == self.rank;
-        if !has_room || !is_homed {
-            return;
-        }
-        if changes_level(&self.layout.schemas[program], before, after) {
-            for part in [&id.to_le_bytes(), before, after] {
-                self.present[program].extend_from_slice(part);
-                self.present_bytes += part.len();
-            }
+        let schema = &self.layout.schemas[program];
+        if self.homes.of(id) == self.rank
+            && self.programs[program].has_room(room(&self.layout, schema, true))
+            && changes_level(schema, before, after)
+        {
+            self.programs[program].note([&id.to_le_bytes(), before, after]);
         }
     }
 
@@ -93,25 +78,13 @@ impl History {
             self.meetings.rotate_left(1);
             self.meetings[HISTORY_MEETINGS - 1] = stamp.superstep;
         }
-        self.complete_after.get_or_insert(stamp.superstep);
         let previous = std::mem::replace(&mut self.last, stamp.superstep);
         if summary.is_leap {
             self.note_leap(stamp.superstep, previous);
         }
-        if self.present_bytes > 0 {
-            let runs = self.present.iter_mut().map(|run| Box::<[u8]>::from(std::mem::take(run)).into());
-            let changes: Changes = runs.collect();
-            let seal = seal_of(stamp.superstep, &stamp, &changes);
-            self.past.insert_mut(stamp.superstep, (stamp, changes, seal));
-            self.past_bytes += ENTRY_BYTES + std::mem::take(&mut self.present_bytes);
-        }
-        while self.past_bytes > self.limits().history_bytes_max
-            && let Some((&oldest, (_, changes, _))) = self.past.first()
-            && (oldest <= self.meetings[0] || self.past_bytes > self.bytes_max())
-        {
-            self.past_bytes -= ENTRY_BYTES + changes.iter().map(Vec::len).sum::<usize>();
-            self.past.remove_mut(&oldest);
-            self.complete_after = self.complete_after.max(Some(oldest));
+        for (program, schema) in self.programs.iter_mut().zip(&self.layout.schemas) {
+            program.close(stamp, summary.stream_time.time);
+            program.trim(|oldest| room(&self.layout, schema, oldest > self.meetings[0]));
         }
     }
 
@@ -121,7 +94,7 @@ impl History {
             && let Some((&oldest, _)) = self.leaps.first()
         {
             self.leaps.remove_mut(&oldest);
-            self.complete_after = self.complete_after.max(Some(oldest));
+            self.programs.iter_mut().for_each(|program| program.forget_through(oldest));
         }
     }
 
@@ -137,25 +110,49 @@ impl History {
     }
 
     /// As much of the wanted run as is known, and as fits in about a page. `None` if there is no such column.
-    pub fn crossings(&self, threshold: Threshold, after: Superstep, through: Superstep) -> Option<Crossings> {
-        let Threshold { program, column, value } = threshold;
+    pub fn crossings(&self, trigger: &Trigger, after: Superstep, through: Superstep) -> Option<Crossings> {
+        let (program, watched, sets, level) = match trigger {
+            &Trigger::Threshold(Threshold { program, column, value }) => {
+                (program, &Expr::Column(column), &[][..], value)
+            }
+            Trigger::Rule(rule) => (rule.program, &rule.condition, &rule.sets[..], 1),
+        };
         let schema = self.layout.schemas.get(program)?;
-        schema.columns.get(column).filter(|column| column.meaning != Meaning::Id)?;
-        let row_bytes = schema.row_bytes();
-        let (after, through) = self.without_leaps(after.max(self.complete_after?), through);
+        let columns = Expr::columns_of([watched]);
+        for &column in &columns {
+            schema.columns.get(column).filter(|column| column.meaning != Meaning::Id)?;
+        }
+        let row_starts = [size_of::<VertexId>(), size_of::<VertexId>() + schema.row_bytes()];
+        let (after, through) = self.without_leaps(after.max(self.programs[program].complete_after()?), through);
         let mut found = Crossings { after, through, crossings: Vec::new() };
-        for (&superstep, (stamp, changes, seal)) in self.past.range((Excluded(after), Included(found.through))) {
-            ensure_whole(seal_of(superstep, stamp, changes) == *seal);
-            let items = changes[program].chunks(size_of::<VertexId>() + 2 * row_bytes);
-            for (id, rows) in items.filter_map(<[u8]>::split_first_chunk) {
-                let (before, after) = (schema.unpack(rows)[column], schema.unpack(&rows[row_bytes..]));
-                if (before >= value) != (after[column] >= value) {
-                    let (id, has_converged) = (VertexId::from_le_bytes(*id), stamp.has_converged(program));
-                    found.crossings.push(Crossing { stamp: *stamp, id, before, after, has_converged });
+        let mut work = 0;
+        for changes in self.programs[program].between(after, through) {
+            for items in changes.items.chunks(Batch::ROWS * item_bytes(schema)) {
+                let items = items.chunks(item_bytes(schema));
+                let batches = row_starts.map(|start| {
+                    Batch::of_columns(items.len(), &columns, |column| {
+                        let read = schema.column_reader(column);
+                        items.clone().map(|item| read(&item[start..]).into()).collect()
+                    })
+                });
+                let [old, new] = batches.each_ref().map(|batch| watched.evaluate(batch, sets));
+                work += items.len().max(Batch::ROWS / 16) * watched.terms();
+                for (item, (&old, &new)) in items.zip(old.iter().zip(&*new)) {
+                    if (old >= Value::from(level)) != (new >= Value::from(level)) {
+                        found.crossings.push(Crossing {
+                            stamp: changes.stamp,
+                            stream_time: changes.stream_time,
+                            id: id_of(item),
+                            before: old as u64,
+                            after: schema.unpack(&item[row_starts[1]..]),
+                            has_converged: changes.stamp.has_converged(program),
+                        });
+                    }
                 }
             }
-            if found.crossings.len() * self.layout.epoch.members.len() >= self.limits().page_items_max {
-                found.through = superstep;
+            let is_full = found.crossings.len() * self.layout.epoch.members.len() >= self.limits().page_items_max;
+            if is_full || work >= SEARCH_WORK_MAX {
+                found.through = changes.stamp.superstep;
                 break;
             }
         }
@@ -165,16 +162,23 @@ impl History {
     fn limits(&self) -> &Limits {
         &self.layout.epoch.settings.limits
     }
-
-    fn bytes_max(&self) -> usize {
-        self.limits().history_bytes_max * if self.layout.epoch.replicas > 1 { GROWTH_MAX } else { 1 }
-    }
 }
 
-/// Of the changes that are kept under a superstep's number.
-fn seal_of(number: Superstep, stamp: &Stamp, changes: &Changes) -> u64 {
-    let seed = mix_all([number, stamp.superstep, stamp.cutoff, stamp.vertices, stamp.unconverged.0]);
-    changes.iter().fold(seed, |seed, run| checksum(seed, run))
+/// The bytes that one program's history may take. Several plain numbers are counters, which most calls change.
+#[inline]
+fn room(layout: &Layout, schema: &Schema, is_since_last_meetings: bool) -> usize {
+    let is_counters = schema.columns.len() > 1 && schema.columns.iter().all(|column| column.meaning == Meaning::Number);
+    let may_grow = is_counters || (is_since_last_meetings && layout.epoch.replicas > 1);
+    layout.epoch.settings.limits.history_bytes_max * if may_grow { GROWTH_MAX } else { 1 }
+}
+
+/// The size of one change: an id, and two packed rows.
+fn item_bytes(schema: &Schema) -> usize {
+    size_of::<VertexId>() + 2 * schema.row_bytes()
+}
+
+fn id_of(item: &[u8]) -> VertexId {
+    VertexId::from_le_bytes(*item.first_chunk().expect("a change begins with its id"))
 }
 
 /// Whether two packed rows differ in more than ids.
@@ -192,7 +196,9 @@ fn changes_level(schema: &Schema, before: &[u8], after: &[u8]) -> bool {
 mod tests {
     use tidewater_programs::Column;
     use tidewater_protocol::epoch::Epoch;
+    use tidewater_protocol::results::{Rule, Stamp};
     use tidewater_protocol::settings::Settings;
+    use tidewater_scan::Operator;
 
     use super::*;
 
@@ -221,7 +227,7 @@ mod tests {
     }
 
     fn ask(history: &History, after: Superstep) -> Crossings {
-        history.crossings(Threshold { program: 0, column: 0, value: 5 }, after, 5).unwrap()
+        history.crossings(&Threshold { program: 0, column: 0, value: 5 }.into(), after, 5).unwrap()
     }
 
     fn outline(found: &Crossings) -> (Superstep, Superstep, usize) {
@@ -232,7 +238,7 @@ mod tests {
     #[should_panic = "has changed in memory"]
     fn a_change_that_is_spoilt_in_memory_neither_raises_an_alert_nor_hides_one() {
         let mut history = history(&[1], Limits::default());
-        history.past.get_mut(&2).unwrap().1[0][size_of::<VertexId>()] ^= 1;
+        history.programs[0].flip_bit(2, size_of::<VertexId>());
         ask(&history, 0);
     }
 
@@ -244,6 +250,23 @@ mod tests {
         assert_eq!(outline(&ask(&history(&[20, 20, 20, 20], limits), 1)), (3, 5, 40));
         assert_eq!(outline(&ask(&history(&[1, 1, 500, 1], limits), 1)), (4, 5, 1));
         assert_eq!(outline(&ask(&history(&[1, 1, 1, 1, 500], limits), 1)), (6, 6, 0));
+    }
+
+    #[test]
+    fn counters_have_more_room_and_do_not_push_out_another_programs_changes() {
+        let mut layout = Layout::clone(&history(&[], Limits { history_bytes_max: 1000, ..Limits::default() }).layout);
+        let columns = ["calls", "texts"].map(|name| Column::new(name, Meaning::Number, 1)).into();
+        layout.schemas.push(Schema { columns, ..layout.schemas[0].clone() });
+        let mut history = History::new(&Arc::new(layout), 0);
+        for superstep in 1..=5 {
+            (0..300).for_each(|id| history.note(id, 1, &[3, 3], &[(id % 100) as u8, 97]));
+            history.note(7, 0, &[4, 0], &[5, 0]);
+            history.close(&Summary { stamp: Stamp { superstep, ..Stamp::default() }, ..Summary::default() });
+        }
+        assert_eq!(outline(&ask(&history, 0)), (1, 5, 4));
+        let condition = Expr::binary(Operator::Greater, Expr::Column(0), Expr::Column(1));
+        let rule = Trigger::Rule(Arc::new(Rule { program: 1, condition, sets: Vec::new() }));
+        assert_eq!(outline(&history.crossings(&rule, 0, 5).unwrap()), (3, 5, 12));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use tidewater_host::race;
 use tidewater_model::Superstep;
 use tidewater_protocol::control::{ControlState, Numbering, REPLICAS_MAX};
 use tidewater_protocol::messages::to_worker;
-use tidewater_protocol::results::{Crossings, Layout, Threshold};
+use tidewater_protocol::results::{Crossings, Layout, Trigger};
 use tidewater_protocol::rpc::ask_all;
 
 use crate::read::{LAG_MAX, ReadError, Reader, ReplicaView, View, Wanted};
@@ -20,10 +20,10 @@ const SEARCH_LIMIT: Duration = Duration::from_secs(5);
 /// A feed that can leave its replica only with a gap waits this long for that replica first.
 const GAP_DELAY: Duration = Duration::from_secs(2);
 
-/// The crossings of one threshold, each once and in order, or else a gap that covers it.
+/// The crossings of one threshold or rule, each once and in order, or else a gap that covers it.
 pub struct Feed {
     reader: Reader,
-    threshold: Box<FindThreshold>,
+    trigger: Box<FindTrigger>,
     /// The client has been told all that there is to tell up to here.
     told: Superstep,
     /// Whether the feed has told a run since it was opened.
@@ -34,22 +34,22 @@ pub struct Feed {
     stuck: Option<(Duration, Duration)>,
 }
 
-type FindThreshold = dyn Fn(&Layout) -> Result<Threshold, ReadError> + Send + Sync;
+type FindTrigger = dyn Fn(&Layout) -> Result<Trigger, ReadError> + Send + Sync;
 
 impl Feed {
-    /// A feed of what comes after this superstep. The threshold is found by layout, since a program's number can change
+    /// A feed of what comes after this superstep. The trigger is found by layout, since a program's number can change
     /// with the epoch.
-    pub fn new(
+    pub fn new<T: Into<Trigger>>(
         reader: &Reader,
         after: Superstep,
-        threshold: impl Fn(&Layout) -> Result<Threshold, ReadError> + Send + Sync + 'static,
+        trigger: impl Fn(&Layout) -> Result<T, ReadError> + Send + Sync + 'static,
     ) -> Self {
         // A place does not say which replicas' crossings led to it, so any that was running then may have been among them.
         let refused = reader.0.selector.view().serving().into_refused_epochs();
         let is_past_them = reader.0.control.read(|state| after > state.refused_through());
         Self {
             reader: reader.clone(),
-            threshold: Box::new(threshold),
+            trigger: Box::new(move |layout| trigger(layout).map(T::into)),
             told: after,
             has_begun: false,
             past_refusals: if is_past_them { refused } else { BTreeSet::new() },
@@ -213,7 +213,7 @@ impl Feed {
 
     async fn page(&self, replica: &ReplicaView, after: Superstep) -> Result<Crossings, ReadError> {
         let request =
-            to_worker::Crossings { proof: replica.proof(), threshold: (self.threshold)(replica.layout())?, after };
+            to_worker::Crossings { proof: replica.proof(), trigger: (self.trigger)(replica.layout())?, after };
         let epoch = &replica.layout().epoch;
         let homes = epoch.addresses(epoch.ranks());
         let asking = ask_all(&self.reader.0.host, &homes, &request, SEARCH_LIMIT);

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize, Serializer};
 use tidewater_api as api;
-use tidewater_api::{AlertPlace, Subscription, Wanted};
+use tidewater_api::{AlertPlace, Interest, PROGRAM_HEADER, Subscription, Wanted};
 use tidewater_frontend::{Health, ReadError};
 use tidewater_inquiry::Scorers;
 use tidewater_model::{ClusterId, Superstep};
@@ -28,7 +28,7 @@ use utoipa::IntoParams;
 use crate::budget::{Account, Lease};
 use crate::cluster::Cluster;
 use crate::cluster::health::describe;
-use crate::http::Query;
+use crate::http::{Query, background};
 use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
 use crate::reads::floors::Asked;
 use crate::reads::watch::Watch;
@@ -62,6 +62,34 @@ impl Write for Length {
 /// A quiet feed reports its progress about this often, by which a client tells it from a dead connection.
 const QUIET_LIMIT: Duration = Duration::from_secs(2);
 
+/// A threshold or a rule.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Watched {
+    /// Whose results to watch. By default the first of the cluster's programs that gives scores, or else its first.
+    program: Option<String>,
+    /// Which column. By default the program's score, or else its first column that holds no ids.
+    column: Option<String>,
+    /// Tell of values that reach this, and of those that fall below it again. It is an integer as `raw` shows them.
+    #[param(minimum = 1)]
+    threshold: Option<u64>,
+    /// In place of a threshold, a condition in SQL on one program's columns. Each alert says whether it now `matches`.
+    #[serde(rename = "where")]
+    condition: Option<String>,
+}
+
+impl Watched {
+    fn interest(&self) -> Result<Interest, Refusal> {
+        match (self.threshold, self.condition.clone()) {
+            (Some(threshold), None) => {
+                Ok(Subscription { program: self.program.clone(), column: self.column.clone(), threshold }.into())
+            }
+            (None, Some(condition)) if self.column.is_none() => Ok(Interest::Rule { condition }),
+            _ => Err(Refusal::malformed("give either `threshold`, and perhaps `column`, or a rule as `where`")),
+        }
+    }
+}
+
 /// Where a feed starts.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -70,25 +98,26 @@ pub struct Resumption {
     after: Option<String>,
 }
 
-/// A feed of the scores, or other results, that cross a threshold
+/// A feed of the scores, or other results, that cross a threshold or change whether they match a rule
 ///
 /// Each event's id names the cluster and a superstep, after which the feed can be resumed on any gateway. An id from
 /// another cluster, or from before a restore, gets a gap up to the present. A feed ends after five minutes,
 /// and clients then resume it. It also ends, and is refused, while this gateway cannot hear from every worker, so
 /// that clients try another.
 #[utoipa::path(get, path = "/v1/alerts", tag = "Reads",
-    params(Subscription, Resumption, ("Last-Event-ID" = Option<String>, Header), Wanted),
+    params(Watched, Resumption, ("Last-Event-ID" = Option<String>, Header), Wanted),
     responses((status = OK, description = "The events", content((api::AlertEvent = "text/event-stream")))),
 )]
 pub async fn alerts(
     State(cluster): State<Arc<Cluster>>,
     State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
-    Query(subscription): Query<Subscription>,
+    Query(watched): Query<Watched>,
     Query(Resumption { after }): Query<Resumption>,
     asked: Asked,
     headers: HeaderMap,
 ) -> Result<Response, Refusal> {
+    let interest = watched.interest()?;
     // Before any wait, so that feeds which start from a future superstep count too.
     let lease = account.take(Resource::Feeds, 1)?;
     let own = cluster.started_epoch().await?.cluster;
@@ -99,7 +128,16 @@ pub async fn alerts(
     let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.unwrap_or(0)), ..wanted };
     let newest = cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
     let reader = cluster.reader(wanted.wait()).await?;
-    let watch = Watch::new(&subscription, &newest.layout, &scorers, reader.control())?;
+    let watch = match interest {
+        Interest::Threshold(subscription) => Watch::new(&subscription, &newest.layout, &scorers, reader.control())?,
+        Interest::Rule { condition } => {
+            let layout = Arc::clone(&newest.layout);
+            let control = reader.control().clone();
+            background::run(async move { Watch::of_rule(&condition, watched.program.as_deref(), &layout, &control) })
+                .await?
+        }
+    };
+    let program = [(PROGRAM_HEADER, watch.program().to_owned())];
     let health = cluster.health();
     if !can_follow(&health) {
         return Err(Refusal::unavailable(health));
@@ -109,7 +147,7 @@ pub async fn alerts(
     let feed = Feed {
         _lease: lease,
         source: tidewater_frontend::Feed::new(reader, after.unwrap_or(newest.stamp.superstep), move |it| {
-            watched.threshold(it)
+            watched.trigger(it)
         }),
         cluster: Arc::clone(&cluster),
         watch,
@@ -122,7 +160,7 @@ pub async fn alerts(
     let opening = Bytes::from(feed.encode([first].into_iter().chain(feed.delay(&health))));
     let rest = stream::unfold(feed, |mut feed| async move { Some((feed.next().await?, feed)) });
     let body = Body::from_stream(stream::iter([opening]).chain(rest).map(Ok::<_, Infallible>));
-    Ok(([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")], body).into_response())
+    Ok(([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")], program, body).into_response())
 }
 
 fn resumed_place(headers: &HeaderMap, after: Option<String>) -> Result<Option<AlertPlace>, Refusal> {
@@ -225,7 +263,7 @@ impl Feed {
             let tidewater_protocol::results::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
             let told = crossings.iter().map(|it| Told(&self.watch, it));
             let (unscored, alerts) = told.partition(|Told(watch, crossing)| watch.is_unscored(crossing));
-            Event::Alerts { superstep, cutoff, alerts, unscored }
+            Event::Alerts { superstep, cutoff, time: crossings[0].stream_time, alerts, unscored }
         });
         gap.into_iter().chain(supersteps).collect()
     }

@@ -1,8 +1,11 @@
-//! Results that have crossed a threshold, from which alerts are made.
+//! Results that have crossed a threshold, or begun or ceased to match a rule, from which alerts are made.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Superstep, VertexId};
+use tidewater_model::{Superstep, Time, VertexId};
 use tidewater_programs::Row;
+use tidewater_scan::{Expr, Value};
 
 use super::answer::Stamp;
 
@@ -20,15 +23,49 @@ pub struct Threshold {
     pub value: u64,
 }
 
+/// A condition on one program's results. It is watched as a threshold of 1 on its outcome, which is 0 or 1.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rule {
+    /// The program's number.
+    pub program: usize,
+    /// It names columns by their positions. It must read none that holds ids.
+    pub condition: Expr,
+    /// The sets that it names.
+    pub sets: Vec<Vec<Value>>,
+}
+
+impl Rule {
+    /// The positions of the columns that it reads.
+    pub fn columns(&self) -> Vec<usize> {
+        Expr::columns_of([&self.condition])
+    }
+}
+
+/// What a feed of alerts watches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Trigger {
+    Threshold(Threshold),
+    Rule(Arc<Rule>),
+}
+
+impl From<Threshold> for Trigger {
+    fn from(threshold: Threshold) -> Self {
+        Self::Threshold(threshold)
+    }
+}
+
 /// A vertex's passing from one side of a threshold to the other. One that is not in the graph has the
 /// [vacant row](tidewater_programs::Schema::vacant_row).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Crossing {
     /// The superstep in which it crossed.
     pub stamp: Stamp,
+    /// The stream time of that superstep.
+    pub stream_time: Time,
     /// The vertex.
     pub id: VertexId,
-    /// The watched column's value in the superstep before.
+    /// The watched column's value, or the rule's outcome, in the superstep before.
     pub before: u64,
     /// Its row in this one.
     pub after: Row,

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tidewater_client::Subscription;
+use tidewater_client::{Interest, Subscription};
 use tidewater_feed::{AlertFeed, CallFeed, Figures, Kafka, Mapping, Recovered};
 use tidewater_storage::KafkaSpec;
 
@@ -18,7 +18,7 @@ use crate::supervisor::stop_requested;
 pub enum Arguments {
     /// Apply the call records in a topic, each exactly once
     Calls(Box<Calls>),
-    /// Send a record to a topic whenever a score crosses a threshold
+    /// Send a record to a topic whenever a score crosses a threshold, or a number begins or ceases to match a rule
     Alerts(Box<Alerts>),
 }
 
@@ -49,8 +49,14 @@ pub struct Calls {
 #[derive(Debug, clap::Args)]
 pub struct Alerts {
     /// Tell of values that reach this, and of those that fall below it again
-    #[arg(long, value_name = "VALUE", value_parser = clap::value_parser!(u64).range(1..))]
-    threshold: u64,
+    #[arg(long, value_name = "VALUE", value_parser = clap::value_parser!(u64).range(1..), required_unless_present = "condition")]
+    threshold: Option<u64>,
+    /// A rule in place of a threshold: a condition in SQL on one program's columns, such as "hour_unanswered >= 200"
+    #[arg(long = "where", value_name = "CONDITION", requires = "name", conflicts_with_all = ["threshold", "program", "column"])]
+    condition: Option<String>,
+    /// The rule's name, which every record has. The default group ends in it, so rules may share a topic
+    #[arg(long, requires = "condition", conflicts_with = "threshold")]
+    name: Option<String>,
     /// Whose results to watch [default: the cluster's first program that gives scores]
     #[arg(long, value_name = "NAME")]
     program: Option<String>,
@@ -167,8 +173,16 @@ async fn recover_letters(ends: &Ends, mapping: &Mapping) -> Result<()> {
     Ok(())
 }
 
-async fn send_alerts(Alerts { threshold, program, column, ends }: Alerts, figures: &Figures) -> Result<()> {
-    let subscription = Subscription { program, column, threshold };
-    let feed = AlertFeed { kafka: ends.kafka(), group: ends.group(), topic: ends.topic, subscription };
+async fn send_alerts(alerts: Alerts, figures: &Figures) -> Result<()> {
+    let Alerts { threshold, condition, name, program, column, ends } = alerts;
+    let interest = match threshold {
+        Some(threshold) => Subscription { program, column, threshold }.into(),
+        None => Interest::Rule { condition: condition.unwrap_or_default() },
+    };
+    let group = match &name {
+        Some(name) if ends.group.is_none() => format!("{}-{name}", ends.group()),
+        _ => ends.group(),
+    };
+    let feed = AlertFeed { kafka: ends.kafka(), group, topic: ends.topic, interest, rule_name: name };
     match feed.run(&ends.connection.client()?, figures).await? {}
 }

@@ -100,6 +100,9 @@ async fn every_crossing_is_told_once_whether_live_resumed_or_through_another_gat
     let own = late.place().cluster.unwrap();
     assert!(first_alerts.starts_with(&format!("id: {own}:{}\n", told[11].superstep())), "{text}");
     get(&cluster, "/v1/alerts?threshold=0").await.assert_refused(400, "from 1 to 1000");
+    for parameters in ["", "where=flagged&threshold=1", "where=flagged&column=score"] {
+        get(&cluster, &format!("/v1/alerts?{parameters}")).await.assert_refused(400, "either");
+    }
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod histories;
 mod odd_records;
+mod rules;
 mod stale_brokers;
 mod stops;
 

@@ -6,19 +6,20 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Superstep, VertexId};
+use tidewater_model::Superstep;
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::results::{Layout, Stamp};
+use tidewater_protocol::results::Layout;
 
-use super::{ENTRY_BYTES, History, ensure_whole, seal_of};
+use super::changes::Changes;
+use super::{History, id_of, item_bytes};
 use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
 
 #[derive(Serialize, Deserialize)]
 enum Item {
-    /// The sender has forgotten its changes up to this superstep.
-    CompleteAfter(Option<Superstep>),
+    /// The sender has forgotten one program's changes up to this superstep.
+    CompleteAfter { program: usize, superstep: Superstep },
     /// Some of one superstep's changes to one program's rows.
-    Changes { stamp: Stamp, program: usize, run: Vec<u8> },
+    Changes { program: usize, changes: Changes },
 }
 
 impl History {
@@ -27,56 +28,47 @@ impl History {
         self.layout = Arc::clone(layout);
         self.homes = layout.epoch.homes();
         // A worker that has just joined was the home of nothing, so it has missed no change.
-        self.complete_after.get_or_insert(0);
+        self.programs.iter_mut().for_each(|program| program.forget_through(0));
     }
 
     /// Sends every change to its vertex's present home, which spreads them as the buckets were spread.
     pub(in crate::publish) fn pass_on(&self, outbox: &mut Outbox) {
         let mut buffers = SendBuffers::default();
-        for (&superstep, (stamp, changes, seal)) in &self.past {
-            ensure_whole(seal_of(superstep, stamp, changes) == *seal);
-            for (program, (run, schema)) in changes.iter().zip(&self.layout.schemas).enumerate() {
-                let home =
-                    |item: &&[u8]| item.first_chunk().map_or(0, |id| self.homes.of(VertexId::from_le_bytes(*id)));
-                let mut items = Vec::from_iter(run.chunks(size_of::<VertexId>() + 2 * schema.row_bytes()));
+        for (program, (history, schema)) in self.programs.iter().zip(&self.layout.schemas).enumerate() {
+            for changes in history.between(0, Superstep::MAX) {
+                let home = |item: &&[u8]| self.homes.of(id_of(item));
+                let mut items = Vec::from_iter(changes.items.chunks(item_bytes(schema)));
                 items.sort_by_cached_key(home);
                 for items in items.chunk_by(|item, next| home(item) == home(next)) {
-                    buffers.write(home(&items[0]), &Item::Changes { stamp: *stamp, program, run: items.concat() });
+                    let changes = Changes { items: items.concat(), ..*changes };
+                    buffers.write(home(&items[0]), &Item::Changes { program, changes });
                 }
             }
         }
         outbox.post(Channel::History, buffers);
-        outbox.broadcast(Channel::History, &Item::CompleteAfter(self.complete_after));
+        for (program, history) in self.programs.iter().enumerate() {
+            if let Some(superstep) = history.complete_after() {
+                outbox.broadcast(Channel::History, &Item::CompleteAfter { program, superstep });
+            }
+        }
     }
 
     /// Takes in what [`History::pass_on`] sent.
     pub(in crate::publish) fn adopt(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        let fits = |program: usize, items: &[u8]| {
+            self.layout.schemas.get(program).is_some_and(|schema| items.len().is_multiple_of(item_bytes(schema)))
+        };
         for item in inbox.items(Channel::History) {
             match item?.1 {
-                Item::CompleteAfter(superstep) => self.complete_after = self.complete_after.max(superstep),
-                Item::Changes { stamp, program, run } => self.add_past(stamp, program, &run)?,
+                Item::CompleteAfter { program, superstep } if fits(program, &[]) => {
+                    self.programs[program].forget_through(superstep)
+                }
+                Item::Changes { program, changes } if fits(program, &changes.items) => {
+                    self.programs[program].add(changes)
+                }
+                _ => return Err(EpochError::Inconsistent("a history does not fit the programs")),
             }
         }
-        Ok(())
-    }
-
-    fn add_past(&mut self, stamp: Stamp, program: usize, run: &[u8]) -> Result<(), EpochError> {
-        let item_bytes = self.layout.schemas.get(program).map(|schema| size_of::<VertexId>() + 2 * schema.row_bytes());
-        if !item_bytes.is_some_and(|bytes| run.len().is_multiple_of(bytes)) {
-            return Err(EpochError::Inconsistent("a history does not fit the programs"));
-        }
-        let mut changes = vec![Vec::new(); self.layout.schemas.len()];
-        match self.past.get(&stamp.superstep) {
-            Some((own_stamp, own, seal)) => {
-                ensure_whole(seal_of(stamp.superstep, own_stamp, own) == *seal);
-                changes.clone_from(own);
-            }
-            None => self.past_bytes += ENTRY_BYTES,
-        }
-        changes[program].extend_from_slice(run);
-        self.past_bytes += run.len();
-        let seal = seal_of(stamp.superstep, &stamp, &changes);
-        self.past.insert_mut(stamp.superstep, (stamp, changes, seal));
         Ok(())
     }
 }

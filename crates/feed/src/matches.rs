@@ -1,0 +1,49 @@
+//! Everyone who matches a rule in one superstep, with which a feed catches up after a gap.
+
+use serde_json::Value;
+use tidewater_client::{AlertEvent, Client, Error, Pin, Stamp, Wanted};
+
+use crate::persist;
+
+/// The most rows that a query may give.
+const PAGE_ROWS: usize = 100_000;
+
+/// The fields of an alert of any program, in the gateway's order.
+pub(crate) type Alert = indexmap::IndexMap<String, Value>;
+
+/// Runs a rule on the columns of `program` as a query, through any outage. Each alert also has `catch_up`.
+pub(crate) async fn all_matches(client: &Client, condition: &str, program: &str) -> Result<AlertEvent<Alert>, Error> {
+    let attempt = || async {
+        let programs = client.status(Wanted::LATEST).await?.value.programs;
+        let columns = programs.iter().filter(|it| it.name == program).flat_map(|it| &it.columns);
+        let columns = String::from_iter(columns.map(|name| format!("\"{program}_{name}\" AS \"{name}\", ")));
+        // The condition may end in a comment, so it has its line to itself.
+        let sql =
+            format!("SELECT id, {columns}true AS matches, true AS catch_up FROM subscribers WHERE ({condition}\n)");
+        let pin = client.pin(Wanted::LATEST).await?;
+        let outcome = in_pages(&pin, &sql).await;
+        pin.release().await;
+        outcome
+    };
+    loop {
+        match persist(attempt).await {
+            Err(Error::Refused(problem)) if problem.status == 410 => tracing::warn!("{}", problem.detail),
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn in_pages(pin: &Pin, sql: &str) -> Result<AlertEvent<Alert>, Error> {
+    let mut alerts = Vec::<Alert>::new();
+    loop {
+        let last = alerts.last().and_then(|alert| alert.get("id")).map_or("-1".into(), Value::to_string);
+        let page =
+            pin.query::<Vec<Value>>(&format!("{sql} AND id > {last} ORDER BY id LIMIT {PAGE_ROWS}")).await?.value;
+        let is_last = page.rows.len() < PAGE_ROWS;
+        alerts.extend(page.rows.into_iter().map(|row| page.columns.iter().cloned().zip(row).collect()));
+        if is_last {
+            let Stamp { superstep, cutoff } = pin.stamp;
+            return Ok(AlertEvent::Alerts { superstep, cutoff, time: page.stream_time, alerts, unscored: Vec::new() });
+        }
+    }
+}

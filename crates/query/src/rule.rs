@@ -1,0 +1,91 @@
+//! Rules: conditions on one program's columns, whose changes a feed of alerts tells.
+
+use tidewater_programs::Meaning;
+use tidewater_protocol::results::{ResultColumn, Rule};
+use tidewater_scan::{Batch, Expr};
+
+use crate::bind::{Binder, refuse_aggregates};
+use crate::error::{QueryError, Result};
+use crate::plan::{Planner, Set};
+use crate::syntax::with_condition;
+use crate::tables::{Catalog, Table};
+
+/// Plans a rule. Its outcome must change only when a row of one program does, in a way that the homes remember.
+pub fn plan_rule(text: &str, catalog: &Catalog) -> Result<Rule> {
+    let (mut condition, sets) = with_condition(text, |tree| {
+        let planner = Planner::new(catalog);
+        let mut binder = Binder::new(&planner, Some((Table::Subscribers, "subscribers")));
+        Ok((binder.condition(tree)?, binder.sets))
+    })?;
+    refuse_aggregates(&condition, "a rule")?;
+    let sets = sets.into_iter().map(|set| match set {
+        Set::Listed(values) => Ok(values),
+        Set::Selected(_) => unwatchable("a rule cannot have a subquery"),
+    });
+    let sets = sets.collect::<Result<Vec<_>>>()?;
+    let mut program = None;
+    read_from_one_program(&mut condition, catalog, &mut program)?;
+    let Some(program) = program else { return unwatchable("a rule must read some program's columns") };
+
+    let vacant_row = catalog.programs[program].schema.vacant_row();
+    if condition.evaluate(&Batch::new(1, vacant_row.map(|value| vec![value.into()]).into()), &sets)[0] != 0 {
+        return unwatchable("this rule holds for every number that is not in the graph, whose columns are 0 or empty");
+    }
+    Ok(Rule { program, condition, sets })
+}
+
+/// Numbers an expression's columns by their positions in their program's row, and notes which program that is.
+fn read_from_one_program(expr: &mut Expr, catalog: &Catalog, chosen: &mut Option<usize>) -> Result<()> {
+    let Expr::Column(number) = expr else {
+        return expr.operands_mut().iter_mut().try_for_each(|operand| read_from_one_program(operand, catalog, chosen));
+    };
+    let schema = |program: usize| &catalog.programs[program].schema;
+    match ResultColumn::numbered(*number) {
+        ResultColumn::Published { program, column } if schema(program).columns[column].meaning != Meaning::Id => {
+            *number = column;
+            match *chosen.get_or_insert(program) {
+                first if first == program => Ok(()),
+                first => {
+                    let [first, second] = [first, program].map(|program| &schema(program).name);
+                    unwatchable(format!("a rule reads one program's columns, and this reads {first} and {second}"))
+                }
+            }
+        }
+        _ => unwatchable("a rule cannot read a column of ids"),
+    }
+}
+
+pub(crate) fn unwatchable<T>(why: impl ToString) -> Result<T> {
+    Err(QueryError::Unwatchable(why.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rule_is_refused_unless_the_changes_of_one_programs_rows_tell_all_about_it() {
+        let catalog = Catalog { stream_time: None, ..crate::tests::catalog() };
+        let rule = plan_rule("depth < 3 AND second_score IN (1, 2)", &catalog).unwrap();
+        assert_eq!((rule.program, Expr::columns_of([&rule.condition])), (1, vec![0, 1]));
+        for (text, fault) in [
+            ("score > 1 AND depth < 3", "first and second"),
+            ("community = 7", "ids"),
+            ("flagged AND id = 7", "ids"),
+            ("score IN (SELECT weight FROM edges)", "subquery"),
+            ("score > stream_time()", "stream_time"),
+            ("score < 5", "not in the graph"),
+            ("depth > 5", "not in the graph"),
+            ("false", "columns"),
+        ] {
+            let outcome = plan_rule(text, &catalog);
+            assert!(
+                matches!(&outcome, Err(QueryError::Unwatchable(why)) if why.contains(fault)),
+                "{text}: {outcome:?}"
+            );
+        }
+        for text in ["", "score", "colour > 1", "count(*) > 1", "flagged;", "flagged) OR (true", "flagged LIMIT 1"] {
+            assert!(matches!(plan_rule(text, &catalog), Err(QueryError::Invalid(_))), "{text}");
+        }
+    }
+}

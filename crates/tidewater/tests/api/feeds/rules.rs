@@ -1,0 +1,46 @@
+//! `tidewater feed alerts --where`.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rules_feed_names_its_rule_and_sends_every_match_after_a_gap() {
+    let kafka = Kafka::start();
+    let cluster = start(&["--workers", "2", "--programs", "pagerank,fraud"]).await;
+    kafka.create("alerts", 1).await;
+    let reader = kafka.reader("alerts");
+    let next = async || serde_json::from_slice::<Value>(reader().await.payload().unwrap()).unwrap();
+    let feed = |name: &str| kafka.feed(&cluster, &format!("alerts --topic alerts --name {name} --where flagged--why"));
+    apply(&cluster, "before", &[insert(1, 2, 1, 70), Change::Flag(5)]).await;
+
+    let first = feed("marked");
+    wait_for("the feed to begin", || first.output().contains("sending the alerts").then_some(()));
+    let cutoff = apply(&cluster, "after", &[Change::Flag(6)]).await;
+    let alert = next().await;
+    let mut expected = json!({
+        "type": "alert", "superstep": alert["superstep"], "cutoff": cutoff, "time": 70, "rule": "marked",
+        "id": 6, "community": 6, "risk": 1000, "score": 1000, "flagged": true, "matches": true,
+        "cluster": alert["cluster"],
+    });
+    assert_eq!(alert, expected);
+
+    let mut assert_catches_up = async |rule: &str| {
+        let mut record = next().await;
+        assert_eq!([&record["type"], &record["rule"]], ["gap", rule]);
+        while record["type"] == "gap" {
+            record = next().await;
+        }
+        for (id, record) in [(5, record), (6, next().await)] {
+            let fields = json!({
+                "id": id, "community": id, "rule": rule, "catch_up": true,
+                "superstep": record["superstep"], "cutoff": record["cutoff"],
+            });
+            expected.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+            assert_eq!(record, expected);
+        }
+    };
+    recover_from_a_kill(&cluster, "worker-1").await;
+    assert_catches_up("marked").await;
+    // A second rule has a group of its own, and so no place.
+    let _second = feed("other");
+    assert_catches_up("other").await;
+}
