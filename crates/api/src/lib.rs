@@ -58,6 +58,9 @@ pub const STREAM_TIME_HEADER: &str = "tidewater-stream-time";
 /// The header in which a feed of alerts names the program that it watches.
 pub const PROGRAM_HEADER: &str = "tidewater-program";
 
+/// The header of an export of scores whose model gives every hub 0 without scoring it.
+pub const UNSCORED_HEADER: &str = "tidewater-unscored";
+
 /// The header in which every answer names its cluster. A request that names another in it is refused with 409.
 pub const CLUSTER_HEADER: &str = "tidewater-cluster";
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::Response;
-use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp, TIME_RESOLUTION_HEADER};
+use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp, TIME_RESOLUTION_HEADER, UNSCORED_HEADER};
 
 use crate::Error;
 
@@ -31,6 +31,11 @@ impl Download {
     /// For a table with times, the seconds by which they may be early.
     pub fn time_resolution_s(&self) -> Option<u64> {
         self.number(TIME_RESOLUTION_HEADER)
+    }
+
+    /// Whether this is a table of scores in which a hub's 0 says nothing.
+    pub fn leaves_hubs_unscored(&self) -> bool {
+        self.response.headers().contains_key(UNSCORED_HEADER)
     }
 
     fn number(&self, header: &str) -> Option<u64> {

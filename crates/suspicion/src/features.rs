@@ -71,7 +71,7 @@ pub(crate) fn names() -> Vec<String> {
 }
 
 /// The counts that a subscriber can raise without limit by calling more numbers.
-const REACH: [&str; 9] = [
+pub(crate) const REACH: [&str; 9] = [
     "all.contacts",
     "warm.contacts",
     "heavy.contacts",

@@ -22,50 +22,42 @@ fn scores(model: &Model, weight: u32) -> Vec<(u64, u16)> {
     victims.into_iter().zip(scores).collect()
 }
 
-fn assert_level_beyond_the_limit(scores: &[(u64, u16)]) {
-    for pair in scores.windows(2).filter(|pair| pair[0].0 >= REACH_MAX) {
-        assert_eq!(pair[0].1, pair[1].1, "victims and score: {pair:?}");
+fn assert_never_falls(scores: &[(u64, u16)]) {
+    for pair in scores.windows(2) {
+        let is_sound = if pair[0].0 < REACH_MAX { pair[0].1 <= pair[1].1 } else { pair[0].1 == pair[1].1 };
+        assert!(is_sound, "victims and score: {pair:?}");
     }
 }
 
 #[test]
-fn a_caller_stays_an_alert_from_its_twentieth_victim_on() {
-    let mut highest = ALERT_SCORE;
-    for (victims, score) in scores(&Model::built_in(), 1).into_iter().filter(|&(victims, _)| victims >= 20) {
-        // The largest step down is from 561 to 545, at the 59th victim.
-        assert!(score >= ALERT_SCORE && score + 16 >= highest, "{score} with {victims} victims, after {highest}");
-        highest = highest.max(score);
-    }
+fn a_caller_is_an_alert_by_its_sixteenth_victim_and_stays_one() {
+    let scores = scores(&Model::built_in(), 1);
+    assert_never_falls(&scores);
+    assert!(scores.iter().all(|&(victims, score)| victims < 16 || score >= ALERT_SCORE), "{scores:?}");
 }
 
 #[test]
 fn ringing_each_victim_again_brings_no_fall_back() {
     for weight in [2, 3, 8] {
-        assert_level_beyond_the_limit(&scores(&Model::built_in(), weight));
+        assert_never_falls(&scores(&Model::built_in(), weight));
     }
 }
 
 #[test]
 fn training_cannot_teach_that_the_largest_callers_are_honest() {
-    // The callers with 150 victims are fraud, and those with 300 are lawful.
-    let victims = [[150; 40].as_slice(), &[300; 10]].concat();
-    let model = Labelled::new(network(&victims, 1), |id| id < 40).tune(&Model::built_in(), &|| {}).unwrap();
-    assert_ne!(model, Model::built_in());
-    let scores = scores(&model, 1);
-    assert_level_beyond_the_limit(&scores);
-    assert!(scores.last().is_some_and(|&(_, score)| score >= ALERT_SCORE), "{scores:?}");
+    for (fraud_victims, lawful_victims) in [(20, 40), (150, 300)] {
+        let victims = [[fraud_victims; 40].as_slice(), &[lawful_victims; 10]].concat();
+        let model = Labelled::new(network(&victims, 1), |id| id < 40).tune(&Model::built_in(), &|| {}).unwrap();
+        assert_ne!(model, Model::built_in());
+        let scores = scores(&model, 1);
+        assert_never_falls(&scores);
+        assert!(scores.last().is_some_and(|&(_, score)| score >= ALERT_SCORE), "{scores:?}");
+    }
 }
 
 #[test]
-fn a_model_of_version_3_keeps_its_fall() {
-    let model = Model::built_in().encode().replacen("\"version\":4", "\"version\":3", 1).parse().unwrap();
-    assert_eq!(network(&[543, 544], 1).scores(&model)[..2], [603, 411]);
-}
-
-/// An expected failure, which passes while the bug is there. Once it fails, delete it and its line in the README, and
-/// start [`a_caller_stays_an_alert_from_its_twentieth_victim_on`] at the first alert.
-#[test]
-fn open_bug_an_alert_pauses_at_the_eighteenth_and_nineteenth_victims() {
-    let since_alert = scores(&Model::built_in(), 1).into_iter().skip_while(|&(_, score)| score < ALERT_SCORE);
-    assert_eq!(Vec::from_iter(since_alert.filter(|&(_, score)| score < ALERT_SCORE)), [(18, 477), (19, 477)]);
+fn the_model_of_release_0_1_0_keeps_its_digest_and_its_falls() {
+    let model: Model = include_str!("model-0.1.0.json").parse().unwrap();
+    assert_eq!(model.digest(), "bebfba96210daf5dad0ff69a7639a2eb62dd06f690095da4e74b449a3bf72856");
+    assert_eq!(network(&[17, 18, 543, 544], 1).scores(&model)[..4], [549, 477, 603, 411]);
 }

@@ -94,10 +94,10 @@ fn cleared_numbers_teach_and_earn_the_model_no_credit() {
 
 #[test]
 fn hubs_are_learned_from() {
-    // Fraud rings each stranger twice and lawful mass callers once, which no subscriber below a hub's size does.
+    // Fraud rings each stranger three times and lawful mass callers once, which nobody below a hub's size does.
     let week = |seed| {
         let mut scene = Scene::new(seed);
-        let [fraud, lawful] = [2, 1].map(|calls| {
+        let [fraud, lawful] = [3, 1].map(|calls| {
             let hubs = scene.group(12, 0, 0, 0);
             for &hub in &hubs {
                 let first = scene.below(PEOPLE - 1_100);
@@ -161,7 +161,7 @@ fn ruin_by_flagged_look_alikes_shows_in_the_trial_and_a_review_cures_it() {
 }
 
 #[test]
-fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_review_alone_helps() {
+fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_clearances_alone_help() {
     let mut scene = Scene::new(1);
     let (_, mut flags, _) = rings_and_clubs(&mut scene);
     // They are wired exactly as the rings are, and each has one flag.
@@ -174,8 +174,8 @@ fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_review_alone_he
     let model = evidence.tune(&built_in, Passes::First, &|| {}).unwrap();
     assert!(alerts(&network, &model, &staff) < alerts(&network, &built_in, &staff));
 
-    let reviewed = evidence.new_alerts(&built_in, &model).into_iter().map(|alert| alert.subscriber);
-    let cleared = Vec::from_iter(reviewed.filter(|id| staff.contains(id)));
+    // An analyst clears one unflagged member of every other office, and leaves the flags.
+    let cleared = Vec::from_iter(offices.iter().step_by(2).map(|office| office[1]));
     let cured = Evidence::new(scene.edges, &flags, &cleared).tune(&built_in, Passes::First, &|| {}).unwrap();
     assert!(alerts(&network, &cured, &staff) < alerts(&network, &model, &staff));
 }

@@ -9,9 +9,10 @@ use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tidewater_api::{Export, ExportOptions, Pinned, Stamped, TIME_RESOLUTION_HEADER, Wanted};
+use tidewater_api::{Export, ExportOptions, Pinned, Stamped, TIME_RESOLUTION_HEADER, UNSCORED_HEADER, Wanted};
 use tidewater_frontend::{Pages, Pin};
 use tidewater_inquiry::{Scorers, time_resolution};
+use tidewater_programs::Meaning;
 use utoipa::IntoParams;
 
 use crate::budget::Account;
@@ -57,7 +58,14 @@ pub async fn export(
     let action = Action::Export { table: table.name(), superstep: pin.stamp().superstep };
     security.audit().record(&caller, vec![action]).await?;
     let resolution = (table == Export::Edges).then(|| [(TIME_RESOLUTION_HEADER, time_resolution(&pin).to_string())]);
-    Ok((resolution, response).into_response())
+    let has_unscored = table == Export::Subscribers && leaves_hubs_unscored(&pin, options.program.as_deref());
+    Ok((resolution, has_unscored.then_some([(UNSCORED_HEADER, "hubs")]), response).into_response())
+}
+
+fn leaves_hubs_unscored(pin: &Pin, program: Option<&str>) -> bool {
+    let layout = pin.layout();
+    let program = program.map_or(Some(0), |name| layout.program(name));
+    program.is_some_and(|program| layout.schemas[program].columns.iter().any(|it| it.meaning == Meaning::Unscored))
 }
 
 /// A table's columns, and pages of its cells, row after row.

@@ -6,6 +6,7 @@
 use rayon::prelude::*;
 use tidewater_model::hash::mix_all;
 
+use super::monotone;
 use crate::features::{FEATURES, Features};
 use crate::forest::{DEPTH, LEAVES, Split, Tree};
 use crate::network::TASK_MIN;
@@ -75,13 +76,17 @@ impl Derivatives {
         self.curvature += other.curvature;
     }
 
+    fn without(self, part: Self) -> Self {
+        Self { slope: self.slope - part.slope, curvature: self.curvature - part.curvature }
+    }
+
     fn step(self) -> f32 {
         (-self.slope / (self.curvature + RIDGE)).clamp(-STEP_MAX, STEP_MAX)
     }
 
-    /// How much the step lowers the loss.
-    fn gain(self) -> f32 {
-        -self.step() * (self.slope + self.step() * (self.curvature + RIDGE) / 2.0)
+    /// How much a step lowers the loss.
+    fn gain(self, step: f32) -> f32 {
+        -step * (self.slope + step * (self.curvature + RIDGE) / 2.0)
     }
 }
 
@@ -113,43 +118,86 @@ pub(super) fn boost(mut examples: Vec<Example>, trees: &mut Vec<Tree>, count: us
 
 /// Also returns each example's leaf. Each split is chosen among half of the features, which `seed` draws.
 fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) -> (Tree, Vec<u8>) {
-    let (mut splits, mut leaf_of) = ([NO_SPLIT; DEPTH], vec![0_u8; derivatives.len()]);
-    for (depth, split) in splits[DEPTH - pace.depth..].iter_mut().enumerate() {
+    let mut chosen = Vec::new();
+    let mut leaf_of = vec![0_u8; derivatives.len()];
+    for depth in 0..pace.depth {
         let is_drawn = |feature: usize| mix_all([seed, depth as u64, feature as u64]).is_multiple_of(2);
         let features = Vec::from_iter((0..FEATURES).filter(|&it| columns[it].highest > 0 && is_drawn(it)));
-        let best_of = |&feature: &usize| {
-            let (gain, threshold) = best_threshold(&columns[feature], &leaf_of, 1 << depth, derivatives);
-            (gain, Split { feature: feature as u8, threshold })
-        };
+        let best_of = |&feature: &usize| best_split(feature as u8, &columns[feature], &chosen, &leaf_of, derivatives);
         let candidates: Vec<_> = features.par_iter().map(best_of).collect();
-        *split = candidates.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map_or(NO_SPLIT, |(_, split)| split);
+        let split = candidates.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map_or(NO_SPLIT, |(_, split)| split);
         for (leaf, &value) in leaf_of.iter_mut().zip(&columns[usize::from(split.feature)].values) {
             *leaf = 2 * *leaf + u8::from(value > split.threshold);
         }
+        chosen.push(split);
     }
     let mut sums = [Derivatives::default(); LEAVES];
     leaf_of.iter().zip(derivatives).for_each(|(&leaf, &example)| sums[usize::from(leaf)].add(example));
-    (Tree { splits, leaves: sums.map(|sum| (pace.rate * POINTS_PER_LOG_ODDS * sum.step()).round() as i16) }, leaf_of)
+    let leaves = monotone_steps(&chosen, sums).map(|step| (pace.rate * POINTS_PER_LOG_ODDS * step).round() as i16);
+    let mut splits = [NO_SPLIT; DEPTH];
+    splits[DEPTH - pace.depth..].copy_from_slice(&chosen);
+    (Tree { splits, leaves }, leaf_of)
 }
 
-/// The most that splitting every leaf by one feature can gain, and the threshold that gains it.
-fn best_threshold(column: &Column, leaf_of: &[u8], leaves: usize, derivatives: &[Derivatives]) -> (f32, u8) {
-    let mut histograms = vec![[Derivatives::default(); 256]; leaves];
+/// Each leaf's step, such that none of [`monotone::moves`] loses points. Leaves whose own steps would break that rule
+/// are pooled and take one step together, the worst pair first.
+fn monotone_steps(splits: &[Split], mut sums: [Derivatives; LEAVES]) -> [f32; LEAVES] {
+    let moves = monotone::moves(splits);
+    let mut pool_of: [usize; LEAVES] = std::array::from_fn(|leaf| leaf);
+    loop {
+        let steps = pool_of.map(|pool| sums[pool].step());
+        let losses = moves.iter().map(|&(from, to)| (steps[from] - steps[to], pool_of[from], pool_of[to]));
+        let Some((_, kept, merged)) = losses.filter(|it| it.0 > 0.0).max_by(|a, b| a.0.total_cmp(&b.0)) else {
+            return steps;
+        };
+        sums[kept].add(sums[merged]);
+        pool_of = pool_of.map(|pool| if pool == merged { kept } else { pool });
+    }
+}
+
+/// The most that can be gained by splitting each leaf of the `earlier` splits on one feature, and the split that does.
+fn best_split(
+    feature: u8,
+    column: &Column,
+    earlier: &[Split],
+    leaf_of: &[u8],
+    derivatives: &[Derivatives],
+) -> (f32, Split) {
+    let mut histograms = vec![[Derivatives::default(); 256]; 1 << earlier.len()];
     for ((&value, &leaf), &example) in column.values.iter().zip(leaf_of).zip(derivatives) {
         histograms[usize::from(leaf)][usize::from(value)].add(example);
     }
-    let mut gains = [0.0; 256];
-    for histogram in histograms.iter().map(|it| &it[..=usize::from(column.highest)]) {
-        let (mut total, mut below) = (Derivatives::default(), Derivatives::default());
-        histogram.iter().for_each(|&bin| total.add(bin));
-        for (gain, &bin) in gains.iter_mut().zip(histogram) {
-            below.add(bin);
-            let above = Derivatives { slope: total.slope - below.slope, curvature: total.curvature - below.curvature };
-            *gain += below.gain() + above.gain();
+    let highest = usize::from(column.highest);
+    for histogram in &mut histograms {
+        (1..=highest).for_each(|value| histogram[value].add(histogram[value - 1]));
+    }
+    let sums_at = |threshold: u8| {
+        let mut sums = [Derivatives::default(); LEAVES];
+        for (halves, cumulative) in sums.chunks_mut(2).zip(&histograms) {
+            let below = cumulative[usize::from(threshold)];
+            halves.copy_from_slice(&[below, cumulative[highest].without(below)]);
+        }
+        sums
+    };
+    // Constraints can only lower a gain, so most thresholds are ruled out by their gain without any.
+    let bound = |threshold| sums_at(threshold).iter().map(|sum| sum.gain(sum.step())).sum::<f32>();
+    let mut bounds = Vec::from_iter((0..=column.highest).map(|threshold| (bound(threshold), threshold)));
+    // The sort is stable, so the first of equal thresholds wins, which is a value that was seen.
+    bounds.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let mut best = (f32::MIN, NO_SPLIT);
+    for (bound, threshold) in bounds {
+        if bound <= best.0 {
+            break;
+        }
+        let split = Split { feature, threshold };
+        let sums = sums_at(threshold);
+        let steps = monotone_steps(&[earlier, &[split]].concat(), sums);
+        let gain = sums.iter().zip(steps).map(|(sum, step)| sum.gain(step)).sum();
+        if gain > best.0 {
+            best = (gain, split);
         }
     }
-    // The first of equals, which is a value that was seen.
-    gains.into_iter().zip(0..=u8::MAX).rev().max_by(|a, b| a.0.total_cmp(&b.0)).expect("there are thresholds")
+    best
 }
 
 #[cfg(test)]

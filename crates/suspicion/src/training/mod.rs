@@ -19,6 +19,7 @@ mod boosting;
 mod cases;
 mod fitting;
 mod flags;
+mod monotone;
 mod outcomes;
 mod quality;
 mod sample;

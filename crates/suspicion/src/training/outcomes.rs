@@ -118,7 +118,7 @@ pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: &dyn Fn()) -
     let prior = |round: usize| Tree { splits: [Split::default(); DEPTH], leaves: [PRIOR_POINTS[round.min(1)]; LEAVES] };
     let base = Model::new(Version::Three, (0..trees.len()).map(|round| vec![prior(round)]).collect())?;
     let trees = Vec::from_iter(trees.iter().map(|count| count.saturating_sub(1)));
-    let pace = Pace { rate: 0.3, depth: DEPTH };
+    let pace = Pace { rate: 0.5, depth: DEPTH };
     let views = networks.iter().flat_map(|labelled| labelled.views(0.25, &|_| true)).collect();
     let recipe = Recipe { trees: &trees, pace, easy_examples: 300_000, redraws: &[4, 24] };
     Ok(fit(views, &base, recipe, progress)?.issued_as(Version::Four))

@@ -43,6 +43,9 @@ pub async fn run(Arguments { table, out, program, raw, output, connection }: Arg
     if let Some(seconds) = download.time_resolution_s() {
         eprintln!("Exact times are not kept: an edge's latest call was at its time, or less than {seconds} s later.");
     }
+    if download.leaves_hubs_unscored() {
+        eprintln!("Warning: this model does not score hubs, so a 0 says nothing of anyone with over 1,024 contacts.");
+    }
     let Some(out) = out else { return copy(download, &mut stdout()).await };
     save(download, &out).await?;
     output

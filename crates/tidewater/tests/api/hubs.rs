@@ -24,6 +24,13 @@ fn expiries(contacts: Range<u64>) -> Vec<Change> {
     contacts.map(|nth| Change::Expire { src: MEMBER, dst: FIRST_VICTIM + nth }).collect()
 }
 
+fn export_warns_of_hubs(cluster: &Cluster) -> bool {
+    let mut command = Command::new(BINARY);
+    let output = command.args(["export", "subscribers"]).env("TIDEWATER_URL", &cluster.gateways()[0]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap().contains("does not score hubs")
+}
+
 #[tokio::test]
 async fn a_score_stays_exact_and_an_alert_while_its_subscriber_crosses_the_limits_of_hubs_both_ways() {
     let cluster = start(&["--workers", "3", "--programs", "suspicion"]).await;
@@ -51,6 +58,7 @@ async fn a_score_stays_exact_and_an_alert_while_its_subscriber_crosses_the_limit
     }
     assert!(scores.iter().all(|&score| score >= 500), "{scores:?}");
     assert!(scores[5] < scores[4] && scores[5] < scores[6], "its accomplices made no difference: {scores:?}");
+    assert!(!export_warns_of_hubs(&cluster));
 }
 
 #[tokio::test]
@@ -89,6 +97,7 @@ async fn a_model_of_version_3_says_that_a_hub_is_not_scored_and_never_that_it_ha
     assert!(explained.contains("is not scored in") && explained.contains("it has 1025 contacts"), "{explained}");
     let got = run(&cluster, &["get", &MEMBER.to_string()]).unwrap();
     assert!(got.contains("scored") && !got.contains("score "), "{got}");
+    assert!(export_warns_of_hubs(&cluster));
     run(&cluster, &["verify"]).unwrap();
 
     apply(&cluster, "expiry", &expiries(1_024..1_025)).await;

@@ -1,0 +1,134 @@
+//! Monotone constraints, by which no tree can take points from a mass caller for ringing one more stranger.
+//!
+//! A *stranger* is a contact that was rung once and never rang back, shares no contact, and has a plain standing. At
+//! least half of a *mass caller's* contacts are strangers. Each further one moves some features one way, so the constraint
+//! is an order among a tree's leaves. Leaves that hold no mass caller are free, so that a closed group can still count as
+//! suspect. See `journal/mass-callers.md`.
+
+use std::ops::RangeInclusive;
+use std::sync::LazyLock;
+
+use crate::features::{self, REACH};
+use crate::forest::Split;
+
+/// How a feature of a mass caller moves as it rings more strangers.
+struct Trend {
+    /// The values that a mass caller can have.
+    range: RangeInclusive<u8>,
+    /// The value that the feature moves towards.
+    limit: u8,
+    /// Whether the range holds however often each stranger is rung. Only such a range frees the leaves outside it, so
+    /// the counts of a caller that repeats its calls are constrained too.
+    frees_leaves: bool,
+}
+
+static TRENDS: LazyLock<Vec<Option<Trend>>> = LazyLock::new(|| features::names().iter().map(|it| trend(it)).collect());
+
+/// A range's far end is that of a caller whose other contacts, half of all, are as unlike strangers as can be.
+fn trend(feature: &str) -> Option<Trend> {
+    let (range, limit, frees_leaves) = match feature {
+        "out_share" => (50..=100, 100, true),
+        "mutual_share" | "unknit_mutual_share" | "knit_share" | "closed_share" => (0..=50, 0, true),
+        "clustering" => (0..=25, 0, true),
+        "cold_out_share" => (50..=100, 100, false),
+        "cold_out_to_unclosed" => (50..=u8::MAX, 100, false),
+        "repeated_share" | "suspect_share" => (0..=50, 0, false),
+        "mean_digits" | "other_digits" => (10..=45, 10, false),
+        "all.mean_level" | "cold_out.mean_level" => (0..=60, 0, false),
+        "level_by_calls" => (0..=106, 0, false),
+        "other_common" => (0..=124, 0, false),
+        // The caller's own level rises because the round before is constrained.
+        _ if feature == "level" || REACH.contains(&feature) => (0..=u8::MAX, u8::MAX, false),
+        _ => return None,
+    };
+    Some(Trend { range, limit, frees_leaves })
+}
+
+/// The pairs of leaves such that ringing more strangers may take a mass caller from the first to the second.
+pub(super) fn moves(splits: &[Split]) -> Vec<(usize, usize)> {
+    let bits =
+        |way| splits.iter().fold(0, |bits, &split| 2 * bits + usize::from(is_crossed_upwards(split) == Some(way)));
+    let rising = bits(true);
+    let falling = bits(false);
+    let leaves = Vec::from_iter((0..1 << splits.len()).filter(|&leaf| !is_free(splits, leaf)));
+    let pairs = leaves.iter().flat_map(|&from| leaves.iter().map(move |&to| (from, to)));
+    pairs.filter(|&(from, to)| from != to && to & !from & !rising == 0 && from & !to & !falling == 0).collect()
+}
+
+/// `None` if no mass caller crosses this split by ringing a stranger.
+fn is_crossed_upwards(Split { feature, threshold }: Split) -> Option<bool> {
+    let Trend { range, limit, .. } = TRENDS[usize::from(feature)].as_ref()?;
+    (*range.start()..*range.end()).contains(&threshold).then_some(*limit > threshold)
+}
+
+fn is_free(splits: &[Split], leaf: usize) -> bool {
+    splits.iter().rev().enumerate().any(|(bit, split)| match &TRENDS[usize::from(split.feature)] {
+        Some(Trend { range, frees_leaves: true, .. }) if leaf >> bit & 1 == 1 => *range.end() <= split.threshold,
+        Some(Trend { range, frees_leaves: true, .. }) => *range.start() > split.threshold,
+        _ => false,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::repeat_n;
+
+    use tidewater_model::Weights;
+    use tidewater_model::hash::mix_all;
+
+    use super::*;
+    use crate::features::{Contact, Features};
+    use crate::standing::Standing;
+    use crate::{Model, forest};
+
+    /// The features of a random mass caller as it rings more and more strangers, while its own level rises.
+    fn attack(seed: u64) -> Vec<Features> {
+        let draw = |what: u64, count: u64| mix_all([seed, what]) % count;
+        let count = draw(0, 33);
+        // The contacts are of only one or two kinds, so that features reach the ends of their ranges.
+        let contact = |nth: u64| {
+            let draw = |what: u64, count: u64| draw(10 * what + nth % (1 + draw(1, 2)), count);
+            let (made, received) = [(1, 0), (0, 1), (2, 0), (1, 1), (0, 9), (99, 99)][draw(1, 6) as usize];
+            let standing = Standing::new(draw(2, 80) as usize, draw(3, 5) == 0, false);
+            Contact {
+                weights: Weights { made, received },
+                common: [0, draw(4, count), count - 1][draw(5, 3) as usize] as u32,
+                standing: standing.at_level(draw(6, 16) as u8),
+            }
+        };
+        let plain = Standing::new(1, false, false);
+        let stranger = Contact { weights: Weights { made: 1, received: 0 }, common: 0, standing: plain };
+        let with_strangers = |strangers: u64| {
+            let level = (draw(2, 12) + strangers / 30) as u8;
+            let own = Standing::new(1, draw(3, 4) == 0, false).at_level(level);
+            features::count(own, (0..count).map(contact).chain(repeat_n(stranger, strangers as usize)))
+        };
+        (count.max(1)..140).map(with_strangers).collect()
+    }
+
+    #[test]
+    fn every_feature_that_a_stranger_moves_keeps_to_its_trend() {
+        let names = features::names();
+        for pair in (0..1_000).flat_map(|seed| attack(seed).windows(2).map(<[_]>::to_vec).collect::<Vec<_>>()) {
+            for (feature, (&before, &after)) in pair[0].iter().zip(&pair[1]).enumerate() {
+                let is_expected = TRENDS[feature].as_ref().map_or(before == after, |trend| {
+                    let towards_limit = before.min(trend.limit)..=before.max(trend.limit);
+                    trend.range.contains(&before) && towards_limit.contains(&after)
+                });
+                assert!(is_expected, "{} went from {before} to {after}", names[feature]);
+            }
+        }
+    }
+
+    #[test]
+    fn no_round_of_the_built_in_model_takes_points_for_a_stranger() {
+        let model = Model::built_in();
+        for seed in 0..500 {
+            let attack = attack(seed);
+            for round in 1..=model.rounds() {
+                let points = Vec::from_iter(attack.iter().map(|it| forest::points(model.trees(round), it)));
+                assert!(points.is_sorted(), "seed {seed}, round {round}: {points:?}");
+            }
+        }
+    }
+}
