@@ -42,6 +42,11 @@ spec:
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: { app: tidewater, role: coordinator }
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: tidewater, role: coordinator }
       volumes:
         - { name: settings, configMap: { name: tidewater } }
         - { name: secrets, secret: { secretName: tidewater, defaultMode: 0440 } }

@@ -30,6 +30,11 @@ spec:
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: { app: tidewater, role: gateway }
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: tidewater, role: gateway }
       volumes:
         - { name: settings, configMap: { name: tidewater } }
         - { name: secrets, secret: { secretName: tidewater, defaultMode: 0440 } }
@@ -43,6 +48,11 @@ spec:
             - { name: disk, mountPath: /var/lib/tidewater }
           envFrom:
             - secretRef: { name: tidewater-store }
+          # A gateway opens its port only once Kafka answers.
+          startupProbe:
+            httpGet: { scheme: HTTPS, port: 7400, path: /healthz }
+            periodSeconds: 2
+            failureThreshold: 1800
           livenessProbe:
             httpGet: { scheme: HTTPS, port: 7400, path: /healthz }
           readinessProbe:

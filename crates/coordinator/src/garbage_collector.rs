@@ -43,6 +43,7 @@ pub(crate) struct GarbageCollector<'a> {
     control_trimmed: Position,
     /// The epoch and the kept bases as of the last collection, and when that was.
     collected: Option<(Vec<u64>, Duration)>,
+    has_store_failed: bool,
 }
 
 impl<'a> GarbageCollector<'a> {
@@ -58,7 +59,13 @@ impl<'a> GarbageCollector<'a> {
             updates_trimmed: 0,
             control_trimmed: 0,
             collected: None,
+            has_store_failed: false,
         }
+    }
+
+    /// Whether the store kept the last run from collecting.
+    pub(crate) fn has_store_failed(&self) -> bool {
+        self.has_store_failed
     }
 
     /// No update or object is deleted unless the store is known to be the cluster's, which takes a checkpoint.
@@ -81,7 +88,9 @@ impl<'a> GarbageCollector<'a> {
         }
         trim(&*self.host.control, needed, &mut self.control_trimmed).await;
         self.end_abandoned_holds(&state).await?;
-        if !is_store_shared || state.checkpoints().next().is_none() {
+        let has_checkpoints = state.checkpoints().next().is_some();
+        self.has_store_failed = has_checkpoints;
+        if !is_store_shared || !has_checkpoints {
             return Ok(());
         }
         // If the logs have gone back, the store may have the only copy of what they lost. It may have been another store at
@@ -98,11 +107,13 @@ impl<'a> GarbageCollector<'a> {
         let kept = state.checkpoints().chain(state.held_checkpoints()).flat_map(|it| [it.epoch.number, it.base]);
         let (kept, now) = (kept.chain([state.epoch_number()]).collect(), self.host.runtime.now());
         if self.collected.as_ref().is_none_or(|(then_kept, then)| *then_kept != kept || now >= *then + RELISTING) {
-            match self.collect(&state).await {
-                Ok(()) => self.collected = Some((kept, now)),
-                Err(error) => tracing::warn!("could not collect old checkpoints: {error}"),
+            if let Err(error) = self.collect(&state).await {
+                tracing::warn!("could not collect old checkpoints: {error}");
+                return Ok(());
             }
+            self.collected = Some((kept, now));
         }
+        self.has_store_failed = false;
         Ok(())
     }
 

@@ -128,6 +128,8 @@ pub struct CoordinatorVitals {
     pub workers_heard: usize,
     /// How far it has read the control log.
     pub control_position: u64,
+    /// Whether the store keeps it from trimming the update log and deleting old checkpoints.
+    pub is_collection_failing: bool,
     /// Whether it could decide, or else why not.
     pub readiness: Result<(), String>,
 }
@@ -473,6 +475,7 @@ impl Coordinator {
             if self.is_active(control) && self.state.witness().is_sound() {
                 collector.run(is_store_shared, &control.read(|state| self.state.stopped(state))).await?;
             }
+            self.state.note_collection(self.is_active(control) && collector.has_store_failed());
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -45,6 +45,7 @@ pub(crate) struct CoordinatorState {
     /// Until when each worker counts as staying away for its foreign store. Only the statuses rest on this.
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
     witness: Witness,
+    is_collection_failing: AtomicBool,
     /// Set while it follows the control log.
     connected: Mutex<Option<(Control, Arc<SharedStore>)>>,
     /// The assignment of the newest epoch that a worker has been told of, with its number.
@@ -67,6 +68,7 @@ impl CoordinatorState {
             pools: (0..REPLICAS_MAX).map(pool).collect(),
             foreign_stores: Mutex::default(),
             witness,
+            is_collection_failing: false.into(),
             connected: Mutex::default(),
             assignment: Mutex::default(),
         }
@@ -178,7 +180,17 @@ impl CoordinatorState {
         let standing = |state: &ControlState| (state.coordinator() == Some(address), state.position());
         let (is_active, control_position) = self.control().map(|control| control.read(standing)).unwrap_or_default();
         let readiness = self.readiness().map_err(Into::into);
-        CoordinatorVitals { is_active, workers_heard: self.standing().workers_heard, control_position, readiness }
+        CoordinatorVitals {
+            is_active,
+            workers_heard: self.standing().workers_heard,
+            control_position,
+            is_collection_failing: self.is_collection_failing.load(Ordering::Relaxed),
+            readiness,
+        }
+    }
+
+    pub(crate) fn note_collection(&self, has_failed: bool) {
+        self.is_collection_failing.store(has_failed, Ordering::Relaxed);
     }
 
     fn control(&self) -> Option<Control> {

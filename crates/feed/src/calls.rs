@@ -49,7 +49,7 @@ impl CallFeed {
         }
         self.kafka.existing_partitions(&self.topic)?;
         self.kafka.provide(&self.dead_letters).await?;
-        measure_lag(Topic::new(&self.kafka, &self.topic)?, figures);
+        measure_lag(Topic::new(&self.kafka, &self.topic)?.with_uncommitted(&self.kafka)?, figures);
         loop {
             // A client keeps to one cluster, so nothing that was read for the old one is settled in the new.
             match self.feed(&client.anew().for_feed(), figures).await {

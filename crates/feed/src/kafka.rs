@@ -149,7 +149,7 @@ impl Kafka {
         Ok(self.config(&[], &[]).create()?)
     }
 
-    fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
+    pub(crate) fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
         let common = [
             ("client.id", "tidewater-feed"),
             ("allow.auto.create.topics", "false"),

@@ -38,6 +38,11 @@ impl Topic {
         Ok(Self { name: name.into(), native_name, admin: kafka.admin()? })
     }
 
+    /// The same topic, whose partitions end after the records of open transactions too.
+    pub fn with_uncommitted(self, kafka: &Kafka) -> Result<Self, Error> {
+        Ok(Self { admin: kafka.config(&[], &[("isolation.level", "read_uncommitted")]).create()?, ..self })
+    }
+
     /// Waits while there is no such topic. Any broker may answer.
     pub async fn id(&self) -> Result<TopicId, Error> {
         Ok(insist(|| self.ask_ids(&[None], QUESTION_LIMIT).remove(0)).await?)

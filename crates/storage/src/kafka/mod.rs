@@ -14,7 +14,7 @@ mod topics;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -39,6 +39,9 @@ pub use spec::{KafkaSpec, explain};
 
 /// How long one question to a broker may take.
 const QUESTION_LIMIT: Duration = Duration::from_secs(2);
+/// How long an append shows that the log is in reach. A broker that enforces a quota mutes the producer's connection
+/// after each append, and a question on that connection then times out.
+const PROOF_OF_REACH: Duration = Duration::from_secs(5);
 /// A trim connects anew and waits for every live replica, and no client waits for it.
 const TRIM_LIMIT: Duration = Duration::from_secs(15);
 /// For a client that asks who leads by itself.
@@ -53,6 +56,8 @@ pub(crate) struct KafkaLog {
     durability: Arc<Durability>,
     /// A leader that has been deposed without knowing it reports an old end.
     end_seen: AtomicU64,
+    /// When the last append ended, if it succeeded.
+    appended_at: Mutex<Option<Instant>>,
     write_right: Arc<WriteRight>,
 }
 
@@ -67,6 +72,7 @@ impl KafkaLog {
             runtime,
             producer: Mutex::new(None),
             end_seen: AtomicU64::new(0),
+            appended_at: Mutex::new(None),
             write_right: Arc::default(),
         })
     }
@@ -88,6 +94,23 @@ impl KafkaLog {
         unavailable(error)
     }
 
+    fn note_append(&self, position: Position) {
+        self.note_end(position);
+        *self.appended_at.lock() = Some(Instant::now());
+    }
+
+    /// Puts a question that blocks. If it gets no answer, a recent append vouches for the `assumed` one.
+    async fn ask<T: Send + 'static>(
+        &self,
+        assumed: T,
+        question: impl FnOnce() -> Result<T, LogError> + Send + 'static,
+    ) -> Result<T, LogError> {
+        let asked_at = Instant::now();
+        let answer = on_thread(&self.runtime, question).await;
+        let is_in_reach = self.appended_at.lock().is_some_and(|then| asked_at < then + PROOF_OF_REACH);
+        if is_in_reach { answer.or(Ok(assumed)) } else { answer }
+    }
+
     fn note_end(&self, end: Position) -> Position {
         self.end_seen.fetch_max(end, Ordering::Relaxed).max(end)
     }
@@ -101,9 +124,10 @@ impl Log for KafkaLog {
         let producer = self.connect()?;
         let delivery =
             producer.send(payload).ok_or_else(|| LogError::Unavailable("too much is waiting to be appended".into()))?;
-        match in_time(&self.runtime, delivery.map(Ok)).await.unwrap_or(Err(UNANSWERED.into())) {
+        let outcome = in_time(&self.runtime, delivery.map(Ok)).await.unwrap_or(Err(UNANSWERED.into()));
+        match outcome.inspect_err(|_| *self.appended_at.lock() = None) {
             Ok(position) => {
-                self.note_end(position);
+                self.note_append(position);
                 Ok(position)
             }
             Err(Failure::Producer(error)) => Err(self.discard(&producer, error)),
@@ -120,7 +144,7 @@ impl Log for KafkaLog {
             producer.note_question(seen > 0 && end.as_ref().is_ok_and(|&end| end > seen));
             end.map_err(unavailable)
         };
-        Ok(self.note_end(on_thread(&self.runtime, ask).await?))
+        Ok(self.note_end(self.ask(seen, ask).await?))
     }
 
     /// A leader with too few replicas in sync still answers every question, as any does to a login that may only read.
@@ -130,15 +154,15 @@ impl Log for KafkaLog {
             return Err(LogError::Unavailable(format!("this login may not write to {}", self.topic)));
         }
         let (producer, topic) = (self.connect()?, self.topic.clone());
-        on_thread(&self.runtime, move || {
+        let count_in_sync = move || {
             let metadata = producer.client().fetch_metadata(Some(&topic), QUESTION_LIMIT).map_err(unavailable)?;
             let partition = metadata.topics().first().and_then(|topic| topic.partitions().first());
-            match partition.map_or(0, |partition| partition.isr().len()) {
-                topics::IN_SYNC_MIN.. => Ok(()),
-                count => Err(LogError::Unavailable(format!("only {count} replicas of {topic} are in sync"))),
-            }
-        })
-        .await
+            Ok(partition.map_or(0, |partition| partition.isr().len()))
+        };
+        match self.ask(topics::IN_SYNC_MIN, count_in_sync).await? {
+            topics::IN_SYNC_MIN.. => Ok(()),
+            count => Err(LogError::Unavailable(format!("only {count} replicas of {} are in sync", self.topic))),
+        }
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
@@ -218,5 +242,17 @@ mod tests {
             let answering = async { while log.check_appends().await != due {} };
             tokio::time::timeout(Duration::from_secs(300), answering).await.expect(name);
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_log_that_has_just_taken_an_append_is_in_reach_though_questions_go_unanswered() {
+        let kafka = MockCluster::new(3).unwrap();
+        let spec: KafkaSpec = format!("kafka://{}", kafka.bootstrap_servers()).parse().unwrap();
+        kafka.create_topic(&spec.topic("muted"), 1, 3).unwrap();
+        (1..=3).for_each(|broker| kafka.broker_round_trip_time(broker, QUESTION_LIMIT * 2).unwrap());
+        let log = KafkaLog::open(&spec, "muted", &Handle::current()).unwrap();
+        assert!(matches!(tokio::join!(log.end(), log.check_appends()), (Err(_), Err(_))));
+        log.note_append(7);
+        assert_eq!(tokio::join!(log.end(), log.check_appends()), (Ok(7), Ok(())));
     }
 }

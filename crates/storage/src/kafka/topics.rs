@@ -112,11 +112,7 @@ impl Topics {
         let topic = topic.set(BROKERS_TIMESTAMPS.0, BROKERS_TIMESTAMPS.1);
         let topic = values.iter().fold(topic, |topic, (key, value)| topic.set(key, value));
         let results = block_on(self.admin.create_topics([&topic], &admin_options())).map_err(unavailable)?;
-        Err(LogError::Unavailable(match results.into_iter().find_map(Result::err) {
-            None | Some((_, RDKafkaErrorCode::TopicAlreadyExists)) => format!("{name} is new and not yet ready"),
-            Some((_, RDKafkaErrorCode::InvalidReplicationFactor)) => format!("{name} needs {REPLICAS} live brokers"),
-            Some((_, code)) => format!("cannot create {name}: {}", KafkaError::AdminOp(code)),
-        }))
+        Err(after_creation(name, results.into_iter().find_map(Result::err).map(|(_, code)| code)))
     }
 
     fn check(&self, name: &str, partitions: &[MetadataPartition]) -> Result<(), LogError> {
@@ -130,6 +126,22 @@ impl Topics {
         }
         check_settings(name, block_on(ask_for_settings(&self.admin, name, None))?.as_ref())
     }
+}
+
+/// Why a topic cannot be used just after it was asked for. Waiting would not change a service's policy.
+fn after_creation(name: &str, refusal: Option<RDKafkaErrorCode>) -> LogError {
+    LogError::Unavailable(match refusal {
+        None | Some(RDKafkaErrorCode::TopicAlreadyExists) => format!("{name} is new and not yet ready"),
+        Some(RDKafkaErrorCode::InvalidReplicationFactor) => format!("{name} needs {REPLICAS} live brokers"),
+        Some(code @ (RDKafkaErrorCode::PolicyViolation | RDKafkaErrorCode::InvalidConfig)) => {
+            let settings = SETTINGS.map(|(key, need, _)| format!("{key}={}", need.value())).join(", ");
+            return LogError::Untrustworthy(format!(
+                "this Kafka cannot hold the logs, as it refuses a topic with {REPLICAS} replicas and {settings}: {code}. \
+                 Use one that allows those, such as `tidewater kafka node`; feeds can still use this one"
+            ));
+        }
+        Some(code) => format!("cannot create {name}: {}", KafkaError::AdminOp(code)),
+    })
 }
 
 /// Asks this broker, or else any.
@@ -155,4 +167,17 @@ pub(super) fn check_settings(name: &str, config: Option<&ConfigResource>) -> Res
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_by_policy_is_final_and_names_what_the_logs_need() {
+        let by_policy = after_creation("updates", Some(RDKafkaErrorCode::PolicyViolation));
+        assert!(matches!(by_policy, LogError::Untrustworthy(words) if words.contains("flush.messages=1")));
+        let short_of_brokers = after_creation("updates", Some(RDKafkaErrorCode::InvalidReplicationFactor));
+        assert!(matches!(short_of_brokers, LogError::Unavailable(_)));
+    }
 }

@@ -83,10 +83,13 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     };
     tracing::info!("listening on {}", server.address());
     let metrics = monitoring::serve(own.metrics, |registry| {
-        let CoordinatorVitals { is_active, workers_heard, control_position, readiness } = vitals();
+        let CoordinatorVitals { is_active, workers_heard, control_position, is_collection_failing, readiness } =
+            vitals();
         gauge(registry, "coordinator_active", "1 while it is the one that decides", is_active.into());
         gauge(registry, "coordinator_workers_heard", "The workers whose heartbeats reach it", workers_heard as u64);
         gauge(registry, "coordinator_control_position", "How far it has read the control log", control_position);
+        let failing = is_collection_failing.into();
+        gauge(registry, "coordinator_collection_failing", "1 while the store lets nothing be collected", failing);
         readiness
     });
     tokio::select! {

@@ -18,7 +18,7 @@ use rdkafka::client::DefaultClientContext;
 use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::message::{Headers, OwnedMessage};
-use rdkafka::producer::{FutureProducer, FutureRecord};
+use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
 use rdkafka::util::Timeout;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use rustix::process::{Signal, kill_process};
@@ -349,6 +349,13 @@ async fn monitors_are_told(kafka: &Kafka) {
     ["gateway-0", "gateway-1"].iter().for_each(|name| cluster.node(name).freeze());
     kafka.send("watched", "none", [old_call()]).await;
     await_page(&calls_at, "/metrics", "lag_records{partition=\"0\"} 1");
+
+    // An open transaction holds the feed back, so its records count too.
+    let producer: FutureProducer = kafka.config().set("transactional.id", "left-open").create().unwrap();
+    producer.init_transactions(PATIENCE).unwrap();
+    producer.begin_transaction().unwrap();
+    producer.send(FutureRecord::to("watched").key("none").payload(&old_call()), PATIENCE).await.unwrap();
+    await_page(&calls_at, "/metrics", "lag_records{partition=\"0\"} 2");
 }
 
 /// Each round leaves 1,100 gaps in every partition, and the last finds those of a feed that was killed.

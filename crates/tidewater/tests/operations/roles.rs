@@ -128,6 +128,15 @@ async fn workers_and_coordinators_tell_monitors_how_they_are() {
     for address in [&worker, &coordinator] {
         await_page(address, "/readyz", "200 OK");
     }
+
+    // A link to itself is a folder that cannot be listed.
+    let anchors = site.folder.path().join("store/anchors");
+    tidewater_harness::wait_for("the anchors to be replaced", || {
+        std::fs::remove_dir_all(&anchors).and_then(|()| std::os::unix::fs::symlink(&anchors, &anchors)).ok()
+    });
+    await_page(&coordinator, "/metrics", "tidewater_coordinator_collection_failing 1");
+    std::fs::remove_file(&anchors).unwrap();
+    await_page(&coordinator, "/metrics", "tidewater_coordinator_collection_failing 0");
 }
 
 #[tokio::test]

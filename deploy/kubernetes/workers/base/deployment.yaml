@@ -6,6 +6,8 @@ kind: Deployment
 metadata: { name: worker }
 spec:
   replicas: 8
+  # The workers of an epoch all run one build, and each restart costs a recovery.
+  strategy: { type: Recreate }
   selector:
     matchLabels: { app: tidewater, role: worker }
   template:

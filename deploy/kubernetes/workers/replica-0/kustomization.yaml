@@ -4,6 +4,7 @@ kind: Kustomization
 resources: [../base]
 nameSuffix: -replica-0
 labels: [{ pairs: { set: replica-0 }, includeSelectors: true }]
+images: [{ name: tidewater, newName: tidewater-replica-0 }]
 patches:
   - target: { kind: Deployment }
     patch: |

@@ -4,6 +4,7 @@ kind: Kustomization
 resources: [../base]
 nameSuffix: -replica-1
 labels: [{ pairs: { set: replica-1 }, includeSelectors: true }]
+images: [{ name: tidewater, newName: tidewater-replica-1 }]
 patches:
   - target: { kind: Deployment }
     patch: |

@@ -5,6 +5,7 @@ resources: [../base]
 nameSuffix: -spare
 labels: [{ pairs: { set: spare }, includeSelectors: true }]
 replicas: [{ name: worker, count: 4 }]
+images: [{ name: tidewater, newName: tidewater-spare }]
 patches:
   - target: { kind: Deployment }
     patch: |
