@@ -354,7 +354,7 @@ async fn monitors_are_told(kafka: &Kafka) {
     let producer: FutureProducer = kafka.config().set("transactional.id", "left-open").create().unwrap();
     producer.init_transactions(PATIENCE).unwrap();
     producer.begin_transaction().unwrap();
-    producer.send(FutureRecord::to("watched").key("none").payload(&old_call()), PATIENCE).await.unwrap();
+    producer.send(FutureRecord::<(), _>::to("watched").partition(0).payload(&old_call()), PATIENCE).await.unwrap();
     await_page(&calls_at, "/metrics", "lag_records{partition=\"0\"} 2");
 }
 
