@@ -51,16 +51,33 @@ impl Download {
     }
 
     /// Visits every row of a CSV table of integers, such as any raw export.
-    pub async fn for_each_row(mut self, mut visit: impl FnMut(&[u64])) -> Result<(), Error> {
-        let (mut in_header, mut row, mut number) = (true, Vec::new(), 0_u64);
+    pub async fn for_each_row(self, visit: impl FnMut(&[u64])) -> Result<(), Error> {
+        self.visit_rows(Option::unwrap_or_default, visit).await
+    }
+
+    /// The same for a table that may have empty cells.
+    pub async fn for_each_row_with_nulls(self, visit: impl FnMut(&[Option<u64>])) -> Result<(), Error> {
+        self.visit_rows(|cell| cell, visit).await
+    }
+
+    async fn visit_rows<T>(
+        mut self,
+        cell: impl Fn(Option<u64>) -> T,
+        mut visit: impl FnMut(&[T]),
+    ) -> Result<(), Error> {
+        let mut in_header = true;
+        let mut row = Vec::new();
+        let mut number = None::<u64>;
         while let Some(bytes) = self.next_bytes().await? {
             for byte in bytes {
                 match byte {
                     _ if in_header => in_header = byte != b'\n',
-                    b'0'..=b'9' => number = number.wrapping_mul(10).wrapping_add((byte - b'0').into()),
-                    b',' => row.push(std::mem::take(&mut number)),
+                    b'0'..=b'9' => {
+                        number = Some(number.unwrap_or(0).wrapping_mul(10).wrapping_add((byte - b'0').into()))
+                    }
+                    b',' => row.push(cell(number.take())),
                     b'\n' => {
-                        row.push(std::mem::take(&mut number));
+                        row.push(cell(number.take()));
                         visit(&row);
                         row.clear();
                     }

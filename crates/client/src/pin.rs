@@ -1,7 +1,7 @@
 //! Several exports and queries of one superstep.
 
 use serde::de::DeserializeOwned;
-use tidewater_api::{Export, ExportOptions, Rows, Stamp, Stamped, Wanted};
+use tidewater_api::{Community, Export, ExportOptions, QueryOptions, Rows, Stamp, Stamped, Statement, Wanted};
 
 use crate::{Client, Download, Error};
 
@@ -27,6 +27,22 @@ impl Pin {
     /// Answers a `SELECT` from this superstep, as [`Client::query`] does from the latest.
     pub async fn query<Row: DeserializeOwned>(&self, sql: &str) -> Result<Stamped<Rows<Vec<Row>>>, Error> {
         self.client.query_on(Some(self.name.clone()), sql, Wanted::LATEST).await
+    }
+
+    /// Starts to download any number of this superstep's rows, as CSV and in no order.
+    pub async fn stream_query(&self, sql: &str) -> Result<Download, Error> {
+        let options = QueryOptions { format: None, pin: Some(self.name.clone()) };
+        self.client.download_query(&Statement { sql: sql.into(), stream: true }, &options, Wanted::LATEST).await
+    }
+
+    /// Up to 1,024 members of one of a program's communities. `P` and `R` have its columns, and its ring's, as fields.
+    pub async fn ring<P: DeserializeOwned, R: DeserializeOwned>(
+        &self,
+        label: u64,
+        program: &str,
+    ) -> Result<Community<P, R>, Error> {
+        let query = [("pin", &*self.name), ("program", program), ("limit", "1024")];
+        self.client.read_pinned(&format!("/v1/rings/{label}"), &query).await
     }
 
     /// Lets the cluster free the superstep. If the gateway cannot be told, the pin lapses by itself.

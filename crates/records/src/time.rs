@@ -156,7 +156,8 @@ pub struct TimeFormat {
 
 impl TimeFormat {
     #[inline]
-    pub(crate) fn parse(&self, text: &[u8]) -> Result<Time, &'static str> {
+    /// Reads one time. The error says what was expected.
+    pub fn parse(&self, text: &[u8]) -> Result<Time, &'static str> {
         match whole_number(text) {
             Some(count) if self.pattern.is_none() => self.count(count.into()),
             _ => self.parse_text(str::from_utf8(text).map_err(|_| self.expected())?),

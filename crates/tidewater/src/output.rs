@@ -1,10 +1,12 @@
 //! What commands print: tables for people, JSON for scripts.
 
 use std::io::{ErrorKind, Write, stdout};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
+use tidewater_model::Time;
 
 /// Who is reading.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -33,6 +35,11 @@ pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item =
     table.load_style(presets::NOTHING).set_header(headings).add_rows(rows);
     table.column_iter_mut().for_each(|column| column.set_cell_alignment(CellAlignment::Right));
     table.trim_fmt()
+}
+
+/// A time in UTC, as RFC 3339 writes it.
+pub fn utc(time: Time) -> String {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time.into())).to_string()
 }
 
 /// Names and their values, one a line.

@@ -1,4 +1,4 @@
-//! Queries in SQL.
+//! Queries in SQL, and other questions to a pin.
 
 use std::time::Duration;
 
@@ -68,6 +68,17 @@ impl Client {
             Ok(Download::new(gateway.url(), gateway.send(request).await?))
         });
         self.noted(download.await?)
+    }
+
+    /// Makes an inquiry that names a pin, and so needs no floor.
+    pub(crate) async fn read_pinned<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> Result<T, Error> {
+        self.session
+            .persist(QUERY_LIMIT, |at| async move { at.fetch(at.request(Method::GET, path).query(query)).await })
+            .await
     }
 
     fn query_request(

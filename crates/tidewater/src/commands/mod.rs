@@ -17,6 +17,7 @@ mod get;
 mod import;
 mod kafka;
 mod migration;
+mod past;
 mod program;
 mod query;
 mod rebuild;
@@ -71,6 +72,13 @@ pub enum Command {
     Unflag(flag::Arguments),
     /// Ask a question in SQL, which one superstep answers
     Query(query::Arguments),
+    /// Save the present scores of suspects, so that `history` can tell them later
+    Snapshot(past::snapshot::Arguments),
+    /// Show a number's results in past snapshots
+    History(past::history::Arguments),
+    /// Save a ring as a case, and follow it through changes of label
+    #[command(subcommand)]
+    Case(past::case::Arguments),
     /// Write a whole table of one superstep, as CSV or Parquet
     Export(export::Arguments),
     /// Recompute a superstep from the log on this machine, and compare every value and owner
@@ -150,6 +158,9 @@ impl Command {
             Self::Clear(arguments) => block_on(flag::run(arguments, Change::Clear)),
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
             Self::Query(arguments) => block_on(query::run(arguments)),
+            Self::Snapshot(arguments) => block_on(past::snapshot::run(arguments)),
+            Self::History(arguments) => block_on(past::history::run(arguments)),
+            Self::Case(arguments) => block_on(past::case::run(arguments)),
             Self::Export(arguments) => block_on(export::run(arguments)),
             Self::Verify(arguments) => block_on(verify::run(arguments, &catalog)),
             Self::Backup(arguments) => block_on(backup::run(arguments)),

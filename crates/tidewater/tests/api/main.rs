@@ -27,6 +27,7 @@ mod models;
 mod monitoring;
 mod numbers;
 mod overlaps;
+mod past;
 mod pressure;
 mod queries;
 mod reads;

@@ -178,3 +178,79 @@ impl Scanner {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use itertools::Itertools;
+    use tidewater_model::{Change, Edge, VertexId};
+    use tidewater_protocol::results::Summary;
+    use tidewater_protocol::settings::{Limits, Settings};
+    use tidewater_scan::{Aggregate, Grouping, Operator, Output, Pipeline};
+
+    use super::*;
+    use crate::exchange::in_memory;
+    use crate::publish::Publisher;
+    use crate::shard::Shard;
+
+    /// Two workers' pins of some edges, in pages so small that hubs are split between batches and between pages.
+    fn pins(edges: &[[VertexId; 2]]) -> Vec<Pinned> {
+        let settings = Settings { limits: Limits { page_items_max: 2, ..Limits::default() }, ..Settings::default() };
+        let outcome = in_memory(2, settings, async |mut peers| {
+            let mut shard = Shard::empty(&peers);
+            let inserts = edges.iter().map(|&[src, dst]| Change::Insert(Edge { src, dst, weight: 1, time: 0 }));
+            shard.apply_changes(&mut peers, inserts).await?;
+            let mut publisher = Publisher::new(&peers, Vec::new(), &Arc::default());
+            let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
+            shard.commit();
+            let published = publisher.stage(&Arc::new(Summary::default()), &inbox)?;
+            Ok(Pinned { published, graph: shard.partition().sealed_view(), replaced: None })
+        });
+        outcome.unwrap()
+    }
+
+    /// A hurried worker ends each page as soon as it may.
+    fn answer(pins: &[Pinned], scan: &Scan, is_hurried: bool) -> Vec<Value> {
+        let mut merged = Execution::new(&scan.pipeline);
+        for pinned in pins {
+            let mut next = Some(Cursor::default());
+            while let Some(cursor) = next {
+                let mut scanner = Scanner::new(scan.clone(), cursor);
+                while scanner.step(pinned) && !(is_hurried && scanner.can_end_page()) {}
+                let page = scanner.into_page().unwrap();
+                merged.merge(page.0).unwrap();
+                next = page.1;
+            }
+        }
+        merged.finish().unwrap()
+    }
+
+    #[test]
+    fn no_row_is_missed_or_repeated_and_no_group_split_wherever_pages_end() {
+        // A batch takes 32 rows of one vertex, so these hubs end before, at and after the end of one.
+        let spokes = [31, 32, 33, 64, 150].into_iter().flat_map(|hub| (200..200 + hub).map(move |other| [hub, other]));
+        let edges = Vec::from_iter(spokes.flat_map(|[hub, other]| [[hub, other], [other + 7, hub]]));
+        let pins = pins(&edges);
+        let tables = [ScannedTable::EdgesByCaller, ScannedTable::EdgesByCallee];
+        let subsets: [Option<Arc<[VertexId]>>; 2] = [None, Some([5, 32, 33, 150, 210].into())];
+        for (table, only, is_hurried) in itertools::iproduct!(tables, subsets, [false, true]) {
+            let end = table.vertex_column();
+            let is_wanted = |edge: &&[VertexId; 2]| edge[end] != 33 && only.iter().all(|ids| ids.contains(&edge[end]));
+            let rows = Vec::from_iter(edges.iter().filter(is_wanted).map(|edge| edge.map(Value::from)).sorted());
+            let run = |grouping| {
+                let filter = vec![Expr::binary(Operator::NotEqual, Expr::Column(end), Expr::Constant(33))];
+                let output = Output { columns: vec![Expr::Column(0), Expr::Column(1)], ..Output::default() };
+                let pipeline = Arc::new(Pipeline { filter, grouping, output, sets: Vec::new() });
+                answer(&pins, &Scan { table, pipeline, only: only.clone() }, is_hurried)
+            };
+            assert_eq!(run(None), rows.concat());
+            for key in [0, 1] {
+                let counts = rows.iter().map(|row| row[key]).sorted().dedup_with_count();
+                let grouping =
+                    Grouping { keys: vec![Expr::Column(key)], aggregates: vec![Aggregate::Count], having: Vec::new() };
+                assert_eq!(run(Some(grouping)), Vec::from_iter(counts.flat_map(|(count, id)| [id, count as Value])));
+            }
+        }
+    }
+}

@@ -1,17 +1,16 @@
 //! `tidewater import --dry-run`: how the files would be read.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
-use tidewater_model::{Edge, Time};
+use tidewater_model::Edge;
 
 use super::file::{CheckedFile, Rules, Summary};
 use super::search::Probes;
 use super::{RowsLeftOut, progress_bar};
 use crate::inputs::{skipped_lines_note, time_warning};
-use crate::output::table;
+use crate::output::{table, utc};
 
 const ROWS_SHOWN: usize = 10;
 
@@ -66,8 +65,4 @@ fn first_rows(path: &Path, rules: &Rules) -> Result<String> {
         });
     }
     Ok(table(["", "Caller", "Callee", "Calls", "Time"], rows))
-}
-
-fn utc(time: Time) -> String {
-    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time.into())).to_string()
 }

@@ -1,0 +1,99 @@
+//! `tidewater snapshot`: saves what one superstep serves of the subscribers that matter.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_client::{Cell, Client, Pin, Wanted};
+use tidewater_programs::ABSENT;
+use tidewater_storage::StoreSpec;
+use tokio::time::MissedTickBehavior;
+
+use super::Place;
+use super::snapshot_file::{self, Column, Metadata, Moment};
+use crate::connection::Connection;
+use crate::settings::Written;
+use crate::supervisor::stop_requested;
+
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    to: Written<StoreSpec>,
+    /// Keep those who reach this score, and all who are flagged
+    #[arg(long, default_value_t = 300, value_name = "SCORE")]
+    min_score: u64,
+    /// Go on taking one this often, such as 1h. Only a failure of the first ends the command
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    every: Option<Duration>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(Arguments { to, min_score, every, connection }: Arguments) -> Result<()> {
+    ensure!(every != Some(Duration::ZERO), "--every must be longer than zero");
+    let client = connection.client()?;
+    let place = Place::create(to)?;
+    let Some(period) = every else { return take(&client, &place, min_score).await };
+    let stop = stop_requested()?;
+    let repeating = async {
+        let mut ticks = tokio::time::interval(period);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        ticks.tick().await;
+        take(&client, &place, min_score).await?;
+        loop {
+            ticks.tick().await;
+            // A new client goes on after a restore.
+            if let Err(error) = take(&client.anew(), &place, min_score).await {
+                tracing::warn!("a snapshot is missing: {error:#}");
+            }
+        }
+    };
+    tokio::select! {
+        failure = repeating => failure,
+        () = stop => Ok(()),
+    }
+}
+
+async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
+    // No status is of the pinned superstep itself, so the model must be the same before and after it.
+    let (pin, status) = loop {
+        let before = client.status(Wanted::LATEST).await?.value;
+        let pin = client.pin(Wanted::LATEST).await?;
+        let after = client.status(Wanted::LATEST).await?.value;
+        if before.programs.iter().map(|it| &it.model).eq(after.programs.iter().map(|it| &it.model)) {
+            break (pin, after);
+        }
+        pin.release().await;
+    };
+    let cutoff = pin.stamp.cutoff;
+    let outcome = read(&pin, min_score).await;
+    pin.release().await;
+    let (moment, columns) = outcome?;
+
+    let scorer = status.programs.into_iter().find(|program| program.columns.iter().any(|name| name == "score"));
+    let metadata = Metadata { cluster: status.cluster, cutoff, model: scorer.and_then(|it| it.model), min_score };
+    place.put(&moment.key(), snapshot_file::encode(&metadata, &columns)?).await?;
+    println!("Saved {} subscribers as {}.", columns[0].values.len(), moment.key());
+    Ok(())
+}
+
+async fn read(pin: &Pin, min_score: u64) -> Result<(Moment, Vec<Column>)> {
+    let sql = format!("SELECT * FROM subscribers WHERE flagged OR score >= {min_score}");
+    // CSV does not say which columns are booleans, and a row of JSON does.
+    let sample = pin.query::<Vec<Cell>>("SELECT * FROM subscribers LIMIT 1").await?.value;
+    let column = |(position, name): (usize, &String)| Column {
+        name: name.clone(),
+        is_boolean: sample.rows.first().is_some_and(|row| matches!(row[position], Cell::Boolean(_))),
+        has_nulls: false,
+        values: Vec::new(),
+    };
+    let mut columns = Vec::from_iter(sample.columns.iter().enumerate().map(column));
+    let keep = |row: &[Option<u64>]| {
+        for (column, cell) in columns.iter_mut().zip(row) {
+            column.has_nulls |= cell.is_none();
+            column.values.push(cell.unwrap_or(ABSENT));
+        }
+    };
+    pin.stream_query(&sql).await.context("cannot read the scores")?.for_each_row_with_nulls(keep).await?;
+    Ok((Moment { time: sample.stream_time, superstep: pin.stamp.superstep }, columns))
+}

@@ -1,0 +1,175 @@
+//! A snapshot as a Parquet file: rows of `subscribers` in the order of their ids, and metadata that says what they are.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use parquet::basic::{Compression, Encoding, LogicalType, Type as PhysicalType, ZstdLevel};
+use parquet::data_type::{BoolType, Int64Type};
+use parquet::file::metadata::{KeyValue, RowGroupMetaData};
+use parquet::file::properties::WriterProperties;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::statistics::Statistics;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::record::Field;
+use parquet::schema::types::Type;
+use serde::Serialize;
+use serde_json::{Map, Value};
+use tidewater_model::{ClusterId, Position, Superstep, Time, VertexId};
+use tidewater_programs::ABSENT;
+
+pub const FOLDER: &str = "snapshots";
+/// Finding a number decodes one group.
+const GROUP_ROWS: usize = 1 << 15;
+
+/// When a snapshot was taken. Its file is named after this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Moment {
+    /// Stream time.
+    pub time: Time,
+    pub superstep: Superstep,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize)]
+pub struct Metadata {
+    #[serde(skip)]
+    pub cluster: ClusterId,
+    pub cutoff: Position,
+    pub model: Option<String>,
+    pub min_score: u64,
+}
+
+/// One column. The first is `id`.
+pub struct Column {
+    pub name: String,
+    pub is_boolean: bool,
+    /// Whether [`ABSENT`] stands for an empty result.
+    pub has_nulls: bool,
+    pub values: Vec<u64>,
+}
+
+impl Moment {
+    pub fn key(self) -> String {
+        format!("{FOLDER}/{}-{}.parquet", self.time, self.superstep)
+    }
+
+    pub fn of_key(key: &str) -> Option<Self> {
+        let (time, superstep) =
+            key.strip_prefix(FOLDER)?.strip_prefix('/')?.strip_suffix(".parquet")?.split_once('-')?;
+        Some(Self { time: time.parse().ok()?, superstep: superstep.parse().ok()? })
+    }
+}
+
+/// The file of some rows, which may be in any order.
+pub fn encode(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
+    let field = |column: &Column| match column.is_boolean {
+        true => Type::primitive_type_builder(&column.name, PhysicalType::BOOLEAN).build(),
+        false => Type::primitive_type_builder(&column.name, PhysicalType::INT64)
+            .with_logical_type(Some(LogicalType::integer(64, false)))
+            .build(),
+    };
+    let fields = columns.iter().map(|column| field(column).map(Arc::new)).collect::<Result<_, _>>()?;
+    let schema = Type::group_type_builder("snapshot").with_fields(fields).build()?;
+    let entries = [
+        ("cluster", metadata.cluster.to_string()),
+        ("cutoff", metadata.cutoff.to_string()),
+        ("model", metadata.model.clone().unwrap_or_default()),
+        ("min_score", metadata.min_score.to_string()),
+    ];
+    let properties = WriterProperties::builder()
+        .set_key_value_metadata(Some(entries.map(|(key, value)| KeyValue::new(key.into(), value)).into()))
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_column_dictionary_enabled("id".into(), false)
+        .set_column_encoding("id".into(), Encoding::DELTA_BINARY_PACKED);
+    let mut writer = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties.build()))?;
+
+    let mut order = Vec::from_iter(0..columns[0].values.len());
+    order.sort_unstable_by_key(|&row| columns[0].values[row]);
+    for rows in order.chunks(GROUP_ROWS) {
+        let mut group = writer.next_row_group()?;
+        for column in columns {
+            let cells =
+                rows.iter().map(|&row| Some(column.values[row]).filter(|&it| it != ABSENT || !column.has_nulls));
+            let levels = Vec::from_iter(cells.clone().map(|cell| i16::from(cell.is_some())));
+            let mut sink = group.next_column()?.expect("the schema was made from these columns");
+            if column.is_boolean {
+                let values = Vec::from_iter(cells.flatten().map(|value| value != 0));
+                sink.typed::<BoolType>().write_batch(&values, Some(&levels), None)?;
+            } else {
+                let values = Vec::from_iter(cells.flatten().map(u64::cast_signed));
+                sink.typed::<Int64Type>().write_batch(&values, Some(&levels), None)?;
+            }
+            sink.close()?;
+        }
+        group.close()?;
+    }
+    Ok(writer.into_inner()?.into())
+}
+
+/// A file's metadata, and one number's row if it has that.
+pub fn find(file: Bytes, id: VertexId) -> Result<(Metadata, Option<Map<String, Value>>)> {
+    let reader = SerializedFileReader::new(file)?;
+    let entry = |key: &str| {
+        let mut entries = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let found = entries.find(|entry| entry.key == key).and_then(|entry| entry.value.clone());
+        found.with_context(|| format!("it is not a snapshot, since its metadata has no {key}"))
+    };
+    let metadata = Metadata {
+        cluster: entry("cluster")?.parse()?,
+        cutoff: entry("cutoff")?.parse()?,
+        model: Some(entry("model")?).filter(|digest| !digest.is_empty()),
+        min_score: entry("min_score")?.parse()?,
+    };
+    for group in (0..reader.num_row_groups()).filter(|&group| may_have(reader.metadata().row_group(group), id)) {
+        for row in reader.get_row_group(group)?.get_row_iter(None)? {
+            let cells = row?.into_columns();
+            if cells.first().is_some_and(|(_, first)| *first == Field::ULong(id)) {
+                let row = cells.into_iter().map(|(name, field)| Ok((name, json_of(&field)?)));
+                return Ok((metadata, Some(row.collect::<Result<_>>()?)));
+            }
+        }
+    }
+    Ok((metadata, None))
+}
+
+fn may_have(group: &RowGroupMetaData, id: VertexId) -> bool {
+    let Some(Statistics::Int64(ids)) = group.columns().first().and_then(|ids| ids.statistics()) else { return true };
+    ids.min_opt().is_none_or(|min| min.cast_unsigned() <= id)
+        && ids.max_opt().is_none_or(|max| id <= max.cast_unsigned())
+}
+
+fn json_of(field: &Field) -> Result<Value> {
+    Ok(match *field {
+        Field::Null => Value::Null,
+        Field::Bool(value) => value.into(),
+        Field::ULong(value) => value.into(),
+        _ => bail!("it has a column of a type that no snapshot has"),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_row_is_found_in_any_group_whatever_its_id() {
+        let ids = Vec::from_iter((0..40_000).flat_map(|number| [u64::MAX - 2 * number, 2 * number]));
+        let column = |name: &str, value: fn(u64) -> u64| Column {
+            name: name.into(),
+            is_boolean: name == "odd",
+            has_nulls: name == "same",
+            values: ids.iter().copied().map(value).collect(),
+        };
+        let metadata =
+            Metadata { cluster: "00ff00ff00ff00ff".parse().unwrap(), cutoff: 4, model: None, min_score: 300 };
+        let columns = [column("id", |id| id), column("odd", |id| id % 2), column("same", |id| id)];
+        let file = encode(&metadata, &columns).unwrap();
+        for id in [0, 65_534, 65_536, u64::MAX - 79_998, u64::MAX] {
+            let row = find(file.clone(), id).unwrap().1;
+            assert_eq!(json!(row), json!({ "id": id, "odd": id % 2 == 1, "same": (id != ABSENT).then_some(id) }));
+        }
+        assert_eq!(find(file, 7).unwrap(), (metadata, None));
+    }
+}

@@ -1,0 +1,87 @@
+//! Snapshots, a number's history, and cases.
+
+use serde_json::json;
+
+use super::*;
+
+fn json_of(cluster: &Cluster, command: &str) -> Value {
+    let arguments = Vec::from_iter(command.split(' ').chain(["--json"]));
+    serde_json::from_str(&run(cluster, &arguments).unwrap()).unwrap()
+}
+
+fn pairs(ids: &[u64]) -> impl Iterator<Item = (u64, u64)> {
+    ids.iter().flat_map(|&src| ids.iter().map(move |&dst| (src, dst))).filter(|(src, dst)| src != dst)
+}
+
+#[tokio::test]
+async fn history_tells_what_each_snapshot_served_and_nothing_of_those_below_its_score() {
+    const FIRST: u32 = 1_700_000_000;
+    let cluster = start(&["--workers", "2", "--programs", "suspicion,bfs:source=5"]).await;
+    let model = cluster.client().status(Wanted::LATEST).await.unwrap().value.programs.remove(0).model.unwrap();
+    let mut expected = Vec::new();
+    for (step, mark, min_score) in [(0, Change::Flag(2), 1001), (1, Change::Unflag(2), 1001), (2, Change::Clear(2), 0)]
+    {
+        let time = FIRST + 3600 * step;
+        let cutoff = apply(&cluster, &format!("step{step}"), &[insert(2, 3, 1, time), mark]).await;
+        run(&cluster, &["snapshot", "--to", "past", "--min-score", &min_score.to_string()]).unwrap();
+        let mut served = get(&cluster, "/v1/subscribers/2?raw=true").await.json();
+        let row = json!({
+            "id": 2, "community": served["community"].take(), "score": served["score"].take(),
+            "level": served["level"].take(), "flagged": step == 0, "cleared": step == 2, "depth": null,
+        });
+        let row = (step != 1).then_some(row);
+        expected.push(json!({ "time": time, "cutoff": cutoff, "model": model, "min_score": min_score, "row": row }));
+    }
+    let mut history = json_of(&cluster, "history 2 --from past");
+    let second = history["history"][1].clone();
+    for entry in history["history"].as_array_mut().unwrap() {
+        let superstep = entry.as_object_mut().unwrap().remove("superstep").unwrap();
+        assert!(cluster.dir().join(format!("past/snapshots/{}-{superstep}.parquet", entry["time"])).is_file());
+    }
+    assert_eq!(history, json!({ "id": 2, "history": expected }));
+    for at in ["1700003600", "2023-11-15T01:13:19+01:00"] {
+        assert_eq!(json_of(&cluster, &format!("history 2 --from past --at {at}"))["history"], json!([second]));
+    }
+    assert!(
+        run(&cluster, &["history", "2", "--from", "past", "--at", "1699999999"]).unwrap_err().contains("no snapshot")
+    );
+    assert!(run(&cluster, &["history", "2", "--from", "past"]).unwrap().contains("below 1001"));
+    std::fs::write(cluster.dir().join("past/snapshots/1-1.parquet"), "torn").unwrap();
+    assert!(run(&cluster, &["history", "2", "--from", "past"]).unwrap_err().contains("1-1.parquet"));
+}
+
+#[tokio::test]
+async fn a_case_survives_a_change_of_label_and_dissolves_with_its_ring() {
+    let cluster = start(&["--workers", "2", "--programs", "fraud"]).await;
+    let clique = |ids: &[u64]| Vec::from_iter(pairs(ids).map(|(src, dst)| insert(src, dst, 9, 70)));
+    let ended = |ids: &[u64]| Vec::from_iter(pairs(ids).map(|(src, dst)| Change::Expire { src, dst }));
+    let originals = [1, 2, 3, 4, 5];
+    apply(&cluster, "ring", &clique(&originals)).await;
+    let opened = run(&cluster, &["case", "open", "3", "--in", "past", "--note", "SIM box, \"Leeds\""]).unwrap();
+    let id = opened.trim();
+    let show = || json_of(&cluster, &format!("case show {id} --in past"));
+    let outline = |shown: &Value| json!([shown["state"], shown["kept"], shown["joined"], shown["left"]]);
+    let first = show();
+    assert_eq!(outline(&first), json!(["continues", originals, [], []]));
+
+    // A ring is named after a member, so it gets another label when that one leaves.
+    let namesake = first["label"].as_u64().unwrap();
+    let kept = Vec::from_iter(originals.into_iter().filter(|&id| id != namesake));
+    let later = [&kept[..], &[6]].concat();
+    apply(&cluster, "change", &[ended(&originals), clique(&later)].concat()).await;
+    let second = show();
+    assert_eq!(outline(&second), json!(["continues", kept, [6], [namesake]]));
+    assert_ne!(second["label"], first["label"]);
+
+    apply(&cluster, "shrink", &[ended(&later), clique(&later[2..])].concat()).await;
+    assert_eq!([&show()["state"], &show()["kept"]], [&json!("dissolved"), &json!(kept[2..])]);
+    apply(&cluster, "end", &ended(&later)).await;
+    assert_eq!((outline(&show()), &show()["label"]), (json!(["dissolved", [], [], originals]), &Value::Null));
+
+    let listed = json_of(&cluster, "case list --in past");
+    assert_eq!(
+        listed,
+        json!([{ "case": id, "superstep": listed[0]["superstep"], "size": 5, "note": "SIM box, \"Leeds\"" }])
+    );
+    assert!(run(&cluster, &["case", "show", "0123456789ab", "--in", "past"]).unwrap_err().contains("0123456789ab"));
+}
