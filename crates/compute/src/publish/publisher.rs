@@ -145,7 +145,8 @@ impl Publisher {
         outbox.add(Rows(partition.counts().vertices));
         let inbox = peers.exchange_in_bulk(outbox).await?;
         let Rows(vertices) = inbox.sum();
-        self.table.reserve(vertices);
+        // The sum comes from peers, so this worker's own share bounds what it allocates for it.
+        self.table.reserve(vertices.min(2 * partition.counts().vertices * peers.worker_count() as u64));
         self.table.absorb_some(&inbox)?;
         drop(inbox);
 
