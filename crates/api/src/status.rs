@@ -59,8 +59,16 @@ pub struct Status {
     pub zones: Vec<ZoneStatus>,
     /// How many epochs have had results that differed from another replica's, in the cluster's whole life.
     pub differences: usize,
-    /// Counts the recoveries and changes of workers, from 1.
+    /// Counts the recoveries, from 1.
     pub epoch: u64,
+    /// Why that epoch began. If it was for a change of workers, this says why the last epoch could not be resized.
+    #[serde(default)]
+    pub epoch_reason: String,
+    /// Counts the steps by which that epoch has been resized, from 0.
+    #[serde(default)]
+    pub term: u64,
+    /// Why workers are joining or leaving just now, if they are.
+    pub resizing: Option<String>,
     /// How many workers share the graph.
     pub worker_count: usize,
     /// The memory that they use.
@@ -71,7 +79,7 @@ pub struct Status {
     pub superstep_ms: f64,
     /// Whether placement is still moving vertices. It is not while migration is paused.
     pub placing: bool,
-    /// How many times, in this epoch, it has given every vertex a chance to move.
+    /// How many times, since the workers last changed, it has given every vertex a chance to move.
     pub placement_passes: u64,
     /// Whether inserts are being refused for lack of memory.
     pub memory_full: bool,
@@ -253,6 +261,12 @@ impl fmt::Display for ProgramInfo {
 /// One worker's figures.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WorkerStatus {
+    /// Its number in the `owner` column of exports. Numbers are skipped where workers have left the epoch.
+    #[serde(default)]
+    pub rank: usize,
+    /// Whether it is giving up its vertices, in order to leave.
+    #[serde(default)]
+    pub draining: bool,
     /// Its name, which it keeps over restarts.
     pub name: String,
     /// Workers that may fail together have the same machine.

@@ -160,7 +160,7 @@ impl Report {
             bytes_by_kind: steady.map(bytes),
             processes: processes.collect(),
             worker_bytes_per_edge: worker_bytes as f64 / last.edges.max(1) as f64,
-            worker_busy_s: steady.map(|(was, now)| (now.busy_ms - was.busy_ms) as f64 / 1e3),
+            worker_busy_s: steady.map(|(was, now)| now.busy_ms.saturating_sub(was.busy_ms) as f64 / 1e3),
             replicas: last.replicas.len(),
             workers: last.worker_count,
             faults: Vec::new(),

@@ -1,4 +1,4 @@
-//! A coordinator: it hears workers' heartbeats, and claims a new epoch when the present one cannot go on.
+//! A coordinator: it hears workers' heartbeats, resizes the present epoch, and claims a new one when that cannot go on.
 //!
 //! Every coordinator hears every worker, so a standby is always ready. One is *active* only so that they do not work
 //! against each other; two that both think so can waste an epoch, and nothing worse. Each is a `Witness` too.
@@ -6,6 +6,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod backoff;
+mod bucket_moves;
 mod chunk_collector;
 mod convener;
 mod diagnosis;
@@ -17,6 +18,7 @@ mod membership;
 mod outages;
 mod provenance;
 mod quarantine;
+mod resizing;
 mod roster;
 mod service;
 mod witness;
@@ -42,7 +44,7 @@ use tidewater_protocol::error::ControlError;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
 use tidewater_protocol::settings::Settings;
-use tidewater_protocol::term::Term;
+use tidewater_protocol::term::{Amendment, Term};
 
 use crate::backoff::Backoff;
 use crate::convener::Convener;
@@ -277,7 +279,7 @@ impl Coordinator {
             match decision {
                 Decision::Wait => {}
                 // On a log that has gone back, a new epoch would give old superstep numbers new meanings.
-                Decision::Claim { .. } if !self.state.witness().trusts_control_log() => {}
+                Decision::Claim { .. } | Decision::Amend(_) if !self.state.witness().trusts_control_log() => {}
                 Decision::Claim { .. } if control.read(|state| state.lost_writes().halt().is_some()) => {}
                 Decision::Claim { members, reason } => {
                     tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
@@ -291,6 +293,15 @@ impl Coordinator {
                     {
                         backoff.note_attempt(runtime.now());
                     }
+                }
+                Decision::Amend(amendment) => {
+                    let Amendment { term, joining, draining, resizing, .. } = &amendment;
+                    match resizing {
+                        None => tracing::info!(epoch, term, replica, "finishing a resize"),
+                        Some(_) if joining.is_empty() && draining.is_empty() => {}
+                        Some(reason) => tracing::info!(epoch, term, replica, "resizing an epoch: {reason}"),
+                    }
+                    control.propose(&ControlRecord::Amend(Box::new(amendment))).await?;
                 }
                 Decision::Halt(halt) => {
                     tracing::error!(replica, "the cluster has stopped: {}", halt.reason);

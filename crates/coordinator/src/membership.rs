@@ -1,8 +1,9 @@
-//! Whether to start a new epoch, and when. A wrong decision here costs time, never an answer.
+//! Whether to start a new epoch or a new term, and when. A wrong decision here costs time, never an answer.
 //!
 //! There are three questions: is there a *reason* for a new epoch, *who* would be in it (which `roster.rs` answers),
 //! and is it worth *waiting* for more of them. A recovery can take a minute, so one harm should cost one, and its end at
-//! most one more. Only the wait for enough workers to hold the graph has no bound.
+//! most one more. Only the wait for enough workers to hold the graph has no bound. If the present epoch
+//! could go on, `resizing.rs` is asked first whether terms can bring in the same workers.
 
 #[cfg(test)]
 mod tests;
@@ -13,10 +14,12 @@ use tidewater_protocol::control::{ControlState, Halt, ReplicaState, SwitchOff, W
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::error::OUT_OF_MEMORY;
 use tidewater_protocol::messages::{Ending, Trouble};
+use tidewater_protocol::term::Amendment;
 
 use crate::halts::{CACHES_ARE_BACK, reason_to_retry, regains_caches};
 use crate::outages::{can_repeat_recovery, with_leader_first};
 use crate::quarantine::Failure;
+use crate::resizing::{Resizer, impasse, is_leaving, with_obstacle};
 use crate::roster::{Merit, Roster, Target};
 use crate::worker_pool::{GATHERING, WorkerPool};
 
@@ -37,6 +40,7 @@ const REPEATED_RECOVERY_MAX: Duration = Duration::from_secs(120);
 pub(crate) enum Decision {
     Wait,
     Claim { members: Vec<Member>, reason: String },
+    Amend(Amendment),
     Halt(Halt),
     Fail(SwitchOff),
 }
@@ -159,7 +163,27 @@ impl Membership {
         }
         self.waiting_since = now;
         self.was_short = false;
-        let Some(reason) = reason else { return Decision::Wait };
+        let resizer = Resizer::new(pool, state, now);
+        let Some(mut reason) = reason else {
+            let Some(resizer) = resizer.filter(|resizer| resizer.is_ready(now)) else { return Decision::Wait };
+            // Stand-ins that are no longer needed are not worth a new epoch.
+            let has_surplus = !is_last_in_step && roster.has_surplus_over(&members);
+            let release = has_surplus.then(|| resizer.begin(&members, "fewer workers are wanted")).flatten();
+            let amendment = release.filter(|first| resizer.obstacle(first).is_none()).or_else(|| resizer.next_term());
+            return amendment.map_or(Decision::Wait, Decision::Amend);
+        };
+        if let Some(resizer) = resizer
+            && let Some(first) = resizer.begin(&members, &reason)
+        {
+            match resizer.obstacle(&first) {
+                Some(obstacle) => reason = with_obstacle(&reason, obstacle),
+                None if !resizer.is_ready(now) => return Decision::Wait,
+                None => {
+                    self.best_offer = None;
+                    return Decision::Amend(first);
+                }
+            }
+        }
         self.best_offer = None;
         Decision::Claim { members: with_leader_first(pool, replica, members), reason }
     }
@@ -267,12 +291,14 @@ impl Membership {
             pool.blame(state.replica(self.replica).epoch_number(), name, Failure::Absence, now);
             return Some(format!("{name} {what}"));
         }
+        let mut retired = members.iter().filter(|member| state.orders().retired.contains(&member.name));
         if let Some(member) =
-            members.iter().find(|member| !is_last_in_step && state.orders().retired.contains(&member.name))
+            retired.find(|member| !is_last_in_step && !is_leaving(state.replica(self.replica), member))
         {
             return Some(format!("{} is retired", member.name));
         }
-        if let Some(reason) = state.required_change(self.replica) {
+        let impasse = || impasse(state, self.replica).filter(|_| !is_last_in_step);
+        if let Some(reason) = state.required_change(self.replica).or_else(impasse) {
             return Some(reason);
         }
         let (member, Trouble { reason, suspect, .. }) =

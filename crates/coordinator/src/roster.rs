@@ -101,6 +101,13 @@ impl<'a> Roster<'a> {
         self.state.replica_numbers().any(|other| other != self.pool.replica() && serves(other))
     }
 
+    /// Whether the present epoch has more stand-ins than it needs, and `chosen` would do.
+    pub(crate) fn has_surplus_over(&self, chosen: &[Member]) -> bool {
+        (self.wanted()..self.members().len()).contains(&chosen.len())
+            && self.has_room(chosen.len())
+            && self.members().iter().all(|member| self.is_stand_in(member) || chosen.contains(member))
+    }
+
     pub(crate) fn merit(&self, members: &[Member]) -> Merit {
         let borrowed = members.iter().filter(|member| self.is_borrowed(member, self.pool.replica())).count();
         let machines = if self.target.replicas > 1 { machines(members).len() } else { 0 };

@@ -48,7 +48,7 @@ pub(crate) struct CoordinatorState {
     is_collection_failing: AtomicBool,
     /// Set while it follows the control log.
     connected: Mutex<Option<(Control, Arc<SharedStore>)>>,
-    /// The assignment of the newest epoch that a worker has been told of, with its number.
+    /// The last assignment that a worker was given, with the revision of its state.
     assignment: Mutex<Option<(u64, EpochAssignment)>>,
 }
 
@@ -198,7 +198,7 @@ impl CoordinatorState {
     }
 
     async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
-        let Heartbeat { member, own_replica, replica: last, epoch: known, .. } = &heartbeat;
+        let Heartbeat { member, own_replica, replica: last, .. } = &heartbeat;
         self.foreign_stores.lock().remove(&member.name);
         let own = own_replica.unwrap_or(0);
         if own < self.replicas() {
@@ -207,9 +207,9 @@ impl CoordinatorState {
             }
         }
         let newer = |state: &ControlState| {
-            let is_newer = |replica: &usize| state.replica(*replica).epoch_number() > *known;
-            let replica = match state.epochs().find(|epoch| epoch.members.contains(member)) {
-                Some(joined) => Some(joined.replica).filter(is_newer),
+            let is_newer = |replica: &usize| state.replica(*replica).is_news_to(&heartbeat);
+            let replica = match state.replicas().iter().position(|replica| replica.members().contains(member)) {
+                Some(joined) => Some(joined).filter(is_newer),
                 None => [*last, own].into_iter().find(is_newer),
             };
             replica.map(|replica| (replica, self.assignment(state)))
@@ -226,11 +226,11 @@ impl CoordinatorState {
         HeartbeatReply { assignment, is_trial_wanted }
     }
 
-    /// Made once for each epoch, since any state from its claim onwards will do.
+    /// Made once for each claim or amendment, since any state from then onwards will do.
     fn assignment(&self, state: &ControlState) -> EpochAssignment {
         let mut kept = self.assignment.lock();
-        kept.take_if(|(epoch, _)| *epoch != state.epoch_number());
-        kept.get_or_insert_with(|| (state.epoch_number(), EpochAssignment::new(state))).1.clone()
+        kept.take_if(|(revision, _)| *revision != state.revision());
+        kept.get_or_insert_with(|| (state.revision(), EpochAssignment::new(state))).1.clone()
     }
 }
 

@@ -251,6 +251,7 @@ mod tests {
                     own_replica,
                     replica: 0,
                     epoch: 1,
+                    term: Default::default(),
                     trouble: None,
                     has_regained_object: false,
                     has_read_store: true,

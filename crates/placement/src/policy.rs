@@ -52,6 +52,9 @@ pub struct LoadReport {
     pub mirrors: u64,
     /// Whatever its policy returned from [`Policy::signal`].
     pub signal: Signal,
+    /// Whether no worker has this rank, so that nothing may be offered to it.
+    #[serde(skip)]
+    pub is_vacant: bool,
 }
 
 /// What one worker's policy tells the others.
@@ -59,11 +62,18 @@ pub struct LoadReport {
 pub struct Signal {
     /// Only the policy knows what these mean.
     pub figures: [u64; 3],
-    /// How many chances to move it has given every vertex in this epoch. Operators see this.
+    /// How many chances to move it has given every vertex since the workers last changed. Operators see this.
     pub passes: u64,
 }
 
 impl LoadReport {
+    /// What stands for a vacant rank beside these workers. It has their mean load and mirrors, so that it neither
+    /// changes a mean nor looks out of balance.
+    pub fn vacant(loads: &[Self]) -> Self {
+        let mean = |figure| Self::total(loads, figure) / loads.len().max(1) as u64;
+        Self { load: mean(|it| it.load), mirrors: mean(|it| it.mirrors), is_vacant: true, ..Self::default() }
+    }
+
     /// One figure, added up over all workers.
     pub(crate) fn total(loads: &[Self], figure: fn(&Self) -> u64) -> u64 {
         loads.iter().map(figure).sum()
@@ -103,7 +113,7 @@ pub struct Request {
     pub score: f32,
 }
 
-/// One worker's part in deciding the placement. It lives for one epoch.
+/// One worker's part in deciding the placement. It lives for as long as the workers stay the same.
 ///
 /// ```
 /// # use tidewater_graph::{Graph, Partition, Place};
@@ -137,6 +147,9 @@ pub trait Policy<Graph: LocalGraph>: Send {
     fn is_noticing(&self) -> bool {
         true
     }
+
+    /// Called once, on a policy that has been made because workers have joined or left.
+    fn follow_resize(&mut self) {}
 
     /// Called when every slot has been given a new number.
     fn forget_slots(&mut self) {}

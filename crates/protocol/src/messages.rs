@@ -90,6 +90,8 @@ pub struct Heartbeat {
     pub replica: usize,
     /// The newest epoch that it knows.
     pub epoch: u64,
+    /// How it stands in that epoch.
+    pub term: TermReport,
     /// Why it has given up that epoch, if it has.
     pub trouble: Option<Trouble>,
     /// Whether the store now has an object that it could not read in that epoch, or the log that it halted on has changed.
@@ -105,6 +107,19 @@ pub struct Heartbeat {
     pub checks: CheckResults,
 }
 
+/// What a coordinator needs to know of a worker in order to resize its epoch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TermReport {
+    /// The newest term that it knows.
+    pub number: u64,
+    /// Whether it owned no vertex after its last superstep of that term.
+    pub is_empty: bool,
+    /// How many vertices the whole graph had in its last superstep.
+    pub graph_vertices: u64,
+    /// Whether any worker's memory was full then.
+    pub is_memory_full: bool,
+}
+
 impl Heartbeat {
     /// Whether the worker is a spare, or one of this replica's own.
     pub fn is_meant_for(&self, replica: usize) -> bool {
@@ -115,7 +130,7 @@ impl Heartbeat {
 /// A coordinator's answer to a [`Heartbeat`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
-    /// A replica, and a state in which that has a newer epoch than the worker knows.
+    /// A replica, and a state in which that has a newer epoch than the worker knows, or other members.
     pub assignment: Option<(usize, EpochAssignment)>,
     /// Whether members should try their processors. All do or none, or their results could not be compared.
     pub is_trial_wanted: bool,

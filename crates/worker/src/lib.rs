@@ -202,13 +202,13 @@ impl Worker {
         let WorkerState { host, store, status, leader_requests, .. } = &*self.state;
         host.runtime.within(STORE_CHECK_LIMIT, store.check()).await;
         let _tasks = self.spawn_tasks();
-        let mut assigned = status.await_epoch_after(0).await;
+        let mut assigned = status.next_assignment().await;
         loop {
             // A newer epoch ends this one, wherever it has got to.
             let (epoch, control) = assigned;
             let doubts = Doubts::about(&host.store);
             status.note_store(&epoch, &doubts);
-            assigned = race(status.await_epoch_after(epoch.number), async {
+            assigned = race(status.next_assignment(), async {
                 join(self.take_part(Arc::clone(&epoch), control, doubts.clone()), self.watch(&epoch, &doubts)).await;
                 std::future::pending().await
             })
@@ -253,12 +253,17 @@ impl Worker {
         state.store.rely_on(epoch.addresses(epoch.store_verifiers(rank)));
         let prefix = Prefix::of(&control);
         let host = with_whole_log(&Host { store, ..state.host.clone() }, move || prefix);
-        let peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
+        let mut peers = Peers::new(&host, &epoch, rank, &state.mailbox).with_memory_limit(state.config.memory_limit);
         let began = state.host.runtime.now();
         let saved = control.replica(epoch.replica).checkpoints.first().map_or(0, |newest| newest.cutoff);
         let known = known_end(&control);
-        let outcome = contain_async(Driver::run(state, peers, control)).await;
-        let Err(mut error) = outcome.unwrap_or_else(|failure| Err(failure.into()));
+        let outcome = contain_async(Driver::run(state, &mut peers, control)).await;
+        let Err(mut error) = outcome.unwrap_or_else(|failure| Err(failure.into())) else {
+            state.store.rely_on(Vec::new());
+            return tracing::info!(epoch = epoch.number, "this worker has been drained, and has left the epoch");
+        };
+        // The error's ranks are those of the last term.
+        let epoch = Arc::clone(peers.epoch());
         // The log is trimmed, and its imports are collected, with no regard for a worker that has missed its epoch's end.
         if matches!(error, EpochError::Trimmed(_) | EpochError::Unreadable(..)) && has_ended(&state.host, &epoch).await
         {

@@ -7,6 +7,7 @@ use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::Moves;
 use tidewater_compute::shard::{Checksums, CompactionVotes};
 use tidewater_placement::LoadReport;
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::{FULL_PERCENT, are_slots_full, committed_bytes};
 use tidewater_protocol::results::{ProgramSet, Stamp, Summary, Traffic, WorkerReport};
@@ -63,6 +64,14 @@ impl Reporter {
     }
 }
 
+/// What placement is told of every rank.
+pub(crate) fn loads_by_rank(epoch: &Epoch, summary: &Summary) -> Vec<LoadReport> {
+    let mut loads = Vec::from_iter(summary.workers.iter().map(|worker| worker.share));
+    let vacant = LoadReport::vacant(&loads);
+    epoch.term.vacant.iter().for_each(|&rank| loads.insert(rank, vacant));
+    loads
+}
+
 /// The superstep in figures, from the inbox with every part's reports.
 pub(crate) fn summarise(
     peers: &Peers,
@@ -91,7 +100,9 @@ pub(crate) fn summarise(
         is_memory_full: usage.full_workers > 0 && workers.iter().any(|worker| worker.share.edges > 0),
         are_checkpoints_failing: inbox.sum::<SaveProgress>().failing > 0,
         // Readers are told that placement is at work until the stall of adopting a compacted copy is over.
-        is_placing: !is_placement_settled || inbox.sum::<CompactionVotes>().is_pending(),
+        is_placing: !is_placement_settled
+            || peers.epoch().term.resizing.is_some()
+            || inbox.sum::<CompactionVotes>().is_pending(),
         duration,
         workers,
     })

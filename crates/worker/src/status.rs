@@ -10,7 +10,8 @@ use tidewater_host::{Address, Runtime, Watched};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::messages::{Ending, Heartbeat, Trouble};
+use tidewater_protocol::messages::{Ending, Heartbeat, TermReport, Trouble};
+use tidewater_protocol::results::Summary;
 use tidewater_protocol::sickness::{CheckResults, FAILED};
 
 use crate::timing::Pace;
@@ -34,8 +35,9 @@ pub(crate) struct EpochStatus {
 #[derive(Default)]
 struct State {
     epoch: Option<Arc<Epoch>>,
-    /// The control log as of that epoch.
-    control: ControlState,
+    /// The control log as of that epoch, until the computing thread has taken it up.
+    assignment: Option<ControlState>,
+    term: TermReport,
     /// Why this worker has given it up, if it has.
     trouble: Option<Trouble>,
     has_regained_object: bool,
@@ -76,18 +78,44 @@ impl EpochStatus {
         self.state.until(|state| state.epoch.clone()).await
     }
 
-    /// Waits for an epoch after this one, and returns it with the control log as of then.
-    pub(crate) async fn await_epoch_after(&self, number: u64) -> (Arc<Epoch>, ControlState) {
-        let newer =
-            |state: &mut State| Some((state.epoch.clone().filter(|it| it.number > number)?, state.control.clone()));
-        self.state.until(newer).await
+    /// Waits until a coordinator has news, and returns the epoch with the control log as of then.
+    pub(crate) async fn next_assignment(&self) -> (Arc<Epoch>, ControlState) {
+        self.state.until(|state| Some((state.epoch.clone()?, state.assignment.take()?))).await
     }
 
-    /// Takes in a coordinator's view of the control log, unless it has no newer epoch for this replica.
+    /// Takes in a coordinator's view of the control log, if this replica has a newer epoch in it. A newer term of the same
+    /// epoch is news only to a worker that is not at work there.
     pub(crate) fn adopt(&self, replica: usize, control: ControlState) {
+        let Some(epoch) = control.replica(replica).epoch.clone().filter(|epoch| epoch.is_coherent()) else { return };
         self.state.update(|state| {
-            if control.replica(replica).epoch_number() > state.epoch_number() {
-                *state = State { epoch: control.replica(replica).epoch.clone(), control, ..State::default() };
+            let is_news = state.epoch.as_ref().is_none_or(|known| {
+                epoch.number > known.number
+                    || (epoch.version() > known.version() && !known.members.contains(&self.member))
+            });
+            if is_news {
+                let term = TermReport { number: epoch.term.number, ..TermReport::default() };
+                *state = State { epoch: Some(epoch), assignment: Some(control), term, ..State::default() };
+            }
+        });
+    }
+
+    /// Notes the next term of the epoch in which this worker is at work, unless a newer epoch has come meanwhile.
+    pub(crate) fn begin_term(&self, epoch: &Arc<Epoch>) {
+        self.state.with(|state| {
+            if state.assignment.is_none() {
+                state.epoch = Some(Arc::clone(epoch));
+                state.term = TermReport { number: epoch.term.number, is_empty: false, ..state.term };
+            }
+        });
+    }
+
+    /// Notes how a superstep has left the graph, and how many vertices this worker owns.
+    pub(crate) fn note_superstep(&self, summary: &Summary, owned_vertices: u64) {
+        self.state.with(|state| {
+            if state.assignment.is_none() {
+                state.term.is_empty = owned_vertices == 0;
+                state.term.graph_vertices = summary.stamp.vertices;
+                state.term.is_memory_full = summary.is_memory_full;
             }
         });
     }
@@ -180,6 +208,7 @@ impl EpochStatus {
             own_replica: if is_spare { None } else { Some(self.replica) },
             replica: state.epoch.as_ref().map_or(self.replica, |epoch| epoch.replica),
             epoch: state.epoch_number(),
+            term: state.term,
             trouble: state.trouble.clone(),
             has_regained_object: state.has_regained_object,
             has_read_store: state.store.as_ref().is_some_and(|store| store.has_been_read()),

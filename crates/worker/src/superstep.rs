@@ -2,7 +2,8 @@
 //!
 //! Only the driver sees all the parts. What one phase learns reaches the next as a value.
 
-use std::convert::Infallible;
+mod terms;
+
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -19,12 +20,13 @@ use tidewater_placement::MigrationStep;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Summary;
+use tidewater_protocol::term::Amendment;
 
 use crate::WorkerState;
 use crate::checkpoint::Checkpointer;
 use crate::leader::{Leader, Placing, Purpose, SuperstepPlan};
 use crate::recovery::{Recovered, recover};
-use crate::report::{Reporter, summarise};
+use crate::report::{Reporter, loads_by_rank, summarise};
 use crate::scrubber::Scrubber;
 use crate::timing::{Pace, PhaseTimer};
 use crate::waves::Waves;
@@ -50,7 +52,7 @@ fn settings_crc(peers: &Peers, shard: &Shard) -> CrcHasher {
 /// One worker's parts in one epoch. None of them survives a failure, and none needs to.
 pub(crate) struct Driver<'a> {
     worker: &'a WorkerState,
-    peers: Peers,
+    peers: &'a mut Peers,
     waves: Waves,
     shard: Shard,
     programs: Programs,
@@ -67,40 +69,61 @@ pub(crate) struct Driver<'a> {
 }
 
 impl<'a> Driver<'a> {
-    /// Recovers, and then runs supersteps until something goes wrong.
+    /// Recovers, or joins an epoch that is running. Then runs its terms, until something goes wrong or it has left.
     pub(crate) async fn run(
         worker: &'a WorkerState,
-        mut peers: Peers,
+        peers: &'a mut Peers,
         control: ControlState,
-    ) -> Result<Infallible, EpochError> {
+    ) -> Result<(), EpochError> {
         worker.status.note_pace(Pace::begin);
         let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
-        let reporter = Reporter::start(&peers);
-        let Recovered { shard, leader, fallback } = recover(&mut peers, control, &worker.leader_requests).await?;
+        let reporter = Reporter::start(peers);
+        let is_joining = peers.epoch().term.number > 0;
+        let Recovered { shard, leader, fallback } = match is_joining {
+            true => Recovered { shard: Shard::empty(peers), leader: None, fallback: None },
+            false => recover(peers, control, &worker.leader_requests).await?,
+        };
         let mut driver = Self {
             waves: Waves::new(fallback),
             programs: Programs::default(),
-            publisher: Publisher::new(&peers, schemas, &worker.versions),
-            migrator: Migrator::new(worker.config.make_policy(&peers)).remembering(&worker.last_plan),
+            publisher: Publisher::new(peers, schemas, &worker.versions),
+            migrator: Migrator::new(worker.config.make_policy(peers)).remembering(&worker.last_plan),
             migration: Migration::default(),
-            checkpointer: Checkpointer::new(&peers),
+            checkpointer: Checkpointer::new(peers),
             scrubber: Scrubber::new(&*worker.host.runtime),
-            settings_crc: settings_crc(&peers, &shard),
+            settings_crc: settings_crc(peers, &shard),
             worker,
             peers,
             shard,
             reporter,
             leader,
         };
+        if is_joining {
+            driver.forget_results()?;
+            driver.begin_term().await?;
+        }
         loop {
-            driver.superstep().await?;
+            let amendment = driver.run_term().await?;
+            if driver.change_term(&amendment).await?.is_break() {
+                return Ok(());
+            }
         }
     }
 
-    async fn superstep(&mut self) -> Result<(), EpochError> {
+    /// Runs the supersteps of one term, and returns the amendment that ends it. The parts outlive this future.
+    async fn run_term(&mut self) -> Result<Amendment, EpochError> {
+        loop {
+            if let Some(amendment) = self.superstep().await? {
+                return Ok(amendment);
+            }
+        }
+    }
+
+    /// Returns an amendment if it was the last of its term.
+    async fn superstep(&mut self) -> Result<Option<Amendment>, EpochError> {
         // On an idle cluster, this is where everyone waits.
         let scrubbing = self.scrubber.run(&*self.worker.host.runtime, self.shard.partition());
-        let first = race(scrubbing, self.waves.next(&mut self.peers, &mut self.leader)).await?;
+        let first = race(scrubbing, self.waves.next(self.peers, &mut self.leader)).await?;
         let mut timer = PhaseTimer::start(&self.worker.host.runtime);
         self.worker.status.note_pace(Pace::begin);
         self.worker.status.note_importing(first.wave.purpose != Purpose::Apply);
@@ -109,7 +132,7 @@ impl<'a> Driver<'a> {
         if is_full_run {
             self.begin_full_run().await?;
         }
-        let mut plan = self.waves.apply(first, &mut self.peers, &mut self.leader, &mut self.shard).await?;
+        let mut plan = self.waves.apply(first, self.peers, &mut self.leader, &mut self.shard).await?;
         if !is_full_run && self.shard.partition().changes().is_everything() {
             // Too many calls have left the window to follow them one by one.
             is_full_run = true;
@@ -117,13 +140,12 @@ impl<'a> Driver<'a> {
         }
         timer.end("apply");
         if plan.has_import {
-            let compacted = self.shard.compact_before_full_run(&mut self.peers).await?;
+            let compacted = self.shard.compact_before_full_run(self.peers).await?;
             self.follow_compaction(compacted);
             timer.end("order");
         }
 
-        let results =
-            if plan.has_news { self.programs.run(&mut self.peers, &mut self.shard).await? } else { Vec::new() };
+        let results = if plan.has_news { self.programs.run(self.peers, &mut self.shard).await? } else { Vec::new() };
         timer.end("compute");
 
         let created = self.shard.partition().changes().created.as_slice().len();
@@ -134,7 +156,7 @@ impl<'a> Driver<'a> {
         inbox.sum::<Checksums>().verify()?;
         let unconverged = self.programs.unconverged();
         let summary =
-            Arc::new(summarise(&self.peers, &plan, &inbox, unconverged, self.migrator.is_settled(), timer.elapsed())?);
+            Arc::new(summarise(self.peers, &plan, &inbox, unconverged, self.migrator.is_settled(), timer.elapsed())?);
         self.shard.note_loads(&summary.workers);
         self.migrator.note_memory(&summary);
         timer.end("commit");
@@ -156,7 +178,8 @@ impl<'a> Driver<'a> {
         timer.log(&plan);
         self.worker.status.note_pace(Pace::end);
         self.worker.status.note_importing(false);
-        Ok(())
+        self.worker.status.note_superstep(&summary, self.shard.partition().counts().owned_slots);
+        Ok(plan.amendment)
     }
 
     /// Forgets every result, so that this superstep computes all of them anew.
@@ -183,7 +206,7 @@ impl<'a> Driver<'a> {
         results: Vec<Publication>,
         overdue: Overdue,
     ) -> Result<Inbox, EpochError> {
-        ensure_parity(settings_crc(&self.peers, &self.shard) == self.settings_crc);
+        ensure_parity(settings_crc(self.peers, &self.shard) == self.settings_crc);
         let migration = std::mem::take(&mut self.migration);
         let Self { peers, shard, programs, publisher, migrator, checkpointer, reporter, leader, .. } = self;
         let mut outbox = if shard.partition().changes().is_everything() {
@@ -241,12 +264,12 @@ impl<'a> Driver<'a> {
         if let Some(leader) = &mut self.leader {
             leader.confirm().await?;
         }
-        let digest = self.publisher.await_staged(&mut self.peers, &staged).await?;
+        let digest = self.publisher.await_staged(self.peers, &staged).await?;
         if let Some(leader) = &mut self.leader {
             // Once it is logged as complete, any gateway may show it.
             leader.complete().await?;
         }
-        self.publisher.complete(&mut self.peers, staged).await?;
+        self.publisher.complete(self.peers, staged).await?;
         if let Some(leader) = &mut self.leader {
             leader.conclude(summary, &inbox, digest);
         }
@@ -264,10 +287,10 @@ impl<'a> Driver<'a> {
         } else if plan.is_placement_paused {
             (Placing::PutOff, Migration::default())
         } else {
-            let loads: Vec<_> = summary.workers.iter().map(|worker| worker.share).collect();
+            let loads = loads_by_rank(self.peers.epoch(), summary);
             let step = MigrationStep { rank: self.peers.rank(), loads: &loads, load_allowance, effort };
             let timer = PhaseTimer::start(&self.worker.host.runtime);
-            let migration = self.migrator.step(&mut self.peers, &mut self.shard, &mut self.programs, step).await?;
+            let migration = self.migrator.step(self.peers, &mut self.shard, &mut self.programs, step).await?;
             let Migration { is_at_work, has_moved, .. } = migration;
             (Placing::Asked { is_at_work, has_moved, took: timer.elapsed() }, migration)
         };

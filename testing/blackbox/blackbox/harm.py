@@ -108,7 +108,8 @@ class Harm:
         """Whether the moment came within a few seconds."""
         if moment == "any":
             return True
-        sign = {"migration": self._moves, "checkpoint": self._files}.get(moment, self._epoch)
+        signs = {"migration": self._moves, "checkpoint": self._files, "resizing": self._resize}
+        sign = signs.get(moment, self._epoch)
         before, deadline = sign(), time.time() + 6
         while time.time() < deadline:
             now = sign()
@@ -127,6 +128,10 @@ class Harm:
     def _epoch(self):
         epochs = self._get(f"/v1/timeline?after_ms={time.time_ns() // 10**6}").get("epochs")
         return "recovering" if epochs and epochs[-1]["ready_ms"] is None else None
+
+    def _resize(self) -> str | int | None:
+        """A resize is a new epoch, or a further term of the present one."""
+        return self._epoch() or self._get("/v1/status?wait_ms=0").get("term")
 
     def _retire(self):
         if workers := self._get("/v1/status?workers=true").get("workers"):

@@ -10,6 +10,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod amender;
 mod brittle;
 mod campaign;
 mod checks;

@@ -82,7 +82,7 @@ pub(crate) fn change_replicas(cluster: &Arc<Cluster>, count: usize) {
     cluster.world.observer.count("replicas added or dropped while running", before != count);
 }
 
-fn restart_coordinators(cluster: &Arc<Cluster>) {
+pub(crate) fn restart_coordinators(cluster: &Arc<Cluster>) {
     for node in cluster.coordinators() {
         cluster.crash(node);
         cluster.boot(node);

@@ -43,6 +43,7 @@ fn storms_break_no_promise_and_are_recovered_from() {
         "moves",
         "records trimmed",
         "exports abandoned",
+        "reads from a later term",
         "fault: wrong clock",
         "fault: workers that return one by one",
         "harms whose epochs were counted",
@@ -615,6 +616,23 @@ fn a_full_window_moves_with_real_time_and_never_past_the_present() {
 #[test]
 fn the_log_is_trimmed_on_time_however_often_coordinators_restart() {
     passes(Scenario::TrimClock, 20, &["records trimmed"]);
+}
+
+#[test]
+fn workers_join_and_leave_with_no_new_epoch_and_no_failed_read() {
+    let reached = ["workers that joined an epoch again", "recoveries from checkpoints with vacant ranks", "plans made"];
+    passes(Scenario::LiveResize, 60, &reached);
+    passes(Scenario::ReleasedSpare, 10, &["reads from a later term"]);
+}
+
+#[test]
+fn a_node_that_is_lost_as_a_term_begins_fails_no_read() {
+    passes(Scenario::BrokenHandover, 80, &["faults between two terms"]);
+}
+
+#[test]
+fn a_feed_has_no_gap_for_a_worker_that_was_drained() {
+    passes(Scenario::DrainedHistory, 20, &["crossings told"]);
 }
 
 #[test]

@@ -586,4 +586,28 @@ pub const BUGS: &[Bug] = &[
         find: "if self.replicas[number].is_shadow() && (is_served || !self.has_automatic_trial()) {",
         replace: "if self.replicas[number].is_shadow() && !is_served && !self.has_automatic_trial() {",
     },
+    Bug {
+        name: "A worker that joins an epoch starts with no totals",
+        file: "crates/compute/src/rounds/incremental.rs",
+        find: "*totals = Checked::new(item?.1);",
+        replace: "let _: (_, Totals) = (totals, item?.1);",
+    },
+    Bug {
+        name: "A worker answers a reader that has another term's homes",
+        file: "crates/compute/src/publish/versions.rs",
+        find: ".filter(|newest| newest.proof().has_layout_of(proof))",
+        replace: "",
+    },
+    Bug {
+        name: "A worker that leaves takes its alerts with it",
+        file: "crates/compute/src/publish/table/terms.rs",
+        find: "self.history.pass_on(outbox);",
+        replace: "",
+    },
+    Bug {
+        name: "A worker that leaves takes its share of the digest with it",
+        file: "crates/compute/src/publish/table/terms.rs",
+        find: "outbox.add(LeftShares(self.digest.sum()));",
+        replace: "",
+    },
 ];

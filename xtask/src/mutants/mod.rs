@@ -21,6 +21,8 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("calm", 400),
     ("hubs", 100),
     ("calm-converging", 150),
+    ("drained-history", 20),
+    ("live-resize", 60),
     ("common-floor", 60),
     ("passed-number", 20),
     ("unheard-worker", 20),

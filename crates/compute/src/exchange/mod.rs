@@ -175,6 +175,11 @@ impl Peers {
         self.bytes_sent[traffic as usize]
     }
 
+    /// Counts what a worker that leaves has sent as this one's, so that the total does not fall.
+    pub fn adopt_bytes_sent(&mut self, bytes: [u64; Traffic::ALL.len()]) {
+        self.bytes_sent.iter_mut().zip(bytes).for_each(|(own, bytes)| *own += bytes);
+    }
+
     /// How long this worker has spent waiting for others.
     pub fn waited(&self) -> Duration {
         self.waited

@@ -4,15 +4,18 @@
 //! sent to a vertex's old owner. Everyone learns every new place before anything is transferred, which is what lets
 //! both ends of an edge move at once.
 
+mod evacuation;
 mod rebuild;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Partition, Place, Slot, VertexRef};
 use tidewater_model::Rank;
 use tidewater_placement::{MigrationStep, Offer, Policy, Request, Signal};
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Summary;
 
+use self::evacuation::Evacuation;
 pub use self::rebuild::LastPlan;
 use self::rebuild::Rebuilder;
 use crate::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
@@ -64,6 +67,8 @@ use crate::shard::Shard;
 pub struct Migrator {
     policy: Box<dyn Policy<Partition>>,
     rebuilder: Rebuilder,
+    /// Set on every worker while any is draining. The policy rests meanwhile.
+    evacuation: Option<Evacuation>,
     state: State,
     /// How many vertices have left this worker in this epoch.
     departures: u64,
@@ -127,12 +132,31 @@ impl Aggregate for Grants {
 impl Migrator {
     /// Every worker must have the same kind of policy.
     pub fn new(policy: Box<dyn Policy<Partition>>) -> Self {
-        Self { policy, rebuilder: Rebuilder::default(), state: State::Undecided, departures: 0 }
+        Self { policy, rebuilder: Rebuilder::default(), evacuation: None, state: State::Undecided, departures: 0 }
     }
 
     /// The same, knowing what a plan in an earlier epoch came to.
     pub fn remembering(self, last_plan: &LastPlan) -> Self {
         Self { rebuilder: Rebuilder::new(last_plan), ..self }
+    }
+
+    /// Follows a change of term, with a new policy if workers have joined or left. A plan is dropped, since each home
+    /// has a part of it.
+    pub fn begin_term(&mut self, epoch: &Epoch, make_policy: impl FnOnce() -> Box<dyn Policy<Partition>>) {
+        self.rebuilder.abandon();
+        if epoch.term.has_new_members() {
+            self.policy = make_policy();
+            self.policy.follow_resize();
+            self.rebuilder.restart();
+            self.state = State::Undecided;
+        }
+        let is_draining = !epoch.term.draining.is_empty();
+        self.evacuation = is_draining.then(|| self.evacuation.take().unwrap_or_default().in_term(epoch));
+    }
+
+    /// Counts the moves of workers that leave as this one's, so that the total does not fall.
+    pub fn adopt(&mut self, moves: Moves) {
+        self.departures += moves.0;
     }
 
     /// Takes in how much memory every worker has left, which decides whether there may be a plan.
@@ -170,12 +194,13 @@ impl Migrator {
     /// Follows a compaction.
     pub fn forget_slots(&mut self) {
         self.policy.forget_slots();
+        self.evacuation.iter_mut().for_each(Evacuation::forget_slots);
         self.reconsider();
     }
 
     /// Tells the policy where to look: at the vertices that updates have `changed`, and around the last step's moves.
     pub fn notice(&mut self, shard: &Shard, mut changed: Vec<Slot>, last: Migration) {
-        if self.is_rebuilding() {
+        if !self.is_policy_in_charge() {
             return;
         }
         let partition = shard.partition();
@@ -201,7 +226,13 @@ impl Migrator {
         programs: &mut Programs,
         step: MigrationStep<'_>,
     ) -> Result<Migration, EpochError> {
-        let moves = if self.rebuilder.wants_step(peers, step) {
+        let moves = if let Some(evacuation) = &mut self.evacuation {
+            self.state = State::Migrating;
+            let Some(moves) = evacuate(evacuation, peers, shard.partition(), step).await? else {
+                return Ok(Migration::default());
+            };
+            Some(moves)
+        } else if self.rebuilder.wants_step(peers, step) {
             self.state = State::Migrating;
             self.policy.forget_slots();
             self.rebuilder.step(peers, shard, step).await?
@@ -220,7 +251,7 @@ impl Migrator {
 
         let mut neighbours_of_moved = Vec::new();
         let moved = announce(peers, shard, &departing, &moves).await?;
-        if self.policy.is_noticing() && !self.is_rebuilding() {
+        if self.policy.is_noticing() && self.is_policy_in_charge() {
             for slot in moved {
                 shard.partition().for_each_owned_neighbour(slot, |neighbour| neighbours_of_moved.push(neighbour));
             }
@@ -230,6 +261,10 @@ impl Migrator {
         Ok(Migration { is_at_work: true, has_moved: true, arrived, neighbours_of_moved })
     }
 
+    fn is_policy_in_charge(&self) -> bool {
+        !self.is_rebuilding() && self.evacuation.is_none()
+    }
+
     /// Returns this worker's granted moves, or `None` if no worker was granted any.
     async fn negotiate(
         &mut self,
@@ -237,7 +272,8 @@ impl Migrator {
         partition: &Partition,
         step: MigrationStep<'_>,
     ) -> Result<Option<Vec<(Slot, Rank)>>, EpochError> {
-        let offers = self.policy.offer(partition, step);
+        let mut offers = self.policy.offer(partition, step);
+        offers.retain(|offer| !peers.epoch().is_vacant(offer.to));
         let mut requests = SendBuffers::default();
         offers.iter().enumerate().for_each(|(number, offer)| requests.write(offer.to, &(number, offer.request)));
         let inbox = peers.exchange(Outbox::of(Channel::Offers, requests)).await?;
@@ -265,6 +301,20 @@ impl Migrator {
         }
         Ok((inbox.sum::<Grants>().0 > 0).then_some(moves))
     }
+}
+
+/// Returns this worker's moves, or `None` if every draining worker is empty.
+async fn evacuate(
+    evacuation: &mut Evacuation,
+    peers: &mut Peers,
+    partition: &Partition,
+    step: MigrationStep<'_>,
+) -> Result<Option<Vec<(Slot, Rank)>>, EpochError> {
+    let epoch = peers.epoch();
+    let moves = if epoch.is_draining(step.rank) { evacuation.step(partition, epoch, step) } else { Vec::new() };
+    let mut outbox = Outbox::default();
+    outbox.add(Grants(moves.len() as u64));
+    Ok((peers.exchange_by_leader(outbox).await?.sum::<Grants>().0 > 0).then_some(moves))
 }
 
 /// Tells each moving vertex's home, its owner, and every worker that mirrors it. Returns the slots of the vertices and

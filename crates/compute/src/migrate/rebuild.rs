@@ -65,7 +65,8 @@ impl Forecast {
 
     /// Whether a new plan would come to about the same, and that would gain too little.
     fn rules_out_plan(self, step: MigrationStep<'_>) -> bool {
-        let is_alike = self.workers == step.loads.len() && total(step, |report| report.edges) <= 2 * self.edges;
+        let is_alike = self.workers == step.loads.iter().filter(|report| !report.is_vacant).count()
+            && total(step, |report| report.edges) <= 2 * self.edges;
         is_alike && !self.is_worthwhile(step)
     }
 }
@@ -110,6 +111,11 @@ impl Rebuilder {
         }
     }
 
+    /// Starts again as a worker that has just joined does.
+    pub(super) fn restart(&mut self) {
+        *self = Self::new(&self.last_plan);
+    }
+
     /// A plan gives way to inserts for good once memory is full. That frees what it holds, and lets compaction run.
     pub(super) fn note_memory(&mut self, summary: &Summary) {
         self.is_memory_short = summary.room_bytes(PLAN_PERCENT) == Some(0);
@@ -127,8 +133,9 @@ impl Rebuilder {
         }
         let settings = &peers.epoch().settings;
         let edges = total(step, |report| report.edges);
-        let hashed_cut_edges = edges as f64 * (1.0 - 1.0 / peers.size() as f64);
+        let hashed_cut_edges = edges as f64 * (1.0 - 1.0 / peers.worker_count() as f64);
         let is_due = settings.placement == Strategy::Adaptive
+            && peers.epoch().term.resizing.is_none()
             && edges >= settings.limits.placed_rows_min
             && edges > 2 * self.planned_edges
             && total(step, |report| report.cut_edges) as f64 > UNPLACED_SHARE * hashed_cut_edges;
@@ -186,7 +193,8 @@ impl Rebuilder {
     }
 
     fn begin_moving(&self, hints: Hints, peers: &Peers, step: MigrationStep<'_>) -> Option<Stage> {
-        let forecast = Forecast { workers: peers.size(), edges: self.planned_edges, cut_edges: hints.cut_edges() };
+        let forecast =
+            Forecast { workers: peers.worker_count(), edges: self.planned_edges, cut_edges: hints.cut_edges() };
         *self.last_plan.0.lock() = hints.is_whole().then_some(forecast);
         let is_worthwhile = forecast.is_worthwhile(step) && hints.is_whole();
         if peers.is_leader() {
@@ -194,14 +202,17 @@ impl Rebuilder {
             tracing::info!(name: "plans made", cut_edges, planned = hints.cut_edges(), is_worthwhile, "planned a placement");
         }
         is_worthwhile.then(|| {
-            let waiting: Box<dyn Iterator<Item = _> + Send> = Box::new(hints.into_interleaved(peers.size()));
+            let ranks = Vec::from_iter(peers.epoch().ranks());
+            let hints = hints.into_interleaved(ranks.len());
+            let waiting: Box<dyn Iterator<Item = _> + Send> =
+                Box::new(hints.filter_map(move |(id, position)| Some((id, *ranks.get(position)?))));
             Stage::Moving(waiting.peekable())
         })
     }
 }
 
 fn total(step: MigrationStep<'_>, figure: fn(&LoadReport) -> u64) -> u64 {
-    step.loads.iter().map(figure).sum()
+    step.loads.iter().filter(|report| !report.is_vacant).map(figure).sum()
 }
 
 /// Some of the edges that start on this worker, from one slot onwards.
@@ -241,7 +252,7 @@ fn own_moves(
         let (id, to) = order?;
         let slot = partition.index().slot(id).filter(|&slot| partition.owns(slot));
         match slot {
-            Some(slot) if to < peers.size() && to != peers.rank() => moves.push((slot, to)),
+            Some(slot) if peers.epoch().has_rank(to) && to != peers.rank() => moves.push((slot, to)),
             _ => return Err(EpochError::Inconsistent("a home ordered a move that cannot be made")),
         }
     }

@@ -107,13 +107,14 @@ impl Publisher {
         self.table.take_over(inbox)
     }
 
-    /// The last exchange of the `leaving` workers, in which they pass on their recent changes and their digests.
-    pub async fn release(&mut self, peers: &mut Peers, leaving: &[Rank]) -> Result<(), EpochError> {
-        let mut outbox = Outbox::default();
-        if leaving.contains(&self.rank) {
-            self.table.pass_on_rest(&mut outbox);
-        }
-        self.table.adopt_rest(&peers.exchange(outbox).await?, self.rank)
+    /// Sends the recent changes and the share of the digest of a worker that is about to leave its epoch.
+    pub fn pass_on_rest(&self, outbox: &mut Outbox) {
+        self.table.pass_on_rest(outbox);
+    }
+
+    /// Takes in what [`Publisher::pass_on_rest`] sent.
+    pub fn adopt_rest(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        self.table.adopt_rest(inbox, self.rank)
     }
 
     /// Addresses each program's changed results to their homes and those homes' backups. `arrived` are the vertices
@@ -181,13 +182,14 @@ impl Publisher {
         Ok(staged)
     }
 
-    /// The digests of the results that a full run is about to replace, if they have its cutoff. A home's share must
-    /// then be the same before and after. If it is not, that is also logged, since whoever asked may never hear.
+    /// The digests of the results that a full run is about to replace, if they have its cutoff. Within a term, a
+    /// home's share must then be the same before and after. If it is not, that is also logged, since whoever asked may
+    /// never hear.
     pub fn check_replaced(&self, staged: &Published) -> Option<Digests> {
         let cutoff = staged.summary.stamp.cutoff;
         let replaced = self.completed.as_ref().filter(|completed| completed.summary.stamp.cutoff == cutoff)?;
         let digests = share_of_digests(&replaced.table, self.rank);
-        if digests != share_of_digests(&staged.table, self.rank) {
+        if replaced.proof().has_layout_of(staged.proof()) && digests != share_of_digests(&staged.table, self.rank) {
             tracing::error!(cutoff, "the results that this worker served differ from those computed from scratch");
         }
         Some(digests)

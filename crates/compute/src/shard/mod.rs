@@ -263,6 +263,7 @@ impl Shard {
             cut_edges: counts.edges_cut,
             mirrors: self.partition.index().used_count() as u64 - counts.owned_slots,
             signal,
+            is_vacant: false,
         }
     }
 

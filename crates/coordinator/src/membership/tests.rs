@@ -55,6 +55,7 @@ impl Scene {
             own_replica: name.is_lowercase().then_some(0),
             replica: 0,
             epoch: 0,
+            term: Default::default(),
             trouble: None,
             has_regained_object: false,
             has_read_store: true,
@@ -72,7 +73,7 @@ impl Scene {
         self.worker(name).trouble = Some(Trouble { reason: "no".into(), suspect: suspect.map(Into::into), ending });
     }
 
-    /// Hears these workers for some seconds. Returns the members of each epoch that was claimed.
+    /// Hears these workers for some seconds. Returns the members of each epoch that was claimed or resized.
     fn run(&mut self, names: &str, seconds: u32) -> Vec<String> {
         (0..seconds * 10).filter_map(|_| self.tick(names)).collect()
     }
@@ -82,6 +83,16 @@ impl Scene {
         orders.revision += 1;
         orders.retire(name, is_at_work);
         self.state.apply(self.state.position(), ControlRecord::Orders(orders));
+    }
+
+    /// Puts the epoch where a resize that begins so would leave it, but for its buckets.
+    fn resize_at_once(&mut self, first: &Amendment) {
+        let mut replicas = self.state.replicas().to_vec();
+        let epoch = first.apply_to(replicas[0].epoch.as_ref().unwrap()).unwrap();
+        let mut members = Vec::from_iter(epoch.staying_ranks().map(|rank| epoch.member(rank).clone()));
+        members.sort_by(|one, other| one.name.cmp(&other.name));
+        replicas[0].epoch = Some(Arc::new(Epoch { members, term: Default::default(), ..epoch }));
+        self.state = std::mem::take(&mut self.state).assuming_replicas(replicas);
     }
 
     fn tick(&mut self, names: &str) -> Option<String> {
@@ -98,6 +109,7 @@ impl Scene {
             Decision::Wait => return None,
             Decision::Halt(halt) => self.state.apply(0, ControlRecord::Halt { epoch, halt }),
             Decision::Fail(failure) => self.state.apply(0, ControlRecord::Failed { epoch, failure }),
+            Decision::Amend(first) => self.resize_at_once(&first),
             Decision::Claim { members, reason } => {
                 let claim = Epoch {
                     cluster: Default::default(),
@@ -574,6 +586,9 @@ fn without_the_store_the_leader_of_the_newest_checkpoint_leads_again() {
     assert_eq!(scene.run("abc", 10), ["abc"]);
     assert_eq!(scene.run("ab", 10), ["ab"]);
     "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+    // So it takes a new epoch to bring the third back.
+    scene.worker('a').epoch = scene.state.epoch_number();
+    scene.worker('a').term.is_memory_full = true;
     assert_eq!(scene.run("abc", 60), ["bac"]);
 }
 

@@ -272,7 +272,14 @@ impl Prober {
             if let Some(epoch) = claimed {
                 let everyone = epoch.addresses(epoch.ranks());
                 let pulses = ask_all(&self.host, &everyone, &to_worker::Probe {}, PROBE_LIMIT).await;
-                let answers = pulses.into_iter().map(|pulse| Some(pulse?.at_work)).collect();
+                let answers = self.reader.control().read(|state| {
+                    // A worker that is just joining, or has just left, is not at work and is not missed.
+                    let is_excused =
+                        |rank| state.replica(replica).is_joining(epoch.member(rank)) || state.has_vacated(&epoch, rank);
+                    let excuse = |rank, why| if is_excused(rank) { Ok(()) } else { Err(why) };
+                    let answers = epoch.ranks().zip(pulses);
+                    answers.map(|(rank, pulse)| Some(pulse?.at_work.or_else(|why| excuse(rank, why)))).collect()
+                });
                 self.results.lock()[replica].note_worker_probe(WorkerProbe::new(&epoch, completed_epoch, answers));
             }
             self.host.runtime.sleep(PROBE_PAUSE).await;

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use tidewater_host::race;
 use tidewater_model::Superstep;
 use tidewater_protocol::control::{ControlState, Numbering, REPLICAS_MAX};
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Crossings, Layout, Trigger};
 use tidewater_protocol::rpc::ask_all;
@@ -211,7 +212,26 @@ impl Feed {
         })
     }
 
+    /// Homes answer only in their newest term. So if the epoch has a later one, they are asked again once it is known.
     async fn page(&self, replica: &ReplicaView, after: Superstep) -> Result<Crossings, ReadError> {
+        let mut replica = replica.clone();
+        loop {
+            let outcome = self.page_in_term(&replica, after).await;
+            let epoch = &replica.layout().epoch;
+            let is_amended = |later: &Epoch| later.number == epoch.number && later.term.number > epoch.term.number;
+            let is_logged = self.reader.0.control.read(|state| state.epochs().any(|later| is_amended(later)));
+            if outcome != Err(ReadError::Unavailable) || !is_logged {
+                return outcome;
+            }
+            self.reader.0.host.runtime.within(LAG_MAX, self.view().epoch_after(epoch)).await;
+            match self.view().shown(replica.number()).filter(|later| is_amended(&later.layout().epoch)) {
+                Some(later) => replica = later,
+                None => return outcome,
+            }
+        }
+    }
+
+    async fn page_in_term(&self, replica: &ReplicaView, after: Superstep) -> Result<Crossings, ReadError> {
         let request =
             to_worker::Crossings { proof: replica.proof(), trigger: (self.trigger)(replica.layout())?, after };
         let epoch = &replica.layout().epoch;

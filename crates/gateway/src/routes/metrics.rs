@@ -63,7 +63,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     gauge("memory_full", "1 while inserts are refused for lack of memory", cluster.is_memory_full().into());
     let exposed = cluster.zone_losses().iter().filter(|loss| !loss.harms.is_empty()).count();
     gauge("critical_zones", "Zones whose loss would stop writes or results", exposed as f64);
-    gauge("epoch", "Counts recoveries and changes of workers, as they begin", cluster.claimed_epoch() as f64);
+    gauge("epoch", "Counts recoveries, as they begin", cluster.claimed_epoch() as f64);
     if let Some(reader) = cluster.connected() {
         gauge("clocks_agree", "1 while enough nodes' clocks agree on the time", reader.agreed_time().is_some().into());
         let differences = reader.control().read(|state| state.refused_epochs().len());
@@ -88,7 +88,7 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     metrics.conclude(text)
 }
 
-fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. }: &Answer<Arc<Summary>>) {
+fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summary }: &Answer<Arc<Summary>>) {
     let mebibytes = || summary.workers.iter().map(|worker| worker.resident_mebibytes);
     let largest = mebibytes().max().unwrap_or(0);
     for (name, help, value) in [
@@ -96,6 +96,7 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, value: summary, .. 
         ("cutoff", "Its cutoff", stamp.cutoff as f64),
         ("superstep_seconds", "How long it took", summary.duration.as_secs_f64()),
         ("workers", "Workers that share the graph", summary.workers.len() as f64),
+        ("draining_workers", "Those that are giving up their shares", layout.epoch.term.draining.len() as f64),
         ("vertices", "Vertices in the graph", stamp.vertices as f64),
         ("edges", "Directed edges in the graph", summary.edges() as f64),
         ("sources", "The sources that there have been", summary.sources.count as f64),

@@ -11,8 +11,9 @@ use serde::Deserialize;
 use tidewater_api as api;
 use tidewater_api::{ProgramInfo, RosterEntry, Stamped, Status, Wanted, WorkerStatus, WrongClock};
 use tidewater_frontend::{Answer, Health};
+use tidewater_model::Rank;
 use tidewater_protocol::control::ControlState;
-use tidewater_protocol::epoch::Member;
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::results::{Layout, Summary, Traffic, WorkerReport};
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
@@ -160,6 +161,9 @@ fn describe(
         zones: Vec::new(),
         differences: control.refused_epochs().len(),
         epoch: layout.epoch.number,
+        epoch_reason: layout.epoch.reason.clone(),
+        term: layout.epoch.term.number,
+        resizing: layout.epoch.term.resizing.clone(),
         worker_count: summary.workers.len(),
         resident_bytes: summary.workers.iter().map(|worker| worker.resident_mebibytes << 20).sum(),
         busy_ms: summary.workers.iter().map(|worker| worker.busy_milliseconds).sum(),
@@ -214,11 +218,15 @@ fn describe_clock(clock: tidewater_frontend::WrongClock) -> WrongClock {
 }
 
 fn describe_workers(layout: &Layout, summary: &Summary) -> Vec<WorkerStatus> {
-    layout.epoch.members.iter().zip(&summary.workers).map(describe_worker).collect()
+    let epoch = &layout.epoch;
+    epoch.ranks().zip(&summary.workers).map(|(rank, report)| describe_worker(epoch, rank, report)).collect()
 }
 
-fn describe_worker((member, report): (&Member, &WorkerReport)) -> WorkerStatus {
+fn describe_worker(epoch: &Epoch, rank: Rank, report: &WorkerReport) -> WorkerStatus {
+    let member = epoch.member(rank);
     WorkerStatus {
+        rank,
+        draining: epoch.is_draining(rank),
         name: member.name.clone(),
         machine: member.machine.clone(),
         zone: member.zone.clone(),

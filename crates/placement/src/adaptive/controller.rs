@@ -11,7 +11,7 @@
 //! ```
 //!
 //! Partitioning, refining and tightening make up *building*. Each goes on, pass after pass, until it stops helping.
-//! When the cut has drifted, maintaining leads straight to refining.
+//! When the cut has drifted, or workers have been drained, maintaining leads straight to refining.
 
 use super::cost_model::{Parameters, UNDERLOADED_SHARE};
 use super::progress::Progress;
@@ -130,6 +130,8 @@ impl Quality {
 pub(super) struct Controller {
     mode: Mode,
     stage: Stage,
+    /// Whether to refine at once, where the first pass would be an estimate.
+    skips_estimate: bool,
     /// The quality at the last estimate, or when building last began or ended.
     known: Quality,
     /// The quality before each pass of this stage.
@@ -144,6 +146,11 @@ pub(super) struct Controller {
 impl Controller {
     pub(super) fn new(mode: Mode) -> Self {
         Self { mode, ..Self::default() }
+    }
+
+    /// A drained worker's vertices were shared out with no regard for the cut. As with drift, an estimate sees little of that.
+    pub(super) fn skip_estimate(&mut self) {
+        self.skips_estimate = true;
     }
 
     pub(super) fn stage(&self) -> Stage {
@@ -211,6 +218,7 @@ impl Controller {
         let is_helping = self.is_cut_falling(now, PROGRESS_PASSES, SLOW_PROGRESS) || self.is_balance_improving(now);
         match self.stage {
             Stage::Maintaining if is_resized && now.is_plainly_unbuilt() => Stage::Partitioning,
+            Stage::Maintaining if is_resized && self.skips_estimate && self.passes == 0 => Stage::Refining,
             Stage::Maintaining if is_resized => Stage::Estimating,
             Stage::Maintaining if maintains && now.has_drifted_since(&self.known) => Stage::Refining,
             Stage::Maintaining if maintains && is_overloaded => Stage::Rebalancing,

@@ -82,7 +82,7 @@ impl CostModel {
                 - UNDERLOAD_BONUS * (BONUS_SHARE - share(rank)).max(0.0)
         };
         let others_below = |limit: f32| -> Vec<Rank> {
-            (0..loads.len()).filter(|&other| other != rank && share(other) < limit).collect()
+            (0..loads.len()).filter(|&other| other != rank && !loads[other].is_vacant && share(other) < limit).collect()
         };
         let underloaded = others_below(UNDERLOADED_SHARE);
         // Moves that gain nothing themselves are worth their bytes only if they make way for others, or fill an
@@ -93,7 +93,7 @@ impl CostModel {
             rank,
             mean_load,
             parameters,
-            rooms: shares.iter().map(|share| as_load(full - share)).collect(),
+            rooms: (0..loads.len()).map(|to| if loads[to].is_vacant { 0 } else { as_load(full - share(to)) }).collect(),
             penalties: (0..loads.len()).map(penalty).collect(),
             fallbacks: if underloaded.is_empty() { others_below(1.0) } else { underloaded },
             excess: as_load(own - full),

@@ -21,7 +21,8 @@ pub(super) fn evict(
         return None;
     }
     let loads_of = |rank: usize| (Progress::from(step.loads[rank].signal).hub_load, step.loads[rank].load);
-    let to = (0..step.loads.len()).filter(|&rank| rank != step.rank).min_by_key(|&rank| loads_of(rank))?;
+    let others = (0..step.loads.len()).filter(|&rank| rank != step.rank && !step.loads[rank].is_vacant);
+    let to = others.min_by_key(|&rank| loads_of(rank))?;
     let hub = hubs.iter().copied().min_by_key(|&slot| graph.load(slot))?;
     let load = graph.load(hub);
     let helps = hubs.len() > 1 && loads_of(to).0 + load < hub_load && load <= step.load_allowance;

@@ -89,6 +89,10 @@ impl<Graph: LocalGraph> Policy<Graph> for Adaptive {
         self.maintenance_costs.is_some()
     }
 
+    fn follow_resize(&mut self) {
+        self.controller.skip_estimate();
+    }
+
     fn forget_slots(&mut self) {
         self.pass.forget_slots();
         self.maintenance = Maintenance::default();

@@ -12,6 +12,7 @@ use tidewater_model::Rank;
 use super::replica::ReplicaState;
 use super::state::{ControlRecord, ControlState};
 use crate::epoch::{Epoch, Member};
+use crate::messages::Heartbeat;
 use crate::term::Amendment;
 
 /// A term that has been logged, and has yet to complete a superstep.
@@ -31,6 +32,20 @@ impl ReplicaState {
         self.epoch.as_ref().map_or(0, |epoch| epoch.term.number)
     }
 
+    /// Whether this worker joins in a term that has yet to complete a superstep.
+    pub fn is_joining(&self, member: &Member) -> bool {
+        self.transition.as_ref().is_some_and(|transition| transition.amendment.joining.contains(member))
+    }
+
+    /// Whether a coordinator must tell a worker of the newest epoch, or of its present members. A worker that is at
+    /// work in an epoch hears of its terms from the leader.
+    pub fn is_news_to(&self, worker: &Heartbeat) -> bool {
+        let Some(epoch) = &self.epoch else { return false };
+        let is_outside = || self.is_joining(&worker.member) || !self.members().contains(&worker.member);
+        epoch.number > worker.epoch
+            || (epoch.number == worker.epoch && epoch.term.members_since > worker.term.number && is_outside())
+    }
+
     /// The term of the newest declaration.
     fn declared_term(&self) -> u64 {
         self.term_number() - u64::from(self.transition.as_ref().is_some_and(|transition| !transition.is_declared))
@@ -41,7 +56,11 @@ impl ControlState {
     /// Whether a later term has let go of the worker that has this rank in `epoch`.
     pub fn has_vacated(&self, epoch: &Epoch, rank: Rank) -> bool {
         let newest = self.replica(epoch.replica).epoch.as_ref();
-        newest.is_some_and(|newest| newest.version() > epoch.version() && !newest.members.contains(epoch.member(rank)))
+        newest.is_some_and(|newest| {
+            newest.number == epoch.number
+                && newest.term.number > epoch.term.number
+                && !newest.members.contains(epoch.member(rank))
+        })
     }
 
     pub(super) fn amend(&mut self, amendment: Amendment) {

@@ -81,12 +81,18 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("clocks", clocks(status)),
         ("programs", status.programs.iter().map(describe_program).join(", ")),
         ("workers", format!("{} in epoch {}{replica}{others}", status.worker_count, status.epoch)),
+        ("epoch", epoch(status)),
         ("zones", zones(status)),
         ("memory", BinaryBytes(status.resident_bytes).to_string()),
         ("cut", format!("{:.1}%, with an imbalance of {:.2}", 100.0 * status.cut, status.imbalance)),
         ("migration", format!("{}; {} moves", describe_cap(&status.orders), HumanCount(status.moves))),
         ("sent", status.bytes_by_kind.iter().map(|(kind, &bytes)| format!("{kind} {}", BinaryBytes(bytes))).join(", ")),
     ])
+}
+
+fn epoch(status: &Status) -> String {
+    let resizing = status.resizing.iter().map(|why| format!("; it is being resized, since {why}"));
+    format!("began because {}{}", status.epoch_reason, resizing.format(""))
 }
 
 fn by_replica(replicas: &[ReplicaStatus]) -> String {

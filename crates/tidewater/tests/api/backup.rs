@@ -159,3 +159,21 @@ async fn a_cold_copy_resumes_somewhere_else() {
     apply(&old, "a", &test_vector()).await;
     assert_reservations_do_not_collide(old, &new).await;
 }
+
+#[tokio::test]
+async fn a_checkpoint_with_a_vacant_rank_is_backed_up_and_restored() {
+    let old = start(&["--workers=3", "--checkpoint-interval=100ms"]).await;
+    apply(&old, "calls", &Vec::from_iter((0..300).map(|id| insert(id, (id * 7 + 1) % 300, 1, 70)))).await;
+    run(&old, &["retire", "worker-1"]).unwrap();
+    eventually("a backup has the bases of ranks 0 and 2 alone", async || {
+        run(&old, &["backup", "--out", "backup", "--overwrite"]).unwrap();
+        let folders = fs::read_dir(old.dir().join("backup")).unwrap().flatten();
+        let objects = folders.flat_map(|folder| fs::read_dir(folder.path().join("checkpoint"))).flatten();
+        let kinds = Vec::from_iter(objects.map(|object| object.unwrap().path().extension().unwrap().to_owned()));
+        kinds.contains(&"base-2".into()) && !kinds.contains(&"base-1".into())
+    })
+    .await;
+    let new = start_restored(&old, "backup", &["--workers=2"]).await;
+    assert_eq!(edges(&new).await, edges(&old).await);
+    run(&new, &["verify"]).unwrap();
+}

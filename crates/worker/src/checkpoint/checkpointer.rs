@@ -89,6 +89,11 @@ impl Checkpointer {
         }
     }
 
+    /// Follows a change of term.
+    pub fn begin_term(&mut self, epoch: &Arc<Epoch>) {
+        self.epoch = Arc::clone(epoch);
+    }
+
     /// Starts to save a shard that has been committed, and on the leader the sequencer's state.
     pub fn save(&mut self, barrier: Barrier, shard: &mut Shard, sequencer: Option<impl Serialize + Send + 'static>) {
         // From the graph, since the last base may be from before an import, or not yet encoded.

@@ -80,6 +80,20 @@ impl Planner {
         }
     }
 
+    /// Every barrier of a checkpoint has the same workers. So when they change, what is on its way is given up, and the
+    /// next barrier has a base.
+    pub(crate) fn begin_term(&mut self, epoch: &Epoch) {
+        if epoch.term.has_new_members() {
+            *self = Self {
+                head: self.head,
+                is_head_saved: self.is_head_saved,
+                last_gap: self.head + 1,
+                has_import: self.has_import || (self.is_base_urgent && self.saved_base < self.base),
+                ..Self::new(epoch)
+            };
+        }
+    }
+
     /// Whether the leader is waiting to hear that something has been saved, which it hears only in a superstep.
     pub(crate) fn is_waiting(&self) -> bool {
         !self.is_head_saved || self.saved_base < self.base

@@ -135,6 +135,11 @@ impl LogApplier {
         }
     }
 
+    /// Addresses updates to the homes of a new term from now on.
+    pub(super) fn begin_term(&mut self, epoch: &Arc<Epoch>) {
+        self.epoch = Arc::clone(epoch);
+    }
+
     /// Its state as of the last record that has been sent.
     pub(super) fn sequencer(&self) -> &Sequencer {
         &self.sequencer

@@ -137,6 +137,14 @@ impl Leader {
         }
     }
 
+    /// Goes on in the epoch's next term. The last superstep must be complete.
+    pub fn begin_term(&mut self, epoch: &Arc<Epoch>) {
+        self.epoch = Arc::clone(epoch);
+        self.applier.begin_term(epoch);
+        self.scheduler.begin_term(epoch);
+        self.cadence = Cadence::new(epoch.members.len());
+    }
+
     /// How long the leader has waited for work and for the control log.
     pub fn waited(&self) -> Duration {
         self.waited
@@ -276,7 +284,8 @@ impl Leader {
         self.applier.check()?;
         while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {
             let is_due = |superstep| self.control.read(|state| self.scheduler.is_due_to_pass(superstep, state));
-            let request = race(self.requests.wait(), self.requests.await_passing(is_due));
+            let amendment = self.control.until_claimed(|state| self.scheduler.amendment(state).map(drop));
+            let request = race(race(self.requests.wait(), self.requests.await_passing(is_due)), amendment);
             let news = race(self.applier.await_record().map_ok(|()| true), request.map(|()| Ok(false)));
             if let Some(has_record) = self.host.runtime.within(IDLE_TICK, news).await {
                 if has_record? {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{BulkChunk, Position, Superstep, Time};
 use tidewater_protocol::results::{PinId, StreamTime};
 use tidewater_protocol::sources::SourceFigures;
+use tidewater_protocol::term::Amendment;
 
 use super::sequencer::AdmittedChunk;
 use crate::checkpoint::Barrier;
@@ -65,4 +66,6 @@ pub(crate) struct SuperstepPlan {
     pub is_placement_paused: bool,
     /// It is left out in the same way if some worker has taken longer than this to apply and compute.
     pub overdue_after: Option<Duration>,
+    /// Set if it is the last superstep of its term.
+    pub amendment: Option<Amendment>,
 }

@@ -7,6 +7,7 @@ use tidewater_model::Superstep;
 use tidewater_protocol::control::{ControlRecord, ControlState, Declaration, Numbering};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::results::{PinId, PinMoment, Summary};
+use tidewater_protocol::term::Amendment;
 
 use super::applier::Applied;
 use super::catch_up::CatchUp;
@@ -19,6 +20,9 @@ use crate::checkpoint::{Planner, SaveProgress};
 /// Numbers an epoch's supersteps, and gives each its pins, its checkpoint barrier and its allowance for migration.
 pub(super) struct Scheduler {
     epoch: u64,
+    term: u64,
+    /// Whether an amendment has begun that term, and it has yet to declare a superstep.
+    is_term_new: bool,
     replica: usize,
     numbering: Numbering,
     /// The number that a lone replica counts on from, if it is higher than the last.
@@ -44,6 +48,8 @@ impl Scheduler {
     pub(super) fn new(epoch: &Epoch, control: &ControlState, inherited_edges: u64, now: Duration) -> Self {
         Self {
             epoch: epoch.number,
+            term: epoch.term.number,
+            is_term_new: false,
             replica: epoch.replica,
             numbering: control.numbering(),
             leap: control.leap_of(epoch.number).filter(|_| control.numbering() == Numbering::Counted).unwrap_or(0),
@@ -73,12 +79,26 @@ impl Scheduler {
         self.previous.as_ref().map_or(self.inherited_edges, |previous| previous.edges())
     }
 
-    /// Whether a superstep is wanted at once, even with no updates: by migration, or to take a promoted shadow past its
-    /// boundary, below which readers are not shown it.
+    /// The amendment that is to end the present term, if one has been logged.
+    pub(super) fn amendment<'a>(&self, control: &'a ControlState) -> Option<&'a Amendment> {
+        let amendment = &control.replica(self.replica).transition.as_ref()?.amendment;
+        (amendment.epoch == self.epoch && amendment.term > self.term).then_some(amendment)
+    }
+
+    pub(super) fn begin_term(&mut self, epoch: &Epoch) {
+        self.term = epoch.term.number;
+        self.is_term_new = true;
+        self.checkpoints.begin_term(epoch);
+    }
+
+    /// Whether a superstep is wanted at once, even with no updates: to end or begin a term, by migration, or to take a
+    /// promoted shadow past its boundary, below which readers are not shown it.
     pub(super) fn is_due(&self, control: &ControlState, now: Duration) -> bool {
         let boundary = control.replica(self.replica).promotion.map(|promotion| promotion.boundary);
         let is_hidden = !self.company.is_missed(now) && !self.company.is_late(now);
-        boundary.is_some_and(|it| it == self.declared.superstep || self.is_due_to_pass(it, control))
+        self.is_term_new
+            || self.amendment(control).is_some()
+            || boundary.is_some_and(|it| it == self.declared.superstep || self.is_due_to_pass(it, control))
             || (is_hidden && self.pacing.wants_superstep(control.orders().migration_bytes_per_s, now))
     }
 
@@ -135,6 +155,7 @@ impl Scheduler {
         let floors = [self.leap.max(control.declared().superstep), control.declared().superstep, 0];
         let superstep = floors.into_iter().find_map(above).expect("a used-up cutoff is moved on");
         self.declared = Declaration { superstep, cutoff, log_checksum, landmark };
+        self.is_term_new = false;
         if has_news {
             self.pacing.note_news(now);
         }
@@ -177,6 +198,7 @@ impl Scheduler {
             effort: self.pacing.effort(self.last_duration(), now),
             is_placement_paused: self.company.is_missed(now) || self.company.is_late(now),
             overdue_after: self.pacing.overdue_after(),
+            amendment: self.amendment(control).cloned(),
         }
     }
 

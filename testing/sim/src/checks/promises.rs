@@ -29,17 +29,22 @@ pub(super) fn durable(acknowledgements: &[Acknowledgement], log: &[Logged]) -> V
 /// Every part of a checkpoint was in the store before the control log said so. The log may be trimmed on its word.
 pub(super) fn saved(control_log: &[Logged], puts: &[(Duration, String, Bytes)]) -> Verdict {
     let stored_at: BTreeMap<&str, Duration> = puts.iter().rev().map(|(at, key, _)| (&**key, *at)).collect();
-    let mut claims = BTreeMap::new();
+    let mut terms = BTreeMap::new();
     for Logged { at, payload } in control_log {
         match ControlRecord::decode(payload) {
-            Ok(ControlRecord::Claim(epoch)) => _ = claims.entry(epoch.number).or_insert(epoch),
-            Ok(ControlRecord::Checkpoint { epoch, base, head, .. }) => {
+            Ok(ControlRecord::Claim(epoch)) => _ = terms.entry(epoch.version()).or_insert(epoch),
+            Ok(ControlRecord::Amend(amendment)) => {
+                let amended = amendment.apply_to(&terms[&(amendment.epoch, amendment.term - 1)]);
+                terms.extend(amended.map(|epoch| (epoch.version(), epoch.into())));
+            }
+            Ok(ControlRecord::Checkpoint { epoch, term, base, head, .. }) => {
+                let writers = &terms[&(epoch, term)];
                 let of_rank = |rank| {
                     let deltas = (base + 1..=head).map(move |cut| format!("{cut}.delta-{rank}"));
                     deltas.chain([format!("{base}.base-{rank}")])
                 };
-                for part in (0..claims[&epoch].members.len()).flat_map(of_rank).chain([format!("{head}.sequencer")]) {
-                    let key = folder(&claims[&epoch]) + &part;
+                for part in writers.ranks().flat_map(of_rank).chain([format!("{head}.sequencer")]) {
+                    let key = folder(writers) + &part;
                     require!("saved", stored_at.get(&*key).is_some_and(|stored| stored <= at), "{key} was not there");
                     let prefix = format!("{key}.");
                     let mut further = stored_at.range(&*prefix..).take_while(|(key, _)| key.starts_with(&prefix));
@@ -115,8 +120,10 @@ pub(super) fn one_owner(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
     let Seen::Export(export) = &answer.value else { return Ok(()) };
     let named: Vec<_> = export.results.iter().map(|result| (result.id, result.owner)).collect();
     require!("one owner", export.owners == named, "owners: {}", difference(&export.owners, &named));
+    let epoch = &answer.layout.epoch;
+    require!("one owner", named.iter().all(|&(_, owner)| epoch.has_rank(owner)), "a vacant rank owns a vertex");
     let owner = |id| named[named.partition_point(|&(other, _)| other < id)].1;
-    for (rank, worker) in export.summary.workers.iter().enumerate() {
+    for (rank, worker) in epoch.ranks().zip(&export.summary.workers) {
         let vertices = named.iter().filter(|&&(_, owner)| owner == rank).count() as u64;
         let (mut load, mut edges, mut cut_edges, mut mirrors) = (vertices, 0, 0, BTreeSet::new());
         for edge in truth.graph.edges() {

@@ -15,13 +15,14 @@ fn decode(logged: &Logged) -> ControlRecord {
     ControlRecord::decode(&logged.payload).unwrap_or(ControlRecord::Marker)
 }
 
-/// The log without the claims that were refused, and without the declarations of epochs that had been ended by
+/// The log without the claims and amendments that were refused, and without the declarations of epochs that had been ended by
 /// something other than a claim.
 pub(super) fn without_void_records(control_log: Vec<Logged>) -> Vec<Logged> {
     let mut state = ControlState::default();
     let mut replica_of = BTreeMap::new();
     let counts = |(logged, position): &(Logged, u64)| {
         let (record, claimed_before) = (decode(logged), state.epoch_number());
+        let revision_before = state.revision();
         state.apply(*position, record.clone());
         match record {
             ControlRecord::Claim(epoch) if state.epoch_number() > claimed_before => {
@@ -29,6 +30,7 @@ pub(super) fn without_void_records(control_log: Vec<Logged>) -> Vec<Logged> {
                 true
             }
             ControlRecord::Claim(_) => false,
+            ControlRecord::Amend(_) => state.revision() > revision_before,
             ControlRecord::Declare { epoch, .. } => replica_of.get(&epoch).is_none_or(|&replica| {
                 let ReplicaState { epoch, halted, dismissal, .. } = state.replica(replica);
                 epoch.is_some() && halted.is_none() && dismissal.is_none()

@@ -17,7 +17,7 @@ use tidewater_protocol::settings::Limits;
 
 use self::scripted::{
     feeds, floors, healing, health, late_losses, leaps, logs, mended_logs, misleading_stores, nodes, programs, readers,
-    replicas, sickness, stops, storage, time, turns, witnesses,
+    replicas, sickness, stops, storage, terms, time, turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -277,6 +277,14 @@ pub enum Scenario {
     LateStore,
     /// A list of coordinators that shrinks while one is down does not hide the loss of a write
     FewerWitnesses,
+    /// Workers join and leave with no new epoch, and every read is answered
+    LiveResize,
+    /// A node is lost just as a term begins
+    BrokenHandover,
+    /// A feed has no gap though the worker with its changes has left
+    DrainedHistory,
+    /// A spare joins and stands down with no new epoch
+    ReleasedSpare,
 }
 
 impl Scenario {
@@ -413,6 +421,10 @@ impl Scenario {
             Self::EmptyGraph => time::empty_graph(load).await,
             Self::TrimClock => time::trim_clock(load).await,
             Self::ReadOnlyStore => sickness::read_only_store(load).await,
+            Self::LiveResize => terms::live_resize(load).await,
+            Self::BrokenHandover => terms::broken_handover(load).await,
+            Self::DrainedHistory => terms::drained_history(load).await,
+            Self::ReleasedSpare => terms::released_spare(load).await,
         };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.
@@ -575,6 +587,9 @@ impl Scenario {
                 settings.limits.deltas_max = 1;
                 setup.replicas = pick(rng, [2, 2, 3]);
             }
+            Self::LiveResize | Self::BrokenHandover => terms::set_up(&mut setup, rng),
+            Self::DrainedHistory => terms::set_up_for_feed(&mut setup),
+            Self::ReleasedSpare => (settings.placement, setup.spares) = (Default::default(), 0),
             // Of two machines, nothing could tell which is the slow one.
             Self::SickWorker => setup.machines = setup.machines.max(4),
             _ => {}
@@ -615,6 +630,7 @@ fn count_work(cluster: &Cluster) {
     observer.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
     for read in cluster.history.reads.lock().iter() {
         observer.count("reads checked", 1_u64);
+        observer.count("reads from a later term", read.answer.layout.epoch.term.number > 0);
         if read.answer.layout.epoch.replica > 0 {
             observer.count("reads from a further replica", 1_u64);
         }

@@ -1,4 +1,4 @@
-//! Several faults that overlap, under load; an operator changes the replicas meanwhile; then everything
+//! Several faults that overlap, under load; an operator changes the replicas meanwhile, and terms move buckets; then everything
 //! heals, and the cluster must recover by itself.
 
 use std::pin::pin;
@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all, pending, select};
 
 use super::scripted::healing::aftershock;
+use crate::amender::keep_amending;
 use crate::checks::{Verdict, present, recoverable, recovery};
 use crate::faults::{Fault, any};
 use crate::load::Load;
@@ -48,7 +49,9 @@ pub(super) async fn run(load: &Load) -> Verdict {
     let faults = join(faults, meddling);
     let is_greedy = rng.u8(..4) == 0;
     let greed = async { if is_greedy { greed::keep_reading(cluster).await } else { pending().await } };
-    let faults = async { drop(select(pin!(faults), pin!(greed)).await) }.map(Ok);
+    let is_amended = rng.u8(..3) == 0;
+    let amending = async { if is_amended { keep_amending(cluster).await } else { pending().await } };
+    let faults = async { drop(select(pin!(faults), pin!(join(greed, amending))).await) }.map(Ok);
     load.during(select(pin!(faults), pin!(keep_one_clock_wrong(load)))).await.factor_first().0?;
     recovery(load).await?;
     if rng.u8(..8) == 0 { aftershock(load).await } else { Ok(()) }

@@ -84,10 +84,12 @@ pub(crate) async fn honest_gateways(load: &Load) -> Verdict {
             // The new epoch cannot end its recovery while one of its workers does not compute.
             let is_recovering = |health: &Health| matches!(health, Health::Recovering { .. }) && health.is_ready();
             let recovering = async {
-                Fault::NewWorker.during(cluster, cluster.next_epoch()).await;
+                let other = workers.iter().copied().filter(|node| !victim.contains(node)).take(1).collect();
+                Fault::Crash(other, Disk::Intact).during(cluster, async {}).await;
+                cluster.next_epoch().await;
                 Fault::Freeze(COORDINATORS.into()).during(cluster, expect([&is_recovering, &is_recovering])).await
             };
-            Fault::Stall(victim).during(cluster, recovering).await?;
+            Fault::Stall(victim.clone()).during(cluster, recovering).await?;
         }
     }
     recovery(load).await?;

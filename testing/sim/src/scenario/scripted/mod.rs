@@ -16,6 +16,7 @@ pub(super) mod replicas;
 pub(super) mod sickness;
 pub(super) mod stops;
 pub(super) mod storage;
+pub(super) mod terms;
 pub(super) mod time;
 pub(super) mod turns;
 pub(super) mod witnesses;

@@ -176,9 +176,12 @@ pub(crate) async fn last_replica(load: &Load) -> Verdict {
     let changing = async {
         load.during(cluster.world.sleep(A_WHILE / 2)).await;
         change.during(cluster, load.during(cluster.world.sleep(A_WHILE))).await;
-        cluster.control().replica(0).epoch_number()
+        cluster.control().replica(0).clone()
     };
-    let after = Fault::Crash(others, Disk::Lost).during(cluster, changing).await;
+    let term = cluster.control().replica(0).term_number();
+    let replica = Fault::Crash(others, Disk::Lost).during(cluster, changing).await;
+    let after = replica.epoch_number();
+    require!("gated", after != epoch || replica.term_number() == term, "the last replica in step was resized");
     require!("gated", after == epoch, "the last replica in step gave up epoch {epoch} for epoch {after}");
     recovery(load).await
 }

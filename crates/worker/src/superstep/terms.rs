@@ -1,0 +1,83 @@
+//! Taking one worker's parts from one term to the next.
+//!
+//! A term begins where a superstep is complete and no message is in flight. The leader chooses that superstep, and says
+//! so in its plan, so every worker is there already.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_compute::exchange::{Aggregate, Outbox};
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::results::Traffic;
+use tidewater_protocol::term::Amendment;
+
+use super::Driver;
+
+/// What the workers that leave have sent in this epoch.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct BytesSent([u64; Traffic::ALL.len()]);
+
+impl Aggregate for BytesSent {
+    const TAG: [u8; 4] = *b"sent";
+}
+
+impl Driver<'_> {
+    /// Ends the present term, and begins the one that `amendment` makes of it. Breaks if this worker is not in that.
+    pub(super) async fn change_term(&mut self, amendment: &Amendment) -> Result<ControlFlow<()>, EpochError> {
+        let epoch = amendment.apply_to(self.peers.epoch()).map(Arc::new);
+        let epoch = epoch.ok_or(EpochError::Inconsistent("an amendment does not fit the term"))?;
+        self.worker.status.begin_term(&epoch);
+        let is_leaving = epoch.is_vacant(self.peers.rank());
+        if !amendment.vacated.is_empty() {
+            self.release_leavers(is_leaving).await?;
+        }
+        if is_leaving {
+            return Ok(ControlFlow::Break(()));
+        }
+        self.peers.begin_term(&epoch);
+        self.begin_term().await.map(ControlFlow::Continue)
+    }
+
+    /// The first exchange of a term, in which buckets change hands, and workers that join learn what all others know.
+    pub(super) async fn begin_term(&mut self) -> Result<(), EpochError> {
+        let Self { worker, peers, shard, programs, publisher, migrator, checkpointer, leader, .. } = self;
+        let epoch = Arc::clone(peers.epoch());
+        let began = worker.host.runtime.now();
+        worker.store.rely_on(epoch.addresses(epoch.store_verifiers(peers.rank())));
+        migrator.begin_term(&epoch, || worker.config.make_policy(peers));
+        checkpointer.begin_term(&epoch);
+        leader.iter_mut().for_each(|leader| leader.begin_term(&epoch));
+
+        let mut outbox = Outbox::default();
+        shard.hand_over(peers, &mut outbox);
+        programs.hand_over(&peers.homes(), peers.rank(), &mut outbox);
+        publisher.hand_over(peers, &mut outbox);
+        let inbox = peers.exchange(outbox).await?;
+        shard.take_over(&inbox)?;
+        programs.take_over(&inbox)?;
+        publisher.take_over(&inbox)?;
+        tracing::debug!(term = epoch.term.number, took = ?(worker.host.runtime.now() - began), "began a term");
+        Ok(())
+    }
+
+    /// The last exchange of a term after which workers leave. They pass on what does not go with buckets or vertices.
+    async fn release_leavers(&mut self, is_leaving: bool) -> Result<(), EpochError> {
+        let mut outbox = Outbox::default();
+        if is_leaving {
+            if self.shard.partition().counts().owned_slots > 0 {
+                return Err(EpochError::Inconsistent("a worker that is to leave still owns vertices"));
+            }
+            self.publisher.pass_on_rest(&mut outbox);
+            self.migrator.report(&mut outbox);
+            outbox.add(BytesSent(Traffic::ALL.map(|kind| self.peers.bytes_sent(kind))));
+        }
+        let inbox = self.peers.exchange(outbox).await?;
+        if self.peers.is_leader() {
+            self.migrator.adopt(inbox.sum());
+            self.peers.adopt_bytes_sent(inbox.sum::<BytesSent>().0);
+        }
+        self.publisher.adopt_rest(&inbox)
+    }
+}

@@ -1,0 +1,42 @@
+//! Terms that no coordinator would begin: buckets go to any workers at all, at any moment.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidewater_protocol::control::ControlRecord;
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::homes::{BUCKETS, BucketRun, Holders};
+use tidewater_protocol::term::Amendment;
+
+use crate::client::operator_host;
+use crate::cluster::Cluster;
+
+const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(20));
+
+/// The active coordinator evens the buckets out again after each, in further terms.
+pub(crate) async fn keep_amending(cluster: &Cluster) -> Infallible {
+    let mut rng = cluster.world.rng();
+    let host = operator_host(cluster);
+    loop {
+        cluster.world.sleep_between(PAUSES.0, PAUSES.1).await;
+        let epochs = Vec::from_iter(cluster.control().epochs().cloned());
+        if let Some(epoch) = rng.choice(epochs) {
+            // The control log refuses it if the epoch has ended, is recovering, or is between two terms.
+            drop(host.control.append(ControlRecord::Amend(Box::new(draw(&epoch, &mut rng))).encode()).await);
+        }
+    }
+}
+
+fn draw(epoch: &Epoch, rng: &mut Rng) -> Amendment {
+    let mut ranks = Vec::from_iter(epoch.staying_ranks());
+    let mut moves = Vec::new();
+    for _ in 0..rng.usize(..4) {
+        rng.shuffle(&mut ranks);
+        let first = rng.usize(..BUCKETS);
+        // Many runs reach the last bucket, which has the rankings.
+        let buckets = first..BUCKETS.min(first + rng.usize(..BUCKETS));
+        moves.push(BucketRun { buckets, holders: Holders { home: ranks[0], backup: ranks.get(1).copied() } });
+    }
+    Amendment { moves, resizing: Some("the simulator has moved buckets".into()), ..Amendment::after(epoch) }
+}
