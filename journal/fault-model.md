@@ -18,7 +18,7 @@ This was done by reading. What was closed has a unit test that failed first; non
 | A gateway sleeps through a move until the witnesses have forgotten its position. They voted for any control record that old, so it trusted its copy for good, and acknowledged orders in it | Closed: `a_control_record_from_before_all_that_it_remembers_gets_no_vote`, `a_gateway_that_the_witnesses_have_left_far_behind_stops_relying_on_its_logs` |
 | Two coordinators whose own settings list none. Each was a majority while it was active | Closed: their workers' list counts, in half the seeds of `a_start_waits_for_a_majority_of_witnesses_and_then_notices_a_lost_write` |
 | The list changes to two, or shrinks, while a coordinator is down | Closed: `a_list_of_coordinators_that_shrinks_while_one_is_down_hides_no_lost_write`. The control log keeps the former lists until the new one has anchored what they had. Waiting for a majority of the old list in every case would need an order for a move, but that order says no more than taking them off the list does |
-| The gateway that acknowledged the write still runs, only the update log went back, and no superstep had taken the write | **A known issue.** A periodic look misses a write that the next one hides, and an exact check is a second vote for each write. The writer can ask, with `Tidewater-Write` |
+| The gateway that acknowledged the write still runs, only the update log went back, and no superstep had taken the write | Closed: `a_loss_that_only_the_writes_gateway_knows_of_halts_the_cluster`. A periodic look alone misses a write that the next one hides, and an exact check seemed to need a second vote. It does not: each motion names the gateway's last write, which witnesses treat as one more anchor. Like theirs, it binds neither another identity nor a log whose loss was accepted |
 | Logs and store are both blank, and the witnesses' disks are not | Left: it is how a cluster is started anew. The identity changes, so clients get 409, and the witnesses set their records aside |
 
 The price of the first three is that a coordinator waits for an absent one in those cases. Starting that, even on an empty disk, ends the wait.

@@ -3,7 +3,7 @@
 //! The witnesses are the coordinators, and the store too if their number is even. Any two majorities share a witness, so
 //! a log that has lost what one majority anchored gets no other. A time limit changes who is asked, never how many must vote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewater_host::{Address, RETRY_PAUSE, race};
 use tidewater_model::Position;
-use tidewater_protocol::anchor::{Depth, Motion, Objection};
+use tidewater_protocol::anchor::{Depth, Motion, Objection, Vote};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
@@ -24,8 +24,27 @@ const CALL_LIMIT: Duration = Duration::from_secs(3);
 const STORE_DELAY: Duration = Duration::from_millis(100);
 const WATCH_PAUSE: Duration = Duration::from_millis(500);
 
-/// Asks each witness once. If a majority votes for the motion, it returns how far they have read the control log.
-pub async fn put_to_vote(control: &Control, motion: Motion) -> Result<Position, Objection> {
+/// What the coordinators that have carried a motion said.
+#[derive(Clone, Debug, Default)]
+pub struct Majority {
+    /// Their ids, which last for one run.
+    pub voters: BTreeSet<u64>,
+    /// How far they have read the control log.
+    pub control_end: Position,
+    /// How many losses operators had accepted.
+    pub losses_accepted: usize,
+}
+
+impl Majority {
+    fn add(&mut self, vote: Vote) {
+        self.voters.insert(vote.witness);
+        self.control_end = self.control_end.max(vote.control_end);
+        self.losses_accepted = self.losses_accepted.max(vote.losses_accepted);
+    }
+}
+
+/// Asks each witness once, and succeeds if a majority votes for the motion.
+pub async fn put_to_vote(control: &Control, motion: Motion) -> Result<Majority, Objection> {
     let (host, coordinators) = (control.host(), control.read(ControlState::witnesses));
     let ask_one = |to: Address, depth| async move {
         let request = to_coordinator::Attest { motion: Motion { depth, ..motion } };
@@ -35,19 +54,19 @@ pub async fn put_to_vote(control: &Control, motion: Motion) -> Result<Position, 
     let mut answers = FuturesUnordered::from_iter(coordinators.iter().map(|to| ask_one(to.clone(), motion.depth)));
     let mut voters = BTreeMap::new();
     let mut objection = Objection::Silent;
-    let mut control_end = 0;
+    let mut majority = Majority::default();
     while voters.len() < coordinators.len().div_ceil(2) {
         match answers.next().await.ok_or_else(|| objection.clone())? {
             Ok((address, vote)) => {
                 voters.insert(vote.witness, address);
-                control_end = control_end.max(vote.control_end);
+                majority.add(vote);
             }
             Err(own) => objection = objection.max(own),
         }
     }
     // The store reads no log, so it has no part in a vote on what has been read.
     let needs_one_more = coordinators.len() % 2 == 0 && motion.depth > Depth::Read;
-    let Some(voter) = voters.values().next().filter(|_| needs_one_more) else { return Ok(control_end) };
+    let Some(voter) = voters.values().next().filter(|_| needs_one_more) else { return Ok(majority) };
     let mut by_coordinator = pin!(async {
         while let Some(answer) = answers.next().await {
             match answer {
@@ -64,15 +83,15 @@ pub async fn put_to_vote(control: &Control, motion: Motion) -> Result<Position, 
         Some(Err(objection)) => by_store.await.map_err(|own| objection.max(own)),
         None => first_success(by_coordinator, by_store).await,
     };
-    outcome.map(|()| control_end)
+    outcome.map(|()| majority)
 }
 
 /// Asks until a majority votes for the motion, through any outage. It fails if a witness has read other records.
-pub async fn await_majority(control: &Control, motion: Motion) -> Result<(), Objection> {
+pub async fn await_majority(control: &Control, motion: Motion) -> Result<Majority, Objection> {
     loop {
         match put_to_vote(control, motion).await {
             Err(Objection::Silent | Objection::Halted(_)) => control.host().runtime.sleep(RETRY_PAUSE).await,
-            outcome => return outcome.map(drop),
+            outcome => return outcome,
         }
     }
 }
@@ -108,7 +127,7 @@ mod tests {
     use async_trait::async_trait;
     use bytes::Bytes;
     use tidewater_host::{MemoryCluster, Service};
-    use tidewater_protocol::anchor::{LogRange, Vote};
+    use tidewater_protocol::anchor::LogRange;
     use tidewater_protocol::messages::ToCoordinator;
     use tidewater_protocol::rpc::serve;
     use tidewater_protocol::site::Site;
@@ -125,7 +144,7 @@ mod tests {
         async fn answer(&self, request: Bytes) -> Bytes {
             serve(request, async |request| match request {
                 ToCoordinator::Attest { motion, reply } if motion.depth <= self.1 => {
-                    reply.with(Ok(Vote { witness: self.0, control_end: 0 }))
+                    reply.with(Ok(Vote { witness: self.0, control_end: 0, losses_accepted: 0 }))
                 }
                 _ => std::future::pending().await,
             })

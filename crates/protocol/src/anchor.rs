@@ -126,17 +126,20 @@ pub struct Motion {
     /// Whether the updates may be from before all that the witness remembers, as a lagging replica's are. A record that
     /// has just been appended may not, nor may a control record: the asker's log has gone back, or is an old copy.
     pub may_be_old: bool,
+    /// The last write that the asking gateway has acknowledged. An update log that lacks it halts the cluster.
+    pub last_write: Option<Anchors>,
 }
 
 impl Motion {
     /// A motion on a range of the update log, which may be an old one.
     pub fn on_updates(range: LogRange, depth: Depth) -> Self {
-        Self { ranges: PerLog { updates: Some(range), control: None }, depth, may_be_old: true }
+        Self { ranges: PerLog { updates: Some(range), control: None }, depth, may_be_old: true, last_write: None }
     }
 
     /// A motion on one record of the control log, which may be an old one.
     pub fn on_control(record: Landmark, depth: Depth) -> Self {
-        Self { ranges: PerLog { updates: None, control: Some(LogRange::of(record)) }, depth, may_be_old: false }
+        let ranges = PerLog { updates: None, control: Some(LogRange::of(record)) };
+        Self { ranges, depth, may_be_old: false, last_write: None }
     }
 }
 
@@ -148,6 +151,8 @@ pub struct Vote {
     pub witness: u64,
     /// How far it has read the control log.
     pub control_end: Position,
+    /// How many losses operators had accepted, by its anchors.
+    pub losses_accepted: usize,
 }
 
 /// Why a witness, or a majority of them, has not voted for a motion. A greater one tells more.

@@ -554,6 +554,16 @@ fn a_loss_that_only_the_store_knows_of_halts_the_cluster_however_late_that_retur
 }
 
 #[test]
+fn a_loss_that_only_the_writes_gateway_knows_of_halts_the_cluster() {
+    let reached = [
+        "losses that an idle gateway found",
+        "losses that the next write found",
+        "losses from before all that the witnesses remember",
+    ];
+    passes(Scenario::RememberingGateway, 15, &reached);
+}
+
+#[test]
 fn a_late_witness_halts_the_cluster_though_both_logs_went_back() {
     passes(Scenario::LateWitnessOfBoth, 15, &[]);
 }

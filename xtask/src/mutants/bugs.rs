@@ -413,6 +413,12 @@ pub const BUGS: &[Bug] = &[
         replace: "Some(Ok(_)) => return false,",
     },
     Bug {
+        name: "A gateway names no earlier write",
+        file: "crates/frontend/src/write/last_write.rs",
+        find: "Some(*anchors)",
+        replace: "None",
+    },
+    Bug {
         name: "Numbers never leap",
         file: "crates/coordinator/src/lib.rs",
         find: "claim.number > 1 &&",

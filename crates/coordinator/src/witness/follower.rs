@@ -143,7 +143,7 @@ impl Follower<'_> {
             if is_lost {
                 return Err(Loss { record: range.last_record(), holder });
             }
-            self.update(|followed| followed.required.pop_front());
+            self.update(Followed::pass_required);
         }
     }
 

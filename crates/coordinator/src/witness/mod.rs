@@ -8,6 +8,7 @@ mod chain;
 pub(crate) mod disk;
 mod follower;
 mod handover;
+mod last_writes;
 pub(crate) mod release_0_1;
 mod store;
 
@@ -28,6 +29,7 @@ use tidewater_protocol::landmark::Landmark;
 
 use self::chain::Chain;
 use self::follower::Follower;
+use self::last_writes::OldAnchors;
 
 /// How long a vote waits for the records to be read and synced.
 const VOTE_LIMIT: Duration = Duration::from_secs(2);
@@ -61,6 +63,7 @@ struct Followed {
     is_suspect: bool,
     /// Anchors that the log has yet to be compared with, each with whose it is.
     required: VecDeque<(LogRange, String)>,
+    old_anchors: OldAnchors,
     unsynced: Vec<WitnessedRecord>,
     unsynced_bytes: usize,
 }
@@ -100,7 +103,8 @@ impl Known {
         if let Some(reason) = self.loss(LogName::Control).or_else(|| concerned().find_map(|log| self.loss(log))) {
             return Some(Err(Objection::Halted(reason.clone())));
         }
-        if concerned().any(|log| self.logs[log].trust != Trust::Sound || self.logs[log].is_suspect) {
+        let is_in_doubt = |log: &Followed| log.trust != Trust::Sound || log.is_suspect || log.is_missing_a_write();
+        if concerned().any(|log| is_in_doubt(&self.logs[log])) {
             return None;
         }
         let ranges = || LogName::BOTH.into_iter().filter_map(|log| Some((log, motion.ranges[log]?)));
@@ -164,6 +168,9 @@ impl Witness {
         }
         let judging = async {
             self.await_handover(control).await.map_err(|_| Objection::Silent)?;
+            if let Some(write) = motion.last_write {
+                self.compare_last_write(control, write).await;
+            }
             self.known.until(|known| known.judge(motion)).await
         };
         let outcome = control.host().runtime.within(VOTE_LIMIT, judging).await.unwrap_or(Err(Objection::Silent));
@@ -171,7 +178,12 @@ impl Witness {
         if outcome == Err(Objection::Differs) && motion.ranges.updates.is_some() {
             self.known.update(|known| known.logs.updates.is_suspect = true);
         }
-        outcome.map(|()| Vote { witness: self.id, control_end: self.known.with(|it| it.logs.control.chain.end()) })
+        outcome?;
+        Ok(self.known.with(|known| Vote {
+            witness: self.id,
+            control_end: known.logs.control.chain.end(),
+            losses_accepted: known.on_disk.map_or(0, |anchors| anchors.losses_accepted),
+        }))
     }
 
     /// Runs until the control log fails.

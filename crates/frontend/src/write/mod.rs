@@ -7,6 +7,7 @@
 //! 2. [`with_whole_log`](tidewater_cluster::log::with_whole_log) shifts the positions of a restored cluster.
 //! 3. [`Appends`](tidewater_cluster::log::Appends) notes whether the append failed, for the gateway's health.
 
+mod last_write;
 mod witnessed_log;
 
 use std::sync::Arc;

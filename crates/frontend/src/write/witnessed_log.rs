@@ -18,6 +18,8 @@ use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
 
+use super::last_write::LastWrite;
+
 /// How long an append waits for the witnesses, both before and after its record is logged.
 const WAIT: Duration = Duration::from_secs(5);
 const RECHECK_PAUSE: Duration = Duration::from_secs(1);
@@ -54,6 +56,7 @@ struct Known {
     last_vote: Option<Result<(), Objection>>,
     /// A record that got no majority in time. Appends wait until it has one, or retries would fill the log.
     unanchored: Option<Landmark>,
+    last_write: LastWrite,
 }
 
 impl WitnessedLog {
@@ -105,10 +108,10 @@ impl WitnessedLog {
             let was_own = self.known.with(|known| known.is_own);
             let record = if was_own == Some(true) { control.last_record() } else { greeting };
             match put_to_vote(control, Motion::on_control(record, Depth::Read)).await {
-                Ok(their_end) => {
+                Ok(majority) => {
                     self.known.update(|known| known.is_own = Some(true));
                     // If the cluster has gone on in a copy of this log, a record of its own here shows the difference.
-                    if runtime.within(LAG_MAX, control.read_until(their_end)).await.is_none() {
+                    if runtime.within(LAG_MAX, control.read_until(majority.control_end)).await.is_none() {
                         control.greet().await?;
                         continue;
                     }
@@ -137,7 +140,7 @@ impl WitnessedLog {
         loop {
             let unanchored = self.known.with(|known| known.unanchored);
             let range = unanchored.map_or(LogRange::empty(0), LogRange::of);
-            let outcome = put_to_vote(&self.control, Motion::on_updates(range, Depth::Disk)).await.map(drop);
+            let outcome = put_to_vote(&self.control, self.motion_on(range)).await.map(drop);
             self.known.update(|known| {
                 if matches!(outcome, Ok(()) | Err(Objection::Differs)) {
                     known.unanchored.take_if(|record| Some(*record) == unanchored);
@@ -147,6 +150,23 @@ impl WitnessedLog {
             let pause = if outcome.is_ok() { RECHECK_PAUSE } else { RETRY_PAUSE };
             let failing = self.known.until(|known| known.unanchored.filter(|_| outcome.is_ok()));
             runtime.within(pause, failing).await;
+        }
+    }
+
+    fn motion_on(&self, range: LogRange) -> Motion {
+        let last_write = self.control.read(|state| self.known.with(|known| known.last_write.anchors(state)));
+        Motion { last_write, ..Motion::on_updates(range, Depth::Disk) }
+    }
+
+    /// Waits until a majority has anchored a record that has just been appended, in a log that has the earlier writes.
+    async fn anchor(&self, record: Landmark) -> Result<(), Objection> {
+        loop {
+            let motion = Motion { may_be_old: false, ..self.motion_on(LogRange::of(record)) };
+            let majority = await_majority(&self.control, motion).await?;
+            let cluster = self.control.read(ControlState::cluster);
+            if self.known.with(|known| known.last_write.note(cluster, motion, majority)) {
+                return Ok(());
+            }
         }
     }
 
@@ -169,8 +189,7 @@ impl Log for WitnessedLog {
         self.await_witnesses().await?;
         let host = self.control.host();
         let record = Landmark::new(host.updates.append(payload.clone()).await?, &payload);
-        let motion = Motion { may_be_old: false, ..Motion::on_updates(LogRange::of(record), Depth::Disk) };
-        let outcome = host.runtime.within(WAIT, await_majority(&self.control, motion)).await;
+        let outcome = host.runtime.within(WAIT, self.anchor(record)).await;
         if outcome != Some(Ok(())) {
             self.known.update(|known| known.unanchored = Some(record));
         }
@@ -229,7 +248,7 @@ mod tests {
             serve(request, async |request| match request {
                 ToCoordinator::Attest { reply, .. } => reply.with(match self.is_far_ahead.load(Ordering::Relaxed) {
                     true => Err(Objection::TooOld),
-                    false => Ok(Vote { witness: 1, control_end: 0 }),
+                    false => Ok(Vote { witness: 1, control_end: 0, losses_accepted: 0 }),
                 }),
                 _ => std::future::pending().await,
             })

@@ -48,6 +48,6 @@ async fn declare(control: &Control, declaration: &ControlRecord, taken: LogRange
     }
     let declared = LogRange::of(control.log(declaration).await?);
     let ranges = PerLog { updates: Some(taken), control: Some(declared) };
-    let motion = Motion { ranges, depth: Depth::Disk, may_be_old: true };
-    await_majority(control, motion).await.map_err(|_| EpochError::Unwitnessed)
+    let motion = Motion { ranges, ..Motion::on_updates(taken, Depth::Disk) };
+    await_majority(control, motion).await.map(drop).map_err(|_| EpochError::Unwitnessed)
 }

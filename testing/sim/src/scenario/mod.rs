@@ -285,6 +285,8 @@ pub enum Scenario {
     DrainedHistory,
     /// A spare joins and stands down with no new epoch
     ReleasedSpare,
+    /// A loss that only the write's gateway knows of halts the cluster
+    RememberingGateway,
 }
 
 impl Scenario {
@@ -411,6 +413,7 @@ impl Scenario {
             Self::LateWitness => late_losses::late_witness(load, false).await,
             Self::LateWitnessOfBoth => late_losses::late_witness(load, true).await,
             Self::LateStore => late_losses::late_store(load).await,
+            Self::RememberingGateway => late_losses::remembering_gateway(load).await,
             Self::CopyOutOfReach => logs::copy_out_of_reach(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,
@@ -515,9 +518,11 @@ impl Scenario {
             | Self::LateWitnessOfBoth => {
                 (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000)
             }
-            Self::StoppedGateway | Self::LateWitness | Self::LateStore | Self::LaterWrite => {
-                (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2]))
-            }
+            Self::StoppedGateway
+            | Self::LateWitness
+            | Self::LateStore
+            | Self::LaterWrite
+            | Self::RememberingGateway => (settings.trim_after, setup.replicas) = (None, pick(rng, [1, 2])),
             Self::ForeignDisk => (settings.trim_after, settings.limits.control_records_kept) = (None, 1_000_000),
             Self::CopyOutOfReach => (setup.workers, settings.trim_after) = (setup.workers.max(3), None),
             Self::LeaderOnOtherLogs => setup.replicas = pick(rng, [1, 2]),
@@ -618,7 +623,7 @@ impl Scenario {
         let storms = [Storm, ReplicatedStorm, StormSuspicion, StormConverging, ImportStorm];
         let losses = [RolledBackLogs, LostYoungWrite, FilledPlace, LostWriteWithoutStore, ShortRollbackWithoutStore];
         let witnesses = [AbsentWitnesses, EmptyWitness, NoWitness, FewAnchors];
-        let late_losses = [LateWitness, LateWitnessOfBoth, LateStore];
+        let late_losses = [LateWitness, LateWitnessOfBoth, LateStore, RememberingGateway];
         storms.iter().chain(&losses).chain(&witnesses).chain(&late_losses).any(|&scenario| scenario == self)
     }
 }

@@ -180,6 +180,52 @@ pub(crate) async fn late_store(load: &Load) -> Verdict {
     goes_on_only_when_accepted(load, position).await
 }
 
+/// A write is lost, and every witness goes back with it. Only its gateway, which runs on, knows better. The cluster halts
+/// whether nothing follows, that gateway writes again, or it is frozen while the cluster goes far beyond the loss.
+pub(crate) async fn remembering_gateway(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let coordinators = cluster.coordinators();
+    unread_write(load).await?;
+    world.sleep(A_WHILE).await;
+    let losing = async {
+        let disks = Vec::from_iter(coordinators.iter().map(|&node| cluster.node(node).witness_disk.contents.clone()));
+        let position = write_to_lose(cluster).await;
+        coordinators.iter().for_each(|&node| cluster.crash(node));
+        world.sleep(A_WHILE * 2).await;
+        for (&node, disk) in coordinators.iter().zip(disks) {
+            cluster.node(node).witness_disk.contents.replace_with(disk);
+        }
+        world.updates.tamper(|log| log.truncate(position as usize - 1));
+        position
+    };
+    let position = Fault::DeadStore.during(cluster, losing).await;
+    match world.rng().u8(..3) {
+        0 => {
+            world.observer.count("losses that an idle gateway found", 1_u64);
+            boot_all(load);
+        }
+        1 => {
+            world.observer.count("losses that the next write found", 1_u64);
+            boot_all(load);
+            let later = world.within(A_WHILE, client::write(cluster, &GATEWAYS[..1], &Write::flag("later", 2))).await;
+            require!("refuses", later.is_none(), "a write was acknowledged at {later:?}");
+        }
+        _ => {
+            world.observer.count("losses from before all that the witnesses remember", 1_u64);
+            let going_on = async {
+                boot_all(load);
+                (0..MANY_RECORDS).for_each(|_| _ = world.updates.push(world, &Record::Advance(0).encode()));
+                client::write(cluster, &GATEWAYS[1..], &Write::flag("later", 2)).await;
+                world.sleep(A_WHILE * 2).await;
+                Fault::Crash(coordinators.clone(), Disk::Intact).during(cluster, async {}).await;
+            };
+            Fault::Freeze(vec![GATEWAYS[0]]).during(cluster, going_on).await;
+        }
+    }
+    halts_with_advice(cluster, position).await?;
+    goes_on_only_when_accepted(load, position).await
+}
+
 /// Goes on under load for long enough to save a checkpoint beyond a position, and has the workers recover.
 async fn pass_a_checkpoint(load: &Load, position: Position) {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
