@@ -403,8 +403,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A superstep is shown before it is anchored",
         file: "crates/worker/src/leader/declaring.rs",
-        find: "depth: Depth::Disk",
-        replace: "depth: Depth::Read",
+        find: "on_updates(taken, Depth::Disk)",
+        replace: "on_updates(taken, Depth::Read)",
     },
     Bug {
         name: "A witness passes over an anchor that is older than its chain",
