@@ -3,7 +3,6 @@
 //!
 //! All of them are kept packed. What does not fit is kept apart, so all are exact.
 
-mod common;
 mod overflow;
 mod packed;
 
@@ -11,10 +10,8 @@ use std::borrow::Cow;
 
 use tidewater_model::Weights;
 
-use self::common::CommonCounts;
-pub use self::common::clip as clip_common;
 use self::overflow::Overflow;
-use self::packed::Packed;
+use self::packed::{Packed, TickMask};
 use crate::clock::TimedWeight;
 use crate::lists::{Item, Lists};
 use crate::{EdgePair, Neighbour, Slot};
@@ -25,7 +22,6 @@ pub(crate) struct Adjacency {
     /// Apart from each other, since heavy edges are far commoner than calls too many to pack by tick, and need less.
     large_weights: Overflow<Weights>,
     large_times: Overflow<TimedWeight>,
-    common: CommonCounts,
 }
 
 /// One vertex's neighbours, side by side in memory. The default has none.
@@ -39,9 +35,22 @@ impl NeighbourSlice<'_> {
     /// Each neighbour, and the weights of the edges with it.
     #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (Slot, Weights)> {
-        self.packed
-            .iter()
-            .map(|neighbour| (neighbour.key(), neighbour.weights().unwrap_or_else(|| self.look_up(neighbour.key()))))
+        self.with_common().map(|(other, weights, _)| (other, weights))
+    }
+
+    /// The same, each with its count of common neighbours.
+    #[inline]
+    pub fn with_common(&self) -> impl ExactSizeIterator<Item = (Slot, Weights, u8)> {
+        self.packed.iter().map(
+            #[inline(always)]
+            |it| (it.key(), it.weights().unwrap_or_else(|| self.look_up(it.key())), it.common),
+        )
+    }
+
+    /// The neighbours alone.
+    #[inline]
+    pub fn slots(&self) -> impl ExactSizeIterator<Item = Slot> {
+        self.packed.iter().map(Item::key)
     }
 
     #[cold]
@@ -101,21 +110,44 @@ impl Adjacency {
         self.packed.get(slot, other).map(|neighbour| self.unpack(slot, neighbour))
     }
 
+    /// Calls `visit` with at least the neighbours to which calls end at these ticks.
+    #[inline]
+    pub(crate) fn for_each_ending(&self, slot: Slot, ticks: std::ops::Range<u64>, visit: impl FnMut(Neighbour)) {
+        // A hub that only receives calls is not scanned.
+        if !self.packed.is_long(slot) || self.packed.counts(slot)[0] > 0 {
+            let ticks = TickMask::new(ticks);
+            self.packed.iter(slot).filter(|it| it.may_end_at(ticks)).map(|&it| self.unpack(slot, it)).for_each(visit);
+        }
+    }
+
+    /// Every change to one edge pair comes through here. An empty pair stands for no neighbour. Returns the pair as it
+    /// was and as it is, and the count of common neighbours that it had.
+    #[inline]
+    pub(crate) fn update(
+        &mut self,
+        slot: Slot,
+        other: Slot,
+        edit: impl FnOnce(EdgePair) -> EdgePair,
+    ) -> ([EdgePair; 2], u8) {
+        let Self { packed, large_weights, large_times } = self;
+        let mut pairs = [EdgePair::default(); 2];
+        let items = packed.update(slot, other, |old| {
+            let before = old.map(|old| unpack(slot, old, large_weights, large_times)).unwrap_or_default();
+            let edges = edit(before);
+            pairs = [before, edges];
+            (!edges.is_empty())
+                .then(|| Packed::new(Neighbour { other, edges }).with_common(old.map_or(0, |old| old.common)))
+        });
+        let [had, has] = items.map(|item| item.is_some_and(Packed::has_clipped_weights));
+        large_weights.set(slot, other, had, has.then(|| pairs[1].weights()));
+        let [had, has] = items.map(|item| item.is_some_and(Packed::has_clipped_times));
+        large_times.set(slot, other, had, has.then_some(pairs[1].made));
+        (pairs, items[0].map_or(0, |old| old.common))
+    }
+
     /// Adds or replaces a neighbour, or removes it if its edge pair is empty.
     pub(crate) fn set(&mut self, slot: Slot, neighbour: Neighbour) {
-        let new = (!neighbour.edges.is_empty()).then(|| Packed::new(neighbour));
-        let old = self.set_packed(slot, neighbour.other, new);
-        let [had_large_weights, has_large_weights] =
-            [old, new].map(|neighbour| neighbour.is_some_and(Packed::has_clipped_weights));
-        self.large_weights.set(
-            slot,
-            neighbour.other,
-            had_large_weights,
-            has_large_weights.then(|| neighbour.edges.weights()),
-        );
-        let [had_large_times, has_large_times] =
-            [old, new].map(|neighbour| neighbour.is_some_and(Packed::has_clipped_times));
-        self.large_times.set(slot, neighbour.other, had_large_times, has_large_times.then_some(neighbour.edges.made));
+        self.update(slot, neighbour.other, |_| neighbour.edges);
     }
 
     /// Replaces all of a slot's neighbours, and forgets their counts of common neighbours.
@@ -124,47 +156,88 @@ impl Adjacency {
             (self.packed.slice(slot).into_owned(), Vec::from_iter(neighbours.iter().copied().map(Packed::new)));
         self.replace_overflow(slot, &old, neighbours, &new);
         self.packed.replace(slot, &new);
-        self.common.clear(slot);
     }
 
     #[inline]
-    pub(crate) fn common(&self, slot: Slot, other: Slot) -> u16 {
-        self.common.get(&self.packed, slot, other)
+    pub(crate) fn common(&self, slot: Slot, other: Slot) -> u8 {
+        self.packed.get(slot, other).map_or(0, |neighbour| neighbour.common)
     }
 
+    /// Does nothing unless they are neighbours.
+    pub(crate) fn set_common(&mut self, slot: Slot, other: Slot, count: u8) {
+        self.packed.update(slot, other, |neighbour| Some(neighbour?.with_common(count)));
+    }
+
+    /// Adds to some of a vertex's counts, and tells `changed` each neighbour with its old count and its new. `None` if
+    /// one is no neighbour, or a sum is no count. It is quickest if they come in the order of the neighbours.
     #[inline]
-    pub(crate) fn common_bytes(&self, slot: Slot) -> Cow<'_, [u8]> {
-        self.common.bytes(&self.packed, slot)
-    }
-
-    /// Each neighbour with its count, in their order, or none if the vertex has no counts.
-    pub(crate) fn all_common(&self, slot: Slot) -> impl Iterator<Item = (Slot, u16)> {
-        let neighbours = self.common.has_any(slot).then(|| self.packed.iter(slot)).into_iter().flatten();
-        neighbours.map(move |neighbour| (neighbour.key(), self.common(slot, neighbour.key())))
-    }
-
-    pub(crate) fn set_common(&mut self, slot: Slot, other: Slot, count: u16) {
-        self.common.set(&self.packed, slot, other, count);
-    }
-
-    /// Adds to some of a vertex's counts, and appends each neighbour whose count has changed, with the old and the new.
-    /// Returns whether they are neighbours, and the sums are counts.
     pub(crate) fn add_common(
         &mut self,
         slot: Slot,
-        differences: impl Iterator<Item = (Slot, i32)>,
-        changed: &mut Vec<(Slot, u16, u16)>,
-    ) -> bool {
-        self.common.add(&self.packed, slot, differences, changed).is_some()
+        mut differences: impl Iterator<Item = (Slot, i32)>,
+        mut changed: impl FnMut(Slot, u8, u8),
+    ) -> Option<()> {
+        let mut add = |neighbour: Packed, difference: i32| {
+            let sum = u8::try_from(difference.checked_add(neighbour.common.into())?).ok()?;
+            changed(neighbour.key(), neighbour.common, sum);
+            Some(sum)
+        };
+        if self.packed.is_long(slot) {
+            return differences.try_for_each(|(other, difference)| {
+                add(self.packed.get(slot, other)?, difference).map(|sum| self.set_common(slot, other, sum))
+            });
+        }
+        self.packed.edit_short(slot, |neighbours| {
+            let mut position = 0;
+            for (other, difference) in differences {
+                let find = |items: &[Packed]| items.iter().position(|item| item.key() == other);
+                position = find(&neighbours[position..]).map(|ahead| position + ahead).or_else(|| find(neighbours))?;
+                neighbours[position].common = add(neighbours[position], difference)?;
+            }
+            Some(())
+        })
     }
 
+    /// Sets all of a vertex's counts, given in the order of its neighbours.
     #[inline]
-    pub(crate) fn prefetch_common(&self, slots: &[Slot]) {
-        self.common.prefetch(slots);
+    pub(crate) fn set_all_common(&mut self, slot: Slot, counts: impl Iterator<Item = u8>) {
+        if !self.packed.is_long(slot) {
+            return self.packed.edit_short(slot, |neighbours| {
+                neighbours.iter_mut().zip(counts).for_each(|(it, count)| it.common = count)
+            });
+        }
+        let stale = self.packed.iter(slot).zip(counts).filter(|(it, count)| it.common != *count);
+        for (other, count) in Vec::from_iter(stale.map(|(it, count)| (it.key(), count))) {
+            self.set_common(slot, other, count);
+        }
     }
 
-    pub(crate) fn forget_common(&mut self) {
-        self.common = CommonCounts::default();
+    pub(crate) fn forget_common(&mut self, slot: Slot) {
+        if self.packed.iter(slot).any(|neighbour| neighbour.common > 0) {
+            self.set_all_common(slot, std::iter::repeat(0));
+        }
+    }
+
+    /// The lists of `sources`, in slots from 0 on, with each neighbour's slot as `renumber` gives it.
+    pub(crate) fn renumbered(
+        &self,
+        slot_count: Slot,
+        mut sources: impl Iterator<Item = Slot>,
+        mut renumber: impl FnMut(Slot) -> Slot,
+    ) -> Self {
+        let mut built = Self::default();
+        let packed = Lists::build(slot_count, |slot, packed| {
+            let Some(source) = sources.next() else { return };
+            self.packed.iter(source).for_each(|&old| {
+                let other = renumber(old.key());
+                packed.push(old.with_other(other));
+                let weights = old.has_clipped_weights().then(|| self.large_weights.get(source, old.key()));
+                built.large_weights.set(slot, other, false, weights);
+                let times = old.has_clipped_times().then(|| self.large_times.get(source, old.key()));
+                built.large_times.set(slot, other, false, times);
+            });
+        });
+        Self { packed, ..built }
     }
 
     pub(crate) fn defragment(&mut self) {
@@ -176,25 +249,6 @@ impl Adjacency {
         self.packed.release(slot);
     }
 
-    /// Changes one item, and keeps the counts of common neighbours in step with the list.
-    #[inline]
-    fn set_packed(&mut self, slot: Slot, other: Slot, new: Option<Packed>) -> Option<Packed> {
-        if !self.common.has_any(slot) {
-            return self.packed.set(slot, other, new);
-        }
-        if self.packed.may_change_form(slot) {
-            let counts = Vec::from_iter(self.all_common(slot).filter(|&(key, _)| key != other || new.is_some()));
-            let old = self.packed.set(slot, other, new);
-            self.common.clear(slot);
-            counts.into_iter().for_each(|(key, count)| self.set_common(slot, key, count));
-            return old;
-        }
-        if new.is_none() {
-            self.common.remove(&self.packed, slot, other);
-        }
-        self.packed.set(slot, other, new)
-    }
-
     #[inline]
     fn unpack_weights(&self, slot: Slot, neighbour: Packed) -> Weights {
         neighbour.weights().unwrap_or_else(|| self.large_weights.get(slot, neighbour.key()))
@@ -202,9 +256,7 @@ impl Adjacency {
 
     #[inline]
     fn unpack(&self, slot: Slot, neighbour: Packed) -> Neighbour {
-        let Weights { made, received } = self.unpack_weights(slot, neighbour);
-        let made = neighbour.made(made).unwrap_or_else(|| self.large_times.get(slot, neighbour.key()));
-        Neighbour { other: neighbour.key(), edges: EdgePair { made, received } }
+        Neighbour { other: neighbour.key(), edges: unpack(slot, neighbour, &self.large_weights, &self.large_times) }
     }
 
     /// Forgets what was clipped from `old`, and keeps what was clipped from `neighbours` to make `new`.
@@ -217,6 +269,12 @@ impl Adjacency {
             clipped(Packed::has_clipped_times).map(|(neighbour, _)| (neighbour.other, neighbour.edges.made));
         self.large_times.replace(slot, old.iter().any(|neighbour| neighbour.has_clipped_times()), large_times);
     }
+}
+
+#[inline(always)]
+fn unpack(slot: Slot, neighbour: Packed, weights: &Overflow<Weights>, times: &Overflow<TimedWeight>) -> EdgePair {
+    let Weights { made, received } = neighbour.weights().unwrap_or_else(|| weights.get(slot, neighbour.key()));
+    EdgePair { made: neighbour.made(made).unwrap_or_else(|| times.get(slot, neighbour.key())), received }
 }
 
 #[cfg(test)]
@@ -283,7 +341,7 @@ mod tests {
         adjacency.grow(SLOTS);
         for step in 0..6000 {
             let random = tidewater_model::hash::mix(step);
-            let (other, count) = (random as Slot % 200, [0, 1, 254, 255, 1000][(random >> 32) as usize % 5]);
+            let (other, count) = (random as Slot % 200, [0, 1, 63, 254, 255][(random >> 32) as usize % 5]);
             let is_added = (random >> 48) % 10 < if step / 1000 % 2 == 0 { 9 } else { 1 };
             adjacency
                 .set(33, Neighbour { other, edges: EdgePair { received: is_added.into(), ..EdgePair::default() } });
@@ -293,9 +351,8 @@ mod tests {
             } else {
                 model.remove(&other);
             }
-            let bytes = adjacency.common_bytes(33);
-            for (position, (other, _)) in adjacency.weights(33).enumerate() {
-                assert_eq!(bytes.get(position).copied().unwrap_or(0), clip_common(model[&other]));
+            for (other, _, count) in adjacency.slice(33).with_common() {
+                assert_eq!(count, model[&other]);
             }
         }
     }

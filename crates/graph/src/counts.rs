@@ -114,6 +114,26 @@ impl Counts {
         sign.apply(&mut self.checksum_marks, mark.map_or(0, |mark| mix_all([id, mark as u64])));
     }
 
+    /// Replaces an edge pair. Nearly always only one of its edges has changed, and the other is not hashed.
+    #[inline]
+    pub(crate) fn replace_edges(
+        &mut self,
+        id: VertexId,
+        other: VertexId,
+        [before, after]: [EdgePair; 2],
+        is_cut: bool,
+    ) {
+        let has_made_changed = before.made != after.made;
+        for (sign, edges) in [(Sign::REMOVE, before), (Sign::ADD, after)] {
+            if has_made_changed {
+                self.count_edges(sign, id, other, EdgePair { received: 0, ..edges }, is_cut);
+            }
+            if before.received != after.received {
+                self.count_edges(sign, id, other, EdgePair { made: TimedWeight::default(), ..edges }, is_cut);
+            }
+        }
+    }
+
     #[inline]
     pub(crate) fn count_activity(&mut self, sign: Sign, id: VertexId, activity: StoredActivity<'_>) {
         if !activity.bytes.is_empty() {
@@ -122,7 +142,7 @@ impl Counts {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn count_edges(&mut self, sign: Sign, id: VertexId, other: VertexId, edges: EdgePair, is_cut: bool) {
         let weights = edges.weights();
         if weights.made > 0 {

@@ -1,6 +1,6 @@
 //! The data of one partition, and nothing that can be worked out from it.
 
-use std::borrow::Cow;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::FormatError;
@@ -61,8 +61,8 @@ pub struct MigratedVertex {
     pub mark: Option<Mark>,
     /// Its neighbours, where they will be once everything has moved.
     pub neighbours: Vec<(VertexRef, EdgePair)>,
-    /// Its counts of common neighbours, in the same order, if it has any.
-    pub common: Vec<u16>,
+    /// Its counts of common neighbours, in the same order. Zeros at the end are left out.
+    pub common: Vec<u8>,
     /// The bytes of its [`Activity`].
     pub activity: Vec<u8>,
 }
@@ -240,21 +240,8 @@ impl Graph {
     /// How many neighbours an owned vertex has in common with one of its own, if anyone
     /// [counts them](crate::Partition::add_common). The counts are not saved.
     #[inline]
-    pub fn common(&self, slot: Slot, other: Slot) -> u16 {
+    pub fn common(&self, slot: Slot, other: Slot) -> u8 {
         self.adjacency.common(slot, other)
-    }
-
-    /// For a loop that is at the first of these vertices, fetches the counts of later ones.
-    #[inline]
-    pub fn prefetch_common(&self, slots: &[Slot]) {
-        self.adjacency.prefetch_common(slots);
-    }
-
-    /// All of an owned vertex's counts, [clipped](crate::clip_common), in the order of its neighbours. Zeros at the end
-    /// may be left out.
-    #[inline]
-    pub fn common_bytes(&self, slot: Slot) -> Cow<'_, [u8]> {
-        self.adjacency.common_bytes(slot)
     }
 
     /// The number of an owned vertex's neighbours.
@@ -317,7 +304,8 @@ impl Graph {
     pub fn pack_vertex(&self, slot: Slot) -> MigratedVertex {
         let neighbours =
             self.edge_pairs(slot).map(|neighbour| (self.vertex_ref(neighbour.other), neighbour.edges)).collect();
-        let common = self.adjacency.all_common(slot).map(|(_, count)| count).collect();
+        let mut common = Vec::from_iter(self.neighbour_slice(slot).with_common().map(|(.., count)| count));
+        common.truncate(common.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1));
         let activity = self.activity_bytes(slot).to_vec();
         MigratedVertex { vertex: self.vertex_ref(slot), mark: self.mark(slot), neighbours, common, activity }
     }
@@ -419,26 +407,49 @@ impl Graph {
         self.adjacency.set(slot, Neighbour { other, edges });
     }
 
-    pub(crate) fn set_common(&mut self, slot: Slot, other: Slot, count: u16) {
+    pub(crate) fn set_common(&mut self, slot: Slot, other: Slot, count: u8) {
         self.adjacency.set_common(slot, other, count);
     }
 
+    /// See [`Adjacency::update`].
+    #[inline]
+    pub(crate) fn update_edge_pair(
+        &mut self,
+        slot: Slot,
+        other: Slot,
+        edit: impl FnOnce(EdgePair) -> EdgePair,
+    ) -> ([EdgePair; 2], u8) {
+        self.adjacency.update(slot, other, edit)
+    }
+
+    /// See [`Adjacency::for_each_ending`].
+    #[inline]
+    pub(crate) fn for_each_ending(&self, slot: Slot, ticks: Range<u64>, visit: impl FnMut(Neighbour)) {
+        self.adjacency.for_each_ending(slot, ticks, visit);
+    }
+
     /// See [`Adjacency::add_common`].
+    #[inline]
     pub(crate) fn add_common(
         &mut self,
         slot: Slot,
         differences: impl Iterator<Item = (Slot, i32)>,
-        changed: &mut Vec<(Slot, u16, u16)>,
-    ) -> bool {
+        changed: impl FnMut(Slot, u8, u8),
+    ) -> Option<()> {
         self.adjacency.add_common(slot, differences, changed)
+    }
+
+    /// See [`Adjacency::set_all_common`].
+    #[inline]
+    pub(crate) fn set_all_common(&mut self, slot: Slot, counts: &[u8]) {
+        self.adjacency.set_all_common(slot, counts.iter().copied());
     }
 
     /// For a loop that is at the first of these vertices, fetches what [`Graph::add_common`] needs of later ones.
     #[inline]
     pub(crate) fn prefetch_for_recount(&self, slots: &[Slot]) {
         slots.get(12).into_iter().for_each(|&slot| self.lists().prefetch_page(slot));
-        slots.get(6).into_iter().for_each(|&slot| self.lists().prefetch_items(slot));
-        self.prefetch_common(slots);
+        slots.get(6).into_iter().for_each(|&slot| self.lists().prefetch_for_change(slot));
     }
 
     pub(crate) fn defragment(&mut self) {
@@ -446,7 +457,7 @@ impl Graph {
     }
 
     pub(crate) fn forget_common(&mut self) {
-        self.adjacency.forget_common();
+        self.owned.ones().for_each(|slot| self.adjacency.forget_common(slot));
     }
 
     pub(crate) fn set_neighbours(&mut self, slot: Slot, neighbours: &[Neighbour]) {
@@ -506,23 +517,14 @@ impl Graph {
         old_slots.iter().zip(0..).for_each(|(&old, new)| new_slots[old as usize] = new);
         // Mirrors are numbered as they are met, which puts them near the mirrors that are read with them.
         let order = old_slots.clone();
-        let mut sources = self.prefetching(&order, |_| {});
-        let mut adjacency = Adjacency::build(owned_count as Slot, |_, neighbours| {
-            sources.next().into_iter().flat_map(|source| self.edge_pairs(source)).for_each(|neighbour| {
-                let other = &mut new_slots[neighbour.other as usize];
-                if *other == UNSEEN {
-                    *other = old_slots.len() as Slot;
-                    old_slots.push(neighbour.other);
-                }
-                neighbours.push(Neighbour { other: *other, edges: neighbour.edges });
-            });
-        });
-        drop(sources);
-        for (&old, slot) in order.iter().zip(0..) {
-            for (other, count) in self.adjacency.all_common(old) {
-                adjacency.set_common(slot, new_slots[other as usize], count);
+        let adjacency = self.adjacency.renumbered(owned_count as Slot, self.prefetching(&order, |_| {}), |old| {
+            let new = &mut new_slots[old as usize];
+            if *new == UNSEEN {
+                *new = old_slots.len() as Slot;
+                old_slots.push(old);
             }
-        }
+            *new
+        });
         drop(self.adjacency);
         let vertices =
             old_slots.iter().map(|&old| VertexRef { id: self.index.id(old), place: self.places[old as usize].get() });

@@ -12,8 +12,9 @@ use tidewater_model::hash::TableKey;
 
 pub use self::checked::CheckedIndex;
 pub(crate) use self::ids::Ids;
+use crate::check::crc;
 use crate::column::Column;
-use crate::parity::{Folded, ensure_parity};
+use crate::parity::ensure_parity;
 use crate::{Checked, PREFETCH_BATCH, Slot, prefetch};
 
 pub(crate) const SLOT_BITS: u32 = 27;
@@ -155,13 +156,17 @@ impl IdIndex {
     #[inline]
     pub fn prefetch(&self, ids: impl Iterator<Item = VertexId> + Clone, mut also: impl FnMut(Slot)) {
         ids.clone().for_each(|id| self.prefetch_bucket(id));
-        for id in ids {
-            let hash = self.key.hash(id);
-            if let Some(entry) = self.run(hash).find(|entry| entry & !SLOT_MASK == tag(hash)) {
-                self.prefetch_id(slot_of(entry));
-                also(slot_of(entry));
-            }
+        for slot in ids.filter_map(|id| self.guess(id)) {
+            self.prefetch_id(slot);
+            also(slot);
         }
+    }
+
+    /// The slot that an id probably has, without a look at any id.
+    #[inline]
+    pub(crate) fn guess(&self, id: VertexId) -> Option<Slot> {
+        let hash = self.key.hash(id);
+        self.run(hash).find(|entry| entry & !SLOT_MASK == tag(hash)).map(slot_of)
     }
 
     /// Prepares for [`IdIndex::id`].
@@ -228,7 +233,7 @@ impl IdIndex {
     #[inline]
     fn folded_layout(&self) -> u32 {
         let slots = u64::from(self.slot_count) << Slot::BITS | u64::from(self.search_from);
-        Folded::fold(0, &[bytemuck::cast(self.key), self.bucket_count as u64, self.length as u64, slots])
+        crc(0, bytemuck::bytes_of(&[bytemuck::cast(self.key), self.bucket_count as u64, self.length as u64, slots]))
     }
 
     #[inline]
@@ -269,7 +274,7 @@ impl IdIndex {
     }
 
     #[inline]
-    fn prefetch_bucket(&self, id: VertexId) {
+    pub(crate) fn prefetch_bucket(&self, id: VertexId) {
         prefetch(&self.buckets[self.ideal(self.key.hash(id))]);
     }
 

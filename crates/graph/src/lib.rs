@@ -34,7 +34,7 @@ mod schedule;
 mod seals;
 mod slot_set;
 
-pub use adjacency::{NeighbourSlice, clip_common};
+pub use adjacency::NeighbourSlice;
 pub use base::Encoder;
 pub use counts::{Counts, edge_checksum, owner_checksum};
 pub use graph::{Graph, MigratedVertex};

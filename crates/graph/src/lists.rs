@@ -1,13 +1,11 @@
 //! A list of items for every slot, with no allocation for each.
 //!
-//! The lists of 32 neighbouring slots lie end to end in one page, with no gaps. An insert shifts the rest of its page,
-//! a few kilobytes; in return there is never garbage to collect, and memory stays flat under churn. A list too long for
-//! that is kept apart, in buckets. Pages and buckets are copied on write.
+//! The lists of 32 neighbouring slots share one [page](page), so there is never garbage to collect, and memory stays flat
+//! under churn. A list too long for that is kept apart, in buckets. Pages are copied on write.
 //!
 //! Each short list and each bucket has [parity](crate::parity), which is checked whenever it is read. So a change to
 //! one item of a long list still reads only its bucket.
 
-mod bytes;
 mod long;
 mod page;
 mod table;
@@ -15,22 +13,21 @@ mod table;
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use bytemuck::Pod;
 use tidewater_model::hash::Map;
 
-pub(crate) use self::bytes::ByteLists;
 use self::long::LongList;
 use self::page::{PAGE_SLOTS, Page};
 use self::table::PageTable;
 use crate::Slot;
-use crate::parity::Folded;
+
 use crate::prefetch::prefetch_all;
 
-pub(crate) const SHORT_ITEMS_MAX: usize = 128;
+const SHORT_ITEMS_MAX: usize = 128;
 const LONG_ITEMS_MIN: usize = SHORT_ITEMS_MAX / 2;
-const _: () = assert!(PAGE_SLOTS * (SHORT_ITEMS_MAX + 1) <= u16::MAX as usize);
 
 /// Something kept in a list. No list has two items with the same key.
-pub(crate) trait Item: Folded {
+pub(crate) trait Item: Pod {
     fn key(&self) -> Slot;
 
     /// Two numbers whose sums over a list can be had without scanning a long one.
@@ -68,21 +65,21 @@ impl<T: Item> Lists<T> {
         let (mut lists, mut items) = (Self::default(), Vec::new());
         lists.grow(slot_count);
         for first in (0..slot_count).step_by(PAGE_SLOTS) {
-            let (mut starts, mut long) = ([0; PAGE_SLOTS + 1], 0);
-            for (offset, slot) in (first..first + PAGE_SLOTS as Slot).enumerate() {
+            let ranges: [_; PAGE_SLOTS] = std::array::from_fn(|offset| {
+                let slot = first + offset as Slot;
                 let start = items.len();
                 if slot < slot_count {
                     fill(slot, &mut items);
                 }
-                if items.len() - start > SHORT_ITEMS_MAX {
-                    lists.long.insert(slot, Arc::new(LongList::new(&items[start..])));
-                    items.truncate(start);
-                    long |= 1 << offset;
+                if items.len() - start <= SHORT_ITEMS_MAX {
+                    return Some(start..items.len());
                 }
-                starts[offset + 1] = items.len() as u16;
-            }
-            if !items.is_empty() || long != 0 {
-                lists.pages[first] = Page::new(&items, starts, long);
+                lists.long.insert(slot, Arc::new(LongList::new(&items[start..])));
+                items.truncate(start);
+                None
+            });
+            if !items.is_empty() || ranges.contains(&None) {
+                lists.pages[first] = Page::new(ranges.map(|range| Some(&items[range?])));
             }
             items.clear();
         }
@@ -93,7 +90,7 @@ impl<T: Item> Lists<T> {
     #[inline]
     pub(crate) fn iter(&self, slot: Slot) -> impl Iterator<Item = &T> {
         let (short, long) = self.parts(slot);
-        short.iter().chain(long.map_or(&[][..], LongList::buckets).iter().flat_map(|bucket| bucket.items()))
+        short.iter().chain(long.into_iter().flat_map(LongList::buckets).flatten())
     }
 
     /// A slot's items as one slice, which for a long list takes a copy.
@@ -117,26 +114,9 @@ impl<T: Item> Lists<T> {
         self.pages[slot].peek(offset(slot))
     }
 
-    /// Where an item is in a short list. Its position changes only when one before it is removed.
-    #[inline]
-    pub(crate) fn position(&self, slot: Slot, key: Slot) -> Option<usize> {
-        self.short(slot).iter().position(|item| item.key() == key)
-    }
-
     #[inline]
     pub(crate) fn is_long(&self, slot: Slot) -> bool {
         self.pages[slot].is_long(offset(slot))
-    }
-
-    /// Whether one more change could make a short list long, or a long one short.
-    pub(crate) fn may_change_form(&self, slot: Slot) -> bool {
-        self.length(slot) == if self.is_long(slot) { LONG_ITEMS_MIN } else { SHORT_ITEMS_MAX }
-    }
-
-    /// Whether room has been made for a slot's list.
-    #[inline]
-    pub(crate) fn reaches(&self, slot: Slot) -> bool {
-        self.pages.reaches(slot)
     }
 
     /// The first step of fetching a list: where it is.
@@ -151,11 +131,20 @@ impl<T: Item> Lists<T> {
         prefetch_all(self.peek(slot));
     }
 
-    /// The second step for a list that is to grow or shrink: its items, and the others that will shift.
+    /// The second step for a list that is to grow or shrink: its items, and those just after.
     #[inline]
     pub(crate) fn prefetch_for_change(&self, slot: Slot) {
         self.pages.prefetch_for_change(slot);
         self.pages[slot].prefetch_for_change(offset(slot));
+    }
+
+    /// A third step, for a long list: the bucket of one key.
+    #[inline]
+    pub(crate) fn prefetch_bucket(&self, slot: Slot, key: Slot) {
+        if self.is_long(slot) {
+            let (page, offset) = self.long(slot).locate(key);
+            page.prefetch_for_change(offset);
+        }
     }
 
     #[inline]
@@ -169,50 +158,58 @@ impl<T: Item> Lists<T> {
         long.map_or_else(|| counts(short), LongList::counts)
     }
 
+    #[inline]
     pub(crate) fn get(&self, slot: Slot, key: Slot) -> Option<T> {
         let (short, long) = self.parts(slot);
-        long.map_or(short, |long| long.bucket(key)).iter().find(|item| item.key() == key).copied()
+        let items = long.map(|long| long.locate(key)).map_or(short, |(page, offset)| page.list(offset));
+        items.iter().find(|item| item.key() == key).copied()
     }
 
     /// Adds, replaces or (given `None`) removes the item with this key. Returns the one that was there.
     pub(crate) fn set(&mut self, slot: Slot, key: Slot, item: Option<T>) -> Option<T> {
-        let offset = offset(slot);
-        let (old, is_misfit) = if self.pages[slot].is_long(offset) {
+        self.update(slot, key, |_| item)[0]
+    }
+
+    /// The same with an item that depends on the old one. Returns both.
+    #[inline]
+    pub(crate) fn update(
+        &mut self,
+        slot: Slot,
+        key: Slot,
+        change: impl FnOnce(Option<T>) -> Option<T>,
+    ) -> [Option<T>; 2] {
+        let (items, is_misfit) = if self.is_long(slot) {
             let long = Arc::make_mut(self.long.get_mut(&slot).expect("a page knows its long lists"));
-            (long.set(key, item), long.length() < LONG_ITEMS_MIN)
+            (long.update(key, change), long.length() < LONG_ITEMS_MIN)
         } else {
             let page = &mut self.pages[slot];
-            let list = page.list(offset);
-            let found = list.iter().position(|item| item.key() == key);
-            let old = found.map(|index| list[index]);
-            page.splice(offset, found.map_or(list.len()..list.len(), |index| index..index + 1), item.as_slice());
-            (old, page.length(offset) > Some(SHORT_ITEMS_MAX))
+            (page.update(offset(slot), key, change), page.length(offset(slot)) > Some(SHORT_ITEMS_MAX))
         };
         if is_misfit {
-            let items = self.slice(slot).into_owned();
-            self.replace(slot, &items);
+            self.change_form(slot);
         }
-        old
+        items
+    }
+
+    /// Changes the items of a short list in place. Their keys and counts must stay.
+    #[inline]
+    pub(crate) fn edit_short<Output>(&mut self, slot: Slot, change: impl FnOnce(&mut [T]) -> Output) -> Output {
+        assert!(!self.is_long(slot), "a long list is changed by key");
+        self.pages[slot].edit(offset(slot), change)
     }
 
     /// Replaces a slot's whole list.
     pub(crate) fn replace(&mut self, slot: Slot, items: &[T]) {
-        let offset = offset(slot);
         if items.is_empty() && self.length(slot) == 0 {
             return;
         }
-        let page = &mut self.pages[slot];
-        if page.is_long(offset) {
-            self.long.remove(&slot);
-            page.set_long(offset, false);
-        }
-        if items.len() > SHORT_ITEMS_MAX {
+        let is_short = items.len() <= SHORT_ITEMS_MAX;
+        if !is_short {
             self.long.insert(slot, Arc::new(LongList::new(items)));
-            page.splice(offset, 0..page.list(offset).len(), &[]);
-            page.set_long(offset, true);
-        } else {
-            page.splice(offset, 0..page.list(offset).len(), items);
+        } else if self.is_long(slot) {
+            self.long.remove(&slot);
         }
+        self.pages[slot].replace(offset(slot), is_short.then_some(items));
     }
 
     /// Does a little towards closing the gaps that pinned views have left in memory.
@@ -226,6 +223,12 @@ impl<T: Item> Lists<T> {
             self.long.remove(&slot);
         }
         self.pages.release(slot);
+    }
+
+    #[cold]
+    fn change_form(&mut self, slot: Slot) {
+        let items = self.slice(slot).into_owned();
+        self.replace(slot, &items);
     }
 
     #[inline]

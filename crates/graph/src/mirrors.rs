@@ -51,6 +51,12 @@ impl MirrorIndex {
         self.neighbours.prefetch_for_change(mirror);
     }
 
+    /// The third, if it has many and this one is to come or go.
+    #[inline]
+    pub(crate) fn prefetch_bucket(&self, mirror: Slot, owned: Slot) {
+        self.neighbours.prefetch_bucket(mirror, owned);
+    }
+
     /// Notes a slot that has just come into use, and so has no neighbours yet.
     #[inline]
     pub(crate) fn add_slot(&mut self, slot: Slot) {

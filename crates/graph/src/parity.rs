@@ -26,19 +26,6 @@ pub fn ensure_parity(is_right: bool) {
     }
 }
 
-/// Something that a list can keep the parity of.
-pub(crate) trait Folded: Copy {
-    /// Continues a [CRC](check::crc) over all the bits of some items.
-    fn fold(seed: u32, items: &[Self]) -> u32;
-}
-
-impl<T: Pod> Folded for T {
-    #[inline(always)]
-    fn fold(seed: u32, items: &[Self]) -> u32 {
-        check::crc(seed, bytemuck::cast_slice(items))
-    }
-}
-
 /// The parity of a [`Checked`]: a `u8` for up to 15 bytes, or a `u32` for more. No three changed bits cancel in either.
 pub trait CheckBits: Pod + Eq {
     /// The parity of some data.

@@ -152,14 +152,16 @@ impl Partition {
         self.mirrors.for_each_neighbour(mirrors, visit);
     }
 
-    /// Prepares for changes to the edges of a batch of vertices.
-    pub fn prefetch_for_change(&self, ids: impl Iterator<Item = VertexId> + Clone) {
-        let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
-        self.index().prefetch(ids, |slot| {
-            self.prefetch_page(slot);
-            slots.push(slot);
-        });
-        slots.into_iter().for_each(|slot| self.prefetch_list(slot));
+    /// Prepares for changes to a batch of edges, given the two ends of one after another.
+    pub fn prefetch_for_change(&self, mut ids: impl Iterator<Item = VertexId> + Clone) {
+        let index = self.index();
+        ids.clone().for_each(|id| index.prefetch_bucket(id));
+        let mut edges = Vec::with_capacity(PREFETCH_BATCH);
+        while let Some((src, dst)) = ids.next().zip(ids.next()) {
+            let [src, dst] = [src, dst].map(|id| index.guess(id));
+            edges.extend(src.or(dst).map(|known| [src.unwrap_or(known), dst.unwrap_or(known)]));
+        }
+        self.prefetch_slots_for_change(edges.iter().copied());
     }
 
     /// Calls `visit` with every owned vertex that is adjacent to this one, whether this one is owned or mirrored.
@@ -182,11 +184,8 @@ impl Partition {
     #[must_use]
     pub fn apply_expiry(&mut self, EdgeExpiry { src, dst, weight }: EdgeExpiry) -> bool {
         let Some((caller, callee)) = self.index().slot(src).zip(self.index().slot(dst)) else { return false };
-        let is_known = self.edge_pair(callee, caller).received > weight;
-        if is_known {
-            self.edit_edge_pair(callee, caller, |edges| EdgePair { received: weight, ..edges });
-        }
-        is_known
+        let lower = |edges: EdgePair| EdgePair { received: weight.min(edges.received), ..edges };
+        self.edit_edge_pair(callee, caller, lower).received > weight
     }
 
     /// Adds calls to an edge, at whichever of its ends are owned here, unless they have ended already.
@@ -237,19 +236,35 @@ impl Partition {
     #[must_use]
     pub fn add_common(&mut self, differences: &[(Slot, Slot, i32)]) -> bool {
         let by_vertex = || differences.chunk_by(|a, b| a.0 == b.0);
-        let (slots, mut changed) = (Vec::from_iter(by_vertex().map(|run| run[0].0)), Vec::new());
+        let slots = Vec::from_iter(by_vertex().map(|run| run[0].0));
+        let mut for_copy = Vec::new();
         for (index, run) in by_vertex().enumerate() {
-            let (slot, differences) = (slots[index], run.iter().map(|&(_, other, difference)| (other, difference)));
+            let slot = slots[index];
+            let mut lowest = u8::MAX;
             self.graph.prefetch_for_recount(&slots[index..]);
-            if !self.graph.add_common(slot, differences, &mut changed) {
+            let note = |other, before: u8, after| {
+                lowest = lowest.min(before.min(after));
+                if self.pending.is_some() {
+                    for_copy.push((other, after));
+                }
+            };
+            if self
+                .graph
+                .add_common(slot, run.iter().map(|&(_, other, difference)| (other, difference)), note)
+                .is_none()
+            {
                 return false;
             }
-            if let Some(lowest) = changed.iter().map(|&(_, before, after)| before.min(after)).min() {
-                self.changes.note_recount(Recount { slot, lowest: crate::clip_common(lowest) });
-            }
-            changed.drain(..).for_each(|(other, _, after)| self.note_common_for_copy(slot, other, after));
+            self.changes.note_recount(Recount { slot, lowest });
+            for_copy.drain(..).for_each(|(other, count)| self.note_common_for_copy(slot, other, count));
         }
         true
+    }
+
+    /// Sets all of an owned vertex's counts in a full run, given in the order of its neighbours.
+    pub fn set_all_common(&mut self, slot: Slot, counts: &[u8]) {
+        assert!(self.changes.is_everything() && self.pending.is_none(), "only a full run keeps no account of changes");
+        self.graph.set_all_common(slot, counts);
     }
 
     /// Gives the edge pairs that this superstep has removed and made again the counts that they had. This comes before
@@ -446,7 +461,7 @@ impl Partition {
     }
 
     #[inline]
-    fn note_common_for_copy(&mut self, slot: Slot, other: Slot, count: u16) {
+    fn note_common_for_copy(&mut self, slot: Slot, other: Slot, count: u8) {
         let original = |graph: &Graph, slot| (graph.vertex_ref(slot), slot);
         self.note_for_copy(|graph| MissedChange::Common(original(graph, slot), original(graph, other), count));
     }
@@ -540,22 +555,17 @@ impl Partition {
 
     /// Returns the edge pair as it was.
     fn edit_edge_pair(&mut self, slot: Slot, other: Slot, edit: impl Fn(EdgePair) -> EdgePair) -> EdgePair {
-        let before = self.edge_pair(slot, other);
-        let after = edit(before);
+        let ([before, after], common) = self.graph.update_edge_pair(slot, other, edit);
         if after == before {
             return before;
         }
         let (vertex, neighbour, is_cut) = (self.vertex_ref(slot), self.vertex_ref(other), !self.owns(other));
         let change = WeightChange { slot, other, before: before.weights(), after: after.weights() };
-        if after.is_empty()
-            && let before @ 1.. = self.common(slot, other)
-        {
-            self.changes.note_dropped_common(slot, other, before);
+        if after.is_empty() && common > 0 {
+            self.changes.note_dropped_common(slot, other, common);
         }
-        self.graph.set_edge_pair(slot, other, after);
         let sum = self.counts.sum();
-        self.counts.count_edges(Sign::REMOVE, vertex.id, neighbour.id, before, is_cut);
-        self.counts.count_edges(Sign::ADD, vertex.id, neighbour.id, after, is_cut);
+        self.counts.replace_edges(vertex.id, neighbour.id, [before, after], is_cut);
         self.seals.note(slot, sum, self.counts.sum());
         self.journal.record(|| Entry::EdgePair(vertex, neighbour, after));
         self.note_for_copy(|_| MissedChange::EdgePair((vertex, slot), (neighbour, other), after));
@@ -568,18 +578,28 @@ impl Partition {
         before
     }
 
-    fn prefetch_slots_for_change(&self, slots: impl Iterator<Item = Slot> + Clone) {
-        slots.clone().for_each(|slot| {
-            self.index().prefetch_id(slot);
-            self.prefetch_page(slot);
-        });
-        slots.for_each(|slot| self.prefetch_list(slot));
+    fn prefetch_slots_for_change(&self, edges: impl Iterator<Item = [Slot; 2]> + Clone) {
+        edges.clone().flatten().for_each(|slot| self.prefetch_page(slot));
+        edges.clone().flatten().for_each(|slot| self.prefetch_list(slot));
+        for [slot, other] in edges.flat_map(|[src, dst]| [[src, dst], [dst, src]]) {
+            if self.owns(slot) {
+                self.lists().prefetch_bucket(slot, other)
+            } else {
+                self.mirrors.prefetch_bucket(slot, other)
+            }
+        }
     }
 
     #[inline]
     fn prefetch_page(&self, slot: Slot) {
+        self.index().prefetch_id(slot);
         self.prefetch_place(slot);
-        if self.owns(slot) { self.lists().prefetch_page(slot) } else { self.mirrors.prefetch_page(slot) }
+        if self.owns(slot) {
+            self.lists().prefetch_page(slot);
+            self.seals.prefetch(slot);
+        } else {
+            self.mirrors.prefetch_page(slot);
+        }
     }
 
     #[inline]

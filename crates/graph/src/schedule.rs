@@ -6,8 +6,9 @@ use std::ops::Range;
 use tidewater_model::{Time, VertexId, Window};
 
 use crate::Slot;
+use crate::check::crc;
 use crate::lists::Lists;
-use crate::parity::{Folded, ensure_parity};
+use crate::parity::ensure_parity;
 
 /// A step of up to a day and a half has a list for each second. In a longer one, neighbouring seconds share a list.
 const LISTS_MAX: Time = 1 << 17;
@@ -55,7 +56,7 @@ impl ExpirySchedule {
 }
 
 fn parity(window: Window, seconds_per_list: Time) -> u32 {
-    Folded::fold(0, &[window.length(), window.step(), seconds_per_list])
+    crc(0, bytemuck::bytes_of(&[window.length(), window.step(), seconds_per_list]))
 }
 
 #[cfg(test)]

@@ -41,6 +41,15 @@ impl Seals {
         *sum = sum.wrapping_add(after.wrapping_sub(before));
     }
 
+    /// Prepares for [`Seals::note`].
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        let block = (slot / BLOCK_SLOTS) as usize;
+        if block < self.block_count {
+            self.sums.prefetch_for_change(block);
+        }
+    }
+
     /// The load of a block, unless it has changed in memory.
     fn check(&self, graph: &Graph, block: Slot) -> Option<u64> {
         let slots = (block * BLOCK_SLOTS..(block + 1) * BLOCK_SLOTS).filter(|&slot| graph.index().is_used(slot));

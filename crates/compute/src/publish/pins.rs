@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tidewater_graph::{Neighbour, Partition, SealedGraph, Slot, clip_common};
+use tidewater_graph::{Neighbour, Partition, SealedGraph, Slot};
 use tidewater_host::Runtime;
 use tidewater_model::{Edge, Position, Time, VertexId};
 use tidewater_protocol::memory::SHORT_PERCENT;
@@ -251,7 +251,7 @@ impl Pinned {
             Contact {
                 id,
                 calls: edges.weights(),
-                common: clip_common(self.graph.common(slot, other)),
+                common: self.graph.common(slot, other),
                 last_called: self.graph.edge(slot, Neighbour { other, edges }).map(|it| it.time),
             }
         };

@@ -91,9 +91,6 @@ impl<'a, P: Program> Gather<'a, P> {
             if let Some(&ahead) = active.get(index + PREFETCH_BATCH / 4) {
                 current.prefetch(ahead);
             }
-            if P::READS_COMMON_NEIGHBOURS {
-                partition.prefetch_common(&active[index..]);
-            }
             let vertex = self.context(slot);
             changed.extend(Changed::of(slot, compute(&vertex), current, partition));
             margins.push(vertex.margin.get());
@@ -122,6 +119,14 @@ pub(super) struct Context<'a, P: Program> {
 }
 
 impl<P: Program> Context<'_, P> {
+    #[inline]
+    fn scanned(&self) -> &NeighbourSlice<'_> {
+        if self.is_unscanned_hub {
+            broken_rule("a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
+        }
+        &self.neighbours
+    }
+
     #[inline]
     fn is_tallied(&self) -> bool {
         P::HUBS == Hubs::Tallied && self.is_unscanned_hub
@@ -188,10 +193,11 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
 
     #[inline]
     fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
-        if self.is_unscanned_hub {
-            broken_rule("a program that looks at a hub's neighbours must declare `Hubs::Scanned`");
-        }
-        self.neighbours.iter().map(|(other, weights)| (weights, self.inputs.values.get(other)))
+        let values = self.inputs.values;
+        self.scanned().iter().map(
+            #[inline(always)]
+            move |(other, weights)| (weights, values.get(other)),
+        )
     }
 
     #[inline]
@@ -205,9 +211,11 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
         if !P::READS_COMMON_NEIGHBOURS {
             broken_rule("a program that reads common neighbours must declare that it does");
         }
-        let counts = self.inputs.partition.common_bytes(self.slot);
-        let neighbours = self.neighbours().enumerate();
-        neighbours.map(move |(position, (weights, value))| (weights, value, counts.get(position).copied().unwrap_or(0)))
+        let values = self.inputs.values;
+        self.scanned().with_common().map(
+            #[inline(always)]
+            move |(other, weights, common)| (weights, values.get(other), common),
+        )
     }
 
     fn votes(&self) -> impl Iterator<Item = Vote> {

@@ -1,78 +1,75 @@
 //! The true values of a field that packing has clipped, for the few edge pairs that need them.
 
-use tidewater_model::Weights;
+use bytemuck::{Pod, Zeroable};
+use tidewater_model::{Weights, Window};
 
 use crate::Slot;
 use crate::clock::TimedWeight;
 use crate::lists::{Item, Lists};
-use crate::parity::Folded;
 
 /// It reaches only as far as the last slot that has had such a value.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Overflow<T>(Lists<Entry<T>>);
+pub(super) struct Overflow<T: Stored>(Lists<Entry<T::Words>>);
 
-#[derive(Clone, Copy, Debug)]
-struct Entry<T> {
-    other: Slot,
-    value: T,
+/// A value that can be kept as plain words, all of whose bits a check can cover.
+pub(super) trait Stored: Copy {
+    type Words: Pod + std::fmt::Debug + Default;
+
+    fn to_words(self) -> Self::Words;
+
+    fn from_words(words: Self::Words) -> Self;
 }
 
-/// The true value of a field.
-pub(super) trait Value: Copy {
-    /// Continues a CRC over all its bits.
-    fn fold(self, seed: u32) -> u32;
-}
+impl Stored for Weights {
+    type Words = [u32; 2];
 
-impl<T: Value> Folded for Entry<T> {
-    #[inline]
-    fn fold(seed: u32, entries: &[Self]) -> u32 {
-        entries.iter().fold(seed, |crc, entry| entry.value.fold(Folded::fold(crc, &[entry.other])))
+    fn to_words(self) -> Self::Words {
+        [self.made, self.received]
+    }
+
+    fn from_words([made, received]: Self::Words) -> Self {
+        Self { made, received }
     }
 }
 
-impl Value for Weights {
-    #[inline]
-    fn fold(self, seed: u32) -> u32 {
-        Folded::fold(seed, &[self.made, self.received])
-    }
-}
+/// The first word says which kind it is.
+impl Stored for TimedWeight {
+    type Words = [u32; 1 + Window::TICKS];
 
-impl Value for u16 {
-    #[inline]
-    fn fold(self, seed: u32) -> u32 {
-        Folded::fold(seed, &[self])
-    }
-}
-
-impl Value for TimedWeight {
-    #[inline]
-    fn fold(self, seed: u32) -> u32 {
+    fn to_words(self) -> Self::Words {
+        let mut words = [0; 1 + Window::TICKS];
         match self {
-            Self::Total { weight, minute } => Folded::fold(seed, &[0, weight, minute]),
-            Self::ByTick(ring) => Folded::fold(Folded::fold(seed, &[1_u32]), &ring),
+            Self::Total { weight, minute } => words[..3].copy_from_slice(&[1, weight, minute]),
+            Self::ByTick(ring) => words[1..].copy_from_slice(&ring),
+        }
+        words
+    }
+
+    fn from_words(words: Self::Words) -> Self {
+        match words {
+            [0, ring @ ..] => Self::ByTick(ring),
+            [_, weight, minute, ..] => Self::Total { weight, minute },
         }
     }
 }
 
-impl<T: Value> Item for Entry<T> {
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Entry<Words: Copy> {
+    other: Slot,
+    words: Words,
+}
+
+impl<Words: Pod> Item for Entry<Words> {
     fn key(&self) -> Slot {
         self.other
     }
 }
 
-impl<T: Value> Overflow<T> {
+impl<T: Stored> Overflow<T> {
     #[cold]
     pub(super) fn get(&self, slot: Slot, other: Slot) -> T {
-        self.0.get(slot, other).expect("what is clipped is kept whole too").value
-    }
-
-    pub(super) fn find(&self, slot: Slot, other: Slot) -> Option<T> {
-        self.0.reaches(slot).then(|| self.0.get(slot, other))?.map(|entry| entry.value)
-    }
-
-    #[inline]
-    pub(super) fn has_any(&self, slot: Slot) -> bool {
-        self.0.reaches(slot) && self.0.length(slot) > 0
+        T::from_words(self.0.get(slot, other).expect("what is clipped is kept whole too").words)
     }
 
     /// Keeps or forgets one neighbour's value. `had` says whether there was one.
@@ -80,13 +77,13 @@ impl<T: Value> Overflow<T> {
     pub(super) fn set(&mut self, slot: Slot, other: Slot, had: bool, value: Option<T>) {
         if had || value.is_some() {
             self.0.grow(slot + 1);
-            self.0.set(slot, other, value.map(|value| Entry { other, value }));
+            self.0.set(slot, other, value.map(|value| Entry { other, words: value.to_words() }));
         }
     }
 
     /// The same for all of a slot's neighbours.
     pub(super) fn replace(&mut self, slot: Slot, had: bool, values: impl Iterator<Item = (Slot, T)>) {
-        let entries = Vec::from_iter(values.map(|(other, value)| Entry { other, value }));
+        let entries = Vec::from_iter(values.map(|(other, value)| Entry { other, words: value.to_words() }));
         if had || !entries.is_empty() {
             self.0.grow(slot + 1);
             self.0.replace(slot, &entries);

@@ -1,113 +1,86 @@
 //! A hub's list, spread over buckets by key, so that changing one item never scans the rest.
 
-use std::sync::Arc;
-
 use tidewater_model::hash::{TableKey, below};
 
+use super::page::{PAGE_SLOTS, Page};
 use super::{Item, counts};
-use crate::parity::{Folded, ensure_parity};
 use crate::{Checked, Slot};
 
-const BUCKET_ITEMS: usize = 48;
+/// The mean length of new buckets. They are made again at twice this, which is still a quarter of what one can hold.
+const BUCKET_ITEMS: usize = 32;
 
 #[derive(Clone, Debug)]
 pub(super) struct LongList<T> {
-    buckets: Vec<Arc<Bucket<T>>>,
+    /// Each list of a page is a bucket.
+    pages: Vec<Page<T>>,
+    bucket_count: Checked<u32>,
     secret: Checked<TableKey>,
-    length: Checked<usize>,
+    length: Checked<u32>,
     counts: Checked<[u32; 2]>,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Bucket<T> {
-    items: Vec<T>,
-    parity: u32,
-}
-
-impl<T: Folded> Bucket<T> {
-    #[inline]
-    pub(super) fn items(&self) -> &[T] {
-        ensure_parity(T::fold(0, &self.items) == self.parity);
-        &self.items
-    }
-
-    /// Grows a little at a time: doubling would leave a quarter of a hub's memory unused.
-    fn push(&mut self, item: T) {
-        if self.items.len() == self.items.capacity() {
-            self.items.reserve_exact(BUCKET_ITEMS / 4);
-        }
-        self.parity = T::fold(self.parity, &[item]);
-        self.items.push(item);
-    }
-
-    /// The items must have just been checked.
-    fn remove(&mut self, index: usize) -> T {
-        let item = self.items.swap_remove(index);
-        self.parity = T::fold(0, &self.items);
-        item
-    }
 }
 
 impl<T: Item> LongList<T> {
     pub(super) fn new(items: &[T]) -> Self {
-        let (count, secret) = (items.len() / BUCKET_ITEMS + 1, TableKey::default());
-        let mut buckets = vec![Bucket { items: Vec::new(), parity: 0 }; count];
-        for item in items {
-            buckets[number(secret, item.key(), count)].push(*item);
-        }
+        let bucket_count = items.len() / BUCKET_ITEMS + 1;
+        let secret = TableKey::default();
+        let mut buckets = vec![Vec::new(); bucket_count.next_multiple_of(PAGE_SLOTS)];
+        items.iter().for_each(|item| buckets[number(secret, item.key(), bucket_count)].push(*item));
+        let page = |buckets: &mut [Vec<T>; PAGE_SLOTS]| {
+            Page::new(std::mem::take(buckets).each_ref().map(|bucket| Some(&bucket[..])))
+        };
         Self {
-            buckets: buckets.into_iter().map(Arc::new).collect(),
+            pages: buckets.as_chunks_mut().0.iter_mut().map(page).collect(),
+            bucket_count: Checked::new(bucket_count as u32),
             secret: Checked::new(secret),
-            length: Checked::new(items.len()),
+            length: Checked::new(items.len() as u32),
             counts: Checked::new(counts(items)),
         }
     }
 
+    #[inline]
     pub(super) fn length(&self) -> usize {
-        self.length.get()
+        self.length.get() as usize
     }
 
     pub(super) fn counts(&self) -> [u32; 2] {
         self.counts.get()
     }
 
-    pub(super) fn buckets(&self) -> &[Arc<Bucket<T>>] {
-        &self.buckets
+    pub(super) fn buckets(&self) -> impl Iterator<Item = &[T]> {
+        (0..self.bucket_count.get() as usize).map(|number| self.pages[number / PAGE_SLOTS].list(number % PAGE_SLOTS))
     }
 
     pub(super) fn to_vec(&self) -> Vec<T> {
         let mut items = Vec::with_capacity(self.length());
-        self.buckets.iter().for_each(|bucket| items.extend_from_slice(bucket.items()));
+        self.buckets().for_each(|bucket| items.extend_from_slice(bucket));
         items
     }
 
-    /// The only items that can have this key.
-    pub(super) fn bucket(&self, key: Slot) -> &[T] {
-        self.buckets[number(self.secret.get(), key, self.buckets.len())].items()
+    /// The page and the offset of the only bucket that can have this key.
+    #[inline]
+    pub(super) fn locate(&self, key: Slot) -> (&Page<T>, usize) {
+        let number = number(self.secret.get(), key, self.bucket_count.get() as usize);
+        (&self.pages[number / PAGE_SLOTS], number % PAGE_SLOTS)
     }
 
-    pub(super) fn set(&mut self, key: Slot, item: Option<T>) -> Option<T> {
-        let number = number(self.secret.get(), key, self.buckets.len());
-        let bucket = Arc::make_mut(&mut self.buckets[number]);
-        let old = bucket.items().iter().position(|item| item.key() == key).map(|index| bucket.remove(index));
-        if let Some(removed) = old.as_ref().map(Item::counts) {
-            self.counts.update(|counts| [counts[0] - removed[0], counts[1] - removed[1]]);
-            self.length.update(|length| length - 1);
-        }
-        if let Some(item) = item {
-            bucket.push(item);
-            self.counts.update(|counts| [counts[0] + item.counts()[0], counts[1] + item.counts()[1]]);
-            self.length.update(|length| length + 1);
-        }
-        let fitting = self.buckets.len() * BUCKET_ITEMS;
-        if self.length() > fitting * 3 || self.length() < fitting / 3 {
+    /// See [`Page::update`].
+    pub(super) fn update(&mut self, key: Slot, change: impl FnOnce(Option<T>) -> Option<T>) -> [Option<T>; 2] {
+        let bucket_count = self.bucket_count.get() as usize;
+        let number = number(self.secret.get(), key, bucket_count);
+        let [old, new] = self.pages[number / PAGE_SLOTS].update(number % PAGE_SLOTS, key, change);
+        let [removed, added] = [old, new].map(|item| item.as_ref().map_or([0; 2], Item::counts));
+        self.counts.update(|counts| [0, 1].map(|kind| counts[kind] + added[kind] - removed[kind]));
+        self.length.update(|length| length + u32::from(new.is_some()) - u32::from(old.is_some()));
+        let fitting = bucket_count * BUCKET_ITEMS;
+        if self.length() > fitting * 2 || self.length() < fitting / 3 {
             *self = Self::new(&self.to_vec());
         }
-        old
+        [old, new]
     }
 }
 
 /// Keyed, since slots are given out in order, and so can be aimed at.
+#[inline]
 fn number(secret: TableKey, key: Slot, bucket_count: usize) -> usize {
     below(secret.hash(key.into()), bucket_count)
 }
@@ -121,11 +94,12 @@ mod tests {
     fn an_item_that_has_changed_is_noticed_by_whoever_reads_its_bucket_and_only_that_is_read() {
         for bits in one_or_two(0..40) {
             let mut list = LongList::new(&Vec::from_iter(0..500_u32));
-            let [spoilt, sound] = [0, 1].map(|number| list.buckets[number].items[0]);
-            bits.iter().for_each(|&bit| flip(&mut Arc::make_mut(&mut list.buckets[0]).items, bit));
-            assert_eq!((list.set(sound, None), list.length()), (Some(sound), 499));
-            assert!(is_noticed(|| list.bucket(spoilt).len()) && is_noticed(|| list.to_vec()));
-            assert!(is_noticed(|| list.set(spoilt, Some(spoilt))));
+            let [changed, sound] = [0, 1].map(|number| list.pages[0].list(number)[0]);
+            bits.iter().for_each(|&bit| flip(list.pages[0].items_for_faults(0), bit));
+            assert_eq!((list.update(sound, |_| None), list.length()), ([Some(sound), None], 499));
+            let (page, offset) = list.locate(changed);
+            assert!(is_noticed(|| page.list(offset).len()) && is_noticed(|| list.to_vec()));
+            assert!(is_noticed(|| list.update(changed, |_| Some(changed))));
         }
     }
 }

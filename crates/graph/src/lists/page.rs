@@ -1,81 +1,102 @@
-//! The short lists of neighbouring slots, end to end.
+//! The lists of neighbouring slots in one block, with its spare room spread between them.
+//!
+//! The allocator rounds a block up by a tenth on average, which leaves about one spare item for each list. So a removal
+//! moves no other list, and an insert moves only those between it and the nearest gap.
 
 use std::iter::repeat_n;
 use std::ops::Range;
-use std::sync::Arc;
 
-use super::SHORT_ITEMS_MAX;
-use crate::pages::ARC_BYTES;
-use crate::parity::{Folded, ensure_parity};
+use bytemuck::{Pod, Zeroable};
+use triomphe::{Arc, HeaderSlice};
+
+use super::Item;
+use crate::check::crc;
+use crate::parity::ensure_parity;
 use crate::prefetch::{prefetch, prefetch_all};
+use crate::{Checked, Slot};
 
 pub(super) const PAGE_SLOTS: usize = 32;
-
-/// A list's length is also kept modulo this, so that it can be checked without the items. No sum or difference of two
-/// powers of two is a multiple of it below 2,047, which is longer than any list.
-const LENGTH_MODULUS: usize = 23;
-/// The remainder of each length that a list can have, with a bit of parity.
-const LENGTH_CHECKS: [u8; SHORT_ITEMS_MAX + 2] = {
-    let mut checks = [0; SHORT_ITEMS_MAX + 2];
-    let mut length = 0;
-    while length < checks.len() {
-        checks[length] = with_parity_bit(length % LENGTH_MODULUS);
-        length += 1;
-    }
-    checks
-};
-/// Stands in their place for a list that is kept apart. It differs from an empty list's in every bit.
+/// The length that stands for a list which is kept apart.
 const LONG: u8 = u8::MAX;
 
-/// Where the lists lie is kept here and not with the items, so that it is dense enough to stay in the cache.
+/// Shared with pinned views, and copied on write.
 #[derive(Clone, Debug)]
+pub(super) struct Page<T>(Arc<HeaderSlice<Header, [T]>>);
+
+#[derive(Clone, Copy, Debug, Default)]
 #[repr(C)]
-pub(super) struct Page<T> {
-    /// Shared with pinned views. After the last list comes a little spare room.
-    items: Arc<[T]>,
-    length_checks: [u8; PAGE_SLOTS],
-    starts: [u16; PAGE_SLOTS + 1],
-    crcs: [u32; PAGE_SLOTS],
+struct Header {
+    /// The sum of the lengths. It only decides when the block shrinks, so it needs no check.
+    used: usize,
+    heads: [Head; PAGE_SLOTS],
 }
 
-impl<T: Folded> Page<T> {
-    /// `long` has a bit for each slot whose list is kept apart.
-    pub(super) fn new(items: &[T], starts: [u16; PAGE_SLOTS + 1], long: u32) -> Self {
-        let list = |offset: usize| &items[starts[offset].into()..starts[offset + 1].into()];
-        let length_checks =
-            std::array::from_fn(
-                |offset| if long >> offset & 1 == 1 { LONG } else { LENGTH_CHECKS[list(offset).len()] },
-            );
-        let crcs = std::array::from_fn(|offset| T::fold(0, list(offset)));
-        Self { items: join(&[items]), length_checks, starts, crcs }
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Head {
+    span: Checked<Span>,
+    items_check: u32,
+}
+
+/// Where a list lies in its block.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Span {
+    start: u16,
+    length: u8,
+}
+
+impl Span {
+    #[inline(always)]
+    fn range(self) -> Range<usize> {
+        let start = usize::from(self.start);
+        start..start + if self.length == LONG { 0 } else { self.length.into() }
+    }
+
+    #[inline]
+    fn at(self, start: usize) -> Self {
+        Self { start: start as u16, ..self }
+    }
+}
+
+impl<T: Item> Page<T> {
+    /// `None` is a list that is kept apart.
+    pub(super) fn new(lists: [Option<&[T]>; PAGE_SLOTS]) -> Self {
+        let head = |list: Option<&[T]>| Head {
+            span: Checked::new(Span { start: 0, length: list.map_or(LONG, |list| short_length(list.len())) }),
+            items_check: check_of(list.unwrap_or_default()),
+        };
+        Self::lay_out(lists.map(head), lists.map(Option::unwrap_or_default), 0, 0)
     }
 
     pub(super) fn empty() -> Self {
-        Self::new(&[], [0; PAGE_SLOTS + 1], 0)
+        Self::new([Some(&[]); PAGE_SLOTS])
     }
 
-    /// The same page in a new block.
-    pub(super) fn copied(&self) -> Self {
-        Self { items: join(&[&self.items[..self.start(PAGE_SLOTS)]]), ..*self }
+    /// The same page in a new block, unless it shares its block, as those that have always been empty do.
+    pub(super) fn moved(&self) -> Self {
+        if self.0.is_unique() { self.copied() } else { self.clone() }
+    }
+
+    #[cold]
+    fn copied(&self) -> Self {
+        Self(Arc::from_header_and_slice(self.0.header, &self.0.slice))
     }
 
     /// A list's length, unless it is kept apart. This does not read its items.
-    #[inline]
+    #[inline(always)]
     pub(super) fn length(&self, offset: usize) -> Option<usize> {
-        let (start, end, check) = (self.starts[offset], self.starts[offset + 1], self.length_checks[offset]);
-        let is_long = check == LONG && start == end;
-        let length = usize::from(end.wrapping_sub(start));
-        ensure_parity(is_long || start <= end && LENGTH_CHECKS.get(length) == Some(&check));
-        (!is_long).then_some(length)
+        let length = self.span(offset).length;
+        (length != LONG).then_some(length.into())
     }
 
     /// A list, unless it is kept apart.
-    #[inline]
+    #[inline(always)]
     pub(super) fn short(&self, offset: usize) -> Option<&[T]> {
-        self.length(offset)?;
-        let list = self.peek(offset);
-        ensure_parity(self.crcs[offset] == T::fold(0, list));
-        Some(list)
+        let span = self.span(offset);
+        let list = &self.0.slice[span.range()];
+        ensure_parity(check_of(list) == self.0.header.heads[offset].items_check);
+        (span.length != LONG).then_some(list)
     }
 
     /// A list, which is empty if it is kept apart.
@@ -84,93 +105,193 @@ impl<T: Folded> Page<T> {
         self.short(offset).unwrap_or_default()
     }
 
-    /// The same without a check.
-    #[inline]
+    /// The same without a check of the items, and so only for prefetching.
+    #[inline(always)]
     pub(super) fn peek(&self, offset: usize) -> &[T] {
-        &self.items[self.start(offset)..self.start(offset + 1)]
+        &self.0.slice[self.span(offset).range()]
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn is_long(&self, offset: usize) -> bool {
         self.length(offset).is_none()
     }
 
-    pub(super) fn set_long(&mut self, offset: usize, is_long: bool) {
-        assert!(self.list(offset).is_empty(), "a list that is kept apart has nothing in its page");
-        self.length_checks[offset] = if is_long { LONG } else { LENGTH_CHECKS[0] };
-    }
-
-    #[inline]
+    /// Fetches where a list lies.
+    #[inline(always)]
     pub(super) fn prefetch(&self, offset: usize) {
-        prefetch(&self.items);
-        prefetch(&self.length_checks[offset]);
-        prefetch(&self.crcs[offset]);
-        prefetch(&self.starts[offset + 1]);
+        prefetch(&self.0.header.heads[offset].items_check);
     }
 
+    /// Fetches a list that is to change, the start of the next, and the count of references before the header.
     #[inline]
     pub(super) fn prefetch_for_change(&self, offset: usize) {
-        // The count of references lies just before the first item.
-        self.items.first().into_iter().for_each(prefetch);
-        prefetch_all(&self.items[self.start(offset)..self.start(PAGE_SLOTS)]);
+        let Range { start, end } = self.span(offset).range();
+        prefetch(&self.0.header.used);
+        prefetch_all(&self.0.slice[start..self.0.slice.len().min(end + 8)]);
     }
 
-    /// Replaces a stretch of one list.
-    pub(super) fn splice(&mut self, offset: usize, stretch: Range<usize>, new: &[T]) {
-        if stretch.is_empty() && new.is_empty() {
-            return;
-        }
-        let list = self.list(offset);
-        let before = if stretch.start == list.len() { self.crcs[offset] } else { T::fold(0, &list[..stretch.start]) };
-        let crc = T::fold(T::fold(before, new), &list[stretch.end..]);
-        self.length_checks[offset] = LENGTH_CHECKS[list.len() + new.len() - stretch.len()];
-        self.crcs[offset] = crc;
-        let (start, end) = (self.start(offset) + stretch.start, self.start(offset) + stretch.end);
-        let used = self.start(PAGE_SLOTS);
-        let length = used + new.len() - stretch.len();
-        // A page shrinks only once it is well inside a smaller block,
-        // so that one near the line does not go back and forth.
-        let fitting = length..=room::<T>(length + length / 16);
-        match Arc::get_mut(&mut self.items).filter(|items| fitting.contains(&items.len())) {
-            Some(items) => {
-                if new.len() != stretch.len() {
-                    items.copy_within(end..used, start + new.len());
-                }
-                items[start..start + new.len()].copy_from_slice(new);
-            }
-            None => self.items = join(&[&self.items[..start], new, &self.items[end..used]]),
-        }
-        let growth = (new.len() as u16).wrapping_sub(stretch.len() as u16);
-        self.starts[offset + 1..].iter_mut().for_each(|start| *start = start.wrapping_add(growth));
-    }
-
+    /// Adds, replaces or removes the item with this key, as `change` says. Returns it as it was, and as it is.
     #[inline]
+    pub(super) fn update(
+        &mut self,
+        offset: usize,
+        key: Slot,
+        change: impl FnOnce(Option<T>) -> Option<T>,
+    ) -> [Option<T>; 2] {
+        let list = self.list(offset);
+        let length = list.len();
+        let index = list.iter().position(|item| item.key() == key).unwrap_or(length);
+        let old = list.get(index).copied();
+        let new = change(old);
+        match new {
+            Some(item) => self.write(offset, length.max(index + 1), |items| items[index] = item),
+            None if old.is_some() => self.write(offset, length - 1, |items| items.copy_within(index + 1.., index)),
+            None => {}
+        }
+        [old, new]
+    }
+
+    /// Changes a list's items in place.
+    #[inline]
+    pub(super) fn edit<Output>(&mut self, offset: usize, change: impl FnOnce(&mut [T]) -> Output) -> Output {
+        self.write(offset, self.list(offset).len(), change)
+    }
+
+    /// Replaces a whole list. `None` says that it is now kept apart.
+    pub(super) fn replace(&mut self, offset: usize, list: Option<&[T]>) {
+        let new = list.unwrap_or_default();
+        self.list(offset);
+        self.write(offset, new.len(), |items| items[..new.len()].copy_from_slice(new));
+        if list.is_none() {
+            self.block().header.heads[offset].span.update(|span| Span { length: LONG, ..span });
+        }
+    }
+
+    /// The items from a list's first on, to be changed behind the back of their checks.
+    #[cfg(test)]
+    pub(super) fn items_for_faults(&mut self, offset: usize) -> &mut [T] {
+        let start = self.start(offset);
+        &mut self.block().slice[start..]
+    }
+
+    /// Every write comes through here, once the list has been checked. `fill` is given the old items, and room for
+    /// `length` if that is more.
+    #[inline]
+    fn write<Output>(&mut self, offset: usize, length: usize, fill: impl FnOnce(&mut [T]) -> Output) -> Output {
+        let mut old = self.span(offset).range();
+        if length > old.len() && old.start + length > self.start(offset + 1) {
+            self.make_room(offset, length);
+            old = self.span(offset).range();
+        }
+        let HeaderSlice { header, slice } = self.block();
+        let items = &mut slice[old.start..old.end.max(old.start + length)];
+        let output = fill(items);
+        let span = Checked::new(Span { start: old.start as u16, length: short_length(length) });
+        header.heads[offset] = Head { span, items_check: check_of(&items[..length]) };
+        header.used = (header.used + length).saturating_sub(old.len());
+        // A page shrinks only once it is well inside a smaller block, or one near the line would go back and forth.
+        if length < old.len() && room::<T>(header.used + header.used / 16 + 1) < slice.len() {
+            self.lay_out_again(offset, 0);
+        }
+        output
+    }
+
+    /// Moves lists into the nearest gap that lets this one grow to `length`, or else all of them to a new block.
+    fn make_room(&mut self, offset: usize, length: usize) {
+        let own = self.span(offset).range();
+        let needed = own.start + length - self.start(offset + 1);
+        let has_gap_before = |page: &Self, next: usize| {
+            page.start(next) >= needed + next.checked_sub(1).map_or(0, |last| page.span(last).range().end)
+        };
+        for distance in 0..PAGE_SLOTS {
+            if offset + distance + 2 <= PAGE_SLOTS && has_gap_before(self, offset + distance + 2) {
+                return self.shift(offset + 1..offset + distance + 2, needed as isize);
+            }
+            if distance <= offset && has_gap_before(self, offset - distance) {
+                return self.shift(offset - distance..offset + 1, -(needed as isize));
+            }
+        }
+        self.lay_out_again(offset, length - own.len());
+    }
+
+    /// The lists keep their checks, so a changed bit that moves with them is still noticed.
+    fn shift(&mut self, offsets: Range<usize>, distance: isize) {
+        let items = self.start(offsets.start)..self.span(offsets.end - 1).range().end;
+        let HeaderSlice { header, slice } = self.block();
+        slice.copy_within(items.clone(), items.start.wrapping_add_signed(distance));
+        for head in &mut header.heads[offsets] {
+            head.span.update(|span| span.at(span.range().start.wrapping_add_signed(distance)));
+        }
+    }
+
+    #[cold]
+    fn lay_out_again(&mut self, growing: usize, growth: usize) {
+        *self = Self::lay_out(self.0.header.heads, std::array::from_fn(|offset| self.peek(offset)), growing, growth);
+    }
+
+    /// Puts lists in a new block, with room for `growth` more items in one, and the rest of the room spread evenly.
+    fn lay_out(heads: [Head; PAGE_SLOTS], lists: [&[T]; PAGE_SLOTS], growing: usize, growth: usize) -> Self {
+        let used: usize = lists.iter().map(|list| list.len()).sum();
+        let capacity = room::<T>(used + used / 32 + growth);
+        let spare = capacity - used - growth;
+        let mut page = Self(Arc::from_header_and_iter(Header { used, heads }, repeat_n(T::zeroed(), capacity)));
+        let HeaderSlice { header, slice } = page.block();
+        let mut before = 0;
+        for (offset, list) in lists.into_iter().enumerate() {
+            let start = before + spare * offset / PAGE_SLOTS;
+            slice[start..start + list.len()].copy_from_slice(list);
+            header.heads[offset].span.update(|span| span.at(start));
+            before += list.len() + if offset == growing { growth } else { 0 };
+        }
+        page
+    }
+
+    #[inline(always)]
+    fn block(&mut self) -> &mut HeaderSlice<Header, [T]> {
+        if !self.0.is_unique() {
+            *self = self.copied();
+        }
+        Arc::get_mut(&mut self.0).expect("no view has the copy")
+    }
+
+    #[inline(always)]
+    fn span(&self, offset: usize) -> Span {
+        self.0.header.heads[offset].span.get()
+    }
+
+    /// After the last list, this is the end of the block.
+    #[inline(always)]
     fn start(&self, offset: usize) -> usize {
-        usize::from(self.starts[offset])
+        if offset < PAGE_SLOTS { self.span(offset).start.into() } else { self.0.slice.len() }
     }
 }
 
-const fn with_parity_bit(remainder: usize) -> u8 {
-    (remainder as u8) << 1 | (remainder.count_ones() % 2) as u8
+#[inline]
+fn short_length(length: usize) -> u8 {
+    assert!(length < LONG.into(), "a list of {length} items is kept apart");
+    length as u8
 }
 
-/// Puts items end to end in a block of their own, whose remainder is their room to grow.
-fn join<T: Copy>(parts: &[&[T]]) -> Arc<[T]> {
-    let Some(&filler) = parts.iter().find_map(|part| part.first()) else { return Arc::default() };
-    let mut items: Arc<[T]> = repeat_n(filler, room::<T>(parts.iter().map(|part| part.len()).sum())).collect();
-    parts.iter().fold(Arc::make_mut(&mut items), |rest, part| {
-        let (filled, rest) = rest.split_at_mut(part.len());
-        filled.copy_from_slice(part);
-        rest
-    });
-    items
+/// The last few bytes are padded to a word, since the end of a second loop would be as hard to predict as the first's.
+#[inline(always)]
+fn check_of<T: Pod>(items: &[T]) -> u32 {
+    let bytes: &[u8] = bytemuck::cast_slice(items);
+    let (words, rest) = bytes.as_chunks::<8>();
+    let last = match bytes.last_chunk() {
+        Some(&word) => u64::from_le_bytes(word) >> 1 >> (63 - 8 * rest.len()),
+        None => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+    };
+    crc(crc(0, words.as_flattened()), &last.to_le_bytes())
 }
 
 /// How many items fit in the block that `length` of them would get. The allocator's sizes come four to a doubling, and
 /// what it rounds up is paid for whether it is used or not.
+#[inline]
 fn room<T>(length: usize) -> usize {
-    let bytes = ARC_BYTES + length * size_of::<T>();
-    (bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(16)) - ARC_BYTES) / size_of::<T>()
+    const HEADER_BYTES: usize = size_of::<usize>() + size_of::<Header>();
+    let bytes = HEADER_BYTES + length * size_of::<T>();
+    let step = bytes.next_power_of_two() / 8;
+    (((bytes + step - 1) & !(step - 1)) - HEADER_BYTES) / size_of::<T>()
 }
 
 #[cfg(test)]
@@ -181,54 +302,54 @@ mod tests {
     /// The first list has five items, the second is kept apart, and the third has three.
     fn page() -> Page<u32> {
         let mut page = Page::empty();
-        page.splice(2, 0..0, &[60, 70, 80]);
-        page.splice(0, 0..0, &[10, 20, 30, 40, 50]);
-        page.set_long(1, true);
+        page.replace(2, Some(&[60, 70, 80]));
+        page.replace(0, Some(&[10, 20, 30, 40, 50]));
+        page.replace(1, None);
         page
     }
 
     #[test]
     fn an_item_that_has_changed_is_neither_read_nor_written_over_even_in_a_copy() {
-        for bits in one_or_two(0..40).chain((40..5 * 32).map(|bit| vec![bit])) {
+        for bits in one_or_two(0..5 * 32) {
             let mut page = page();
-            bits.iter().for_each(|&bit| flip(Arc::make_mut(&mut page.items), bit));
-            page.splice(2, 0..1, &[]);
+
+            bits.iter().for_each(|&bit| flip(page.items_for_faults(0), bit));
+            page.update(2, 60, |_| None);
+            page.replace(3, Some(&[9; 100]));
             let mut page = page.copied();
             assert_eq!(page.list(2), [70, 80]);
-            assert!(is_noticed(|| page.list(0).len()) && is_noticed(|| page.splice(0, 0..5, &[])));
+            assert!(is_noticed(|| page.list(0).len()) && is_noticed(|| page.replace(0, Some(&[]))));
+            assert!(is_noticed(|| page.edit(0, |_| {})) && is_noticed(|| page.update(0, 7, |_| Some(7))));
         }
     }
 
     #[test]
-    fn a_length_that_has_changed_is_not_read() {
-        for bit in 0..4 * 16 {
-            let (mut page, moved) = (page(), bit / 16);
-            flip(&mut page.starts, bit);
-            assert!((moved.saturating_sub(1)..=moved).all(|offset| is_noticed(|| page.length(offset))));
-        }
-        for bit in 0..4 * 8 {
-            let mut page = page();
-            flip(&mut page.length_checks, bit);
-            assert!(is_noticed(|| page.list(bit / 8).len()));
-        }
-    }
-
-    #[test]
-    fn no_two_bits_give_a_list_another_length() {
-        for length in [0, 1, 64, 127, SHORT_ITEMS_MAX + 1] {
-            let mut sound = Page::empty();
-            sound.splice(0, 0..0, &[7_u32; 85]);
-            sound.splice(1, 0..0, &vec![7; length]);
-            for bits in one_or_two(0..40) {
-                let mut page = sound.clone();
-                for bit in bits {
-                    match bit.checked_sub(32) {
-                        Some(bit) => flip(&mut page.length_checks[1..], bit),
-                        None => flip(&mut page.starts[1..], bit),
-                    }
-                }
-                assert!(is_noticed(|| page.length(1)) || page.length(1) == Some(length));
+    fn a_head_that_has_changed_is_not_read() {
+        for offset in 0..4 {
+            for bits in one_or_two(0..8 * size_of::<Head>()) {
+                let mut page = page();
+                bits.iter().for_each(|&bit| flip(&mut page.block().header.heads[offset..], bit));
+                assert!(is_noticed(|| page.list(offset).len()));
+                assert!(bits[0] >= 8 * size_of::<Checked<Span>>() || is_noticed(|| page.length(offset)));
             }
         }
+    }
+
+    #[test]
+    fn a_removal_and_an_insert_into_its_gap_move_no_other_list() {
+        let mut page = Page::new([Some(&[1, 2, 3][..]); PAGE_SLOTS]);
+        let starts = |page: &Page<u32>| Vec::from_iter((0..=PAGE_SLOTS).map(|offset| page.start(offset)));
+        let before = starts(&page);
+        page.update(4, 2, |_| None);
+        assert_eq!(starts(&page), before);
+        page.update(4, 9, |_| Some(9));
+        assert_eq!((starts(&page), page.list(4)), (before, &[1, 3, 9][..]));
+    }
+
+    #[test]
+    fn a_block_shrinks_with_its_lists() {
+        let mut page = Page::new([Some(&[7; 100][..]); PAGE_SLOTS]);
+        (0..PAGE_SLOTS).for_each(|offset| page.replace(offset, Some(&[7])));
+        assert!(page.0.slice.len() < 2 * PAGE_SLOTS);
     }
 }

@@ -4,11 +4,12 @@
 //! a compaction that is every mirror's adjacency list, and every owned vertex's list of watchers.
 
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
+use triomphe::Arc;
+
+use super::Item;
 use super::page::{PAGE_SLOTS, Page};
 use crate::Slot;
-use crate::parity::Folded;
 use crate::prefetch::prefetch;
 
 const GROUP_PAGES: usize = 32;
@@ -37,19 +38,13 @@ impl<T> Default for PageTable<T> {
     }
 }
 
-impl<T: Folded> PageTable<T> {
+impl<T: Item> PageTable<T> {
     /// Makes room for `slot_count` lists.
     pub(super) fn grow(&mut self, slot_count: Slot) {
         while self.groups.len() * GROUP_SLOTS < slot_count as usize {
             let empty = self.empty();
             self.groups.push(empty);
         }
-    }
-
-    /// Whether room has been made for a slot's list.
-    #[inline]
-    pub(super) fn reaches(&self, slot: Slot) -> bool {
-        (slot as usize / GROUP_SLOTS) < self.groups.len()
     }
 
     /// Prepares for writing to a slot's page. The count of references lies just before its group's first page.
@@ -78,7 +73,7 @@ impl<T: Folded> PageTable<T> {
             let group = &mut self.groups[self.next_group];
             // Only the empty group is still shared.
             if Arc::strong_count(group) == 1 {
-                *group = Arc::new(group.each_ref().map(Page::copied));
+                *group = Arc::new(group.each_ref().map(Page::moved));
             }
             self.next_group = (self.next_group + 1) % self.groups.len();
             self.groups_left -= 1;
@@ -86,7 +81,7 @@ impl<T: Folded> PageTable<T> {
     }
 
     fn empty(&mut self) -> Group<T> {
-        Arc::clone(self.empty.get_or_insert_with(|| Arc::new(std::array::from_fn(|_| Page::empty()))))
+        Arc::clone(self.empty.get_or_insert_with(|| Arc::new(std::array::repeat(Page::empty()))))
     }
 }
 
@@ -115,7 +110,7 @@ mod tests {
         let slots = || (0..2 * DEFRAGMENTED_GROUPS * GROUP_SLOTS).step_by(GROUP_SLOTS).map(|slot| slot as Slot);
         let mut table = PageTable::default();
         table.grow((2 * DEFRAGMENTED_GROUPS * GROUP_SLOTS) as Slot);
-        slots().for_each(|slot| table[slot].splice(0, 0..0, &[slot]));
+        slots().for_each(|slot| table[slot].replace(0, Some(&[slot])));
         let moved_by_call = |table: &mut PageTable<Slot>| {
             let blocks = Vec::from_iter(slots().map(|slot| table[slot].list(0).as_ptr()));
             table.defragment();

@@ -40,7 +40,7 @@ pub struct Changes {
     /// The same for counts of common neighbours, including those that went with their edge pairs.
     pub recounts: Vec<Recount>,
     /// The counts that went with their edge pairs, each after the pair's two ends.
-    pub(super) dropped_common: Vec<(Slot, Slot, u16)>,
+    pub(super) dropped_common: Vec<(Slot, Slot, u8)>,
     is_everything: bool,
 }
 
@@ -82,7 +82,7 @@ impl Changes {
     }
 
     #[inline]
-    pub(super) fn note_dropped_common(&mut self, slot: Slot, other: Slot, count: u16) {
+    pub(super) fn note_dropped_common(&mut self, slot: Slot, other: Slot, count: u8) {
         if !self.is_everything {
             self.dropped_common.push((slot, other, count));
             self.recounts.push(Recount { slot, lowest: 0 });

@@ -22,7 +22,7 @@ pub(super) enum MissedChange {
     EdgePair(Original, Original, EdgePair),
     Mark(Original, Option<Mark>),
     Activity(Original, ActivityPatch),
-    Common(Original, Original, u16),
+    Common(Original, Original, u8),
     Place(VertexRef),
     Commit,
 }

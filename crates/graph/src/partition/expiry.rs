@@ -71,7 +71,7 @@ impl Partition {
             }
             let count = pending.edges.len().min(PREFETCH_BATCH).min(edges_max);
             let batch = &pending.edges.as_slice()[..count];
-            self.prefetch_slots_for_change(batch.iter().flat_map(|&(caller, neighbour)| [caller, neighbour.other]));
+            self.prefetch_slots_for_change(batch.iter().map(|&(caller, neighbour)| [caller, neighbour.other]));
             for (caller, neighbour) in pending.edges.by_ref().take(count) {
                 self.end_calls(caller, neighbour, &mut tell);
             }
@@ -84,10 +84,9 @@ impl Partition {
 fn expiring(graph: &Graph, callers: &[Slot], times: Range<Time>) -> Vec<(Slot, Neighbour)> {
     let (mut changed, Some(window)) = (Vec::new(), graph.clock().window) else { return Vec::new() };
     callers.iter().for_each(|&caller| graph.index().prefetch_id(caller));
-    // A hub that only receives calls is not scanned.
-    for caller in graph.prefetching(callers, |_| {}).filter(|&caller| graph.out_degree(caller) > 0) {
+    for caller in graph.prefetching(callers, |_| {}) {
         let [first, next] = [times.start, times.end].map(|time| window.next_tick(graph.id(caller), time.into()));
-        graph.edge_pairs(caller).for_each(|Neighbour { other, edges }| {
+        graph.for_each_ending(caller, first..next, |Neighbour { other, edges }| {
             let made = edges.made.after_ticks(first..next);
             if made != edges.made {
                 changed.push((caller, Neighbour { other, edges: EdgePair { made, ..edges } }));
