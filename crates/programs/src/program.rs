@@ -172,6 +172,11 @@ pub trait Program: Send + Sync + 'static {
     /// Whether the first round calls [`VertexContext::neighbours_with_ids`]. It only has the ids fetched ahead.
     const READS_IDS_FIRST: bool = false;
 
+    /// Whether nearly all vertices go through the same few values and margins, as in a search for something rare. The
+    /// engine then keeps each distinct run of them once, which is smaller and several times quicker to read. If most
+    /// vertices differ, it is larger and slower. No result depends on it.
+    const HAS_FEW_VALUES: bool = false;
+
     /// The program's name, its number of rounds, and the columns that it publishes.
     fn schema(&self) -> Schema;
 

@@ -154,6 +154,7 @@ impl Program for Suspicion {
     const HUBS: Hubs = Hubs::Tallied;
     const READS_COMMON_NEIGHBOURS: bool = true;
     const COMMON_MAX: u8 = features::COMMON_MAX as u8;
+    const HAS_FEW_VALUES: bool = true;
 
     fn hash_settings(&self, state: &mut impl Hasher) {
         self.model.hash(state);

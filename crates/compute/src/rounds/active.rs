@@ -33,6 +33,12 @@ impl ActiveSet {
         self.marked.insert(slot);
     }
 
+    /// Whether a vertex has been inserted for the next round.
+    #[inline]
+    pub(super) fn contains(&self, slot: Slot) -> bool {
+        self.marked.contains(slot)
+    }
+
     #[inline]
     pub(super) fn insert_all(&mut self) {
         self.is_dense = true;

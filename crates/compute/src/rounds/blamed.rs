@@ -35,6 +35,7 @@ impl<P: Program> Program for Blamed<P> {
     const COMMON_MAX: u8 = P::COMMON_MAX;
     const READS_IDS_FIRST: bool = P::READS_IDS_FIRST;
     const READS_ACTIVITY: bool = P::READS_ACTIVITY;
+    const HAS_FEW_VALUES: bool = P::HAS_FEW_VALUES;
 
     forward! {
         fn schema(&self) -> Schema;

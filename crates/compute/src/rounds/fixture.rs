@@ -46,7 +46,7 @@ impl Fixture {
 
     /// Values in which every vertex has its own id, in each of some rounds.
     pub(super) fn ids_as_values(&self, rounds: usize) -> RoundValues<u64> {
-        let mut values = RoundValues::new(rounds);
+        let mut values = RoundValues::new(rounds, false);
         for round in 0..rounds {
             self.index().slots_from(0).for_each(|slot| _ = values.set(round, slot, self.id(slot)));
         }

@@ -11,8 +11,9 @@ use tidewater_programs::{
 use tidewater_protocol::containment::broken_rule;
 
 use super::hubs::reads_neighbours;
-use super::slot_vec::SlotView;
+use super::round_table::RoundView;
 use super::tally::{Tallies, Tally};
+use super::vertex::OwnedVertex;
 
 /// A vertex's new value or outcome, and its old one unless it has just been created.
 #[derive(Debug, PartialEq)]
@@ -25,7 +26,7 @@ pub(super) struct Changed<T> {
 impl<T: Word> Changed<T> {
     /// The change that a result makes, if any. Whoever passes it on will need the vertex's id.
     #[inline(always)]
-    pub(super) fn of(slot: Slot, new: T, current: SlotView<T>, partition: &Partition) -> Option<Self> {
+    pub(super) fn of(slot: Slot, new: T, current: RoundView<T>, partition: &Partition) -> Option<Self> {
         let old = (!partition.changes().created.contains(slot)).then_some(current.get(slot));
         (old != Some(new)).then(|| {
             partition.index().prefetch_id(slot);
@@ -39,7 +40,7 @@ pub(super) struct Gather<'a, P: Program> {
     program: &'a P,
     partition: &'a Partition,
     round: usize,
-    values: SlotView<'a, P::Value>,
+    values: RoundView<'a, P::Value>,
     totals: Totals,
     tallies: &'a Tallies,
 }
@@ -48,7 +49,7 @@ impl<'a, P: Program> Gather<'a, P> {
     pub(super) fn new(
         program: &'a P,
         round: usize,
-        values: SlotView<'a, P::Value>,
+        values: RoundView<'a, P::Value>,
         totals: Totals,
         tallies: &'a Tallies,
         partition: &'a Partition,
@@ -62,11 +63,11 @@ impl<'a, P: Program> Gather<'a, P> {
         for batch in active.chunks(PREFETCH_BATCH) {
             for &slot in batch {
                 self.partition.prefetch_vertex(slot);
-                self.values.prefetch(slot);
+                self.values().prefetch(slot);
             }
-            let start = |slot| self.program.start(&self.context(slot));
+            let start = |slot| self.program.start(&OwnedVertex { partition: self.partition, slot });
             changed
-                .extend(batch.iter().filter_map(|&slot| Changed::of(slot, start(slot), self.values, self.partition)));
+                .extend(batch.iter().filter_map(|&slot| Changed::of(slot, start(slot), self.values(), self.partition)));
         }
         changed
     }
@@ -75,14 +76,14 @@ impl<'a, P: Program> Gather<'a, P> {
     pub(super) fn compute<T: Word>(
         &self,
         active: &[Slot],
-        current: SlotView<T>,
+        current: RoundView<T>,
         compute: impl Fn(&Context<'a, P>) -> T,
     ) -> (Vec<Changed<T>>, Vec<Margin>) {
-        let (partition, values) = (self.partition, self.values);
+        let (partition, values) = (self.partition, self.values());
         let (mut changed, mut margins) = (Vec::new(), Vec::with_capacity(active.len()));
         let reads_ids = P::READS_IDS_FIRST && self.round == 0;
-        let prefetch = |slot| {
-            values.prefetch(slot);
+        let prefetch = move |slot| {
+            values.known(P::HAS_FEW_VALUES).prefetch(slot);
             if reads_ids {
                 partition.index().prefetch_id(slot);
             }
@@ -96,6 +97,11 @@ impl<'a, P: Program> Gather<'a, P> {
             margins.push(vertex.margin.get());
         }
         (changed, margins)
+    }
+
+    #[inline(always)]
+    fn values(&self) -> RoundView<'a, P::Value> {
+        self.values.known(P::HAS_FEW_VALUES)
     }
 
     #[inline(always)]
@@ -188,15 +194,15 @@ impl<P: Program> Vertex for Context<'_, P> {
 impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
     #[inline]
     fn value(&self) -> P::Value {
-        self.inputs.values.get(self.slot)
+        self.inputs.values().get(self.slot)
     }
 
     #[inline]
     fn neighbours(&self) -> impl Iterator<Item = (Weights, P::Value)> {
-        let values = self.inputs.values;
+        let values = self.inputs.values();
         self.scanned().iter().map(
             #[inline(always)]
-            move |(other, weights)| (weights, values.get(other)),
+            move |(other, weights)| (weights, values.known(P::HAS_FEW_VALUES).get(other)),
         )
     }
 
@@ -211,10 +217,10 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
         if !P::READS_COMMON_NEIGHBOURS {
             broken_rule("a program that reads common neighbours must declare that it does");
         }
-        let values = self.inputs.values;
+        let values = self.inputs.values();
         self.scanned().with_common().map(
             #[inline(always)]
-            move |(other, weights, common)| (weights, values.get(other), common),
+            move |(other, weights, common)| (weights, values.known(P::HAS_FEW_VALUES).get(other), common),
         )
     }
 

@@ -68,10 +68,10 @@ impl<P: Program> Incremental<P> {
             number,
             rounds: schema.rounds,
             workers: homes.count(),
-            values: RoundValues::new(schema.rounds),
+            values: RoundValues::new(schema.rounds, P::HAS_FEW_VALUES),
             totals: vec![Checked::default(); schema.rounds],
             tallies: Tallies::new(schema.rounds),
-            margins: Margins::new(schema.rounds),
+            margins: Margins::new(schema.rounds, P::HAS_FEW_VALUES),
             outcomes: Outcomes::new(homes.clone()),
             groups: Groups::new(),
             visible: VisibleChanges::default(),
@@ -102,8 +102,8 @@ impl<P: Program> Incremental<P> {
     fn step(&mut self, round: usize, partition: &Partition) -> Vec<Changed<P::Value>> {
         self.note_recounts(round, partition);
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.values.round(round));
-        let changes = self.neighbour_changes.drain(&self.visible, previous, &mut self.active);
-        self.margins.update(round, changes, current, &mut self.active, |_, value, margin, change| {
+        let Self { margins, visible, active, neighbour_changes, .. } = self;
+        neighbour_changes.drain((margins, round), visible, previous, current, active, |_, value, margin, change| {
             program.update_margin(round, value, margin, change)
         });
 
@@ -114,13 +114,13 @@ impl<P: Program> Incremental<P> {
     /// Lets the counts of common neighbours that have changed use up a round's margins.
     fn note_recounts(&mut self, round: usize, partition: &Partition) {
         if P::READS_COMMON_NEIGHBOURS {
-            let seen = partition.changes().recounts.iter().filter(|recount| recount.lowest < P::COMMON_MAX);
-            let update = |margin| self.program.update_margin_for_counts(margin);
-            for slot in self.margins.update_own(round, seen.map(|recount| recount.slot), update) {
-                if partition.exists(slot) {
-                    self.active.insert(slot);
-                }
+            if round == 1 {
+                let seen = partition.changes().recounts.iter().filter(|recount| recount.lowest < P::COMMON_MAX);
+                self.visible.recounted =
+                    seen.map(|recount| recount.slot).filter(|&slot| partition.exists(slot)).collect();
             }
+            let update = |margin| self.program.update_margin_for_counts(margin);
+            self.margins.update_own(round, &self.visible.recounted, &mut self.active, update);
         }
     }
 
@@ -136,16 +136,23 @@ impl<P: Program> Incremental<P> {
         let (round, mut amended) = (self.rounds, Map::default());
         self.note_recounts(round, partition);
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.outcomes.view());
-        let changes = self.neighbour_changes.drain(&self.visible, previous, &mut self.active);
-        self.margins.update(round, changes, current, &mut self.active, |slot, stored, margin, change| {
-            let before = amended.get(&slot).copied().unwrap_or(stored);
-            let mut outcome = before;
-            let margin = program.update_outcome(&mut outcome, margin, change);
-            if outcome != before {
-                amended.insert(slot, outcome);
-            }
-            margin
-        });
+        let Self { margins, visible, active, neighbour_changes, .. } = self;
+        neighbour_changes.drain(
+            (margins, round),
+            visible,
+            previous,
+            current,
+            active,
+            |slot, stored, margin, change| {
+                let before = amended.get(&slot).copied().unwrap_or(stored);
+                let mut outcome = before;
+                let margin = program.update_outcome(&mut outcome, margin, change);
+                if outcome != before {
+                    amended.insert(slot, outcome);
+                }
+                margin
+            },
+        );
 
         let active = self.active.take(partition);
         let mut changed = self.finish_all(&active, partition);
@@ -374,9 +381,9 @@ impl<P: Program> Computation for Incremental<P> {
     }
 
     fn compact(&mut self, renumbering: &Arc<Renumbering>, partition: &Partition) {
-        self.values.columns().for_each(|values| values.compact(renumbering));
+        self.values.table().compact(renumbering);
         self.outcomes.column().compact(renumbering);
-        self.margins.columns().for_each(|margins| margins.compact(renumbering));
+        self.margins.table().compact(renumbering);
         self.tallies.compact(renumbering, partition);
     }
 
@@ -387,8 +394,8 @@ impl<P: Program> Computation for Incremental<P> {
 
     fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
         let (slot_count, is_owned) = (partition.index().slot_count(), |slot| partition.owns(slot));
-        self.values.columns().for_each(|values| values.continue_compaction(slot_count, |_| true, budget));
+        self.values.table().continue_compaction(slot_count, |_| true, budget);
         self.outcomes.column().continue_compaction(slot_count, is_owned, budget);
-        self.margins.columns().for_each(|margins| margins.continue_compaction(slot_count, is_owned, budget));
+        self.margins.table().continue_compaction(slot_count, is_owned, budget);
     }
 }

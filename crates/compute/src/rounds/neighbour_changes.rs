@@ -5,13 +5,17 @@
 //! and the vertex is simply computed again.
 
 use bytemuck::Pod;
-use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, SlotSet, WeightChange};
+use tidewater_graph::{Partition, Slot, SlotSet, WeightChange};
 use tidewater_model::Weights;
-use tidewater_programs::NeighbourChange;
+use tidewater_programs::{Margin, NeighbourChange};
 
 use super::active::ActiveSet;
-use super::slot_vec::SlotView;
+use super::margins::Margins;
+use super::round_table::RoundView;
 use super::visible::VisibleChanges;
+
+/// The neighbours' values of so many changes fit in the first level of the cache.
+const PREFETCHED_CHANGES: usize = 256;
 
 /// The changes that the next round's margins have to absorb.
 pub(super) struct NeighbourChanges<Value> {
@@ -50,42 +54,54 @@ impl<Value: Pod> NeighbourChanges<Value> {
         self.note_changed(mirrors);
     }
 
-    /// Adds the changes of weights, given the last round's values, and hands over all changes. Dense mode needs none.
-    pub(super) fn drain(
+    /// Lets these changes, and those of weights, use up a round's margins. `values` are those of the round before, and
+    /// `update` is given a vertex's entry of `results`. Dense mode needs none of that.
+    #[inline(always)]
+    pub(super) fn drain<T: Pod>(
         &mut self,
+        (margins, round): (&mut Margins, usize),
         visible: &VisibleChanges,
-        values: SlotView<Value>,
+        values: RoundView<Value>,
+        results: RoundView<T>,
         active: &mut ActiveSet,
-    ) -> std::vec::Drain<'_, (Slot, NeighbourChange<Value>)> {
-        if active.is_dense() {
-            self.queue.clear();
-        } else {
-            self.add_weights(visible, values, active);
+        mut update: impl FnMut(Slot, T, Margin, NeighbourChange<Value>) -> Margin,
+    ) {
+        if !active.is_dense() {
+            margins.update(
+                round,
+                &self.queue,
+                |it| it.0,
+                results,
+                active,
+                |result, margin, &(slot, change)| update(slot, result, margin, change),
+            );
+            for weights in visible.weights.chunks(PREFETCHED_CHANGES) {
+                weights.iter().for_each(|change| values.prefetch(change.other));
+                margins.update(
+                    round,
+                    weights,
+                    |it| it.slot,
+                    results,
+                    active,
+                    |result, margin, change| {
+                        let WeightChange { slot, other, before, after } = *change;
+                        if self.changed.contains(other) {
+                            // The value that went with the old weights is gone.
+                            return 0;
+                        }
+                        let value = values.get(other);
+                        update(slot, result, margin, NeighbourChange { before: (before, value), after: (after, value) })
+                    },
+                );
+            }
         }
         self.changed.clear();
-        self.queue.drain(..)
+        self.queue.clear();
     }
 
     /// Keeps only the bitmap, which is as large as the partition.
     pub(super) fn end_superstep(&mut self) {
         self.queue = Vec::new();
-    }
-
-    #[inline]
-    fn add_weights(&mut self, visible: &VisibleChanges, values: SlotView<Value>, active: &mut ActiveSet) {
-        visible.weights.iter().take(PREFETCH_BATCH).for_each(|change| values.prefetch(change.other));
-        for (index, &WeightChange { slot, other, before, after }) in visible.weights.iter().enumerate() {
-            if let Some(ahead) = visible.weights.get(index + PREFETCH_BATCH) {
-                values.prefetch(ahead.other);
-            }
-            if self.changed.contains(other) {
-                // The value that went with the old weights is gone.
-                active.insert(slot);
-            } else {
-                let value = values.get(other);
-                self.queue.push((slot, NeighbourChange { before: (before, value), after: (after, value) }));
-            }
-        }
     }
 }
 
@@ -102,8 +118,21 @@ mod tests {
     ) -> Vec<(u64, [(u64, u64); 2])> {
         let values = graph.ids_as_values(1);
         let visible = VisibleChanges { weights: graph.changes().weights.clone(), ..VisibleChanges::default() };
-        let drained = changes.drain(&visible, values.round(0), active);
-        drained.map(|(slot, change)| (graph.id(slot), change.map(|weights, value| (weights.total(), value)))).collect()
+        let mut margins = Margins::new(1, false);
+        graph.owned().for_each(|slot| margins.set(1, &[slot], &[1]));
+        let mut seen = Vec::new();
+        changes.drain(
+            (&mut margins, 1),
+            &visible,
+            values.round(0),
+            values.round(0),
+            active,
+            |slot, _, margin, change| {
+                seen.push((graph.id(slot), change.map(|weights, value| (weights.total(), value))));
+                margin
+            },
+        );
+        seen
     }
 
     #[test]

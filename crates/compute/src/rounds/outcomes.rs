@@ -6,7 +6,8 @@ use tidewater_protocol::epoch::Homes;
 
 use super::gather::Changed;
 use super::publication::PublicationWriter;
-use super::slot_vec::{SlotVec, SlotView};
+use super::round_table::RoundView;
+use super::slot_vec::SlotVec;
 use super::wire::Keyed;
 use crate::exchange::SendBuffers;
 
@@ -35,8 +36,8 @@ impl<P: Program> Outcomes<P> {
     }
 
     #[inline]
-    pub(super) fn view(&self) -> SlotView<'_, P::Outcome> {
-        self.by_slot.view()
+    pub(super) fn view(&self) -> RoundView<'_, P::Outcome> {
+        RoundView::Packed(self.by_slot.view())
     }
 
     /// For a vertex that has moved in. Its group need not hear of that.

@@ -6,37 +6,38 @@ use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::error::EpochError;
 
-use super::slot_vec::{SlotVec, SlotView};
+use super::round_table::{RoundTable, RoundView};
+use super::slot_vec::SlotVec;
 use super::wire::{Keyed, MALFORMED, known_slot, take_plain};
 use crate::exchange::SendBuffers;
 
 /// The values of owned vertices and mirrors, from the start to the last round but one. The last gives outcomes instead.
-pub(super) struct RoundValues<Value>(Vec<SlotVec<Value>>);
+pub(super) struct RoundValues<Value>(RoundTable<Value>);
 
 impl<Value: Pod + PartialEq> RoundValues<Value> {
-    pub(super) fn new(rounds: usize) -> Self {
-        Self(vec![SlotVec::new(); rounds])
+    pub(super) fn new(rounds: usize, is_shared: bool) -> Self {
+        Self(RoundTable::new(rounds, is_shared, SlotVec::new()))
     }
 
     #[inline]
-    pub(super) fn round(&self, round: usize) -> SlotView<'_, Value> {
-        self.0[round].view()
+    pub(super) fn round(&self, round: usize) -> RoundView<'_, Value> {
+        self.0.round(round)
     }
 
     /// Returns the old value.
     #[inline]
     pub(super) fn set(&mut self, round: usize, slot: Slot, value: Value) -> Value {
-        self.0[round].set(slot, value)
+        self.0.set(round, slot, value)
     }
 
     /// Gives every slot the value that it had a round before.
     pub(super) fn repeat_previous(&mut self, round: usize) {
-        self.0[round] = self.0[round - 1].clone();
+        self.0.repeat_previous(round);
     }
 
     /// For following a compaction.
-    pub(super) fn columns(&mut self) -> impl Iterator<Item = &mut SlotVec<Value>> {
-        self.0.iter_mut()
+    pub(super) fn table(&mut self) -> &mut RoundTable<Value> {
+        &mut self.0
     }
 
     /// Stores what another worker has computed in a round, and calls `replaced` with each mirror, its old value
@@ -49,12 +50,11 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
         index: &IdIndex,
         mut replaced: impl FnMut(Slot, [Value; 2]),
     ) -> Result<(), EpochError> {
-        let values = &mut self.0[round];
         for batch in message.chunks(PREFETCH_BATCH) {
-            index.prefetch(batch.iter().map(|item| item.id), |slot| values.view().prefetch(slot));
+            index.prefetch(batch.iter().map(|item| item.id), |slot| self.round(round).prefetch(slot));
             for &Keyed { id, data } in batch {
                 let slot = known_slot(index, id)?;
-                replaced(slot, [values.set(slot, data), data]);
+                replaced(slot, [self.set(round, slot, data), data]);
             }
         }
         Ok(())
@@ -69,16 +69,16 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
         index: &IdIndex,
         mut replaced: impl FnMut(Slot, [Value; 2]),
     ) -> Result<(), EpochError> {
-        let [.., previous, values] = &mut self.0[..=round] else { return Err(MALFORMED.into()) };
+        let previous = round.checked_sub(1).ok_or(MALFORMED)?;
         for batch in message.chunks(PREFETCH_BATCH) {
             index.prefetch(batch.iter().map(|item| item.id), |slot| {
-                previous.view().prefetch(slot);
-                values.view().prefetch(slot);
+                self.round(previous).prefetch(slot);
+                self.round(round).prefetch(slot);
             });
             for &Keyed { id, .. } in batch {
                 let slot = known_slot(index, id)?;
-                let value = previous.view().get(slot);
-                replaced(slot, [values.set(slot, value), value]);
+                let value = self.round(previous).get(slot);
+                replaced(slot, [self.set(round, slot, value), value]);
             }
         }
         Ok(())
@@ -93,10 +93,10 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
         for (position, &(slot, rank)) in wanted.iter().enumerate() {
             if let Some(&(ahead, _)) = wanted.get(position + PREFETCH_BATCH / 4) {
                 index.prefetch_id(ahead);
-                self.prefetch_all_rounds(ahead);
+                self.0.prefetch_all_rounds(ahead);
             }
             values.clear();
-            values.extend(self.0.iter().map(|values| values.view().get(slot)));
+            values.extend((0..self.0.rounds()).map(|round| self.round(round).get(slot)));
             buffers.write_plain(rank, &index.id(slot));
             for run in values.chunk_by(PartialEq::eq) {
                 buffers.write_plain(rank, &(run.len() as u8));
@@ -108,25 +108,20 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
 
     /// Takes in one message from [`RoundValues::write_all_rounds`].
     pub(super) fn read_all_rounds(&mut self, mut message: &[u8], index: &IdIndex) -> Result<(), EpochError> {
-        let (rounds, mut ids, mut batch) = (self.0.len(), Vec::new(), Vec::new());
+        let (rounds, mut ids, mut batch) = (self.0.rounds(), Vec::new(), Vec::new());
         while !message.is_empty() {
             ids.push(take_plain::<VertexId>(&mut message)?);
             take_runs(&mut message, &mut batch, ids.len() * rounds)?;
             if ids.len() == PREFETCH_BATCH || message.is_empty() {
-                index.prefetch(ids.iter().copied(), |slot| self.prefetch_all_rounds(slot));
+                index.prefetch(ids.iter().copied(), |slot| self.0.prefetch_all_rounds(slot));
                 for (id, values) in ids.drain(..).zip(batch.chunks(rounds)) {
                     let slot = known_slot(index, id)?;
-                    self.0.iter_mut().zip(values).for_each(|(round, &value)| _ = round.set(slot, value));
+                    self.0.set_all_rounds(slot, values.iter().copied());
                 }
                 batch.clear();
             }
         }
         Ok(())
-    }
-
-    #[inline]
-    fn prefetch_all_rounds(&self, slot: Slot) {
-        self.0.iter().for_each(|values| values.view().prefetch(slot));
     }
 }
 
@@ -145,7 +140,7 @@ mod tests {
     use super::*;
 
     fn zeros(rounds: usize) -> RoundValues<u16> {
-        RoundValues(vec![SlotVec::zeroed(); rounds])
+        RoundValues(RoundTable::new(rounds, false, SlotVec::zeroed()))
     }
 
     /// The message for vertex 70, whose four values are in two runs.

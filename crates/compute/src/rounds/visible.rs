@@ -13,6 +13,8 @@ pub(super) struct VisibleChanges {
     pub weights: Vec<WeightChange>,
     /// Vertices that have ceased to exist, and still count in totals and groups.
     pub vanished: Vec<Slot>,
+    /// Vertices whose counts of common neighbours have changed. They are known from round 1 on.
+    pub recounted: Vec<Slot>,
 }
 
 impl VisibleChanges {
@@ -54,7 +56,7 @@ impl VisibleChanges {
         vanished.retain(|&slot| !partition.changes().created.contains(slot));
         vanished.sort_unstable();
         vanished.dedup();
-        Self { weights, vanished }
+        Self { weights, vanished, recounted: Vec::new() }
     }
 }
 
