@@ -160,6 +160,12 @@ fn add(sums: &mut [i16; 8], amounts: [i16; 8]) {
 }
 
 impl Ties {
+    #[inline(always)]
+    fn times(&self, count: i16) -> Self {
+        let times = |sums: [i16; 8]| sums.map(|sum| sum.wrapping_mul(count));
+        Self { contacts: times(self.contacts), others: times(self.others) }
+    }
+
     #[inline]
     fn add(&mut self, other: &Self) {
         add(&mut self.contacts, other.contacts);
@@ -186,21 +192,21 @@ struct Company {
 
 impl Company {
     #[inline(always)]
-    fn add(&mut self, standing: Standing, ties: &Ties, common: u32) {
+    fn add(&mut self, standing: Standing, ties: &Ties, common: u32, count: u32) {
         if standing.is_large() {
             let [_, warm, ..] = ties.contacts;
-            self.hubs += u32::from(standing.is_hub());
-            self.busy += u32::from(standing.is_busy());
+            self.hubs += count * u32::from(standing.is_hub());
+            self.busy += count * u32::from(standing.is_busy());
             self.busy_and_warm += warm as u32 * u32::from(standing.is_busy());
         }
         if standing.is_flagged() {
             add(&mut self.flagged, ties.contacts);
-            self.flagged_common += common;
+            self.flagged_common += count * common;
             self.flagged_top_common = self.flagged_top_common.max(common);
         }
         let level = standing.level();
         self.ties_by_level[usize::from(level)].add(ties);
-        self.common_by_level[usize::from(level)] += common;
+        self.common_by_level[usize::from(level)] += count * common;
         self.levels_seen |= 1 << level & !1;
     }
 }
@@ -252,26 +258,37 @@ impl Levels {
 /// The features of a subscriber that is no hub, or of a hub's stand-in.
 #[inline]
 pub(crate) fn count(own: Standing, contacts: impl Iterator<Item = Contact>) -> Features {
+    count_classes(own, contacts.map(|contact| (contact, 1)))
+}
+
+/// The same, if each contact stands for so many like it.
+#[inline(always)]
+pub(crate) fn count_classes(own: Standing, contacts: impl Iterator<Item = (Contact, u16)>) -> Features {
     let (table, mut sums, mut company) = (&TIES[..=CALLS_MAX as usize], Ties::default(), Company::default());
     let (mut all_common, mut top_common, mut top_calls) = (0_u32, 0, 0);
-    for Contact { weights, common, standing } in contacts {
-        let (calls, common) = (weights.total().min(CALLS_MAX), common.min(COMMON_MAX));
-        let direction = usize::from(weights.made > 0) | usize::from(weights.received > 0) << 1;
-        let ties = &table[calls as usize][direction][common.min(4) as usize];
-        sums.add(ties);
-        all_common += common;
-        top_common = top_common.max(common);
-        top_calls = top_calls.max(calls);
-        if !standing.is_plain() {
-            company.add(standing, ties, common);
-        }
-    }
+    contacts.for_each(
+        #[inline(always)]
+        |(Contact { weights, common, standing }, count)| {
+            let (calls, common) = (weights.total().min(CALLS_MAX), common.min(COMMON_MAX));
+            let direction = usize::from(weights.made > 0) | usize::from(weights.received > 0) << 1;
+            let ties = &table[calls as usize][direction][common.min(4) as usize];
+            let ties = &ties.times(count as i16);
+            sums.add(ties);
+            all_common += u32::from(count) * common;
+            top_common = top_common.max(common);
+            top_calls = top_calls.max(calls);
+            if !standing.is_plain() {
+                company.add(standing, ties, common, count.into());
+            }
+        },
+    );
     features(own, &sums, &company, [all_common, top_common, digits(top_calls)])
 }
 
 fn features(own: Standing, sums: &Ties, company: &Company, [common, top_common, top_digits]: [u32; 3]) -> Features {
     let wide = |sums: [i16; 8]| sums.map(|sum| sum as u32);
-    let ratio = |scale: u32, part: u32, whole: u32| scale * part / whole.max(1);
+    let ratio = |scale: u32, part: u32, whole: u32| (scale * part, whole);
+    let count = |count: u32| (count, 1);
     let pairs = |count: u32| count * count.saturating_sub(1);
     let by_level = Levels::of(company);
     let (contacts, levels) = (wide(sums.contacts), wide(by_level.sums));
@@ -281,12 +298,11 @@ fn features(own: Standing, sums: &Ties, company: &Company, [common, top_common, 
         (wide(by_level.suspects.contacts), wide(by_level.suspects.others));
     // A closed contact that is not knit has one in common.
     let knit_common = common - (closed - knit);
-    let mean_level =
-        if levels[0] == 0 { levels } else { std::array::from_fn(|kind| ratio(8, levels[kind], contacts[kind])) };
-    let by_kind = [contacts, wide(company.flagged), wide(by_level.suspects.contacts), mean_level, wide(by_level.tops)];
-    let others: [u32; OTHERS.len()] = [
-        own.is_flagged().into(),
-        own.level().into(),
+    let mean_level = quotients(levels.map(|sum| 8 * sum), contacts);
+    let by_kind = [sums.contacts, company.flagged, by_level.suspects.contacts, mean_level, by_level.tops];
+    let others: [(u32, u32); OTHERS.len()] = [
+        count(own.is_flagged().into()),
+        count(own.level().into()),
         ratio(100, called, all),
         ratio(100, mutual, all),
         ratio(100, cold_out, all),
@@ -296,53 +312,82 @@ fn features(own: Standing, sums: &Ties, company: &Company, [common, top_common, 
         ratio(100, knit_mutual, knit),
         ratio(100, mutual - knit_mutual, all - knit),
         ratio(100, cold_out, all - closed),
-        warm_called - mutual,
-        warm - warm_called,
-        all - knit,
-        all - closed,
-        company.hubs,
-        company.busy,
-        company.busy_and_warm,
-        top_common,
-        common / 2,
+        count(warm_called - mutual),
+        count(warm - warm_called),
+        count(all - knit),
+        count(all - closed),
+        count(company.hubs),
+        count(company.busy),
+        count(company.busy_and_warm),
+        count(top_common),
+        count(common / 2),
         ratio(100, common, pairs(all)),
         ratio(100, knit_common, pairs(knit)),
-        top_digits,
+        count(top_digits),
         ratio(10, digits, all),
         ratio(10, knit_digits, knit),
         ratio(10, digits - knit_digits, all - knit),
         ratio(8, by_level.by_common, common),
         ratio(8, by_level.by_digits, digits),
-        levels[1],
-        by_level.close[1],
-        by_level.sure,
-        all - suspects,
+        count(levels[1]),
+        count(by_level.close[1]),
+        count(by_level.sure),
+        count(all - suspects),
         ratio(100, suspects, all),
         ratio(100, suspects_called, suspects),
         ratio(10, suspect_digits, suspects),
         ratio(4, by_level.suspect_common, suspects),
         ratio(100, by_level.suspect_common, pairs(suspects)),
         ratio(8, common - by_level.suspect_common, all - suspects),
-        company.flagged_common,
-        company.flagged_top_common,
+        count(company.flagged_common),
+        count(company.flagged_top_common),
     ];
     let mut features = [0; FEATURES];
     let (first, last) = features.split_at_mut(FEATURES - others.len());
     first.iter_mut().zip(by_kind.as_flattened()).for_each(|(feature, &value)| *feature = byte(value));
+    let others = quotients(others.map(|(part, _)| part), others.map(|(_, whole)| whole));
     last.iter_mut().zip(others).for_each(|(feature, value)| *feature = byte(value));
     features
 }
 
+/// Each part over its whole, or over 1, rounded down and kept within an `i16`.
+///
+/// Processors divide many floats at once, and integers one by one. It is exact for parts below 2^23, since a quotient
+/// that is no whole number is then too far from one to be rounded to it.
+#[inline(always)]
+fn quotients<const COUNT: usize>(parts: [u32; COUNT], wholes: [u32; COUNT]) -> [i16; COUNT] {
+    /// Adding this leaves the nearest whole number in the low bits.
+    const ROUNDER: f32 = (1 << 23) as f32;
+    let mut quotients = [0; COUNT];
+    for ((quotient, part), whole) in quotients.iter_mut().zip(&parts).zip(&wholes) {
+        let exact = *part as i32 as f32 / (whole + u32::from(*whole == 0)) as i32 as f32;
+        let exact = if exact < i16::MAX.into() { exact } else { i16::MAX.into() };
+        let nearest = exact + ROUNDER;
+        *quotient = (nearest.to_bits() - u32::from(nearest - ROUNDER > exact)) as i16;
+    }
+    quotients
+}
+
 /// Exact up to 128, and in steps of 8 from there.
 #[inline]
-fn byte(value: u32) -> u8 {
-    value.min(112 + value / 8).max(value.min(128)).min(255) as u8
+fn byte(value: i16) -> u8 {
+    value.min(112 + (value >> 3)).max(value.min(128)).clamp(0, 255) as u8
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::standing::{HUB_DEGREE, SCORE_MAX};
+
+    #[test]
+    fn quotients_are_those_of_integers() {
+        for whole in (0..3_000).chain((3_000..1 << 23).step_by(997)) {
+            for multiple in [0, 1, 2, 3, 7, 100, 127, 1_143, 32_767, 40_000] {
+                let parts = [-1, 0, 1].map(|step| (multiple * i64::from(whole) + step).clamp(0, (1 << 23) - 1) as u32);
+                assert_eq!(quotients(parts, [whole; 3]), parts.map(|part| (part / whole.max(1)).min(32_767) as i16));
+            }
+        }
+    }
 
     #[test]
     fn weights_that_are_not_distinguished_give_the_same_features() {

@@ -3,6 +3,9 @@
 //! They are *oblivious*: a tree asks everyone the same questions, and the answers are the bits of a leaf's index.
 //! So scoring takes no branch, and no load waits for another.
 
+#[cfg(target_arch = "x86_64")]
+mod lanes;
+
 use crate::features::Features;
 use crate::standing::{ALERT_SCORE, SCORE_MAX};
 
@@ -50,7 +53,69 @@ pub(crate) fn points(trees: &[Tree], features: &Features) -> i32 {
 }
 
 #[inline]
-pub(crate) fn score(trees: &[Tree], features: &Features) -> u16 {
-    let sum = i32::from(ALERT_SCORE) + points(trees, features);
+pub(crate) fn score(points: i32) -> u16 {
+    let sum = i32::from(ALERT_SCORE) + points;
     sum.min(SLOW_SCORE + (sum - SLOW_SCORE) / 4).clamp(0, SCORE_MAX.into()) as u16
+}
+
+/// Some trees, laid out for the quickest way that this processor has of asking them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Forest {
+    trees: Vec<Tree>,
+    #[cfg(target_arch = "x86_64")]
+    lanes: Option<lanes::Lanes>,
+}
+
+impl Forest {
+    pub fn new(trees: Vec<Tree>) -> Self {
+        Self {
+            #[cfg(target_arch = "x86_64")]
+            lanes: lanes::Lanes::new(&trees),
+            trees,
+        }
+    }
+
+    pub fn trees(&self) -> &[Tree] {
+        &self.trees
+    }
+
+    #[inline]
+    pub fn points(&self, features: &Features) -> i32 {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(lanes) = &self.lanes {
+            return lanes.points(features);
+        }
+        points(&self.trees, features)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_model::hash::mix;
+
+    use super::*;
+    use crate::features::FEATURES;
+
+    #[test]
+    fn a_forest_gives_the_points_of_its_trees_one_by_one() {
+        let mut state = 0;
+        let mut random = || {
+            state = mix(state);
+            state
+        };
+        for count in [0, 1, 31, 32, 33, 256] {
+            let trees = Vec::from_iter((0..count).map(|_| {
+                Tree {
+                    splits: [(); DEPTH]
+                        .map(|()| Split { feature: (random() % FEATURES as u64) as u8, threshold: random() as u8 }),
+                    leaves: [(); LEAVES].map(|()| random() as i16),
+                }
+            }));
+            let forest = Forest::new(trees.clone());
+            for _ in 0..200 {
+                let features = [(); FEATURES].map(|()| random() as u8);
+                assert_eq!(forest.points(&features), trees.iter().map(|tree| tree.points(&features)).sum::<i32>());
+            }
+        }
+    }
 }

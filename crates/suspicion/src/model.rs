@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::features::{self, Features};
-use crate::forest::{DEPTH, LEAVES, Split, Tree};
+use crate::forest::{self, DEPTH, Forest, LEAVES, Split, Tree};
 
 /// The size of the largest file that can be a model.
 pub const MODEL_BYTES_MAX: usize = 1 << 20;
@@ -55,7 +55,7 @@ impl Version {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Model {
     version: Version,
-    rounds: Vec<Vec<Tree>>,
+    rounds: Vec<Forest>,
 }
 
 /// Why a file is not a model.
@@ -108,7 +108,7 @@ impl Model {
         }
         match rounds.iter().map(Vec::len).find(|&trees| trees > TREES_MAX) {
             Some(trees) => Err(ModelError::Trees(trees)),
-            None => Ok(Self { version, rounds }),
+            None => Ok(Self { version, rounds: rounds.into_iter().map(Forest::new).collect() }),
         }
     }
 
@@ -144,8 +144,8 @@ impl Model {
             let splits = tree.splits.map(|split| (names[usize::from(split.feature)].clone(), split.threshold));
             serde_json::to_string(&WrittenTree { splits, leaves: tree.leaves }).expect("a tree is plain data")
         };
-        let round = |trees: &Vec<Tree>| format!("[\n{}\n]", trees.iter().map(line).collect::<Vec<_>>().join(",\n"));
-        let rounds: Vec<_> = self.rounds.iter().map(round).collect();
+        let round = |trees: &[Tree]| format!("[\n{}\n]", trees.iter().map(line).collect::<Vec<_>>().join(",\n"));
+        let rounds: Vec<_> = self.rounds.iter().map(Forest::trees).map(round).collect();
         format!("{{\"version\":{},\"rounds\":[{}]}}\n", self.version as u32, rounds.join(","))
     }
 
@@ -177,13 +177,19 @@ impl Model {
 
     /// How many trees each round has.
     pub fn trees_by_round(&self) -> impl Iterator<Item = usize> {
-        self.rounds.iter().map(Vec::len)
+        self.rounds.iter().map(|forest| forest.trees().len())
     }
 
     /// Rounds count from 1.
     #[inline]
     pub(crate) fn trees(&self, round: usize) -> &[Tree] {
-        &self.rounds[round - 1]
+        self.rounds[round - 1].trees()
+    }
+
+    /// The score that a round gives for these features.
+    #[inline]
+    pub(crate) fn score(&self, round: usize, features: &Features) -> u16 {
+        forest::score(self.rounds[round - 1].points(features))
     }
 }
 
@@ -209,8 +215,9 @@ mod tests {
     fn a_file_that_is_no_model_is_refused_with_the_reason() {
         let refusal = |text: String| Model::decode(text.as_bytes()).unwrap_err();
         let tree = Tree { splits: Default::default(), leaves: [7; LEAVES] };
-        let file =
-            |rounds, trees| Model { version: Version::Four, rounds: vec![vec![tree.clone(); trees]; rounds] }.encode();
+        let file = |rounds, trees| {
+            Model { version: Version::Four, rounds: vec![Forest::new(vec![tree.clone(); trees]); rounds] }.encode()
+        };
         assert!(Model::decode(file(ROUNDS_MAX, TREES_MAX).as_bytes()).is_ok());
 
         assert!(matches!(refusal(file(ROUNDS_MAX + 1, 1)), ModelError::Rounds(9)));

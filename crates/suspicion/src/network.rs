@@ -6,7 +6,7 @@ use tidewater_model::{Edge, VertexId, Weights};
 use tidewater_programs::TRIANGLE_DEGREE_MAX;
 
 use crate::features::{self, CALLS_MAX, Contact, Features};
-use crate::forest::{self, Tree};
+use crate::forest::{self, Forest, Tree};
 use crate::model::Version;
 use crate::standing::{NOTABLE_LEVEL, Standing};
 use crate::subject::Subject;
@@ -175,7 +175,9 @@ impl Network {
 
     /// Runs one round, and gives its scores.
     pub(crate) fn advance(&self, round: usize, rule: Rule, trees: &[Tree], standings: &mut [Standing]) -> Vec<u16> {
-        let score = |s| self.features(round, rule, s, standings).map_or(0, |features| forest::score(trees, &features));
+        let forest = Forest::new(trees.to_vec());
+        let score =
+            |s| self.features(round, rule, s, standings).map_or(0, |features| forest::score(forest.points(&features)));
         let scores: Vec<_> = (0..self.ids.len()).into_par_iter().with_min_len(TASK_MIN).map(score).collect();
         standings.iter_mut().zip(&scores).for_each(|(standing, &score)| *standing = standing.after(score));
         scores

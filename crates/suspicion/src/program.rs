@@ -11,7 +11,7 @@ use crate::features::{self, Contact};
 use crate::rows::{RingRow, SubscriberRow};
 use crate::standing::Standing;
 use crate::subject::Subject;
-use crate::{Model, forest, stand_in};
+use crate::{Model, stand_in};
 
 // The engine tallies no vertex that the score does not take for a hub.
 const _: () = assert!(crate::standing::HUB_DEGREE <= tidewater_programs::HUB_DEGREE);
@@ -130,7 +130,7 @@ impl Suspicion {
             Contact { weights, common: common.into(), standing }
         });
         let features = self.model.version().seen(features::count(own, contacts));
-        let score = forest::score(self.model.trees(round), &features);
+        let score = self.model.score(round, &features);
         let own_hash = || mix(vertex.value().label().unwrap_or_else(|| vertex.id()));
         (score, own.after(score).is_suspect().then(|| unmix(least_hash.min(own_hash()))))
     }

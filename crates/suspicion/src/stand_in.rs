@@ -16,6 +16,8 @@ use crate::standing::{HUB_DEGREE, Standing};
 pub(crate) const CLOSE_CALLS: u64 = 4;
 /// So many close contacts stay however many others there are, so that victims cannot crowd out accomplices.
 const CLOSE_KEPT: u64 = 64;
+/// Few hubs have contacts of more classes than this.
+const USUAL_CLASSES: usize = 100;
 
 /// A contact's vote for its class. The key holds the least weights that the score cannot tell from these.
 #[inline]
@@ -41,20 +43,20 @@ fn contact_of_class(key: u64) -> Contact {
     }
 }
 
-/// The contacts of the stand-in of a hub with these votes, in no particular order.
-pub(crate) fn contacts(votes: impl Iterator<Item = Vote>) -> Vec<Contact> {
-    let mut classes = Map::<u64, u64>::default();
+/// The contacts of the stand-in of a hub with these votes, each with how many are like it, in no particular order.
+pub(crate) fn classes(votes: impl Iterator<Item = Vote>) -> Vec<(Contact, u16)> {
+    let mut classes = Map::<u64, u64>::with_capacity_and_hasher(USUAL_CLASSES, Default::default());
     votes.for_each(|vote| *classes.entry(vote.key).or_default() += vote.amount);
     let is_close = |key| contact_of_class(key).weights.total() >= CLOSE_CALLS;
     let all: u64 = classes.values().sum();
     let close: u64 = classes.iter().filter(|(key, _)| is_close(**key)).map(|(_, count)| count).sum();
 
-    let mut contacts = Vec::with_capacity(HUB_DEGREE + CLOSE_KEPT as usize);
+    let mut contacts = Vec::with_capacity(classes.len());
     for (&key, &count) in &classes {
         let share = |part: u64, whole: u64| (2 * count * part + whole) / (2 * whole);
         let least = if is_close(key) { share(close.min(CLOSE_KEPT), close) } else { 0 };
         let kept = share(HUB_DEGREE as u64, all).max(least);
-        contacts.extend(std::iter::repeat_n(contact_of_class(key), kept as usize));
+        contacts.extend((kept > 0).then(|| (contact_of_class(key), kept as u16)));
     }
     contacts
 }
@@ -64,6 +66,10 @@ mod tests {
     use super::*;
     use crate::features::{self, distinguishes};
     use crate::standing::SCORE_MAX;
+
+    fn contacts(votes: impl Iterator<Item = Vote>) -> Vec<Contact> {
+        classes(votes).into_iter().flat_map(|(contact, count)| std::iter::repeat_n(contact, count.into())).collect()
+    }
 
     #[test]
     fn contacts_share_a_class_exactly_if_the_score_cannot_tell_them_apart() {

@@ -102,7 +102,8 @@ impl Standing {
     /// Whether a subscriber with these contacts is crowded.
     #[inline]
     pub fn is_crowded(self, contacts: impl Iterator<Item = Self>) -> bool {
-        self.is_busy() && contacts.filter(|contact| contact.is_large()).count() > CROWD_MAX
+        let may_be = self.is_busy() && contacts.size_hint().1.is_none_or(|count| count > CROWD_MAX);
+        may_be && contacts.filter(|contact| contact.is_large()).count() > CROWD_MAX
     }
 
     /// What a contact sees of this. To a crowded one all large subscribers look alike, or else in a ring of a thousand
