@@ -16,6 +16,9 @@ use crate::clock::TimedWeight;
 use crate::lists::{Item, Lists};
 use crate::{EdgePair, Neighbour, Slot};
 
+/// What is fetched for more neighbours than this would leave the cache before its turn.
+const PREFETCHED_NEIGHBOURS_MAX: usize = 4096;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Adjacency {
     packed: Lists<Packed>,
@@ -45,6 +48,14 @@ impl NeighbourSlice<'_> {
             #[inline(always)]
             |it| (it.key(), it.weights().unwrap_or_else(|| self.look_up(it.key())), it.common),
         )
+    }
+
+    /// Calls `prefetch` with each neighbour, if they are too many for [`Graph::prefetching`](crate::Graph::prefetching) to have done so.
+    #[inline]
+    pub fn prefetch_if_long(&self, prefetch: impl FnMut(Slot)) {
+        if matches!(self.packed, Cow::Owned(_)) {
+            self.slots().take(PREFETCHED_NEIGHBOURS_MAX).for_each(prefetch);
+        }
     }
 
     /// The neighbours alone.

@@ -216,6 +216,7 @@ impl Partition {
             self.seals.note(slot, sum, self.counts.sum());
             self.graph.set_mark(slot, mark);
             self.changes.touched.insert(slot);
+            self.changes.maybe_vanished.insert(slot);
             self.changes.reflagged.push(slot);
             self.journal.record(|| Entry::Mark(vertex, mark));
             self.note_for_copy(|_| MissedChange::Mark((vertex, slot), mark));
@@ -364,8 +365,10 @@ impl Partition {
     /// Frees the vertices that no longer exist and the mirrors that have no owned neighbour, and forgets the changes.
     /// Returns the touched vertices that remain.
     pub fn commit(&mut self) -> Vec<Slot> {
-        let mut touched = self.changes.clear();
-        for slot in touched.extract_if(.., |slot| !self.graph.exists(*slot)).collect::<Vec<_>>() {
+        let mut touched = self.changes.touched.take_sorted();
+        let vanished = Vec::from_iter(touched.extract_if(.., |slot| self.has_vanished(*slot)));
+        self.changes.clear();
+        for slot in vanished {
             self.counts.vertices -= 1;
             if !self.is_remembered(slot) {
                 self.count_owned(Sign::REMOVE, slot);
@@ -482,6 +485,7 @@ impl Partition {
     /// The slot counts as a vertex until the commit, and after that if it exists.
     fn create(&mut self, slot: Slot) {
         self.counts.vertices += 1;
+        self.changes.maybe_vanished.insert(slot);
         self.changes.created.insert(slot);
         self.changes.touched.insert(slot);
     }
@@ -574,7 +578,7 @@ impl Partition {
         } else if is_cut && after.is_empty() {
             self.mirrors.remove_neighbour(other, slot);
         }
-        self.changes.note_weights(change);
+        self.changes.note_weights(change, self.graph.degree(slot));
         before
     }
 

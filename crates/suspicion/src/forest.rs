@@ -59,7 +59,7 @@ pub(crate) fn score(points: i32) -> u16 {
 }
 
 /// Some trees, laid out for the quickest way that this processor has of asking them.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Forest {
     trees: Vec<Tree>,
     #[cfg(target_arch = "x86_64")]

@@ -231,7 +231,7 @@ impl Publisher {
         let homes = self.table.layout().epoch.homes();
         let (changes, mut buffers) = (partition.changes(), SendBuffers::default());
         let gained = changes.created.as_slice().iter().chain(arrived).filter(|&&slot| partition.exists(slot));
-        let vanished = changes.touched.as_slice().iter().filter(|&&slot| !partition.exists(slot));
+        let vanished = changes.touched.as_slice().iter().filter(|&&slot| partition.has_vanished(slot));
         for &slot in gained.chain(vanished) {
             let id = partition.id(slot);
             buffers.write(homes.of(id), &(id, partition.exists(slot)));

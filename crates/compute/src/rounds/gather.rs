@@ -93,6 +93,7 @@ impl<'a, P: Program> Gather<'a, P> {
                 current.prefetch(ahead);
             }
             let vertex = self.context(slot);
+            vertex.neighbours.prefetch_if_long(prefetch);
             changed.extend(Changed::of(slot, compute(&vertex), current, partition));
             margins.push(vertex.margin.get());
         }

@@ -57,7 +57,7 @@ fn grown(partition: &Partition) -> Vec<Slot> {
 }
 
 fn touched_where(partition: &Partition, test: impl Fn(bool, usize) -> bool) -> Vec<Slot> {
-    let touched = partition.changes().touched.as_slice().iter().copied();
+    let touched = partition.changes().touched_with_many_neighbours().iter().copied();
     touched.filter(|&slot| test(partition.place(slot).is_hub(), partition.degree(slot))).collect()
 }
 

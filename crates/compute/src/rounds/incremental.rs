@@ -117,7 +117,7 @@ impl<P: Program> Incremental<P> {
             if round == 1 {
                 let seen = partition.changes().recounts.iter().filter(|recount| recount.lowest < P::COMMON_MAX);
                 self.visible.recounted =
-                    seen.map(|recount| recount.slot).filter(|&slot| partition.exists(slot)).collect();
+                    seen.map(|recount| recount.slot).filter(|&slot| !partition.has_vanished(slot)).collect();
             }
             let update = |margin| self.program.update_margin_for_counts(margin);
             self.margins.update_own(round, &self.visible.recounted, &mut self.active, update);

@@ -309,7 +309,7 @@ pub(crate) fn slice_vertices(vertices: usize, peers: &Peers) -> usize {
 /// Tells the homes of the vertices of which nothing is left.
 fn vanished(partition: &Partition, homes: Homes) -> SendBuffers {
     let mut buffers = SendBuffers::default();
-    for &slot in partition.changes().touched.as_slice().iter().filter(|&&slot| !partition.is_remembered(slot)) {
+    for slot in partition.vanished().filter(|&slot| !partition.is_remembered(slot)) {
         buffers.write(homes.of(partition.id(slot)), &partition.id(slot));
     }
     buffers

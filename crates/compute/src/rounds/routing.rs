@@ -40,7 +40,9 @@ impl Router {
         mut send: impl FnMut(Recipient),
     ) {
         let last_routed = self.last_routed.as_mut_slice();
-        for (other, weights) in graph.neighbour_slice(slot).iter() {
+        let neighbours = graph.neighbour_slice(slot);
+        neighbours.prefetch_if_long(|other| graph.prefetch_place(other));
+        for (other, weights) in neighbours.iter() {
             let place = graph.place(other);
             if !reads_neighbours(hubs, place) {
                 if hubs == Hubs::Tallied {
@@ -81,7 +83,8 @@ pub(super) struct RoutingTable {
 impl RoutingTable {
     pub(super) fn new(hubs: Hubs, graph: &Graph, workers: usize) -> Self {
         let (mut table, mut router) = (Self::default(), Router::new(workers));
-        for slot in graph.owned() {
+        let owned = Vec::from_iter(graph.owned());
+        for slot in graph.prefetching(&owned, |other| graph.prefetch_place(other)) {
             let note = |recipient| match recipient {
                 Recipient::Worker(rank) => table.workers.push(slot, rank),
                 Recipient::Hub(hub, weights) => table.hubs.push(slot, (hub, weights)),

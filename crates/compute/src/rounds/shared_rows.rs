@@ -6,56 +6,119 @@
 
 use std::sync::Arc;
 
-use bytemuck::Pod;
+use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use hashbrown::HashTable;
-use tidewater_graph::{Checked, Renumbering, Slot, ensure_parity, prefetch};
+use tidewater_graph::{Checked, Renumbering, Slot, check, ensure_parity, prefetch};
 use tidewater_model::hash::{TableKey, checksum};
+use tidewater_protocol::containment::broken_rule;
 
-type RowNumber = u32;
+/// So many bits of parity cover the other 26 of a [`RowTag`].
+const PARITY_BITS: u32 = 6;
+const ROWS_MAX: usize = 1 << (u32::BITS - PARITY_BITS);
 
 /// The row of every slot that was never set. Its users are not counted, and it is never freed.
-const FIRST_ROW: RowNumber = 0;
+const FIRST_ROW: RowTag = RowTag(0);
+
+/// A row's number above its parity. Any two differ in at least four bits.
+#[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
+#[repr(transparent)]
+struct RowTag(u32);
+
+impl RowTag {
+    #[inline]
+    fn new(number: usize) -> Self {
+        Self((number as u32) << PARITY_BITS | u32::from(check::of_word((number as u32).into())))
+    }
+
+    #[inline]
+    fn number(self) -> usize {
+        ensure_parity(self == Self::new(self.unchecked_number()));
+        self.unchecked_number()
+    }
+
+    #[inline(always)]
+    fn unchecked_number(self) -> usize {
+        (self.0 >> PARITY_BITS) as usize
+    }
+}
+
+/// An item with its CRC, to which its row's tag is added by exclusive or. So one comparison checks both the item and
+/// the tag that led to it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Entry<T> {
+    item: T,
+    check: u32,
+}
+
+impl<T: Pod> Entry<T> {
+    /// One that is in no row yet.
+    #[inline(always)]
+    fn new(item: T) -> Self {
+        Self { item, check: check::crc(0, bytes_of(&item)) }
+    }
+
+    /// Puts it into a row, or takes it out. A changed bit stays noticeable.
+    #[inline(always)]
+    fn toggled(self, row: RowTag) -> Self {
+        Self { check: self.check ^ row.0, ..self }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct RowState {
+    /// How many slots have the row.
+    users: Checked<u32>,
+    /// If this changes, the row is not found when it is freed, which is noticed then.
+    hash: u64,
+}
 
 /// A slot that was never set has zeros.
 pub(super) struct SharedRows<T> {
-    by_slot: Vec<Checked<RowNumber>>,
+    by_slot: Vec<RowTag>,
     /// The numbers as they were before each compaction that is still being followed, oldest first. They stand for every
     /// slot beyond `by_slot`.
     unmoved: Vec<Unmoved>,
     /// What those left behind, whose rows have yet to lose a user.
-    dropped: Vec<Vec<Checked<RowNumber>>>,
+    dropped: Vec<Vec<RowTag>>,
     width: usize,
     /// The rows, end to end.
-    items: Vec<Checked<T>>,
-    /// How many slots have each row.
-    users: Vec<Checked<u32>>,
-    unused: Vec<Checked<RowNumber>>,
+    entries: Vec<Entry<T>>,
+    states: Vec<RowState>,
+    unused: Vec<RowTag>,
     /// Finds a row by its items. What it finds is compared with them, so it needs no check of its own.
-    by_items: HashTable<RowNumber>,
+    by_items: HashTable<RowTag>,
     seed: u64,
     /// The row that is being looked for.
-    draft: Vec<Checked<T>>,
+    draft: Vec<Entry<T>>,
 }
 
 struct Unmoved {
     renumbering: Arc<Renumbering>,
-    by_slot: Vec<Checked<RowNumber>>,
+    by_slot: Vec<RowTag>,
 }
 
 /// One column of [`SharedRows`], which a loop can keep in registers.
 #[derive(Clone, Copy)]
 pub(super) struct SharedColumn<'a, T> {
-    by_slot: &'a [Checked<RowNumber>],
+    by_slot: &'a [RowTag],
     unmoved: &'a Vec<Unmoved>,
     /// From the first row's item in this column on.
-    items: &'a [Checked<T>],
+    entries: &'a [Entry<T>],
     width: usize,
 }
 
 impl<T: Pod> SharedColumn<'_, T> {
     #[inline(always)]
     pub(super) fn get(self, slot: Slot) -> T {
-        self.items[row_of(self.by_slot, self.unmoved, slot) as usize * self.width].get()
+        let row = row_of(self.by_slot, self.unmoved, slot);
+        let Entry { item, check } =
+            self.entries.get(row.unchecked_number() * self.width).copied().unwrap_or_else(|| {
+                ensure_parity(false);
+                Entry::zeroed()
+            });
+        ensure_parity(Entry::new(item).toggled(row).check == check);
+        item
     }
 
     #[inline(always)]
@@ -73,8 +136,8 @@ impl<T: Pod> SharedRows<T> {
             unmoved: Vec::new(),
             dropped: Vec::new(),
             width,
-            items: vec![Checked::default(); width],
-            users: vec![Checked::new(1)],
+            entries: vec![Entry::zeroed(); width],
+            states: vec![RowState { users: Checked::new(1), hash: 0 }],
             unused: Vec::new(),
             by_items: HashTable::new(),
             seed: TableKey::default().hash(0),
@@ -90,27 +153,32 @@ impl<T: Pod> SharedRows<T> {
 
     #[inline(always)]
     pub(super) fn column(&self, column: usize) -> SharedColumn<'_, T> {
-        SharedColumn { by_slot: &self.by_slot, unmoved: &self.unmoved, items: &self.items[column..], width: self.width }
+        SharedColumn {
+            by_slot: &self.by_slot,
+            unmoved: &self.unmoved,
+            entries: &self.entries[column..],
+            width: self.width,
+        }
     }
 
     /// Returns the old item.
     #[inline(always)]
     pub(super) fn set(&mut self, column: usize, slot: Slot, item: T) -> T {
         let old = self.column(column).get(slot);
-        if bytemuck::bytes_of(&old) != bytemuck::bytes_of(&item) {
-            self.change(slot, |row| row[column] = Checked::new(item));
+        if bytes_of(&old) != bytes_of(&item) {
+            self.change(slot, |row| row[column] = Entry::new(item));
         }
         old
     }
 
     /// Sets a slot's item in every column.
     pub(super) fn set_row(&mut self, slot: Slot, items: impl IntoIterator<Item = T>) {
-        self.change(slot, |row| row.iter_mut().zip(items).for_each(|(kept, item)| *kept = Checked::new(item)));
+        self.change(slot, |row| row.iter_mut().zip(items).for_each(|(kept, item)| *kept = Entry::new(item)));
     }
 
     /// Gives every slot the item that it has in the column before. Rows that become equal by this are not merged.
     pub(super) fn repeat_previous(&mut self, column: usize) {
-        self.items.chunks_mut(self.width).for_each(|row| row[column] = row[column - 1]);
+        self.entries.chunks_mut(self.width).for_each(|row| row[column] = row[column - 1]);
         self.index_all();
     }
 
@@ -126,7 +194,7 @@ impl<T: Pod> SharedRows<T> {
             let slot = self.by_slot.len() as Slot;
             if slot < slot_count {
                 let number =
-                    if is_kept(slot) { std::mem::take(self.number_mut(slot)) } else { Checked::new(FIRST_ROW) };
+                    if is_kept(slot) { std::mem::replace(self.number_mut(slot), FIRST_ROW) } else { FIRST_ROW };
                 self.by_slot.push(number);
                 *budget -= 1;
             } else {
@@ -135,7 +203,7 @@ impl<T: Pod> SharedRows<T> {
         }
         while let (Some(numbers), 1..) = (self.dropped.last_mut(), *budget) {
             match numbers.pop() {
-                Some(number) => self.release(number.get()),
+                Some(number) => self.release(number),
                 None => drop(self.dropped.pop()),
             }
             *budget -= 1;
@@ -144,20 +212,20 @@ impl<T: Pod> SharedRows<T> {
 
     /// Every write to a slot comes through here.
     #[inline(never)]
-    fn change(&mut self, slot: Slot, edit: impl FnOnce(&mut [Checked<T>])) {
+    fn change(&mut self, slot: Slot, edit: impl FnOnce(&mut [Entry<T>])) {
         let old = row_of(&self.by_slot, &self.unmoved, slot);
-        row(&self.items, self.width, old).clone_into(&mut self.draft);
+        self.copy_to_draft(old);
         edit(&mut self.draft);
         let new = self.find_or_add_draft();
-        *self.number_mut(slot) = Checked::new(new);
+        *self.number_mut(slot) = new;
         if new != FIRST_ROW {
-            self.users[new as usize].update(|users| users + 1);
+            self.states[new.number()].users.update(|users| users + 1);
         }
         self.release(old);
     }
 
     #[inline]
-    fn number_mut(&mut self, mut slot: Slot) -> &mut Checked<RowNumber> {
+    fn number_mut(&mut self, mut slot: Slot) -> &mut RowTag {
         let mut numbers = &mut self.by_slot;
         for unmoved in self.unmoved.iter_mut().rev() {
             if slot as usize >= numbers.len() {
@@ -166,83 +234,84 @@ impl<T: Pod> SharedRows<T> {
             }
         }
         if slot as usize >= numbers.len() {
-            numbers.resize(slot as usize + 1, Checked::new(FIRST_ROW));
+            numbers.resize(slot as usize + 1, FIRST_ROW);
         }
         &mut numbers[slot as usize]
     }
 
     #[inline]
-    fn release(&mut self, number: RowNumber) {
-        if number != FIRST_ROW {
-            self.users[number as usize].update(|users| users - 1);
-            if self.users[number as usize].get() == 0 {
-                self.free(number);
+    fn release(&mut self, row: RowTag) {
+        if row == FIRST_ROW {
+            return;
+        }
+        let state = &mut self.states[row.number()];
+        state.users.update(|users| users - 1);
+        if state.users.get() == 0 {
+            let entry = self.by_items.find_entry(state.hash, |&found| found == row);
+            ensure_parity(entry.map(|entry| entry.remove()).is_ok());
+            self.unused.push(row);
+        }
+    }
+
+    #[inline]
+    fn copy_to_draft(&mut self, row: RowTag) {
+        self.draft.clear();
+        self.draft.extend(self.entries[row.number() * self.width..][..self.width].iter().map(|it| it.toggled(row)));
+    }
+
+    fn find_or_add_draft(&mut self) -> RowTag {
+        let Self { width, entries, states, unused, by_items, seed, draft, .. } = self;
+        let hash = checksum(*seed, cast_slice(draft));
+        let is_equal = |&row: &RowTag| {
+            let kept = entries[row.number() * *width..].iter().map(|entry| entry.toggled(row));
+            kept.zip(&*draft).all(|(kept, wanted)| bytes_of(&kept) == bytes_of(wanted))
+        };
+        if let Some(&row) = by_items.find(hash, is_equal) {
+            ensure_parity(states[row.unchecked_number()].users.get() > 0);
+            return row;
+        }
+        let row = unused.pop().unwrap_or_else(|| {
+            if states.len() == ROWS_MAX {
+                broken_rule("a program whose vertices nearly all differ must not declare `HAS_FEW_VALUES`");
             }
-        }
+            states.push(RowState::default());
+            entries.extend_from_slice(draft);
+            RowTag::new(states.len() - 1)
+        });
+        entries[row.number() * *width..].iter_mut().zip(&*draft).for_each(|(kept, new)| *kept = new.toggled(row));
+        self.index(row, hash);
+        row
     }
 
-    fn free(&mut self, number: RowNumber) {
-        let hash = hash(self.seed, row(&self.items, self.width, number));
-        let entry = self.by_items.find_entry(hash, |&found| found == number);
-        ensure_parity(entry.map(|entry| entry.remove()).is_ok());
-        self.unused.push(Checked::new(number));
-    }
-
-    fn find_or_add_draft(&mut self) -> RowNumber {
-        let Self { width, items, users, unused, by_items, seed, draft, .. } = self;
-        let wanted = hash(*seed, draft);
-        if let Some(&number) = by_items.find(wanted, |&number| bytes(row(items, *width, number)) == bytes(draft)) {
-            ensure_parity(users[number as usize].get() > 0);
-            return number;
-        }
-        let number = unused.pop().map_or(users.len() as RowNumber, Checked::get);
-        if number as usize == users.len() {
-            users.push(Checked::new(0));
-            items.extend_from_slice(draft);
-        } else {
-            items[number as usize * *width..][..*width].copy_from_slice(draft);
-        }
-        by_items.insert_unique(wanted, number, |&number| hash(*seed, row(items, *width, number)));
-        number
+    fn index(&mut self, row: RowTag, hash: u64) {
+        self.states[row.number()].hash = hash;
+        self.by_items.insert_unique(hash, row, |row| self.states[row.number()].hash);
     }
 
     fn index_all(&mut self) {
-        let hash = |number: &RowNumber| hash(self.seed, row(&self.items, self.width, *number));
         self.by_items.clear();
-        for (number, _) in (0..).zip(&self.users).filter(|(_, users)| users.get() > 0) {
-            self.by_items.insert_unique(hash(&number), number, hash);
+        for row in (0..self.states.len()).map(RowTag::new) {
+            if self.states[row.number()].users.get() > 0 {
+                self.copy_to_draft(row);
+                self.index(row, checksum(self.seed, cast_slice(&self.draft)));
+            }
         }
     }
 }
 
 #[inline(always)]
-fn row_of(by_slot: &[Checked<RowNumber>], unmoved: &[Unmoved], slot: Slot) -> RowNumber {
+fn row_of(by_slot: &[RowTag], unmoved: &[Unmoved], slot: Slot) -> RowTag {
     match by_slot.get(slot as usize) {
-        Some(number) => number.get(),
+        Some(&row) => row,
         None => unmoved_row_of(unmoved, slot),
     }
 }
 
 #[cold]
 #[inline(never)]
-fn unmoved_row_of(unmoved: &[Unmoved], slot: Slot) -> RowNumber {
+fn unmoved_row_of(unmoved: &[Unmoved], slot: Slot) -> RowTag {
     let Some((last, earlier)) = unmoved.split_last() else { return FIRST_ROW };
     row_of(&last.by_slot, earlier, last.renumbering.old_slot(slot))
-}
-
-#[inline]
-fn row<T>(items: &[T], width: usize, number: RowNumber) -> &[T] {
-    &items[number as usize * width..][..width]
-}
-
-#[inline]
-fn bytes<T: Pod>(row: &[T]) -> &[u8] {
-    bytemuck::cast_slice(row)
-}
-
-#[inline]
-fn hash<T: Pod>(seed: u64, row: &[T]) -> u64 {
-    checksum(seed, bytes(row))
 }
 
 #[cfg(test)]
@@ -290,12 +359,17 @@ mod tests {
         }
 
     #[test]
+    fn the_parity_of_every_number_fits_below_it() {
+        assert!((0..ROWS_MAX.ilog2()).all(|bit| check::of_word(1 << bit) < 1 << PARITY_BITS));
+    }
+
+    #[test]
     fn equal_rows_are_kept_once_and_unused_ones_are_used_again() {
         let mut rows = SharedRows::<u16>::new(3);
         for item in 1..100 {
             (0..1_000).for_each(|slot| _ = rows.set(1, slot, item));
         }
-        assert_eq!((rows.users.len(), rows.by_items.len()), (3, 2));
+        assert_eq!((rows.states.len(), rows.by_items.len()), (3, 2));
 
         rows.compact(&Arc::new(Renumbering::new(vec![5], 1_000)));
         rows.continue_compaction(1, |_| false, &mut 2_000);
@@ -304,15 +378,15 @@ mod tests {
 
     #[test]
     fn no_two_changed_bits_of_a_number_or_an_item_are_read_even_after_a_write_beside_them() {
-        let number_bits = 8 * size_of::<Checked<RowNumber>>();
-        for last in 0..number_bits + 8 * size_of::<Checked<u16>>() {
+        let number_bits = 8 * size_of::<RowTag>();
+        for last in 0..number_bits + 8 * size_of::<Entry<u16>>() {
             for first in 0..=last {
                 let mut rows = SharedRows::<u16>::new(2);
                 (0..4).for_each(|slot| rows.set_row(slot, [slot as u16 + 1, 7]));
                 for &bit in &[first, last][usize::from(first == last)..] {
                     match bit.checked_sub(number_bits) {
                         None => flip(&mut rows.by_slot, bit),
-                        Some(bit) => flip(&mut rows.items[2..], bit),
+                        Some(bit) => flip(&mut rows.entries[2..], bit),
                     }
                 }
                 assert!(is_noticed(|| rows.column(0).get(0)));

@@ -30,7 +30,7 @@ impl VisibleChanges {
             changes.reflagged.iter().copied().filter(|&slot| !partition.exists(slot)).collect();
         for change in &changes.weights {
             let (is_new, is_gone) = (change.before == Weights::default(), change.after == Weights::default());
-            if !partition.exists(change.slot) {
+            if partition.has_vanished(change.slot) {
                 vanished.push(change.slot);
             } else if is_new || is_gone || distinguishes(change.before, change.after) {
                 weights.push(*change);

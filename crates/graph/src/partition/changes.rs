@@ -2,7 +2,9 @@
 
 use tidewater_model::Weights;
 
-use crate::{Graph, Slot, SlotSet};
+use crate::{Graph, Partition, Slot, SlotSet};
+
+const MANY_NEIGHBOURS: usize = 256;
 
 /// One change to the weights between an owned vertex and a neighbour.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +43,10 @@ pub struct Changes {
     pub recounts: Vec<Recount>,
     /// The counts that went with their edge pairs, each after the pair's two ends.
     pub(super) dropped_common: Vec<(Slot, Slot, u8)>,
+    /// The only touched ones that may not exist: those that were created, lost their last neighbour, or changed their mark.
+    pub(super) maybe_vanished: SlotSet,
+    /// See [`Changes::touched_with_many_neighbours`].
+    large: SlotSet,
     is_everything: bool,
 }
 
@@ -50,6 +56,11 @@ impl Changes {
         self.is_everything
     }
 
+    /// Some of the touched vertices, among them all that have had over a few hundred neighbours during the superstep.
+    pub fn touched_with_many_neighbours(&self) -> &[Slot] {
+        if self.is_everything { self.touched.as_slice() } else { self.large.as_slice() }
+    }
+
     pub(super) fn regard_as_created(&mut self, graph: &Graph) {
         self.touched.extend(graph.owned());
         self.created.extend(graph.owned());
@@ -57,10 +68,16 @@ impl Changes {
         self.is_everything = true;
     }
 
+    /// `degree` is the vertex's after the change.
     #[inline]
-    pub(super) fn note_weights(&mut self, change: WeightChange) {
+    pub(super) fn note_weights(&mut self, change: WeightChange, degree: usize) {
         if change.before.edges() != change.after.edges() {
             self.touched.insert(change.slot);
+            match degree {
+                0 => self.maybe_vanished.insert(change.slot),
+                MANY_NEIGHBOURS.. => self.large.insert(change.slot),
+                _ => {}
+            }
         }
         if !self.is_everything {
             self.weights.push(change);
@@ -89,11 +106,26 @@ impl Changes {
         }
     }
 
-    /// Forgets everything. Returns the vertices that were touched, in order.
-    pub(super) fn clear(&mut self) -> Vec<Slot> {
+    /// Forgets everything.
+    pub(super) fn clear(&mut self) {
         self.created.take_sorted();
+        self.maybe_vanished.clear();
+        self.large.clear();
         self.activities.clear();
         (self.reflagged, self.weights, self.recounts, self.dropped_common, self.is_everything) = Default::default();
-        self.touched.take_sorted()
+        self.touched.clear();
+    }
+}
+
+impl Partition {
+    /// Whether a vertex that this superstep has changed no longer [exists](Graph::exists). It seldom reads the vertex's list.
+    #[inline]
+    pub fn has_vanished(&self, slot: Slot) -> bool {
+        (self.changes.is_everything || self.changes.maybe_vanished.contains(slot)) && !self.exists(slot)
+    }
+
+    /// The touched vertices that no longer exist.
+    pub fn vanished(&self) -> impl Iterator<Item = Slot> {
+        self.changes.touched.as_slice().iter().copied().filter(|&slot| self.has_vanished(slot))
     }
 }

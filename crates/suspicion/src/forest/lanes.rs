@@ -20,11 +20,11 @@ const CHUNKS: usize = FEATURES.div_ceil(CHUNK_FEATURES);
 const SIGN: u8 = 0x80;
 
 /// Some trees. Only a processor with AVX2 can have one.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Lanes(Vec<Block>);
 
 /// Spare lanes have trees whose leaves are all 0.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[repr(C, align(32))]
 struct Block {
     /// Which byte of each chunk of the features a tree asks for at each depth.

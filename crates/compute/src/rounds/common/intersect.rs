@@ -14,7 +14,7 @@ pub(super) struct Intersector<'a> {
     partition: &'a Partition,
     pairs: &'a ChangedPairs,
     eligibility: &'a Eligibility,
-    /// The neighbours of the present sender, each present only while both are eligible.
+    /// The neighbours of the present sender, each present only while the sender is eligible.
     senders: NeighbourTable,
     differences: Vec<Difference>,
 }
@@ -34,7 +34,7 @@ impl<'a> Intersector<'a> {
     /// Examines each changed edge pair between `sender` and a vertex here, unless that is its other end's task.
     /// `neighbours` are the sender's, as far as they are known here, each present only while the sender is eligible.
     pub(super) fn add_list(&mut self, sender: Slot, neighbours: &[(Slot, Presence)]) {
-        self.senders.fill(neighbours.iter().map(|&(other, pair)| (other, pair & self.eligibility.of(other))));
+        self.senders.fill(neighbours.iter().copied());
         let has_crossed = self.eligibility.of(sender).has_changed();
         for &(receiver, pair) in neighbours {
             if (has_crossed || pair.has_changed()) && self.partition.owns(receiver) {
@@ -60,7 +60,9 @@ impl<'a> Intersector<'a> {
             if pair & at_sender == Presence::Never {
                 return;
             }
-            let at_receiver = vertex.pair_with(third) & eligible & self.eligibility.of(third);
+            let third_eligible = self.eligibility.of(third);
+            let at_sender = at_sender & third_eligible;
+            let at_receiver = vertex.pair_with(third) & eligible & third_eligible;
             if pair & at_receiver == Presence::Never {
                 return;
             }

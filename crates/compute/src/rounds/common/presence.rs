@@ -121,7 +121,7 @@ impl ChangedVertex<'_> {
     /// Visits every vertex that was or is its neighbour.
     #[inline]
     pub(super) fn for_each_neighbour(&self, partition: &Partition, mut visit: impl FnMut(Slot)) {
-        partition.neighbour_slice(self.slot).iter().for_each(|(other, _)| visit(other));
+        partition.neighbour_slice(self.slot).slots().for_each(&mut visit);
         self.pairs.iter().filter(|pair| pair.2 == Presence::Gone).for_each(|pair| visit(pair.1));
     }
 }
