@@ -1,6 +1,6 @@
 //! A bit for each slot, with parity.
 
-use crate::{Checked, Slot};
+use crate::{Checked, Slot, prefetch};
 
 const WORD_SLOTS: Slot = u32::BITS;
 
@@ -23,6 +23,11 @@ impl Bits {
     #[inline]
     pub(crate) fn contains(&self, slot: Slot) -> bool {
         self.0.get((slot / WORD_SLOTS) as usize).is_some_and(|word| word.get() >> (slot % WORD_SLOTS) & 1 == 1)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        self.0.get((slot / WORD_SLOTS) as usize).into_iter().for_each(prefetch);
     }
 
     /// Returns the old bit.

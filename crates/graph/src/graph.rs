@@ -110,6 +110,17 @@ impl Graph {
         self.lists().prefetch_page(slot);
     }
 
+    /// Prepares for [`Graph::degree`].
+    #[inline]
+    pub fn prefetch_degree(&self, slot: Slot) {
+        self.lists().prefetch_page(slot);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_owned(&self, slot: Slot) {
+        self.owned.prefetch(slot);
+    }
+
     /// The vertex in a slot, as other workers know it.
     pub fn vertex_ref(&self, slot: Slot) -> VertexRef {
         VertexRef { id: self.id(slot), place: self.place(slot) }
@@ -210,20 +221,30 @@ impl Graph {
     #[inline]
     pub fn prefetching(&self, slots: &[Slot], also: impl Fn(Slot)) -> impl Iterator<Item = Slot> {
         const STRIDE: usize = 6;
+        // The last step asks for a line for each neighbour, so it needs less of a start.
+        const LEAD: usize = 3 * STRIDE + 3;
         let fetch = move |front: usize| {
             let behind = |strides: usize| slots.get(front.wrapping_sub(strides * STRIDE)).into_iter().copied();
-            behind(0).for_each(|slot| self.lists().prefetch_page(slot));
-            behind(1).for_each(|slot| self.lists().prefetch_items(slot));
-            behind(2).for_each(|slot| {
+            behind(0).for_each(|slot| self.lists().prefetch_pointer(slot));
+            behind(1).for_each(|slot| self.lists().prefetch_page(slot));
+            behind(2).for_each(|slot| self.lists().prefetch_items(slot));
+            behind(3).for_each(|slot| {
                 also(slot);
                 self.lists().peek(slot).iter().for_each(|neighbour| also(neighbour.key()));
             });
         };
-        (0..3 * STRIDE).for_each(&fetch);
-        slots.iter().zip(3 * STRIDE..).map(move |(&slot, front)| {
+        (0..LEAD).for_each(&fetch);
+        slots.iter().zip(LEAD..).map(move |(&slot, front)| {
             fetch(front);
             slot
         })
+    }
+
+    /// Fetches the adjacency lists of a few owned vertices.
+    #[inline]
+    pub fn prefetch_lists(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.lists().prefetch_page(slot));
+        slots.iter().for_each(|&slot| self.lists().prefetch_items(slot));
     }
 
     /// The edges between an owned vertex and any other.

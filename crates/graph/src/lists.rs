@@ -21,7 +21,7 @@ use self::page::{PAGE_SLOTS, Page};
 use self::table::PageTable;
 use crate::Slot;
 
-use crate::prefetch::prefetch_all;
+use crate::prefetch::{prefetch, prefetch_all};
 
 const SHORT_ITEMS_MAX: usize = 128;
 const LONG_ITEMS_MIN: usize = SHORT_ITEMS_MAX / 2;
@@ -117,6 +117,12 @@ impl<T: Item> Lists<T> {
     #[inline]
     pub(crate) fn is_long(&self, slot: Slot) -> bool {
         self.pages[slot].is_long(offset(slot))
+    }
+
+    /// Prepares for [`Lists::prefetch_page`]. Even the pointers to the pages leave the cache between supersteps.
+    #[inline]
+    pub(crate) fn prefetch_pointer(&self, slot: Slot) {
+        prefetch(&self.pages[slot]);
     }
 
     /// The first step of fetching a list: where it is.

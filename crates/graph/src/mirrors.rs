@@ -39,6 +39,12 @@ impl MirrorIndex {
         }
     }
 
+    /// Prepares for [`MirrorIndex::prefetch_page`].
+    #[inline]
+    pub(crate) fn prefetch_pointer(&self, mirror: Slot) {
+        self.neighbours.prefetch_pointer(mirror);
+    }
+
     /// The first step of preparing for a change to a mirror's neighbours.
     #[inline]
     pub(crate) fn prefetch_page(&self, mirror: Slot) {

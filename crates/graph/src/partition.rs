@@ -578,11 +578,16 @@ impl Partition {
         } else if is_cut && after.is_empty() {
             self.mirrors.remove_neighbour(other, slot);
         }
-        self.changes.note_weights(change, self.graph.degree(slot));
+        self.changes.note_weights(change, self.graph.degree(slot), neighbour.place);
         before
     }
 
     fn prefetch_slots_for_change(&self, edges: impl Iterator<Item = [Slot; 2]> + Clone) {
+        edges.clone().flatten().for_each(|slot| {
+            self.prefetch_owned(slot);
+            self.lists().prefetch_pointer(slot);
+            self.mirrors.prefetch_pointer(slot);
+        });
         edges.clone().flatten().for_each(|slot| self.prefetch_page(slot));
         edges.clone().flatten().for_each(|slot| self.prefetch_list(slot));
         for [slot, other] in edges.flat_map(|[src, dst]| [[src, dst], [dst, src]]) {

@@ -3,6 +3,8 @@
 use crate::Slot;
 use crate::bits::Bits;
 
+const REMAINDER_WORDS: usize = 32;
+
 /// A set of slots. Emptying it costs what it holds, not what it could hold.
 ///
 /// ```
@@ -15,6 +17,8 @@ use crate::bits::Bits;
 pub struct SlotSet {
     bits: Bits,
     members: Vec<Slot>,
+    /// A bit for each remainder of the members. While they are few, it answers most questions without a miss of the cache.
+    remainders: [u64; REMAINDER_WORDS],
 }
 
 impl SlotSet {
@@ -26,13 +30,22 @@ impl SlotSet {
         }
         if !self.bits.set(slot, true) {
             self.members.push(slot);
+            self.remainders[slot as usize / 64 % REMAINDER_WORDS] |= 1 << (slot % 64);
         }
     }
 
     /// Whether a slot is there.
     #[inline]
     pub fn contains(&self, slot: Slot) -> bool {
-        self.bits.contains(slot)
+        let is_few = self.members.len() < 8 * REMAINDER_WORDS;
+        (!is_few || self.remainders[slot as usize / 64 % REMAINDER_WORDS] >> (slot % 64) & 1 == 1)
+            && self.bits.contains(slot)
+    }
+
+    /// Prepares for [`SlotSet::insert`] or [`SlotSet::contains`].
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        self.bits.prefetch(slot);
     }
 
     /// The slots, in the order in which they were added.
@@ -42,11 +55,13 @@ impl SlotSet {
 
     /// Empties the set.
     pub fn clear(&mut self) {
+        self.remainders.fill(0);
         std::mem::take(&mut self.members).into_iter().for_each(|slot| _ = self.bits.set(slot, false));
     }
 
     /// Empties the set. The slots come out in order, which is the order of their data in memory.
     pub fn take_sorted(&mut self) -> Vec<Slot> {
+        self.remainders.fill(0);
         let mut members = std::mem::take(&mut self.members);
         if members.len() > self.bits.reach() / 512 {
             members.clear();

@@ -327,10 +327,17 @@ impl Inbox {
             .map(|(_, body)| bytemuck::try_cast_slice(body).map_err(|_| FormatError::Malformed("message")))
     }
 
-    /// The same a few at a time, so that what they refer to can be prefetched.
-    pub fn plain_batches<T: Pod>(&self, channel: Channel) -> Result<impl Iterator<Item = &[T]>, FormatError> {
+    /// The same a few at a time, so that what they refer to can be prefetched. A batch spans messages, since among many
+    /// workers each has only a few items.
+    pub fn plain_batches<T: Pod>(&self, channel: Channel) -> Result<impl Iterator<Item = Vec<T>>, FormatError> {
         let messages = self.plain_items(channel).collect::<Result<Vec<&[T]>, _>>()?;
-        Ok(messages.into_iter().flat_map(|items| items.chunks(PREFETCH_BATCH)))
+        let mut items = messages.into_iter().flatten().peekable();
+        Ok(std::iter::from_fn(move || {
+            items.peek()?;
+            let mut batch = Vec::with_capacity(PREFETCH_BATCH);
+            batch.extend(items.by_ref().take(PREFETCH_BATCH));
+            Some(batch)
+        }))
     }
 }
 

@@ -40,6 +40,11 @@ impl ActiveSet {
     }
 
     #[inline]
+    pub(super) fn prefetch(&self, slot: Slot) {
+        self.marked.prefetch(slot);
+    }
+
+    #[inline]
     pub(super) fn insert_all(&mut self) {
         self.is_dense = true;
     }

@@ -24,7 +24,7 @@ use super::scatter::{Scatter, TotalsChange, assumes_repeats, is_tallied};
 use super::tally::{PackedTallies, Tallies};
 use super::values::RoundValues;
 use super::visible::VisibleChanges;
-use super::wire::{known_slot, take_plain};
+use super::wire::{Keyed, known_slot, take_plain};
 use super::{Computation, Slice};
 use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
 
@@ -211,10 +211,10 @@ impl<P: Program> Incremental<P> {
             self.active.insert_all();
         }
 
-        let messages = inbox.plain_items(Channel::Values(self.number)).collect::<Result<Vec<_>, _>>()?;
-        let repeats = inbox.plain_items(Channel::Repeats(self.number)).collect::<Result<Vec<_>, _>>()?;
-        let lengths = messages.iter().map(|message| message.len()).chain(repeats.iter().map(|message| message.len()));
-        self.active.note_changes(lengths.sum(), partition.index().used_count());
+        let bytes = |channel| inbox.messages(channel).map(|(_, message)| message.len()).sum::<usize>();
+        let count = bytes(Channel::Values(self.number)) / size_of::<Keyed<P::Value>>()
+            + bytes(Channel::Repeats(self.number)) / size_of::<VertexId>();
+        self.active.note_changes(count, partition.index().used_count());
         let (is_dense, mut mirrors, mut values) = (self.active.is_dense(), Vec::new(), Vec::new());
         let mut note = |mirror, old_and_new| {
             if !is_dense {
@@ -222,11 +222,11 @@ impl<P: Program> Incremental<P> {
                 values.push(old_and_new);
             }
         };
-        for message in messages {
-            self.values.update_mirrors(round, message, partition.index(), &mut note)?;
+        for batch in inbox.plain_batches(Channel::Values(self.number))? {
+            self.values.update_mirrors(round, &batch, partition.index(), &mut note)?;
         }
-        for message in repeats {
-            self.values.repeat_mirrors(round, message, partition.index(), &mut note)?;
+        for batch in inbox.plain_batches(Channel::Repeats(self.number))? {
+            self.values.repeat_mirrors(round, &batch, partition.index(), &mut note)?;
         }
         self.neighbour_changes.add_mirrors(&mirrors, &values, partition);
 
@@ -236,7 +236,7 @@ impl<P: Program> Incremental<P> {
     }
 
     fn read_all_rounds(&mut self, channel: Channel, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
-        inbox.messages(channel).try_for_each(|(_, message)| self.values.read_all_rounds(message, partition.index()))
+        self.values.read_all_rounds(inbox.messages(channel).map(|(_, message)| message), partition.index())
     }
 }
 

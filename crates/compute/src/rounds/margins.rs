@@ -51,6 +51,7 @@ impl Margins {
             if let Some(slot) = changes.get(front).map(&slot_of) {
                 margins.prefetch(slot);
                 results.prefetch(slot);
+                active.prefetch(slot);
             }
             let Some(change) = changes.get(front.wrapping_sub(PREFETCH_BATCH)) else { continue };
             let slot = slot_of(change);

@@ -72,7 +72,7 @@ impl<'a, P: Program> Scatter<'a, P> {
             totals = replace(totals, program.totals(old.get(slot)), [0; 2]);
         }
         if is_tallied(program) {
-            for change in &changes.weights {
+            for change in changes.weights_with_hubs() {
                 if partition.place(change.other).is_hub() && !changes.created.contains(change.slot) {
                     let value = old.get(change.slot);
                     let vote = |weights: Weights| {

@@ -91,6 +91,9 @@ pub(super) struct SharedRows<T> {
     seed: u64,
     /// The row that is being looked for.
     draft: Vec<Entry<T>>,
+    /// The old row, the column and the new row of the last [`SharedRows::set`], while both rows stay as they are. In a full
+    /// run nearly every slot takes the same step as the one before.
+    last_step: Checked<[u32; 3]>,
 }
 
 struct Unmoved {
@@ -142,6 +145,7 @@ impl<T: Pod> SharedRows<T> {
             by_items: HashTable::new(),
             seed: TableKey::default().hash(0),
             draft: Vec::new(),
+            last_step: Checked::default(),
         };
         rows.index_all();
         rows
@@ -166,14 +170,17 @@ impl<T: Pod> SharedRows<T> {
     pub(super) fn set(&mut self, column: usize, slot: Slot, item: T) -> T {
         let old = self.column(column).get(slot);
         if bytes_of(&old) != bytes_of(&item) {
-            self.change(slot, |row| row[column] = Entry::new(item));
+            self.step(column, slot, item);
         }
         old
     }
 
     /// Sets a slot's item in every column.
     pub(super) fn set_row(&mut self, slot: Slot, items: impl IntoIterator<Item = T>) {
-        self.change(slot, |row| row.iter_mut().zip(items).for_each(|(kept, item)| *kept = Entry::new(item)));
+        self.draft.clear();
+        self.draft.extend(items.into_iter().take(self.width).map(Entry::new));
+        let new = self.find_or_add_draft();
+        self.assign(slot, new);
     }
 
     /// Gives every slot the item that it has in the column before. Rows that become equal by this are not merged.
@@ -210,14 +217,27 @@ impl<T: Pod> SharedRows<T> {
         }
     }
 
-    /// Every write to a slot comes through here.
     #[inline(never)]
-    fn change(&mut self, slot: Slot, edit: impl FnOnce(&mut [Entry<T>])) {
+    fn step(&mut self, column: usize, slot: Slot, item: T) {
         let old = row_of(&self.by_slot, &self.unmoved, slot);
+        let [from, changed, to] = self.last_step.get();
+        if [from, changed] == [old.0, column as u32]
+            && bytes_of(&self.entries[RowTag(to).number() * self.width + column])
+                == bytes_of(&Entry::new(item).toggled(RowTag(to)))
+        {
+            return self.assign(slot, RowTag(to));
+        }
         self.copy_to_draft(old);
-        edit(&mut self.draft);
+        self.draft[column] = Entry::new(item);
         let new = self.find_or_add_draft();
-        *self.number_mut(slot) = new;
+        self.last_step = Checked::new([old.0, column as u32, new.0]);
+        self.assign(slot, new);
+    }
+
+    /// Every write to a slot comes through here.
+    #[inline]
+    fn assign(&mut self, slot: Slot, new: RowTag) {
+        let old = std::mem::replace(self.number_mut(slot), new);
         if new != FIRST_ROW {
             self.states[new.number()].users.update(|users| users + 1);
         }
@@ -250,6 +270,7 @@ impl<T: Pod> SharedRows<T> {
             let entry = self.by_items.find_entry(state.hash, |&found| found == row);
             ensure_parity(entry.map(|entry| entry.remove()).is_ok());
             self.unused.push(row);
+            self.last_step = Checked::default();
         }
     }
 
@@ -290,6 +311,7 @@ impl<T: Pod> SharedRows<T> {
 
     fn index_all(&mut self) {
         self.by_items.clear();
+        self.last_step = Checked::default();
         for row in (0..self.states.len()).map(RowTag::new) {
             if self.states[row.number()].users.get() > 0 {
                 self.copy_to_draft(row);

@@ -106,12 +106,21 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
         buffers.with_item_bytes(0)
     }
 
-    /// Takes in one message from [`RoundValues::write_all_rounds`].
-    pub(super) fn read_all_rounds(&mut self, mut message: &[u8], index: &IdIndex) -> Result<(), EpochError> {
+    /// Takes in messages from [`RoundValues::write_all_rounds`].
+    pub(super) fn read_all_rounds<'a>(
+        &mut self,
+        messages: impl IntoIterator<Item = &'a [u8]>,
+        index: &IdIndex,
+    ) -> Result<(), EpochError> {
         let (rounds, mut ids, mut batch) = (self.0.rounds(), Vec::new(), Vec::new());
+        let mut messages = messages.into_iter().filter(|message| !message.is_empty());
+        let mut message = messages.next().unwrap_or_default();
         while !message.is_empty() {
             ids.push(take_plain::<VertexId>(&mut message)?);
             take_runs(&mut message, &mut batch, ids.len() * rounds)?;
+            if message.is_empty() {
+                message = messages.next().unwrap_or_default();
+            }
             if ids.len() == PREFETCH_BATCH || message.is_empty() {
                 index.prefetch(ids.iter().copied(), |slot| self.0.prefetch_all_rounds(slot));
                 for (id, values) in ids.drain(..).zip(batch.chunks(rounds)) {
@@ -154,14 +163,14 @@ mod tests {
     fn all_rounds_travel_once_and_in_runs() {
         assert_eq!(message().len(), size_of::<VertexId>() + 2 * (1 + size_of::<u16>()));
         let mut values = zeros(4);
-        values.read_all_rounds(&message(), &IdIndex::from_ids([80, 70].into_iter())).unwrap();
+        values.read_all_rounds([&message()[..]], &IdIndex::from_ids([80, 70].into_iter())).unwrap();
         assert_eq!([0, 1, 2, 3].map(|round| values.round(round).get(1)), [9, 5, 5, 5]);
     }
 
     #[test]
     fn too_many_rounds_too_few_and_an_unknown_vertex_are_refused() {
         for (rounds, id) in [(3, 70), (5, 70), (4, 71)] {
-            assert!(zeros(rounds).read_all_rounds(&message(), &IdIndex::from_ids([id].into_iter())).is_err());
+            assert!(zeros(rounds).read_all_rounds([&message()[..]], &IdIndex::from_ids([id].into_iter())).is_err());
         }
     }
 

@@ -185,6 +185,11 @@ impl Shard {
         self.partition.restore_common();
     }
 
+    /// See [`Partition::set_all_common`].
+    pub fn set_all_common(&mut self, slot: Slot, counts: &[u8]) {
+        self.partition.set_all_common(slot, counts);
+    }
+
     /// See [`Partition::add_common`].
     pub fn add_common(&mut self, differences: &[(Slot, Slot, i32)]) -> Result<(), EpochError> {
         let is_sound = self.partition.add_common(differences);

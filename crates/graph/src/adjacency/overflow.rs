@@ -8,12 +8,18 @@ use crate::clock::TimedWeight;
 use crate::lists::{Item, Lists};
 
 /// It reaches only as far as the last slot that has had such a value.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Overflow<T: Stored>(Lists<Entry<T::Words>>);
+
+impl<T: Stored> std::fmt::Debug for Overflow<T> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Overflow").finish_non_exhaustive()
+    }
+}
 
 /// A value that can be kept as plain words, all of whose bits a check can cover.
 pub(super) trait Stored: Copy {
-    type Words: Pod + std::fmt::Debug + Default;
+    type Words: Pod + Default;
 
     fn to_words(self) -> Self::Words;
 
@@ -53,9 +59,9 @@ impl Stored for TimedWeight {
     }
 }
 
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-struct Entry<Words: Copy> {
+struct Entry<Words> {
     other: Slot,
     words: Words,
 }

@@ -2,7 +2,7 @@
 
 use tidewater_model::Weights;
 
-use crate::{Graph, Partition, Slot, SlotSet};
+use crate::{Graph, Partition, Place, Slot, SlotSet};
 
 const MANY_NEIGHBOURS: usize = 256;
 
@@ -47,6 +47,8 @@ pub struct Changes {
     pub(super) maybe_vanished: SlotSet,
     /// See [`Changes::touched_with_many_neighbours`].
     large: SlotSet,
+    /// Positions in `weights`.
+    with_hubs: Vec<usize>,
     is_everything: bool,
 }
 
@@ -61,16 +63,22 @@ impl Changes {
         if self.is_everything { self.touched.as_slice() } else { self.large.as_slice() }
     }
 
+    /// The changes of weights whose other end was a hub at the time.
+    pub fn weights_with_hubs(&self) -> impl Iterator<Item = &WeightChange> {
+        self.with_hubs.iter().map(|&position| &self.weights[position])
+    }
+
     pub(super) fn regard_as_created(&mut self, graph: &Graph) {
         self.touched.extend(graph.owned());
         self.created.extend(graph.owned());
         (self.weights, self.recounts, self.dropped_common) = Default::default();
+        self.with_hubs = Vec::new();
         self.is_everything = true;
     }
 
     /// `degree` is the vertex's after the change.
     #[inline]
-    pub(super) fn note_weights(&mut self, change: WeightChange, degree: usize) {
+    pub(super) fn note_weights(&mut self, change: WeightChange, degree: usize, other_end: Place) {
         if change.before.edges() != change.after.edges() {
             self.touched.insert(change.slot);
             match degree {
@@ -80,6 +88,7 @@ impl Changes {
             }
         }
         if !self.is_everything {
+            self.with_hubs.extend(other_end.is_hub().then_some(self.weights.len()));
             self.weights.push(change);
         }
     }
@@ -111,6 +120,7 @@ impl Changes {
         self.created.take_sorted();
         self.maybe_vanished.clear();
         self.large.clear();
+        self.with_hubs = Vec::new();
         self.activities.clear();
         (self.reflagged, self.weights, self.recounts, self.dropped_common, self.is_everything) = Default::default();
         self.touched.clear();

@@ -35,6 +35,11 @@ impl Eligibility {
         Presence::from_bits(!self.by_slot.view().get(slot))
     }
 
+    #[inline]
+    pub(super) fn prefetch(&self, slot: Slot) {
+        self.by_slot.view().prefetch(slot);
+    }
+
     /// Notes the degree of an owned vertex whose edge pairs have changed. Unless it was and is eligible, this tells the
     /// workers that may not know: those of its new neighbours, or of all of them if it has crossed the limit.
     pub(super) fn announce(&mut self, vertex: &ChangedVertex, partition: &Partition, notices: &mut SendBuffers) {

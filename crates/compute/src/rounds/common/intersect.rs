@@ -26,6 +26,12 @@ pub(super) fn precedes(one: Slot, other: Slot, partition: &Partition) -> bool {
     if partition.owns(one) && partition.owns(other) { one < other } else { partition.id(one) < partition.id(other) }
 }
 
+/// Whether the triangles of this vertex with an owned one are left to [`super::local`], and so to no list.
+#[inline]
+pub(super) fn is_counted_locally(slot: Slot, partition: &Partition) -> bool {
+    partition.changes().is_everything() && partition.owns(slot)
+}
+
 impl<'a> Intersector<'a> {
     pub(super) fn new(partition: &'a Partition, pairs: &'a ChangedPairs, eligibility: &'a Eligibility) -> Self {
         Self { partition, pairs, eligibility, senders: NeighbourTable::new(), differences: Vec::new() }
@@ -57,7 +63,7 @@ impl<'a> Intersector<'a> {
         let (vertex, eligible) = (self.pairs.at(receiver), self.eligibility.of(receiver));
         vertex.for_each_neighbour(self.partition, |third| {
             let at_sender = self.senders.get(third);
-            if pair & at_sender == Presence::Never {
+            if pair & at_sender == Presence::Never || is_counted_locally(third, self.partition) {
                 return;
             }
             let third_eligible = self.eligibility.of(third);

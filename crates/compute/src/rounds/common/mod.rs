@@ -9,9 +9,11 @@
 //! A large superstep or a full run takes more, since each carries a bounded part of the lists,
 //! with the differences from the part before. The counts are kept in the graph, and follow its vertices through
 //! migration and compaction, but are in no checkpoint: a full run starts from none, with every edge pair new.
+//! It uses lists only for the triangles whose corners are on three workers, and `local.rs` counts the rest.
 
 mod eligibility;
 mod intersect;
+mod local;
 mod presence;
 #[cfg(test)]
 mod tests;
@@ -19,14 +21,16 @@ mod tests;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Partition, Renumbering, Slot};
+use itertools::Itertools;
+use tidewater_graph::{PREFETCH_BATCH, Partition, Renumbering, Slot};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::TRIANGLE_DEGREE_MAX;
 use tidewater_protocol::error::EpochError;
 
 use self::eligibility::Eligibility;
-use self::intersect::{Difference, Intersector, precedes};
+use self::intersect::{Difference, Intersector, is_counted_locally, precedes};
+use self::local::LocalTriangles;
 use self::presence::{ChangedPairs, ChangedVertex, Presence};
 use super::wire::known_slot;
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
@@ -34,6 +38,11 @@ use crate::shard::Shard;
 
 /// About what one neighbour takes in a list that is sent.
 const NEIGHBOUR_BYTES: usize = 8;
+/// A difference takes as much as so many of those.
+const DIFFERENCE_WORK: usize = 2;
+
+/// The ids of so many lists are looked up together, whoever sent them.
+const LISTS_IN_BATCH: usize = 8;
 
 /// One worker's side of counting.
 #[derive(Default)]
@@ -52,7 +61,7 @@ pub(super) struct Counting {
     work_max: usize,
 }
 
-/// How many vertices had their turn to send lists in one exchange.
+/// How many vertices had their turn to send lists in one exchange, and how many workers have other counts left to send.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Senders(u64);
@@ -81,9 +90,17 @@ impl CommonNeighbours {
         shard.restore_common();
         let (partition, mut notices, mut senders) = (shard.partition(), SendBuffers::default(), Vec::new());
         let pairs = ChangedPairs::of(partition);
-        pairs.for_each_vertex(partition, |vertex| self.eligibility.announce(&vertex, partition, &mut notices));
+        pairs.for_each_vertex(partition, |vertex, ahead| {
+            for &(slot, other, _) in ahead {
+                partition.prefetch_degree(slot);
+                self.eligibility.prefetch(slot);
+                self.eligibility.prefetch(other);
+            }
+            self.eligibility.announce(&vertex, partition, &mut notices);
+        });
         outbox.post(Channel::Crossings, notices);
-        pairs.for_each_vertex(partition, |vertex| {
+        pairs.for_each_vertex(partition, |vertex, ahead| {
+            ahead.iter().for_each(|&(_, other, _)| partition.prefetch_place(other));
             if self.may_send(&vertex, partition) {
                 senders.push(vertex.slot);
             }
@@ -104,15 +121,21 @@ impl CommonNeighbours {
         shard: &mut Shard,
     ) -> Result<(), EpochError> {
         self.eligibility.absorb(shard.partition(), &inbox)?;
-        while inbox.sum::<Senders>().0 > 0 {
+        let is_full_run = shard.partition().changes().is_everything();
+        let mut local = if is_full_run { self.count_locally(peers, shard)? } else { LocalTriangles::default() };
+        let mut is_unfinished = is_full_run || inbox.sum::<Senders>().0 > 0;
+        while is_unfinished {
             let mut differences = self.intersect(&counting, shard.partition(), &inbox)?;
+            let has_more = local.take_cut(counting.work_max / DIFFERENCE_WORK, &mut differences);
             let mut outbox = send_remote(&mut differences, shard.partition());
+            outbox.add(Senders(has_more.into()));
             self.send_lists(&mut counting, shard.partition(), &mut outbox);
             inbox = peers.exchange(outbox).await?;
             receive_differences(&mut differences, shard.partition(), &inbox)?;
             // A stable sort leaves each vertex's differences in the order of its neighbours, if they were.
             differences.sort_by_key(|&(slot, ..)| slot);
             shard.add_common(&differences)?;
+            is_unfinished = inbox.sum::<Senders>().0 > 0;
         }
         self.eligibility.settle();
         Ok(())
@@ -136,12 +159,35 @@ impl CommonNeighbours {
         self.eligibility.continue_compaction(partition, budget);
     }
 
-    /// Whether anyone may need a vertex's list, as far as can be told without reading it.
+    fn count_locally(&self, peers: &Peers, shard: &mut Shard) -> Result<LocalTriangles, EpochError> {
+        peers.memory().ensure_room_unless_small(LocalTriangles::bytes(shard.partition()))?;
+        let local = LocalTriangles::count(shard.partition(), &self.eligibility);
+        let mut counts = Vec::new();
+        for slot in 0..shard.partition().index().slot_count() {
+            local.counts_of(slot, shard.partition(), &mut counts);
+            if counts.iter().any(|&count| count > 0) {
+                shard.set_all_common(slot, &counts);
+            }
+        }
+        Ok(local)
+    }
+
+    /// Whether a vertex has neighbours on two other workers.
+    fn spans_three_workers(slot: Slot, partition: &Partition) -> bool {
+        let neighbours = partition.neighbour_slice(slot);
+        !neighbours
+            .slots()
+            .filter(|&other| !partition.owns(other))
+            .map(|other| partition.place(other).owner())
+            .all_equal()
+    }
+
+    /// Whether anyone may need a vertex's list.
     fn may_send(&self, vertex: &ChangedVertex, partition: &Partition) -> bool {
         match self.eligibility.of(vertex.slot) {
             Presence::Never => false,
             Presence::Gone | Presence::New => true,
-            Presence::Kept if partition.changes().is_everything() => true,
+            Presence::Kept if partition.changes().is_everything() => Self::spans_three_workers(vertex.slot, partition),
             Presence::Kept => vertex.changed_neighbours().any(|other| self.is_asked(vertex.slot, other, partition)),
         }
     }
@@ -166,7 +212,9 @@ impl CommonNeighbours {
         {
             let (vertex, eligible) = (counting.pairs.at(slot), self.eligibility.of(slot));
             let mut ask = |other| {
-                if eligible.has_changed() || self.is_asked(slot, other, partition) {
+                if !is_counted_locally(other, partition)
+                    && (eligible.has_changed() || self.is_asked(slot, other, partition))
+                {
                     asked.push((partition.place(other).owner(), other));
                 }
             };
@@ -214,7 +262,7 @@ impl CommonNeighbours {
         list.clear();
         vertex.for_each_neighbour(partition, |other| {
             let pair = vertex.pair_with(other) & eligible;
-            if pair != Presence::Never {
+            if pair != Presence::Never && !is_counted_locally(other, partition) {
                 list.push((name(other), pair));
             }
         });
@@ -233,21 +281,26 @@ impl CommonNeighbours {
             self.list_neighbours(&pairs.at(slot), partition, &mut neighbours, |other| other);
             intersector.add_list(slot, &neighbours);
         }
-        for batch in inbox.batches::<(VertexId, Vec<(VertexId, Presence)>)>(Channel::Neighbours) {
-            let ((_, batch), index) = (batch?, partition.index());
-            for lists in batch.chunks(4) {
-                let ids = lists.iter().flat_map(|(sender, ids)| ids.iter().map(|&(id, _)| id).chain([*sender]));
-                index.prefetch(ids, drop);
-                for (sender, ids) in lists {
-                    if ids.len() > 2 * TRIANGLE_DEGREE_MAX {
-                        return Err(FormatError::Malformed("list of neighbours").into());
-                    }
-                    neighbours.clear();
-                    // A vertex that is not known here neither is nor was a neighbour of any vertex here.
-                    neighbours.extend(ids.iter().filter_map(|&(id, pair)| Some((index.slot(id)?, pair))));
-                    intersector.add_list(known_slot(index, *sender)?, &neighbours);
+        let index = partition.index();
+        let mut ends = Vec::new();
+        let mut receivers = Vec::new();
+        for lists in &inbox.items::<(VertexId, Vec<(VertexId, Presence)>)>(Channel::Neighbours).chunks(LISTS_IN_BATCH) {
+            let lists: Vec<_> = lists.map_ok(|(_, list)| list).try_collect()?;
+            index.prefetch(lists.iter().flat_map(|(sender, ids)| ids.iter().map(|&(id, _)| id).chain([*sender])), drop);
+            neighbours.clear();
+            for (sender, ids) in lists {
+                if ids.len() > 2 * TRIANGLE_DEGREE_MAX {
+                    return Err(FormatError::Malformed("list of neighbours").into());
                 }
+                let start = neighbours.len();
+                // A vertex that is not known here neither is nor was a neighbour of any vertex here.
+                neighbours.extend(ids.iter().filter_map(|&(id, pair)| Some((index.slot(id)?, pair))));
+                ends.push((known_slot(index, sender)?, start..neighbours.len()));
             }
+            receivers.clear();
+            receivers.extend(neighbours.iter().filter(|it| it.1.has_changed() && partition.owns(it.0)).map(|it| it.0));
+            partition.prefetch_lists(&receivers);
+            ends.drain(..).for_each(|(sender, list)| intersector.add_list(sender, &neighbours[list]));
         }
         Ok(intersector.finish())
     }
@@ -267,10 +320,12 @@ fn receive_differences(
     partition: &Partition,
     inbox: &Inbox,
 ) -> Result<(), EpochError> {
-    for batch in inbox.batches::<(VertexId, VertexId, i32)>(Channel::Common) {
-        let ((_, batch), index) = (batch?, partition.index());
+    let index = partition.index();
+    let items: Vec<_> =
+        inbox.items::<(VertexId, VertexId, i32)>(Channel::Common).map_ok(|(_, item)| item).try_collect()?;
+    for batch in items.chunks(PREFETCH_BATCH) {
         index.prefetch(batch.iter().flat_map(|&(id, other, _)| [id, other]), drop);
-        for (id, other, difference) in batch {
+        for &(id, other, difference) in batch {
             differences.push((known_slot(index, id)?, known_slot(index, other)?, difference));
         }
     }

@@ -3,7 +3,7 @@
 use std::ops::BitAnd;
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Partition, Slot};
+use tidewater_graph::{PREFETCH_BATCH, Partition, Slot};
 use tidewater_model::Weights;
 use tidewater_programs::TRIANGLE_DEGREE_MAX;
 
@@ -72,13 +72,19 @@ impl ChangedPairs {
         Self { pairs: pairs.collect(), is_full_run: changes.is_everything() }
     }
 
-    /// Visits the vertices that have any, in order.
-    pub(super) fn for_each_vertex(&self, partition: &Partition, mut visit: impl FnMut(ChangedVertex)) {
+    /// Visits the vertices that have any, in order, each with some pairs that lie ahead, to be prefetched.
+    pub(super) fn for_each_vertex(
+        &self,
+        partition: &Partition,
+        mut visit: impl FnMut(ChangedVertex, &[(Slot, Slot, Presence)]),
+    ) {
         if self.is_full_run {
-            partition.owned().for_each(|slot| visit(self.at(slot)));
+            partition.owned().for_each(|slot| visit(self.at(slot), &[]));
         }
+        let mut ahead = self.pairs.get(PREFETCH_BATCH / 2..).unwrap_or_default();
         for pairs in self.pairs.chunk_by(|a, b| a.0 == b.0) {
-            visit(ChangedVertex { slot: pairs[0].0, pairs, is_full_run: false });
+            let vertex = ChangedVertex { slot: pairs[0].0, pairs, is_full_run: false };
+            visit(vertex, ahead.split_off(..pairs.len()).unwrap_or_default());
         }
     }
 

@@ -10,7 +10,7 @@ use super::*;
 use crate::exchange::in_memory;
 use crate::shard::fixtures::insert;
 
-type Counts = BTreeMap<(VertexId, VertexId), u16>;
+type Counts = BTreeMap<(VertexId, VertexId), u8>;
 
 fn by_definition(changes: &[Change]) -> Counts {
     let (mut edges, mut neighbours) = (BTreeSet::new(), BTreeMap::<_, BTreeSet<_>>::new());
@@ -27,11 +27,11 @@ fn by_definition(changes: &[Change]) -> Counts {
     let count = |(a, b)| {
         neighbours[&a].intersection(&neighbours[&b]).filter(|&&c| [a, b, c].into_iter().all(is_eligible)).count()
     };
-    pairs.iter().map(|&pair| (pair, count(pair) as u16)).collect()
+    pairs.iter().map(|&pair| (pair, count(pair) as u8)).collect()
 }
 
 /// Checks every count at both ends after each superstep, and after a full run at the end. Returns the largest.
-fn check(supersteps: &[Vec<Change>]) -> u16 {
+fn check(supersteps: &[Vec<Change>]) -> u8 {
     let mut settings = Settings::default();
     settings.limits.instalment_bytes_max = 10_000;
     let by_worker = in_memory(3, settings, async |mut peers| {
@@ -55,7 +55,7 @@ fn check(supersteps: &[Vec<Change>]) -> u16 {
     for number in 0..=supersteps.len() {
         let found = Counts::from_iter(by_worker.iter().flat_map(|seen| seen[number].clone()));
         assert!(found == by_definition(&supersteps[..supersteps.len().min(number + 1)].concat()), "superstep {number}");
-        largest = found.into_values().fold(largest, u16::max);
+        largest = found.into_values().fold(largest, u8::max);
     }
     largest
 }

@@ -190,7 +190,7 @@ fn for_each_number<T: bytemuck::Pod>(
 ) -> Result<(), EpochError> {
     for batch in inbox.plain_batches::<Keyed<T>>(channel)? {
         partition.index().prefetch(batch.iter().map(|item| item.id), drop);
-        for &Keyed { id, data } in batch {
+        for Keyed { id, data } in batch {
             visit(known_slot(partition.index(), id)?, data);
         }
     }
