@@ -224,7 +224,7 @@ impl Adjacency {
     }
 
     pub(crate) fn forget_common(&mut self, slot: Slot) {
-        if self.packed.iter(slot).any(|neighbour| neighbour.common > 0) {
+        if self.packed.iter(slot).fold(0, |all, neighbour| all | neighbour.common) > 0 {
             self.set_all_common(slot, std::iter::repeat(0));
         }
     }

@@ -31,16 +31,19 @@ impl Bits {
     }
 
     /// Returns the old bit.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn set(&mut self, slot: Slot, bit: bool) -> bool {
-        let old = self.contains(slot);
-        if bit != old {
-            if slot as usize >= self.reach() {
-                self.grow(slot as usize + 1);
+        if slot as usize >= self.reach() {
+            if !bit {
+                return false;
             }
-            self.0[(slot / WORD_SLOTS) as usize].update(|word| word ^ 1 << (slot % WORD_SLOTS));
+            self.grow(slot as usize + 1);
         }
-        old
+        let stored = &mut self.0[(slot / WORD_SLOTS) as usize];
+        let word = stored.get();
+        let shift = slot % WORD_SLOTS;
+        *stored = Checked::new(word & !(1 << shift) | u32::from(bit) << shift);
+        word >> shift & 1 == 1
     }
 
     /// The slots whose bits are set, in order.

@@ -266,11 +266,11 @@ impl IdIndex {
         }
     }
 
-    /// The entries among which one with this hash would be.
+    /// The entries among which one with this hash would be. They are not checked, and so only for prefetching.
     #[inline]
     fn run(&self, hash: u64) -> impl Iterator<Item = u32> {
         let buckets = std::iter::successors(Some(self.ideal(hash)), |&bucket| Some(self.after(bucket)));
-        buckets.map(|bucket| self.entry(bucket)).take_while(|&entry| entry != EMPTY)
+        buckets.map(|bucket| self.buckets[bucket].peek()).take_while(|&entry| entry != EMPTY)
     }
 
     #[inline]

@@ -76,6 +76,12 @@ impl<T: Pod, Parity: CheckBits> Checked<T, Parity> {
         data
     }
 
+    /// The data without a check, and so only for prefetching.
+    #[inline(always)]
+    pub(crate) fn peek(self) -> T {
+        self.data
+    }
+
     /// Changes the data, having checked it.
     #[inline(always)]
     pub fn update(&mut self, change: impl FnOnce(T) -> T) {

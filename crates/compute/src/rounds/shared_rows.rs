@@ -58,10 +58,11 @@ impl<T: Pod> Entry<T> {
         Self { item, check: check::crc(0, bytes_of(&item)) }
     }
 
-    /// Puts it into a row, or takes it out. A changed bit stays noticeable.
+    /// Puts it into a row, or takes it out. A changed bit stays noticeable. The tag goes in twice, since a single changed bit
+    /// of an item or a check alters an odd number of bits, which an even number cannot cancel.
     #[inline(always)]
     fn toggled(self, row: RowTag) -> Self {
-        Self { check: self.check ^ row.0, ..self }
+        Self { check: self.check ^ row.0 ^ row.0 << 16, ..self }
     }
 }
 
@@ -115,6 +116,11 @@ impl<T: Pod> SharedColumn<'_, T> {
     #[inline(always)]
     pub(super) fn get(self, slot: Slot) -> T {
         let row = row_of(self.by_slot, self.unmoved, slot);
+        // No other tag becomes this one by fewer than four changed bits.
+        if row == FIRST_ROW {
+            return T::zeroed();
+        }
+
         let Entry { item, check } =
             self.entries.get(row.unchecked_number() * self.width).copied().unwrap_or_else(|| {
                 ensure_parity(false);

@@ -105,10 +105,10 @@ impl<T: Item> Page<T> {
         self.short(offset).unwrap_or_default()
     }
 
-    /// The same without a check of the items, and so only for prefetching.
+    /// The same without a check, and so only for prefetching.
     #[inline(always)]
     pub(super) fn peek(&self, offset: usize) -> &[T] {
-        &self.0.slice[self.span(offset).range()]
+        self.0.slice.get(self.0.header.heads[offset].span.peek().range()).unwrap_or_default()
     }
 
     #[inline(always)]
@@ -226,7 +226,12 @@ impl<T: Item> Page<T> {
 
     #[cold]
     fn lay_out_again(&mut self, growing: usize, growth: usize) {
-        *self = Self::lay_out(self.0.header.heads, std::array::from_fn(|offset| self.peek(offset)), growing, growth);
+        *self = Self::lay_out(
+            self.0.header.heads,
+            std::array::from_fn(|offset| &self.0.slice[self.span(offset).range()]),
+            growing,
+            growth,
+        );
     }
 
     /// Puts lists in a new block, with room for `growth` more items in one, and the rest of the room spread evenly.
