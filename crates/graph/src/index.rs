@@ -270,7 +270,9 @@ impl IdIndex {
     #[inline]
     fn run(&self, hash: u64) -> impl Iterator<Item = u32> {
         let buckets = std::iter::successors(Some(self.ideal(hash)), |&bucket| Some(self.after(bucket)));
-        buckets.map(|bucket| self.buckets[bucket].peek()).take_while(|&entry| entry != EMPTY)
+        buckets
+            .map(|bucket| self.buckets[bucket].peek())
+            .take_while(|&entry| (1..=self.slot_count).contains(&(entry & SLOT_MASK)))
     }
 
     #[inline]

@@ -590,13 +590,13 @@ impl Partition {
         });
         edges.clone().flatten().for_each(|slot| self.prefetch_page(slot));
         edges.clone().flatten().for_each(|slot| self.prefetch_list(slot));
-        for [slot, other] in edges.flat_map(|[src, dst]| [[src, dst], [dst, src]]) {
+        edges.flat_map(|[src, dst]| [[src, dst], [dst, src]]).for_each(|[slot, other]| {
             if self.owns(slot) {
                 self.lists().prefetch_bucket(slot, other)
             } else {
                 self.mirrors.prefetch_bucket(slot, other)
             }
-        }
+        });
     }
 
     #[inline]

@@ -4,6 +4,8 @@ use crate::Slot;
 use crate::bits::Bits;
 
 const REMAINDER_WORDS: usize = 32;
+/// An emptied set keeps room for so many, so that an ordinary superstep does not grow it step by step.
+const KEPT_CAPACITY: usize = 2048;
 
 /// A set of slots. Emptying it costs what it holds, not what it could hold.
 ///
@@ -56,14 +58,16 @@ impl SlotSet {
     /// Empties the set.
     pub fn clear(&mut self) {
         self.remainders.fill(0);
-        std::mem::take(&mut self.members).into_iter().for_each(|slot| _ = self.bits.set(slot, false));
+        self.members.drain(..).for_each(|slot| _ = self.bits.set(slot, false));
+        self.members.shrink_to(KEPT_CAPACITY);
     }
 
     /// Empties the set. The slots come out in order, which is the order of their data in memory.
     pub fn take_sorted(&mut self) -> Vec<Slot> {
         self.remainders.fill(0);
-        let mut members = std::mem::take(&mut self.members);
-        if members.len() > self.bits.reach() / 512 {
+        let next = Vec::with_capacity(self.members.len().min(KEPT_CAPACITY));
+        let mut members = std::mem::replace(&mut self.members, next);
+        if members.len() > self.bits.reach() / 128 {
             members.clear();
             members.extend(self.bits.ones());
             self.bits.clear();

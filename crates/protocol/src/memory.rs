@@ -43,7 +43,7 @@ pub const ARC_BYTES: u64 = 16;
 /// A compacted copy of a partition, for each slot in use,
 const COPY_SLOT_BYTES: u64 = 54;
 /// for each end of an edge,
-const COPY_END_BYTES: u64 = 9;
+const COPY_END_BYTES: u64 = 10;
 /// and for each edge that is cut, as the mirrors' lists are made.
 const COPY_CUT_BYTES: u64 = 16;
 /// A graph that has been loaded, for each byte that it takes in a checkpoint,

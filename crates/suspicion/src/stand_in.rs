@@ -46,7 +46,18 @@ fn contact_of_class(key: u64) -> Contact {
 /// The contacts of the stand-in of a hub with these votes, each with how many are like it, in no particular order.
 pub(crate) fn classes(votes: impl Iterator<Item = Vote>) -> Vec<(Contact, u16)> {
     let mut classes = Map::<u64, u64>::with_capacity_and_hasher(USUAL_CLASSES, Default::default());
-    votes.for_each(|vote| *classes.entry(vote.key).or_default() += vote.amount);
+    let mut add = |vote: Vote| {
+        if vote.amount > 0 {
+            *classes.entry(vote.key).or_default() += vote.amount
+        }
+    };
+    // A hub that is not tallied yet has a vote from each contact, and most are for a few classes.
+    let mut recent = [Vote::default(); 64];
+    votes.for_each(|vote| {
+        let sum = &mut recent[(vote.key.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 58) as usize];
+        if sum.key == vote.key { sum.amount += vote.amount } else { add(std::mem::replace(sum, vote)) }
+    });
+    recent.into_iter().for_each(add);
     let is_close = |key| contact_of_class(key).weights.total() >= CLOSE_CALLS;
     let all: u64 = classes.values().sum();
     let close: u64 = classes.iter().filter(|(key, _)| is_close(**key)).map(|(_, count)| count).sum();

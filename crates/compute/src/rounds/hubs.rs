@@ -5,13 +5,14 @@
 //! needs those values again at once, which costs that superstep one more exchange.
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_graph::{Partition, Place, Slot, VertexRef};
+use tidewater_graph::{Changes, Partition, Place, Slot, VertexRef};
 use tidewater_programs::{HUB_DEGREE, Hubs};
 
 use crate::exchange::{Aggregate, Channel, Outbox, SendBuffers};
 
 /// Well above the degree for demotion, so that a vertex near the line does not go back and forth.
 const PROMOTION_DEGREE: usize = HUB_DEGREE + HUB_DEGREE / 4;
+const _: () = assert!(Changes::MANY_NEIGHBOURS <= HUB_DEGREE);
 
 /// The hubs that have shrunk in this superstep.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]

@@ -76,7 +76,10 @@ impl<Value: Pod> NeighbourChanges<Value> {
                 |result, margin, &(slot, change)| update(slot, result, margin, change),
             );
             for weights in visible.weights.chunks(PREFETCHED_CHANGES) {
-                weights.iter().for_each(|change| values.prefetch(change.other));
+                for change in weights {
+                    values.prefetch(change.other);
+                    self.changed.prefetch(change.other);
+                }
                 margins.update(
                     round,
                     weights,

@@ -10,7 +10,8 @@ use crate::adjacency::Adjacency;
 use crate::bits::Bits;
 use crate::clock::TimedWeight;
 use crate::counts::Sign;
-use crate::index::Ids;
+use crate::index::{Ids, SLOT_BITS};
+use crate::lists::Item;
 use crate::marks::Marks;
 use crate::{Checked, Counts, IdIndex, Neighbour, Place, Slot, VertexRef};
 
@@ -63,6 +64,8 @@ pub struct Encoder {
     unwritten: Range<Slot>,
     /// The list being written.
     list: Vec<Neighbour>,
+    /// Its order, as numbers that sort quickly and end in positions.
+    order: Vec<u64>,
     activities: Option<ActivityEncoder>,
 }
 
@@ -92,7 +95,18 @@ impl Encoder {
             }
         }
         let (ids, unwritten) = (index.ids().clone(), 0..index.slot_count());
-        Self { writer, written, ids, adjacency, owned, unwritten, dense, list: Vec::new(), activities: None }
+        Self {
+            writer,
+            written,
+            ids,
+            adjacency,
+            owned,
+            unwritten,
+            dense,
+            list: Vec::new(),
+            order: Vec::new(),
+            activities: None,
+        }
     }
 
     /// Has the parts of the activities follow.
@@ -106,16 +120,22 @@ impl Encoder {
     }
 
     fn write_list(&mut self, slot: Slot) {
-        let Self { writer, written, ids, adjacency, owned, dense, list, .. } = self;
+        let Self { writer, written, ids, adjacency, owned, dense, list, order, .. } = self;
         // In the order in which the decoder comes by them: those written here, and then those written at their other
         // end.
-        let is_written = |neighbour: &Neighbour| neighbour.other < slot && owned.contains(neighbour.other);
+        let is_written = |neighbour: &Neighbour| (neighbour.other < slot) & owned.contains(neighbour.other);
         list.clear();
         adjacency.iter(slot).for_each(|neighbour| list.push(neighbour));
-        list.iter().for_each(|neighbour| ids.prefetch(neighbour.other));
-        list.sort_unstable_by_key(|neighbour| (is_written(neighbour), neighbour.other.wrapping_sub(slot)));
-        write_neighbours(writer, slot, &list[..list.partition_point(|neighbour| !is_written(neighbour))], dense);
-        for &Neighbour { other, edges } in list.iter() {
+        order.clear();
+        order.extend(list.iter().zip(0..).map(|(neighbour, position): (_, u64)| {
+            u64::from(is_written(neighbour)) << 63
+                | u64::from(neighbour.other.wrapping_sub(slot)) << SLOT_BITS
+                | position
+        }));
+        order.sort_unstable();
+        let sorted = order.iter().map(|key| &list[(key % (1 << SLOT_BITS)) as usize]);
+        write_neighbours(writer, slot, sorted.clone().take(order.partition_point(|key| key >> 63 == 0)), dense);
+        for &Neighbour { other, edges } in sorted {
             write_times(writer, edges.made);
             written.count_edges(Sign::ADD, ids.get(slot), ids.get(other), edges, false);
         }
@@ -129,6 +149,9 @@ impl Iterator for Encoder {
         while !self.writer.has_full_part()
             && let Some(slot) = self.unwritten.next()
         {
+            if let Some(ahead) = self.unwritten.clone().nth(1) {
+                self.adjacency.lists().peek(ahead).iter().for_each(|neighbour| self.ids.prefetch(neighbour.key()));
+            }
             if self.dense.is_used(slot) {
                 self.write_list(slot);
             }
@@ -151,7 +174,12 @@ fn write_vertex(writer: &mut Writer, VertexRef { id, place }: VertexRef) {
 }
 
 /// Compaction puts neighbours close together, so each is written as a step from the one before.
-fn write_neighbours(writer: &mut Writer, slot: Slot, neighbours: &[Neighbour], dense: &DenseNumbers) {
+fn write_neighbours<'a>(
+    writer: &mut Writer,
+    slot: Slot,
+    neighbours: impl ExactSizeIterator<Item = &'a Neighbour>,
+    dense: &DenseNumbers,
+) {
     writer.put(Column::Degrees, neighbours.len() as u32);
     let mut previous = dense.get(slot);
     for neighbour in neighbours {

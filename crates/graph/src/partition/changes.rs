@@ -4,8 +4,6 @@ use tidewater_model::Weights;
 
 use crate::{Graph, Partition, Place, Slot, SlotSet};
 
-const MANY_NEIGHBOURS: usize = 256;
-
 /// One change to the weights between an owned vertex and a neighbour.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
@@ -53,12 +51,15 @@ pub struct Changes {
 }
 
 impl Changes {
+    /// See [`Changes::touched_with_many_neighbours`].
+    pub const MANY_NEIGHBOURS: usize = 256;
+
     /// Whether every vertex counts as created.
     pub fn is_everything(&self) -> bool {
         self.is_everything
     }
 
-    /// Some of the touched vertices, among them all that have had over a few hundred neighbours during the superstep.
+    /// Some of the touched vertices, among them all that have had [`Changes::MANY_NEIGHBOURS`] or more after a change in the superstep.
     pub fn touched_with_many_neighbours(&self) -> &[Slot] {
         if self.is_everything { self.touched.as_slice() } else { self.large.as_slice() }
     }
@@ -83,7 +84,7 @@ impl Changes {
             self.touched.insert(change.slot);
             match degree {
                 0 => self.maybe_vanished.insert(change.slot),
-                MANY_NEIGHBOURS.. => self.large.insert(change.slot),
+                Self::MANY_NEIGHBOURS.. => self.large.insert(change.slot),
                 _ => {}
             }
         }
