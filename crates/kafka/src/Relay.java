@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.*;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.message.ApiMessageType.ListenerType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -21,10 +21,10 @@ import org.apache.kafka.common.utils.*;
 import org.apache.kafka.common.utils.internals.*;
 
 /**
- * Connects and listens as a node of Kafka does for the controllers, on behalf of relay.rs.
+ * Connects and listens as a node of Kafka does, on behalf of relay.rs.
  *
- * An order is two frames on standard input, its words and its bytes. So is its outcome on standard output: a complaint,
- * which is empty if all went well, and the answer.
+ * An order is three frames on standard input: its number, its words and its bytes. So is its outcome on standard output:
+ * the number, a complaint, which is empty if all went well, and the answer. Orders are carried out side by side.
  */
 public class Relay {
     /** A first handshake loads many classes. */
@@ -37,8 +37,12 @@ public class Relay {
     static KafkaConfig config;
     static ListenerName listener;
     static SecurityProtocol protocol;
-    static Selector client;
-    static Thread server;
+    static ChannelBuilder toControllers;
+    /** By the name and the protocol of the brokers' listener. */
+    static final ConcurrentMap<String, ChannelBuilder> toBrokers = new ConcurrentHashMap<>();
+    /** The clients that no call is using, by address. Each has at most one connection. */
+    static final ConcurrentMap<String, ConcurrentLinkedDeque<Selector>> idle = new ConcurrentHashMap<>();
+    static volatile Thread server;
     static volatile boolean isListening;
 
     public static void main(String[] arguments) throws Exception {
@@ -48,44 +52,87 @@ public class Relay {
         config = KafkaConfig.fromProps(Utils.loadProps(arguments[0]), false);
         listener = ListenerName.normalised(config.controllerListenerNames().get(0));
         protocol = config.effectiveListenerSecurityProtocolMap().get(listener);
-        client = selector(NetworkReceive.UNLIMITED, ChannelBuilders.clientChannelBuilder(protocol, JaasContext.Type.SERVER,
-            config, listener, config.saslMechanismControllerProtocol(), Time.SYSTEM, new LogContext()));
+        toControllers = channels(listener, protocol, config.saslMechanismControllerProtocol());
+        var threads = Executors.newCachedThreadPool();
         try {
             while (true) {
+                byte[] number = input.readNBytes(input.readInt());
                 var words = new String(input.readNBytes(input.readInt()), StandardCharsets.UTF_8).split(" ");
-                byte[] bytes = input.readNBytes(input.readInt()), complaint = {}, answer = {};
-                try {
-                    switch (words[0]) {
-                        case "call" -> answer = call(words[1], bytes, Long.parseLong(words[2]));
-                        case "listen" -> listen(words[1], bytes);
-                        case "requests" -> answer = requests();
-                        default -> stopListening();
-                    }
-                } catch (IOException error) {
-                    complaint = String.valueOf(error).getBytes(StandardCharsets.UTF_8);
-                }
-                for (var frame : new byte[][] {complaint, answer}) {
-                    output.writeInt(frame.length);
-                    output.write(frame);
-                }
-                output.flush();
+                byte[] bytes = input.readNBytes(input.readInt());
+                threads.execute(() -> obey(number, words, bytes, output));
             }
         } catch (IOException parentHasGone) {
             Runtime.getRuntime().halt(0);
         }
     }
 
-    static byte[] call(String address, byte[] request, long limitMs) throws IOException {
+    static void obey(byte[] number, String[] words, byte[] bytes, DataOutputStream output) {
+        byte[] complaint = {}, answer = {};
+        try {
+            switch (words[0]) {
+                case "call" -> answer = call(words, bytes);
+                case "listen" -> listen(words[1], bytes);
+                case "requests" -> answer = requests();
+                default -> stopListening();
+            }
+        } catch (IOException error) {
+            complaint = String.valueOf(error).getBytes(StandardCharsets.UTF_8);
+        } catch (Throwable error) {
+            error.printStackTrace();
+            Runtime.getRuntime().halt(1);
+        }
+        synchronized (output) {
+            try {
+                for (var frame : new byte[][] {number, complaint, answer}) {
+                    output.writeInt(frame.length);
+                    output.write(frame);
+                }
+                output.flush();
+            } catch (IOException parentHasGone) {
+                Runtime.getRuntime().halt(0);
+            }
+        }
+    }
+
+    /** The words are `call ADDRESS LIMIT`, and for a broker also its listener's name and protocol. */
+    static byte[] call(String[] words, byte[] request) throws IOException {
+        var clients = idle.computeIfAbsent(words[1], address -> new ConcurrentLinkedDeque<>());
+        var client = clients.poll();
+        if (client == null) {
+            client = selector(NetworkReceive.UNLIMITED, words.length > 3 ? toBroker(words[3], words[4]) : toControllers);
+        }
+        try {
+            return call(client, words[1], request, Long.parseLong(words[2]));
+        } finally {
+            clients.push(client);
+        }
+    }
+
+    static ChannelBuilder toBroker(String name, String protocolId) throws IOException {
+        try {
+            return toBrokers.computeIfAbsent(name + " " + protocolId, key -> channels(ListenerName.normalised(name),
+                SecurityProtocol.forId(Short.parseShort(protocolId)), config.getString("sasl.mechanism.inter.broker.protocol")));
+        } catch (RuntimeException error) {
+            // The error's own words may quote a password.
+            throw new IOException("this node's settings have no keys or login for the listener " + name);
+        }
+    }
+
+    static ChannelBuilder channels(ListenerName name, SecurityProtocol security, String mechanism) {
+        return ChannelBuilders.clientChannelBuilder(security, JaasContext.Type.SERVER, config, name, mechanism, Time.SYSTEM, new LogContext());
+    }
+
+    static byte[] call(Selector client, String address, byte[] request, long limitMs) throws IOException {
         client.poll(0);
         if (client.channel(address) == null) {
             client.connect(address, socket(address), Selectable.USE_DEFAULT_BUFFER_SIZE, Selectable.USE_DEFAULT_BUFFER_SIZE);
         }
         for (long began = Time.SYSTEM.hiResClockMs(); !client.isChannelReady(address); ) {
-            poll(address, began + HANDSHAKE_LIMIT_MS);
+            poll(client, address, began + HANDSHAKE_LIMIT_MS);
         }
         client.send(new NetworkSend(address, ByteBufferSend.sizePrefixed(ByteBuffer.wrap(request))));
         for (long began = Time.SYSTEM.hiResClockMs(); ; ) {
-            poll(address, began + limitMs);
+            poll(client, address, began + limitMs);
             for (var receive : client.completedReceives()) {
                 if (receive.source().equals(address)) {
                     return Utils.toArray(receive.payload());
@@ -94,12 +141,12 @@ public class Relay {
         }
     }
 
-    static void poll(String address, long deadlineMs) throws IOException {
+    static void poll(Selector client, String address, long deadlineMs) throws IOException {
         if (Time.SYSTEM.hiResClockMs() > deadlineMs) {
             client.close(address);
             throw new IOException("no answer in time");
         }
-        client.poll(50);
+        client.poll(20);
         var state = client.disconnected().get(address);
         if (state != null) {
             throw new IOException(state.exception() == null ? "disconnected at " + state.state() : state.exception().getMessage());

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
-    AddRaftVoterRequest, AlterPartitionReassignmentsRequest, DescribeQuorumRequest, DescribeQuorumResponse,
-    IncrementalAlterConfigsRequest, ListPartitionReassignmentsRequest, MetadataRequest, RemoveRaftVoterRequest,
-    TopicName, UnregisterBrokerRequest, add_raft_voter_request, alter_partition_reassignments_request as reassign,
-    describe_quorum_request, describe_quorum_response::ReplicaState, incremental_alter_configs_request as alter,
+    AddRaftVoterRequest, AlterPartitionReassignmentsRequest, BrokerHeartbeatRequest, DescribeQuorumRequest,
+    DescribeQuorumResponse, EndQuorumEpochRequest, IncrementalAlterConfigsRequest, ListPartitionReassignmentsRequest,
+    MetadataRequest, RemoveRaftVoterRequest, TopicName, UnregisterBrokerRequest, add_raft_voter_request,
+    alter_partition_reassignments_request as reassign, describe_quorum_request, describe_quorum_response::ReplicaState,
+    end_quorum_epoch_request, incremental_alter_configs_request as alter,
 };
 use kafka_protocol::protocol::{Encodable, Request};
 use uuid::Uuid;
@@ -23,6 +24,7 @@ pub(crate) const BROKER_SETTINGS: i8 = 4;
 /// Short, because the next node can be asked instead and the caller has processes to watch.
 const QUESTION_LIMIT: Duration = Duration::from_millis(500);
 pub(crate) const ORDER_LIMIT: Duration = Duration::from_secs(3);
+pub(crate) const VOTE_KEY: &str = "suspects";
 const DELETE_SETTING: i8 = 1;
 const DESCRIBE_QUORUM_VERSION: i16 = 2;
 /// How the refusal begins that comes from a controller's stand-in, in the first format of what follows.
@@ -131,13 +133,22 @@ impl Controllers {
             |it: &ReplicaState| Seat { id: *it.replica_id, disk: it.replica_directory_id, end: it.log_end_offset };
         let caught_up = log.observers.iter().filter(|observer| observer.last_caught_up_timestamp > 0);
         Ok(Answer::Leads(Quorum {
-            wire: self.wire.clone(),
-            leader: controller.address.clone(),
-            epoch: log.leader_epoch,
             voters: log.current_voters.iter().map(seat).collect(),
             candidates: caught_up.map(seat).collect(),
+            ..Quorum::led_by(&self.wire, controller, log.leader_epoch)
         }))
     }
+}
+
+/// Tells a controller, in its leader's name, that the leader resigns. The controller then stands for election at once.
+pub(crate) fn end_epoch(wire: &Wire, controller: &Node, leader: i32, epoch: i32) -> Result<(), Error> {
+    let log = end_quorum_epoch_request::PartitionData::default()
+        .with_leader_id(leader.into())
+        .with_leader_epoch(epoch)
+        .with_preferred_successors(vec![controller.id]);
+    let topic = end_quorum_epoch_request::TopicData::default().with_topic_name(TopicName(METADATA_TOPIC.into()));
+    let order = EndQuorumEpochRequest::default().with_topics(vec![topic.with_partitions(vec![log])]);
+    accepted([wire.call(&controller.address(), 0, &order, QUESTION_LIMIT)?.error_code])
 }
 
 /// What a stand-in sends, after the request's number, for [`Controllers::ask`] to hear these words.
@@ -155,6 +166,8 @@ pub(crate) fn stand_in_answer(words: String) -> Vec<u8> {
 pub(crate) struct Quorum {
     wire: Wire,
     leader: String,
+    /// How long the leader has to answer an order.
+    pub limit: Duration,
     pub epoch: i32,
     pub voters: Vec<Seat>,
     /// Those that follow the voters' log without a vote, and have caught up with it.
@@ -170,21 +183,45 @@ pub(crate) struct Seat {
 }
 
 impl Quorum {
+    /// The way to a leader that has not been asked for its voters.
+    pub fn led_by(wire: &Wire, leader: &Voter, epoch: i32) -> Self {
+        let leader = leader.address.clone();
+        Self { wire: wire.clone(), leader, limit: ORDER_LIMIT, epoch, voters: Vec::new(), candidates: Vec::new() }
+    }
+
     /// Keeps a note about a broker among the settings of all brokers, since one that is not registered can have none
     /// of its own. Kafka passes over a key that it does not know.
     pub fn post(&self, broker: i32, key: &str, note: &str) -> Result<(), Error> {
-        self.alter_note(broker, key, alter::AlterableConfig::default().with_value(Some(note.to_owned().into())))
+        self.alter_setting(String::new(), note_key(broker, key), Some(note.into()))
     }
 
     pub fn withdraw(&self, broker: i32, key: &str) -> Result<(), Error> {
-        self.alter_note(broker, key, alter::AlterableConfig::default().with_config_operation(DELETE_SETTING))
+        self.alter_setting(String::new(), note_key(broker, key), None)
     }
 
-    fn alter_note(&self, broker: i32, key: &str, change: alter::AlterableConfig) -> Result<(), Error> {
-        let setting = change.with_name(note_key(broker, key).into());
-        let owner = alter::AlterConfigsResource::default().with_resource_type(BROKER_SETTINGS);
-        let order = IncrementalAlterConfigsRequest::default().with_resources(vec![owner.with_configs(vec![setting])]);
+    /// Posts a watcher's vote against the broker's process with this epoch, or withdraws it. The vote goes among that
+    /// broker's own settings, since the others would reload all of theirs just when they have to take over.
+    pub fn vote(&self, watcher: i32, broker: i32, epoch: Option<i64>) -> Result<(), Error> {
+        self.alter_setting(broker.to_string(), note_key(watcher, VOTE_KEY), epoch.map(|epoch| epoch.to_string()))
+    }
+
+    fn alter_setting(&self, owner: String, key: String, value: Option<String>) -> Result<(), Error> {
+        let setting = alter::AlterableConfig::default().with_name(key.into());
+        let setting = match value {
+            Some(value) => setting.with_value(Some(value.into())),
+            None => setting.with_config_operation(DELETE_SETTING),
+        };
+        let owner = alter::AlterConfigsResource::default().with_resource_name(owner.into());
+        let owner = owner.with_resource_type(BROKER_SETTINGS).with_configs(vec![setting]);
+        let order = IncrementalAlterConfigsRequest::default().with_resources(vec![owner]);
         accepted(self.order(1, &order)?.responses.iter().map(|response| response.error_code))
+    }
+
+    /// Sends a heartbeat in the name of a broker that has read the metadata before `offset`. Returns Kafka's error code.
+    pub fn heartbeat(&self, broker: i32, epoch: i64, offset: i64, wants_fence: bool) -> Result<i16, Error> {
+        let order = BrokerHeartbeatRequest::default().with_broker_id(broker.into()).with_broker_epoch(epoch);
+        let order = order.with_current_metadata_offset(offset - 1).with_want_fence(wants_fence);
+        Ok(self.wire.call(&self.leader, 0, &order, ORDER_LIMIT)?.error_code)
     }
 
     pub fn remove_voter(&self, &Seat { id, disk, .. }: &Seat) -> Result<(), Error> {
@@ -245,7 +282,7 @@ impl Quorum {
     }
 
     pub fn order<R: Request>(&self, version: i16, request: &R) -> Result<R::Response, Error> {
-        self.wire.call(&self.leader, version, request, ORDER_LIMIT)
+        self.wire.call(&self.leader, version, request, self.limit)
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
-    AlterPartitionRequest, BrokerHeartbeatRequest, BrokerRegistrationRequest, alter_partition_request as alter,
+    AlterPartitionRequest, BrokerRegistrationRequest, alter_partition_request as alter,
     broker_registration_request::Feature,
 };
 use uuid::Uuid;
@@ -77,11 +77,8 @@ pub(crate) fn hand_over(
         register_placeholder(quorum, metadata, usher, Eligibility::Kept)?;
     }
     let epoch = metadata.image.broker_epoch(usher);
-    let heartbeat = |metadata: &Follower, wants_fence| {
-        let order = BrokerHeartbeatRequest::default().with_broker_id(usher.into()).with_broker_epoch(epoch);
-        let order = order.with_current_metadata_offset(metadata.reach.1 - 1).with_want_fence(wants_fence);
-        accepted([quorum.order(0, &order)?.error_code])
-    };
+    let heartbeat =
+        |metadata: &Follower, wants_fence| accepted([quorum.heartbeat(usher, epoch, metadata.reach.1, wants_fence)?]);
 
     let outcome = heartbeat(metadata, false).and_then(|()| metadata.catch_up(quorum)).and_then(|()| {
         let image = &metadata.image;
@@ -161,7 +158,7 @@ fn register_placeholder(
     };
     let order = BrokerRegistrationRequest::default()
         .with_broker_id(broker.into())
-        .with_cluster_id(metadata.cluster_id.clone().into())
+        .with_cluster_id(metadata.cluster_id.clone().unwrap_or_default().into())
         .with_incarnation_id(identity)
         .with_rack(None)
         .with_features(image.features.iter().map(feature).collect())

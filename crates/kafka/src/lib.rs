@@ -7,8 +7,10 @@
 //! This crate knows nothing of what is in the topics. Reading and writing them is `tidewater-storage`'s job.
 
 mod admin;
+mod connections;
 mod election;
 mod ending;
+mod fencing;
 mod gate;
 mod handover;
 mod history;
@@ -32,6 +34,7 @@ use std::io;
 use std::path::Path;
 
 pub use admin::describe_topics;
+pub use fencing::Watcher;
 pub use jars::{Jars, cache_folder};
 pub use keeper::{Keeper, Mandate};
 pub use keys::Keys;

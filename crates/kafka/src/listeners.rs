@@ -45,6 +45,13 @@ pub fn for_controllers(properties: &str) -> Option<(String, String)> {
     Some((name.to_uppercase(), format!("{every_interface}{address}")))
 }
 
+/// The name of the listener on which brokers with these settings hear each other.
+pub fn between_brokers(properties: &str) -> String {
+    let Settings(settings) = Settings::parse(properties);
+    let name = settings.get("inter.broker.listener.name").or(settings.get("security.inter.broker.protocol"));
+    name.copied().unwrap_or("PLAINTEXT").into()
+}
+
 /// The addresses on which a node with these `KEY=VALUE` lines would listen without both TLS and a login.
 /// A listener that cannot be understood counts as open on every interface.
 pub fn unguarded(properties: &str) -> Vec<SocketAddr> {

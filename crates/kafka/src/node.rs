@@ -211,7 +211,11 @@ impl Node {
     }
 
     pub(crate) fn write_settings(&self) -> Result<PathBuf, Error> {
-        let path = self.folder.join("server.properties");
+        self.write_settings_as("server.properties")
+    }
+
+    pub(crate) fn write_settings_as(&self, name: &str) -> Result<PathBuf, Error> {
+        let path = self.folder.join(name);
         // `log.dirs` is a list on one line of text, and has no escape for a comma.
         if self.folder.to_str().is_none_or(|folder| folder.contains([',', '\n', '\r'])) {
             return Err(Error::Unsafe(format!(

@@ -16,7 +16,8 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use parking_lot::Mutex;
 use tidewater_transport::Tls;
 
-use crate::keys::Connections;
+use crate::connections::Connections;
+use crate::metadata::Endpoint;
 use crate::relay::Relay;
 use crate::{Error, Jars, Keys, Node, listeners};
 
@@ -31,23 +32,57 @@ const QUESTIONS_KEPT_MAX: usize = 1024;
 /// A way to Kafka's nodes. The default is for those that listen without TLS or a login.
 #[derive(Clone, Default)]
 pub(crate) struct Wire {
-    relay: Option<Arc<Mutex<Relay>>>,
-    secured: Option<Arc<Connections>>,
+    /// Its process is started only once a request takes that route.
+    relay: Option<Arc<Relay>>,
+    route: Route,
     /// How the client names itself in each request.
     pub name: String,
+}
+
+#[derive(Clone, Default)]
+enum Route {
+    /// A bare socket for each request.
+    #[default]
+    Plain,
+    Kept(Arc<Connections>),
+    /// Through the relay, to this listener of a broker, or else to the controllers'.
+    Relayed(Option<Endpoint>),
+}
+
+impl Route {
+    fn kept(tls: Option<Tls>) -> Self {
+        Self::Kept(Arc::new(Connections::new(tls)))
+    }
 }
 
 impl Wire {
     /// The way in which this node reaches the controllers.
     pub fn of(node: &Node, jars: &Jars) -> Self {
         let is_plain = listeners::are_controllers_plain(&node.properties());
-        let relay = (!is_plain).then(|| Arc::new(Mutex::new(Relay::new(node.clone(), jars.clone()))));
-        Self { relay, ..Self::default() }
+        let route = if is_plain { Route::Plain } else { Route::Relayed(None) };
+        Self { relay: Some(Arc::new(Relay::new(node.clone(), jars.clone()))), route, ..Self::default() }
     }
 
     /// The way to any node of a local cluster, which may have keys.
     pub fn secured(keys: Option<&Keys>) -> Self {
-        Self { secured: keys.map(|keys| Arc::new(Connections::new(keys.tls.clone()))), ..Self::default() }
+        Self { route: keys.map_or(Route::Plain, |keys| Route::kept(Some(keys.tls.clone()))), ..Self::default() }
+    }
+
+    /// The same way for a caller that asks often, and so keeps connections of its own.
+    pub fn with_own_connections(&self) -> Self {
+        let is_relayed = matches!(self.route, Route::Relayed(_));
+        Self { route: if is_relayed { self.route.clone() } else { Route::kept(self.tls()) }, ..self.clone() }
+    }
+
+    /// The way from the same node to a broker's listener, which may be secured otherwise than the controllers'.
+    pub fn to_broker(&self, endpoint: &Endpoint) -> Self {
+        let is_relayed = self.relay.is_some() && !endpoint.is_plain();
+        let route = if is_relayed { Route::Relayed(Some(endpoint.clone())) } else { Route::kept(self.tls()) };
+        Self { route, ..self.clone() }
+    }
+
+    fn tls(&self) -> Option<Tls> {
+        if let Route::Kept(connections) = &self.route { connections.tls.clone() } else { None }
     }
 
     pub fn call<R: Request>(
@@ -64,10 +99,10 @@ impl Wire {
         header.encode(&mut body, R::header_version(version)).map_err(|error| failed(&error))?;
         request.encode(&mut body, version).map_err(|error| failed(&error))?;
 
-        let answer = match (&self.relay, &self.secured) {
-            (Some(relay), _) => relay.lock().call(address, &body, limit)?,
-            (None, Some(secured)) => secured.exchange(address, &body, limit).map_err(|error| error.to_string()),
-            (None, None) => exchange(address, &body, limit).map_err(|error| error.to_string()),
+        let answer = match (&self.route, &self.relay) {
+            (Route::Relayed(broker), Some(relay)) => relay.call(address, broker.as_ref(), &body, limit)?,
+            (Route::Kept(kept), _) => kept.exchange(address, &body, limit).map_err(|error| error.to_string()),
+            _ => exchange(address, &body, limit).map_err(|error| error.to_string()),
         };
         let mut answer = Bytes::from(answer.map_err(|error| failed(&error))?);
         ResponseHeader::decode(&mut answer, R::Response::header_version(version)).map_err(|error| failed(&error))?;
@@ -78,14 +113,13 @@ impl Wire {
     pub fn stand_in(&self, node: &Node, answer: Vec<u8>) -> Result<StandIn, Error> {
         let address = listeners::for_controllers(&node.properties()).map_or_else(|| node.address(), |it| it.1);
         let failed = |cause: &dyn std::fmt::Display| Error::NotReady(format!("cannot listen on {address}: {cause}"));
-        if let Some(relay) = &self.relay {
-            relay.lock().listen(&address, &answer)?.map_err(|cause| failed(&cause))?;
+        if let (Route::Relayed(_), Some(relay)) = (&self.route, &self.relay) {
+            relay.listen(&address, &answer)?.map_err(|cause| failed(&cause))?;
             return Ok(StandIn::Relayed(relay.clone()));
         }
         let listener = TcpListener::bind(&address).map_err(|cause| failed(&cause))?;
         listener.set_nonblocking(true).map_err(|cause| failed(&cause))?;
-        let tls = self.secured.as_ref().map(|secured| secured.tls.clone());
-        let desk = Arc::new(Desk { answer, tls, ..Desk::default() });
+        let desk = Arc::new(Desk { answer, tls: self.tls(), ..Desk::default() });
         let shared = desk.clone();
         let thread = std::thread::spawn(move || {
             while !shared.is_closed.load(Ordering::Relaxed) {
@@ -102,7 +136,7 @@ impl Wire {
 /// Holds a controller's port until it is dropped.
 pub(crate) enum StandIn {
     Direct(Arc<Desk>, Option<JoinHandle<()>>),
-    Relayed(Arc<Mutex<Relay>>),
+    Relayed(Arc<Relay>),
 }
 
 impl StandIn {
@@ -110,7 +144,7 @@ impl StandIn {
     pub fn callers(&self) -> Result<Vec<String>, Error> {
         let requests = match self {
             Self::Direct(desk, _) => std::mem::take(&mut *desk.requests.lock()),
-            Self::Relayed(relay) => relay.lock().requests()?,
+            Self::Relayed(relay) => relay.requests()?,
         };
         let name = |request: Vec<u8>| RequestHeader::decode(&mut Bytes::from(request), 1).ok()?.client_id;
         Ok(requests.into_iter().filter_map(name).map(|name| name.to_string()).collect())
@@ -124,7 +158,7 @@ impl Drop for StandIn {
                 desk.is_closed.store(true, Ordering::Relaxed);
                 drop(thread.take().map(JoinHandle::join));
             }
-            Self::Relayed(relay) => relay.lock().stop_listening(),
+            Self::Relayed(relay) => relay.stop_listening(),
         }
     }
 }

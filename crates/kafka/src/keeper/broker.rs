@@ -202,7 +202,7 @@ impl Broker {
     pub fn new(post: &mut Post) -> Self {
         let node = &post.node;
         post.controllers.wire.name = Testimony::recall(node).words();
-        let (metadata, token) = (Follower::new(node.cluster_id()), Uuid::new_v4().to_string());
+        let (metadata, token) = (Follower::new(Some(node.cluster_id())), Uuid::new_v4().to_string());
         let lost = Manifest::recall(&node.folder).shortfalls(&node.folder);
         let incomplete = lost.into_iter().map(|name| (name, true)).collect();
         let (vacancies, manifest) = Default::default();

@@ -21,7 +21,7 @@ use super::{Damage, Duty, Post, Restart};
 use crate::admin::{Answer, METADATA_TOPIC, Quorum, stand_in_answer};
 use crate::history::History;
 use crate::wire::StandIn;
-use crate::{Error, Node, metadata, repair};
+use crate::{Error, Node, Watcher, metadata, repair};
 
 /// How long a controller may stay away before it counts as lost, and the others go on without its word.
 const ABSENCE_LIMIT: Duration = Duration::from_secs(30);
@@ -70,6 +70,7 @@ pub(super) struct Controller {
     has_vote: bool,
     surveyed: Option<Instant>,
     scrubber: Option<Scrubber>,
+    watcher: Option<Watcher>,
 }
 
 impl Duty for Controller {
@@ -112,6 +113,10 @@ impl Duty for Controller {
     }
 
     fn attend(&mut self, post: &mut Post) -> Result<Option<Restart>, Error> {
+        if self.watcher.is_none() {
+            let cluster_id = Some(post.node.cluster_id());
+            self.watcher = Some(Watcher::start_over(&post.controllers.wire, post.node.clone(), cluster_id));
+        }
         let scrubber = self.scrubber.get_or_insert_with(|| Scrubber::start(post.node.data()));
         if let Some(damaged) = scrubber.watch(vec![(log_name(), true)]).pop_first() {
             let quorum = post.controllers.quorum()?;

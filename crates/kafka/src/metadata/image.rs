@@ -9,7 +9,7 @@ use kafka_protocol::messages::TopicName;
 use uuid::Uuid;
 
 use crate::REPLICAS_SYNCED_MIN;
-use crate::admin::{BROKER_SETTINGS, Partition, Topology, note_key};
+use crate::admin::{BROKER_SETTINGS, Partition, Topology, VOTE_KEY, note_key};
 
 const REGISTER_BROKER: u32 = 0;
 const UNREGISTER_BROKER: u32 = 1;
@@ -50,8 +50,25 @@ struct Registration {
     is_alive: bool,
     is_leaving: bool,
     disks: Vec<Uuid>,
+    endpoints: Vec<Endpoint>,
     /// If it is a placeholder, which has no address, the epoch of the last process that it displaced, or a later one.
     displaced: Option<i64>,
+}
+
+/// One of a broker's listeners.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Endpoint {
+    pub listener: String,
+    pub address: String,
+    /// Kafka's number for its security protocol.
+    pub protocol: i16,
+}
+
+impl Endpoint {
+    /// Whether it has neither TLS nor a login.
+    pub fn is_plain(&self) -> bool {
+        self.protocol == 0
+    }
 }
 
 impl Registration {
@@ -108,10 +125,11 @@ impl PartitionState {
 }
 
 impl Image {
-    /// With one partition, which is never compacted.
+    /// With one partition, which is never compacted and syncs every append.
     #[cfg(test)]
     pub fn of(partition: PartitionState) -> Self {
-        let settings = [((TOPIC_SETTINGS, partition.topic.clone(), "cleanup.policy".into()), "delete".into())].into();
+        let setting = |key: &str, value: &str| ((TOPIC_SETTINGS, partition.topic.clone(), key.into()), value.into());
+        let settings = [setting("cleanup.policy", "delete"), setting("flush.messages", "1")].into();
         Self { settings, partitions: [((partition.topic_id, partition.index), partition)].into(), ..Self::default() }
     }
 
@@ -135,6 +153,16 @@ impl Image {
         self.settings.insert((BROKER_SETTINGS, String::new(), note_key(broker, key)), note.into());
     }
 
+    #[cfg(test)]
+    pub fn unfence(&mut self, broker: i32) {
+        self.apply(&[&[1, UNFENCE_BROKER as u8, 0][..], &broker.to_be_bytes()].concat()).unwrap();
+    }
+
+    #[cfg(test)]
+    pub fn set_vote(&mut self, watcher: i32, broker: i32, epoch: i64) {
+        self.settings.insert((BROKER_SETTINGS, broker.to_string(), note_key(watcher, VOTE_KEY)), epoch.to_string());
+    }
+
     pub fn is_registered(&self, broker: i32) -> bool {
         self.brokers.contains_key(&broker)
     }
@@ -149,6 +177,15 @@ impl Image {
 
     pub fn is_alive(&self, broker: i32) -> bool {
         self.brokers.get(&broker).is_some_and(|it| it.is_alive)
+    }
+
+    /// Whether a broker is alive, has a process, and has not asked to shut down.
+    pub fn is_serving(&self, broker: i32) -> bool {
+        self.brokers.get(&broker).is_some_and(|it| it.is_alive && !it.is_leaving && it.displaced.is_none())
+    }
+
+    pub fn endpoints(&self, broker: i32) -> &[Endpoint] {
+        self.brokers.get(&broker).map_or(&[], |it| &it.endpoints)
     }
 
     /// Negative if it is not registered.
@@ -208,6 +245,16 @@ impl Image {
         self.setting(BROKER_SETTINGS, "", &note_key(broker, key))
     }
 
+    /// The epoch of the broker's process that a watcher has [voted](crate::admin::Quorum::vote) against.
+    pub fn vote(&self, watcher: i32, broker: i32) -> Option<i64> {
+        self.setting(BROKER_SETTINGS, &broker.to_string(), &note_key(watcher, VOTE_KEY))?.parse().ok()
+    }
+
+    /// Whether its topic demands that, as those of Tidewater's logs do.
+    pub fn syncs_every_append(&self, partition: &PartitionState) -> bool {
+        self.setting(TOPIC_SETTINGS, &partition.topic, "flush.messages") == Some("1")
+    }
+
     /// How many replicas have a record before it is acknowledged.
     pub fn copies(&self, partition: &PartitionState) -> usize {
         let key = "min.insync.replicas";
@@ -265,9 +312,7 @@ impl Image {
         let id = record.int()?;
         let _migration_and_incarnation = record.take(usize::from(version >= 2) + 16)?;
         let (epoch, listeners) = (record.0.try_get_i64().ok()?, record.count()?);
-        for _listener in 0..listeners {
-            let _name_host_port_and_protocol = (record.text()?, record.text()?, record.take(4)?, record.tagged()?);
-        }
+        let endpoints = (0..listeners).map(|_| record.endpoint()).collect::<Option<_>>()?;
         self.features.clear();
         for _feature in 0..record.count()? {
             self.features.push((record.text()??, record.0.try_get_i16().ok()?, record.0.try_get_i16().ok()?));
@@ -277,7 +322,7 @@ impl Image {
         let disks = record.tagged()?.get_mut(&0).and_then(Fields::uuids).unwrap_or_default();
         let before = self.brokers.get(&id).map_or(epoch, Registration::process_epoch);
         let displaced = (listeners == 0).then_some(before);
-        self.brokers.insert(id, Registration { epoch, is_alive, is_leaving, disks, displaced });
+        self.brokers.insert(id, Registration { epoch, is_alive, is_leaving, disks, endpoints, displaced });
         Some(())
     }
 
@@ -384,6 +429,13 @@ impl<'a> Fields<'a> {
 
     fn uuids(&mut self) -> Option<Vec<Uuid>> {
         (0..self.count()?).map(|_| self.uuid()).collect()
+    }
+
+    fn endpoint(&mut self) -> Option<Endpoint> {
+        let listener = self.text()??;
+        let address = format!("{}:{}", self.text()??, self.0.try_get_u16().ok()?);
+        let protocol = self.0.try_get_i16().ok()?;
+        self.tagged().map(|_| Endpoint { listener, address, protocol })
     }
 
     /// A string, which may be null.

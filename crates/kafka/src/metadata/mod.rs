@@ -15,7 +15,7 @@ use crate::Error;
 use crate::admin::{METADATA_TOPIC, ORDER_LIMIT, Quorum, accepted};
 use crate::segments::BATCH_PREFIX_BYTES;
 use crate::wire::Wire;
-pub(crate) use image::{Image, PartitionState};
+pub(crate) use image::{Endpoint, Image, PartitionState};
 
 const METADATA_TOPIC_ID: Uuid = Uuid::from_u128(1);
 const FETCH_VERSION: i16 = 13;
@@ -23,14 +23,15 @@ const FETCH_BYTES_MAX: i32 = 1 << 20;
 
 /// Follows the controllers' log. It sees only what they have committed.
 pub(crate) struct Follower {
-    pub cluster_id: String,
+    /// If it is given, the controllers of any other cluster refuse to be followed.
+    pub cluster_id: Option<String>,
     pub image: Image,
     /// The last record's epoch, and the offset after it.
     pub reach: (i32, i64),
 }
 
 impl Follower {
-    pub fn new(cluster_id: String) -> Self {
+    pub fn new(cluster_id: Option<String>) -> Self {
         Self { cluster_id, image: Image::default(), reach: (0, 0) }
     }
 
@@ -42,7 +43,7 @@ impl Follower {
     /// The same, but if it is at the end already, the leader holds its answer this long unless it has a new record sooner.
     pub fn await_news(&mut self, quorum: &Quorum, patience: Duration) -> Result<(), Error> {
         loop {
-            let request = fetch(quorum.epoch, self.reach).with_cluster_id(Some(self.cluster_id.clone().into()));
+            let request = fetch(quorum.epoch, self.reach).with_cluster_id(self.cluster_id.clone().map(Into::into));
             let request = request.with_max_wait_ms(patience.as_millis() as i32);
             let answer = quorum.order(FETCH_VERSION, &request)?;
             accepted([answer.error_code])?;
@@ -91,9 +92,14 @@ impl Follower {
 
 /// Whether a running controller has ever known of an election.
 pub(crate) fn has_seen_an_election(wire: &Wire, controller: &str) -> Result<bool, Error> {
+    known_leader(wire, controller).map(|(_, epoch)| epoch != 0)
+}
+
+/// The leader that a running controller knows of, which is negative if there is none, and the epoch.
+pub(crate) fn known_leader(wire: &Wire, controller: &str) -> Result<(i32, i32), Error> {
     let answer = wire.call(controller, FETCH_VERSION, &fetch(0, (0, 0)), ORDER_LIMIT)?;
     let log = answer.responses.iter().flat_map(|topic| &topic.partitions).next().ok_or_else(garbled)?;
-    Ok(log.current_leader.leader_epoch != 0)
+    Ok((*log.current_leader.leader_id, log.current_leader.leader_epoch))
 }
 
 fn fetch(leader_epoch: i32, (epoch, end): (i32, i64)) -> FetchRequest {
@@ -108,6 +114,9 @@ fn fetch(leader_epoch: i32, (epoch, end): (i32, i64)) -> FetchRequest {
 
 /// Applies the whole batches that lie before the offset `committed`, and says how far they reach. All or none are.
 fn apply(image: &mut Image, mut batches: Bytes, committed: i64) -> Result<Option<(i32, i64)>, Error> {
+    if batches.is_empty() {
+        return Ok(None);
+    }
     let (mut next, mut reach) = (image.clone(), None);
     while let Some(mut prefix) = batches.get(..BATCH_PREFIX_BYTES) {
         let (_first, length) = (prefix.get_i64(), BATCH_PREFIX_BYTES + prefix.get_u32() as usize);

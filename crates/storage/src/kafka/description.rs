@@ -1,6 +1,7 @@
 //! What a broker says of a topic. The Rust binding lacks this question, so it goes to the C library.
 
 use std::ffi::CString;
+use std::time::Duration;
 
 use rdkafka::ClientContext;
 use rdkafka::bindings::{self as native, rd_kafka_AclOperation_t as Operation};
@@ -10,8 +11,9 @@ use super::QUESTION_LIMIT;
 
 /// A topic's one partition, and this login's right to it.
 pub(super) struct Description {
-    pub replicas: usize,
-    pub in_sync: usize,
+    pub leader: Option<i32>,
+    pub replicas: Vec<i32>,
+    pub in_sync: Vec<i32>,
     /// `None` if that was not asked, or the server keeps no rights.
     pub may_write: Option<bool>,
 }
@@ -22,6 +24,14 @@ pub(super) struct Question {
     /// Any broker will do if there is none.
     pub broker: Option<i32>,
     pub with_rights: bool,
+    /// How long to wait. The library still learns from an answer that comes later, up to [`QUESTION_LIMIT`].
+    pub patience: Duration,
+}
+
+impl Question {
+    pub fn to(broker: Option<i32>) -> Self {
+        Self { broker, with_rights: false, patience: QUESTION_LIMIT }
+    }
 }
 
 /// Asks Kafka, and blocks. `None` if it does not say.
@@ -49,7 +59,7 @@ pub(super) fn describe(client: &Client<impl ClientContext>, topic: &str, questio
         native::rd_kafka_DescribeTopics(client, topics, options, queue);
         native::rd_kafka_TopicCollection_destroy(topics);
         native::rd_kafka_AdminOptions_destroy(options);
-        let event = native::rd_kafka_queue_poll(queue, limit_ms);
+        let event = native::rd_kafka_queue_poll(queue, question.patience.as_millis() as i32);
         native::rd_kafka_queue_destroy(queue);
         if event.is_null() {
             return None;
@@ -82,9 +92,13 @@ unsafe fn read(event: *mut native::rd_kafka_event_t) -> Option<Description> {
         let rights = array(|count| native::rd_kafka_TopicDescription_authorized_operations(topic, count).cast::<u32>());
         let writing =
             [Operation::RD_KAFKA_ACL_OPERATION_WRITE, Operation::RD_KAFKA_ACL_OPERATION_ALL].map(|it| it as u32);
+        let ids = |nodes: &[*const native::rd_kafka_Node_t]| {
+            Vec::from_iter(nodes.iter().filter(|node| !node.is_null()).map(|&node| native::rd_kafka_Node_id(node)))
+        };
         Some(Description {
-            replicas: array(|count| native::rd_kafka_TopicPartitionInfo_replicas(partition, count)).len(),
-            in_sync: array(|count| native::rd_kafka_TopicPartitionInfo_isr(partition, count)).len(),
+            leader: ids(&[native::rd_kafka_TopicPartitionInfo_leader(partition)]).pop().filter(|&id| id >= 0),
+            replicas: ids(array(|count| native::rd_kafka_TopicPartitionInfo_replicas(partition, count))),
+            in_sync: ids(array(|count| native::rd_kafka_TopicPartitionInfo_isr(partition, count))),
             // This login has just been let describe the topic, so an empty list is from a server that keeps none.
             may_write: (!rights.is_empty()).then(|| rights.iter().any(|right| writing.contains(right))),
         })

@@ -5,6 +5,7 @@
 mod description;
 mod durability;
 mod failover;
+mod leader_search;
 mod markers;
 mod producer;
 mod reader;
@@ -139,6 +140,7 @@ impl Log for KafkaLog {
         let (producer, topic) = (self.connect()?, self.topic.clone());
         let seen = self.end_seen.load(Ordering::Relaxed);
         let ask = move || {
+            let _wait = producer.begin_wait();
             let end = producer.client().fetch_watermarks(&topic, 0, QUESTION_LIMIT).map(|it| it.1.max(0) as Position);
             // The first answer may be stale however far on it is.
             producer.note_question(seen > 0 && end.as_ref().is_ok_and(|&end| end > seen));

@@ -25,8 +25,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
-use super::durability::Durability;
+use super::durability::{Appended, Durability};
 use super::failover::{SILENCE_LIMIT, Suspicion, contact_all_brokers};
+use super::leader_search::{LeaderSearch, Wait};
 use super::{Context, QUESTION_LIMIT};
 use crate::QUEUED_BYTES_MAX;
 
@@ -90,9 +91,10 @@ impl Producer {
         durability: Arc<Durability>,
         runtime: &Handle,
     ) -> Result<Self, KafkaError> {
-        let library = config.create_with_context(Context::default())?;
+        let library: Arc<ThreadedProducer<Context>> = Arc::new(config.create_with_context(Context::default())?);
         let linger_ms = config.get("linger.ms").and_then(|text| text.parse().ok()).unwrap_or(0.0);
         let dispatcher = Arc::new(Dispatcher {
+            search: LeaderSearch::start(&library, |library| library.client(), topic),
             library,
             topic: topic.into(),
             durability,
@@ -112,6 +114,11 @@ impl Producer {
         self.dispatcher.library.client()
     }
 
+    /// Marks a question to the leader as being out, until the result is dropped.
+    pub fn begin_wait(&self) -> Wait {
+        self.dispatcher.search.begin_wait()
+    }
+
     /// Notes that the leader was asked where the log ends, and whether that was further on than before.
     pub fn note_question(&self, has_grown: bool) {
         self.dispatcher.suspicion.lock().note_question(has_grown, Instant::now());
@@ -127,7 +134,8 @@ impl Producer {
 }
 
 struct Dispatcher {
-    library: ThreadedProducer<Context>,
+    library: Arc<ThreadedProducer<Context>>,
+    search: LeaderSearch,
     topic: String,
     durability: Arc<Durability>,
     /// How long the library holds a batch's first record, which is what keeps the others in the same request.
@@ -143,6 +151,7 @@ impl Dispatcher {
             let waiting = std::iter::from_fn(|| arrivals.try_recv().ok());
             let mut batch: FuturesUnordered<_> = [first].into_iter().chain(waiting).map(|it| self.submit(it)).collect();
             let mut by_broker: BTreeMap<i32, Vec<(Position, Reply)>> = BTreeMap::new();
+            let wait = self.search.begin_wait();
             while !batch.is_empty() {
                 tokio::select! {
                     Some((outcome, reply)) = batch.next() => match outcome {
@@ -154,6 +163,7 @@ impl Dispatcher {
                     }
                 }
             }
+            drop(wait);
             for (broker, delivered) in by_broker {
                 tokio::spawn(acknowledge(self.durability.clone(), broker, delivered));
             }
@@ -199,7 +209,8 @@ impl Dispatcher {
 }
 
 async fn acknowledge(durability: Arc<Durability>, broker: i32, delivered: Vec<(Position, Reply)>) {
-    let confirmed = durability.confirm(Some(broker)).await;
+    let last = delivered.iter().map(|&(position, _)| position).max().unwrap_or_default();
+    let confirmed = durability.confirm(Appended { broker, last }).await;
     for (position, reply) in delivered {
         drop(reply.send(confirmed.clone().map(|()| position).map_err(Failure::Unconfirmed)));
     }

@@ -7,6 +7,7 @@
 //! An offset without a record is a loss, unless a broker shows it to be a transaction's marker. A marker is handed out
 //! as an empty record, so that positions have no gaps.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
 use super::failover::{SILENCE_LIMIT, contact_all_brokers};
+use super::leader_search::{LeaderSearch, Wait};
 use super::markers::{is_marker, offset_reached};
 use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
 use crate::tail::Cursor;
@@ -35,22 +37,31 @@ pub(super) struct KafkaCursor {
     delivered: Position,
     /// The last record that a broker has sent. Only markers lie between it and `delivered`.
     last_record: Option<Entry>,
-    consumer: Option<BaseConsumer<Context>>,
+    connection: Option<Connection>,
     /// When brokers began to say that the log ends before our place, and when one last did.
     denied: Option<(Instant, Instant)>,
     /// An error met while there were still records to hand out.
     deferred: Option<KafkaError>,
 }
 
+struct Connection {
+    consumer: Arc<BaseConsumer<Context>>,
+    search: LeaderSearch,
+    /// The wait for the next record, if a fetch has ended without one.
+    wait: Option<Wait>,
+}
+
 impl KafkaCursor {
     pub fn new(config: ClientConfig, topic: String, delivered: Position) -> Self {
-        Self { config, topic, delivered, last_record: None, consumer: None, denied: None, deferred: None }
+        Self { config, topic, delivered, last_record: None, connection: None, denied: None, deferred: None }
     }
 
-    fn connect(&self) -> Result<BaseConsumer<Context>, LogError> {
+    fn connect(&self) -> Result<Connection, LogError> {
         let consumer: BaseConsumer<_> = self.config.create_with_context(Context::default()).map_err(misconfigured)?;
         self.seek(&consumer)?;
-        Ok(consumer)
+        let consumer = Arc::new(consumer);
+        let search = LeaderSearch::start(&consumer, |consumer| consumer.client(), &self.topic);
+        Ok(Connection { consumer, search, wait: None })
     }
 
     fn seek(&self, consumer: &BaseConsumer<Context>) -> Result<(), LogError> {
@@ -150,7 +161,8 @@ impl Cursor for KafkaCursor {
         };
 
         // Every way out of here but the last drops the consumer, so that the next call makes a new one.
-        let consumer = self.consumer.take().map_or_else(|| self.connect(), Ok)?;
+        let Connection { consumer, search, wait } = self.connection.take().map_or_else(|| self.connect(), Ok)?;
+        let wait = wait.unwrap_or_else(|| search.begin_wait());
         if let Some(error) = self.deferred.take() {
             match error.rdkafka_error_code() {
                 // The library finds another broker by itself.
@@ -170,7 +182,7 @@ impl Cursor for KafkaCursor {
         if entries.is_empty() {
             contact_all_brokers(consumer.client());
         }
-        self.consumer = Some(consumer);
+        self.connection = Some(Connection { consumer, search, wait: entries.is_empty().then_some(wait) });
         Ok(entries)
     }
 }

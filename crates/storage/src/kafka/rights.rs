@@ -43,7 +43,7 @@ impl WriteRight {
 
 /// Asks Kafka, and blocks. `None` if it does not say.
 pub(super) fn may_write(client: &Client<impl ClientContext>, topic: &str) -> Option<bool> {
-    describe(client, topic, Question { broker: None, with_rights: true })?.may_write
+    describe(client, topic, Question { with_rights: true, ..Question::to(None) })?.may_write
 }
 
 #[cfg(test)]
