@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # How long results pause when a Kafka broker is restarted on purpose, killed or frozen. Every broker has its turn, so
-# the leaders of both logs are among them. The aims are under 1 s for a restart, and under 5 s for a loss.
+# the leaders of both logs are among them. The aim is under 0.5 s.
 . "$(dirname "$0")/common.sh"
 
 gap=${GAP:-20}
@@ -10,6 +10,6 @@ for harm in ${HARMS:-stop kill freeze}; do
     for number in {0..4}; do
         faults+=${faults:+,}$harm:broker-$number@$((5 + number * gap))$([ "$harm" != freeze ] || echo +8)
     done
-    run "brokers-$harm" "${RATE:-20000}" $((5 + 5 * gap)) --subscribers 100000 --faults "$faults"
+    run "brokers-$harm" "${RATE:-20000}" $((5 + 5 * gap)) --subscribers "${SUBSCRIBERS:-100000}" --faults "$faults"
     echo "  load average: $(cut -d ' ' -f 1-3 /proc/loadavg)"
 done

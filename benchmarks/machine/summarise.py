@@ -31,14 +31,14 @@ def summarise(path):
         microseconds = run["processes"]["worker"]["cpu_s"] * 1e6 / run["updates"]
         sent = sum((run.get("bytes_by_kind") or {}).values()) / run["updates"]
         yield f"  for an update, workers took {microseconds:.1f} us of CPU and sent {sent:.0f} bytes"
-    for fault in run["faults"]:
-        until = min((other["at_s"] for other in run["faults"] if other["at_s"] > fault["at_s"]), default=1e9)
-        seconds = (second for second in run["timeline"] if int(fault["at_s"]) <= second["second"] < int(until))
+    for at in sorted({round(fault["at_s"]) for fault in run["faults"]}):
+        together = [fault for fault in run["faults"] if round(fault["at_s"]) == at]
+        until = min((round(other["at_s"]) for other in run["faults"] if round(other["at_s"]) > at), default=1e9)
+        # A fault also holds up the updates that were due just before it.
+        seconds = (second for second in run["timeline"] if at - 1 <= second["second"] < until - 1)
         worst = max((second["freshness_max_ms"] or 0 for second in seconds), default=0)
-        yield (
-            f"  {fault['what']} at {fault['at_s']:.0f} s: fresh again after {fault['fresh_again_s']} s, "
-            f"worst {worst:.0f} ms"
-        )
+        what = together[0]["what"] + (f" and {len(together) - 1} more" if together[1:] else "")
+        yield f"  {what} at {at} s: fresh again after {together[0]['fresh_again_s']} s, worst {worst:.0f} ms"
     for spell in run.get("out_of_step", []):
         until = "the end" if spell["until_s"] is None else f"{spell['until_s']} s"
         yield f"  replica {spell['replica']} was out of step from {spell['from_s']} s until {until}"

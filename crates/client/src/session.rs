@@ -85,12 +85,15 @@ impl Session {
             let gateway = self.gateways.choose(first.wrapping_add(attempts));
             attempts += 1;
             let silent = |reason: &str| Error::Unreachable { url: gateway.url().into(), reason: reason.into() }.into();
+            // A gateway that is late may only have paused, so the first attempt goes on, and only its failure counts.
+            let hedge = async { Box::pin(attempt(gateway.until_late(self.gateways.all()).await.clone())).await };
             let Failure { error, retry_after } = tokio::select! {
                 biased;
                 outcome = attempt(gateway.clone()) => match outcome {
                     Ok(answer) => return Ok(answer),
                     Err(failure) => failure,
                 },
+                Ok(answer) = hedge => return Ok(answer),
                 condition = gateway.until_another_is_better(self.gateways.all()) => {
                     silent(if condition == Condition::Silent { "it seems to be frozen" } else { "it is not ready" })
                 }

@@ -2,6 +2,7 @@
 //!
 //! The client library has none of these calls, and Kafka's command-line tools start a JVM for each.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
@@ -33,6 +34,8 @@ const STAND_IN: &str = "tidewater1 waits with ";
 /// One broker's view of the brokers and partitions. It may be out of date.
 pub(crate) struct Topology {
     pub alive: Vec<i32>,
+    /// The zone of each broker that is known to have one.
+    pub zones: BTreeMap<i32, String>,
     pub partitions: Vec<Partition>,
 }
 
@@ -45,6 +48,12 @@ pub(crate) struct Partition {
     /// During a move, both those that are coming and those that are going.
     pub replicas: Vec<i32>,
     pub in_sync: Vec<i32>,
+}
+
+/// The brokers that a partition is being moved to, and how many it will leave once they are in sync.
+pub(crate) struct Reassignment {
+    pub joining: Vec<i32>,
+    pub leaving: usize,
 }
 
 impl Partition {
@@ -69,6 +78,7 @@ impl Topology {
         });
         Ok(Self {
             alive: answer.brokers.iter().map(|broker| *broker.node_id).collect(),
+            zones: answer.brokers.iter().filter_map(|it| Some((*it.node_id, it.rack.as_ref()?.to_string()))).collect(),
             partitions: partitions.collect(),
         })
     }
@@ -76,7 +86,7 @@ impl Topology {
 
 /// One line on which brokers are alive, and which lead and follow each partition, as `broker` sees it.
 pub fn describe_topics(broker: &str) -> Result<String, Error> {
-    let Topology { alive, partitions } = Topology::ask(&Wire::default(), broker)?;
+    let Topology { alive, partitions, .. } = Topology::ask(&Wire::default(), broker)?;
     let describe = |it: &Partition| format!("; {} led by {}, in sync {:?}", it.name(), it.leader, it.in_sync);
     Ok(format!("alive {alive:?}{}", String::from_iter(partitions.iter().map(describe))))
 }
@@ -260,13 +270,16 @@ impl Quorum {
         self.alter_reassignment(partition, None)
     }
 
-    /// The brokers that a partition is being moved to.
-    pub fn joining(&self, partition: &Partition) -> Result<Vec<i32>, Error> {
+    /// The move that a partition is in the middle of, which is empty if there is none.
+    pub fn reassignment(&self, partition: &Partition) -> Result<Reassignment, Error> {
         let answer = self.order(0, &ListPartitionReassignmentsRequest::default().with_topics(None))?;
         accepted([answer.error_code])?;
         let moves = answer.topics.iter().filter(|topic| topic.name == partition.topic).flat_map(|it| &it.partitions);
         let own = moves.filter(|it| it.partition_index == partition.index);
-        Ok(own.flat_map(|it| &it.adding_replicas).map(|id| id.0).collect())
+        Ok(Reassignment {
+            joining: own.clone().flat_map(|it| &it.adding_replicas).map(|id| id.0).collect(),
+            leaving: own.map(|it| it.removing_replicas.len()).sum(),
+        })
     }
 
     fn alter_reassignment(&self, partition: &Partition, replicas: Option<&[i32]>) -> Result<(), Error> {

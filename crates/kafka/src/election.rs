@@ -174,4 +174,38 @@ mod tests {
             }
         }
     }
+
+    /// The same with five replicas, of which two have anything. Besides the one fault, any two may be away with their zone.
+    #[test]
+    fn of_five_replicas_none_leads_without_everything_and_one_fault_leaves_a_leader() {
+        let whole = ["12", "122", "123"];
+        let any = ["", "1", "111", "12", "123"];
+        let pairs = (0..5).flat_map(|first| (first..5).map(move |second| vec![first, second]));
+        let absences = Vec::from_iter(pairs.chain([Vec::new()]));
+        for (case, star) in (0..3 * 3 * 3 * 5 * 5).flat_map(|case| [(case, "*"), (case, "")]) {
+            let sound =
+                [whole[case % 3], whole[case / 3 % 3], whole[case / 9 % 3], any[case / 27 % 5], any[case / 135]];
+            // The rule takes no notice of the order of the replicas.
+            if !sound[..3].is_sorted() || !sound[3..].is_sorted() {
+                continue;
+            }
+            let harms = (0..5).flat_map(|bad| ["?", "-", "", "1", "111"].map(|harm| (bad, harm)));
+            for ((bad, harm), away) in harms.flat_map(|harm| absences.iter().map(move |away| (harm, away))) {
+                let present = |id| if id == bad { harm } else { sound[id] };
+                let log = |id| if away.contains(&id) { "?" } else { present(id) };
+                let logs = [0, 1, 2, 3, 4].map(|id| format!("{}{}", log(id), if id < 3 { star } else { "" }));
+                let verdict = verdict(&logs.each_ref().map(String::as_str), away.len() != 1 && !away.contains(&bad));
+                assert!(verdict.contains('B') || !away.is_empty(), "{logs:?}");
+                let mut fit = verdict.chars().zip(&logs).filter(|&(letter, _)| letter != '.');
+                assert!(fit.all(|(_, log)| log.starts_with("12")), "{logs:?}: {verdict}");
+            }
+        }
+    }
+
+    #[test]
+    fn three_replicas_of_five_elect_without_a_zone_unless_one_old_disk_could_hide_a_record() {
+        assert_eq!(verdict(&["?", "?", "122*", "12*", "12*"], false), "..Bss");
+        assert_eq!(verdict(&["?*", "?", "122*", "12*", "1"], false), "..B..");
+        assert_eq!(verdict(&["?*", "?*", "1*", "1", "1"], true), ".....");
+    }
 }

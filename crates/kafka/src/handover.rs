@@ -160,7 +160,7 @@ fn register_placeholder(
         .with_broker_id(broker.into())
         .with_cluster_id(metadata.cluster_id.clone().unwrap_or_default().into())
         .with_incarnation_id(identity)
-        .with_rack(None)
+        .with_rack(image.topology().zones.remove(&broker).map(Into::into))
         .with_features(image.features.iter().map(feature).collect())
         .with_log_dirs(disks.unwrap_or(vec![identity]))
         .with_previous_broker_epoch(if eligibility == Eligibility::Kept { epoch } else { -1 });

@@ -29,6 +29,7 @@ mod segments;
 mod status;
 mod supervisor;
 mod wire;
+mod zones;
 
 use std::io;
 use std::path::Path;
@@ -38,11 +39,12 @@ pub use fencing::Watcher;
 pub use jars::{Jars, cache_folder};
 pub use keeper::{Keeper, Mandate};
 pub use keys::Keys;
-pub use local::LocalKafka;
+pub use local::{LocalKafka, LocalOptions};
 pub use node::{Node, Process, Role, Voter};
 pub use status::Member;
+pub use zones::{ZONES, local_zone, zone_setting};
 
-/// How many brokers hold each partition.
+/// How many brokers hold each partition, unless they are in [zones].
 const REPLICAS: usize = 4;
 /// How many of them have synced a record before anyone is told of it.
 const REPLICAS_SYNCED_MIN: usize = 3;

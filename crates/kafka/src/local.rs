@@ -29,16 +29,25 @@ pub struct LocalKafka {
     supervisor: Option<JoinHandle<()>>,
 }
 
+/// How a [`LocalKafka`] is set up. Any of it may change from one start to the next.
+#[derive(Clone, Default)]
+pub struct LocalOptions {
+    /// What every port demands.
+    pub keys: Option<Keys>,
+    /// Whether the nodes pose as being in three zones, so that each log has five copies.
+    pub has_zones: bool,
+}
+
 impl LocalKafka {
     /// Begins to found or resume the cluster in `folder`, which nobody else may be using. It takes eight ports.
     pub fn start(folder: &Path, first_port: u16, jars: Jars) -> Result<Self, Error> {
-        Self::start_with_keys(folder, first_port, jars, None)
+        Self::start_with(folder, first_port, jars, LocalOptions::default())
     }
 
-    /// The same. With `keys`, every port demands them. A cluster may gain or lose them from one start to the next.
-    pub fn start_with_keys(folder: &Path, first_port: u16, jars: Jars, keys: Option<Keys>) -> Result<Self, Error> {
+    /// Like [`LocalKafka::start`], with options.
+    pub fn start_with(folder: &Path, first_port: u16, jars: Jars, options: LocalOptions) -> Result<Self, Error> {
         let status = Arc::new(Mutex::new(Status::default()));
-        let supervisor = Supervisor::new(folder, first_port, jars, keys, status.clone())?;
+        let supervisor = Supervisor::new(folder, first_port, jars, options, status.clone())?;
         Ok(Self {
             brokers: supervisor.brokers().join(","),
             status,

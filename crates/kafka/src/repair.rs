@@ -3,9 +3,9 @@
 //! Each function looks at the cluster as it is and takes the next step. None remembers anything, so a repair that is
 //! cut short at any point is finished by calling it again. None of these steps can lose a record.
 
-use crate::admin::{Partition, Quorum, Seat, Topology};
-use crate::metadata::Image;
-use crate::{Error, Node, REPLICAS, REPLICAS_SYNCED_MIN};
+use crate::admin::{Partition, Quorum, Reassignment, Seat, Topology};
+use crate::metadata::{Image, PartitionState};
+use crate::{Error, Node, REPLICAS, REPLICAS_SYNCED_MIN, zones};
 
 pub(crate) const LOST_KEY: &str = "lost";
 
@@ -52,7 +52,7 @@ pub(crate) fn move_replicas(
 ) -> Result<bool, Error> {
     let harmed = || topology.partitions.iter().filter(|it| it.replicas.iter().any(|&id| is_lost(id)));
     for partition in harmed().filter(|partition| partition.has_leader) {
-        match next_step(partition, &quorum.joining(partition)?, &topology.alive, &is_lost) {
+        match next_step(partition, &quorum.reassignment(partition)?, topology, &is_lost) {
             Step::Move(replicas) => quorum.reassign(partition, &replicas)?,
             Step::Cancel => quorum.cancel_reassignment(partition)?,
             Step::Wait => {}
@@ -70,38 +70,81 @@ enum Step {
 
 /// Kafka waits for ever for a lost broker that is `joining`, even once it is told to drop it. It forgets who is joining
 /// when a move adds another broker, and when the move is cancelled, but that drops all who were.
-fn next_step(partition: &Partition, joining: &[i32], alive: &[i32], is_lost: impl Fn(i32) -> bool) -> Step {
+fn next_step(
+    partition: &Partition,
+    under_way: &Reassignment,
+    topology: &Topology,
+    is_lost: impl Fn(i32) -> bool,
+) -> Step {
+    let joining = &under_way.joining;
+    let copies = REPLICAS.max(partition.replicas.len().saturating_sub(under_way.leaving));
     let (lost, mut kept): (Vec<i32>, Vec<i32>) = partition.replicas.iter().partition(|&&id| is_lost(id));
-    let spares = alive.iter().filter(|&&id| !is_lost(id) && !partition.replicas.contains(&id));
     let is_stuck = joining.iter().any(|&id| is_lost(id));
     let in_sync = || partition.in_sync.iter().filter(|&&id| !is_lost(id));
     let may_cancel = in_sync().filter(|id| !joining.contains(id)).count() >= in_sync().count().min(REPLICAS_SYNCED_MIN);
 
-    let (sound, wanted) = (kept.len(), REPLICAS.saturating_sub(kept.len()));
-    kept.extend(spares.take(wanted.max(usize::from(is_stuck && !may_cancel))));
+    let sound = kept.len();
+    for _ in 0..copies.saturating_sub(sound).max(usize::from(is_stuck && !may_cancel)) {
+        kept.extend(best_spare(&kept, copies, topology, &is_lost));
+    }
     if kept.len() > sound {
         // A lost broker keeps its place until there is a spare for it too.
-        kept.extend(lost.iter().take(REPLICAS.saturating_sub(kept.len())));
+        kept.extend(lost.iter().take(copies.saturating_sub(kept.len())));
         Step::Move(kept)
     } else if is_stuck {
         if may_cancel { Step::Cancel } else { Step::Wait }
-    } else if sound >= REPLICAS {
+    } else if sound >= copies {
         Step::Move(kept)
     } else {
         Step::Wait
     }
 }
 
+/// The live broker whose zone has the fewest of the `kept` replicas. A log that is spread over zones never gets a third
+/// copy in one, since a write could then be acknowledged from that zone alone.
+fn best_spare(kept: &[i32], copies: usize, topology: &Topology, is_lost: impl Fn(i32) -> bool) -> Option<i32> {
+    let beside = |id: &i32| zones::copies_beside(*id, kept, &topology.zones);
+    let is_spread = copies == zones::COPIES && kept.iter().all(|id| beside(id) <= zones::COPIES_IN_ZONE_MAX);
+    let spares = topology.alive.iter().copied().filter(|id| !is_lost(*id) && !kept.contains(id));
+    spares.min_by_key(beside).filter(|id| !is_spread || beside(id) < zones::COPIES_IN_ZONE_MAX)
+}
+
+/// Gives each log that this broker leads five copies in three zones, once there are brokers for that.
+pub(crate) fn spread_logs(quorum: &Quorum, image: &Image, leader: i32) -> Result<(), Error> {
+    let mut topology = image.topology();
+    topology.alive.retain(|&id| image.note(id, LOST_KEY).is_none());
+    for log in image.logs(leader).filter(|log| log.leader == leader).map(PartitionState::summary) {
+        if let Some(replicas) = zones::spread(&log, &topology) {
+            quorum.reassign(&log, &replicas)?;
+            tracing::info!("{} is moving to the brokers {replicas:?}, so that it survives any zone's loss", log.name());
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::zones::tests::{log, topology};
 
-    /// The ids from 90 are lost. All other replicas are in sync.
+    /// The ids from 90 are lost. All other replicas are in sync, and any move under way ends with so many `copies`.
+    fn step_to(copies: usize, replicas: &[i32], joining: &[i32], spares: &[i32]) -> Step {
+        let partition = log(replicas);
+        let under_way = Reassignment { joining: joining.into(), leaving: replicas.len() - copies };
+        next_step(&partition, &under_way, &topology(&[&partition.in_sync, spares].concat()), |id| id >= 90)
+    }
+
     fn step(replicas: &[i32], joining: &[i32], spares: &[i32]) -> Step {
-        let (replicas, in_sync) = (replicas.to_vec(), replicas.iter().copied().filter(|&id| id < 90).collect());
-        let partition =
-            Partition { topic: Default::default(), index: 0, has_leader: true, leader: 1, replicas, in_sync };
-        next_step(&partition, joining, &[&partition.in_sync, spares].concat(), |id| id >= 90)
+        step_to(4, replicas, joining, spares)
+    }
+
+    #[test]
+    fn five_copies_stay_five_with_at_most_two_in_a_zone() {
+        assert_eq!(step_to(5, &[1, 2, 3, 4, 90], &[], &[]), Step::Wait);
+        assert_eq!(step_to(5, &[1, 2, 3, 4, 90], &[], &[5]), Step::Move(vec![1, 2, 3, 4, 5]));
+        assert_eq!(step_to(5, &[10, 11, 20, 30, 90], &[], &[12]), Step::Wait);
+        assert_eq!(step_to(5, &[10, 11, 20, 30, 90], &[], &[12, 21]), Step::Move(vec![10, 11, 20, 30, 21]));
+        assert_eq!(step_to(5, &[10, 11, 30, 90, 91], &[], &[12, 31, 32]), Step::Move(vec![10, 11, 30, 31, 90]));
     }
 
     #[test]

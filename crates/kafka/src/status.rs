@@ -17,6 +17,8 @@ pub struct Member {
     pub pid: u32,
     /// Its own disk.
     pub dir: PathBuf,
+    /// Its zone, if the cluster has zones.
+    pub zone: Option<String>,
 }
 
 /// What the supervisor and its owner tell each other.
@@ -54,7 +56,7 @@ mod tests {
     fn a_node_between_two_processes_stays_listed() {
         let broker = |number: i32, pid| {
             let name = format!("broker-{number}");
-            Member { name, role: Role::Broker, id: number, pid, dir: PathBuf::new() }
+            Member { name, role: Role::Broker, id: number, pid, dir: PathBuf::new(), zone: None }
         };
         let mut status = Status::default();
         status.note_running(vec![broker(0, 100), broker(1, 101)]);

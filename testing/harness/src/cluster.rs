@@ -31,6 +31,7 @@ pub struct Cluster {
 pub struct Node {
     pub name: String,
     pub role: String,
+    pub zone: Option<String>,
     pub pid: i32,
     pub dir: PathBuf,
 }

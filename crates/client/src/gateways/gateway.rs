@@ -16,8 +16,12 @@ use tidewater_model::ClusterId;
 
 use crate::Error;
 
-/// A request is overdue after this long, and the result of a probe stands for this long.
+/// How often a request that is overdue considers leaving its gateway.
 const INTERVAL: Duration = Duration::from_millis(300);
+/// A request is overdue after this long, and the result of a probe stands for this long.
+const OVERDUE: Duration = Duration::from_millis(75);
+/// A probe is late after this long, and twice what the gateway's probes have lately taken.
+const LATE_PROBE: Duration = Duration::from_millis(100);
 const PROBE_LIMIT: Duration = Duration::from_secs(1);
 
 /// How a gateway is, from worst to best.
@@ -35,6 +39,8 @@ struct Probe {
     latest: tokio::sync::Mutex<Option<(Instant, Condition)>>,
     /// Set while others are preferred: when to ask again.
     avoided_until: Mutex<Option<Instant>>,
+    /// About the longest that its last ten answers took.
+    usual_delay: Mutex<Duration>,
 }
 
 /// A failed attempt.
@@ -160,17 +166,53 @@ impl Gateway {
         }
     }
 
+    /// Returns another of `all` that is ready, once this gateway is late with a probe. It is then avoided.
+    pub async fn until_late<'a>(&self, all: &'a [Arc<Self>]) -> &'a Arc<Self> {
+        let others = Vec::from_iter(all.iter().filter(|other| !std::ptr::eq(other.as_ref(), self)));
+        if others.is_empty() {
+            return std::future::pending().await;
+        }
+        let began = Instant::now();
+        loop {
+            // A request that waits on purpose, as for alerts, would otherwise be probed all the while.
+            tokio::time::sleep((began.elapsed() / 4).clamp(OVERDUE, INTERVAL)).await;
+            let limit = LATE_PROBE + 2 * *self.probe.usual_delay.lock();
+            let ready_other = async {
+                tokio::time::sleep(limit).await;
+                for &other in &others {
+                    if other.condition().await == Condition::Ready {
+                        return Some(other);
+                    }
+                }
+                None
+            };
+            tokio::select! {
+                biased;
+                _ = self.condition() => {}
+                Some(other) = ready_other => {
+                    self.avoid();
+                    return other;
+                }
+            }
+        }
+    }
+
     async fn condition(&self) -> Condition {
         let mut latest = self.probe.latest.lock().await;
-        if let Some((_, condition)) = latest.filter(|(at, _)| at.elapsed() < INTERVAL) {
+        if let Some((_, condition)) = latest.filter(|(at, _)| at.elapsed() < OVERDUE) {
             return condition;
         }
+        let asked = Instant::now();
         let condition = match self.request(Method::GET, "/readyz").timeout(PROBE_LIMIT).send().await {
             Err(_) => Condition::Silent,
             Ok(answer) if answer.status() == StatusCode::SERVICE_UNAVAILABLE => Condition::Unready,
             Ok(_) => Condition::Ready,
         };
         *latest = Some((Instant::now(), condition));
+        if condition != Condition::Silent {
+            let mut usual = self.probe.usual_delay.lock();
+            *usual = asked.elapsed().max(*usual * 9 / 10);
+        }
         if condition == Condition::Ready {
             *self.probe.avoided_until.lock() = None;
         } else {
@@ -187,7 +229,10 @@ mod tests {
 
     use tidewater_model::{Batch, Change, Source};
 
-    use crate::{Client, Error};
+    use super::*;
+    use crate::Client;
+    use crate::gateways::Gateways;
+    use crate::session::{ANSWER_LIMIT, Session};
 
     #[tokio::test]
     async fn a_frozen_gateway_is_left_for_one_that_runs() {
@@ -225,6 +270,16 @@ mod tests {
             }
         });
         url
+    }
+
+    /// Without patience, a request that had waited for the probe to time out would fail.
+    #[tokio::test]
+    async fn a_request_is_repeated_elsewhere_before_its_gateway_counts_as_frozen() {
+        let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+        let urls = [format!("http://{}", frozen.local_addr().unwrap()), gateway(200, Some(200))];
+        let session = Session::new(Gateways::new(urls, &Default::default()).unwrap()).with_patience(Duration::ZERO);
+        let ask = |it: Arc<Gateway>| async move { it.fetch_bytes(it.request(Method::GET, "/")).await };
+        session.persist(ANSWER_LIMIT, ask).await.unwrap();
     }
 
     #[tokio::test]

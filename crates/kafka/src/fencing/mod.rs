@@ -42,6 +42,7 @@ const CONTROLLER_STAGGER: Duration = Duration::from_millis(100);
 const ELECTION_PATIENCE: Duration = Duration::from_millis(400);
 /// How long an order that was not answered may still take effect. No other is given meanwhile.
 const ORDER_LIFE: Duration = Duration::from_secs(3);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Watches the brokers on behalf of one controller, on a thread of its own, until it is dropped.
 pub struct Watcher {
@@ -101,6 +102,8 @@ struct Watch {
     /// The brokers that this watcher votes against.
     accused: BTreeSet<i32>,
     unanswered_order: Option<Instant>,
+    /// When a step last succeeded, or its failure was last reported.
+    worked: Instant,
 }
 
 impl Watch {
@@ -118,6 +121,7 @@ impl Watch {
             detector: Detector::default(),
             accused: BTreeSet::new(),
             unanswered_order: None,
+            worked: Instant::now(),
         }
     }
 
@@ -126,6 +130,7 @@ impl Watch {
         let mut active = match self.active.take().map_or_else(|| self.find_active(), |active| Ok(Some(active))) {
             Ok(Some(active)) => active,
             outcome => {
+                self.complain(outcome.as_ref().err());
                 self.judge();
                 return if outcome.is_ok() && !self.accused.is_empty() { SEARCH_PAUSE } else { ABSENT_PAUSE };
             }
@@ -133,18 +138,27 @@ impl Watch {
         active.quorum.limit = self.silence_limit(&active);
         let tick = if self.detector.is_alert(Instant::now()) { ALERT_TICK } else { CALM_TICK };
         if let Err(error) = self.metadata.await_news(&active.quorum, tick) {
-            tracing::debug!("watcher {}: {error}", self.controller.id);
+            self.complain(Some(&error));
             self.hasten_election(&active);
             return SEARCH_PAUSE;
         }
         active.heard = Some(Instant::now());
         self.match_probers();
         let suspects = self.judge();
-        if let Err(error) = self.fence_next(&active, &suspects).and_then(|()| self.post_votes(&active)) {
-            tracing::debug!("watcher {}: {error}", self.controller.id);
-        }
+        let outcome = self.fence_next(&active, &suspects).and_then(|()| self.post_votes(&active));
+        self.complain(outcome.as_ref().err());
         self.active = Some(active);
         LOOP_PAUSE
+    }
+
+    /// Tells an operator of an error once every step has failed for a long time.
+    fn complain(&mut self, error: Option<&Error>) {
+        match error {
+            Some(error) if self.worked.elapsed() < COMPLAINT_INTERVAL => return tracing::debug!("watcher: {error}"),
+            Some(error) => tracing::warn!("the watcher of controller {} cannot work: {error}", self.controller.id),
+            None => {}
+        }
+        self.worked = Instant::now();
     }
 
     /// Asks only this watcher's own controller, since any other may be the one that is frozen.

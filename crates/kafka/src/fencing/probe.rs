@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use kafka_protocol::messages::{DescribeProducersRequest, TopicName, describe_producers_request::TopicRequest};
 
 use super::detector::Event;
-use super::rules;
 use crate::metadata::{Endpoint, Image};
 use crate::wire::Wire;
 
@@ -36,7 +35,7 @@ impl Target {
     pub fn of(image: &Image, broker: i32, listener: &str) -> Option<Self> {
         let endpoints = image.endpoints(broker);
         let endpoint = endpoints.iter().find(|it| it.listener.eq_ignore_ascii_case(listener)).or(endpoints.first())?;
-        let logs = Vec::from_iter(rules::logs(image, broker).map(|log| (log.topic.clone(), log.index)));
+        let logs = Vec::from_iter(image.logs(broker).map(|log| (log.topic.clone(), log.index)));
         (!logs.is_empty()).then(|| Self { broker, epoch: image.broker_epoch(broker), endpoint: endpoint.clone(), logs })
     }
 }

@@ -5,11 +5,6 @@ use std::collections::BTreeSet;
 use crate::REPLICAS_SYNCED_MIN;
 use crate::metadata::{Image, PartitionState};
 
-/// The partitions for whose sake a broker is watched: those that sync every append, and have a replica to spare.
-pub(super) fn logs(image: &Image, broker: i32) -> impl Iterator<Item = &PartitionState> {
-    image.held_by(broker).filter(|it| it.replicas.len() > REPLICAS_SYNCED_MIN && image.syncs_every_append(it))
-}
-
 /// Whether writes wait for this broker, and could go on without it and the other `suspects`.
 pub(super) fn deserves_vote(image: &Image, broker: i32, suspects: &BTreeSet<i32>) -> bool {
     is_waited_for(image, broker) && can_be_spared(image, broker, suspects)
@@ -46,17 +41,17 @@ pub(super) fn next_to_fence(image: &Image, opinion: &Opinion) -> Option<i32> {
         let is_idle = image.held_by(broker).all(|it| !it.in_sync.contains(&broker));
         image.is_serving(broker) && (is_idle || is_waited_for(image, broker)) && can_be_spared(image, broker, &suspects)
     };
-    outvoted.into_iter().filter(is_due).min_by_key(|&id| logs(image, id).filter(|it| it.leader == id).count())
+    outvoted.into_iter().filter(is_due).min_by_key(|&id| image.logs(id).filter(|it| it.leader == id).count())
 }
 
 pub(super) fn is_waited_for(image: &Image, broker: i32) -> bool {
-    logs(image, broker).any(|log| log.in_sync.contains(&broker))
+    image.logs(broker).any(|log| log.in_sync.contains(&broker))
 }
 
 /// A partition that needs all of its replicas stops with a failed broker whether or not that is fenced, and has no say.
 fn can_be_spared(image: &Image, broker: i32, suspects: &BTreeSet<i32>) -> bool {
     let sound = |it: &PartitionState| it.in_sync.iter().filter(|&id| *id != broker && !suspects.contains(id)).count();
-    logs(image, broker).all(|log| sound(log) >= REPLICAS_SYNCED_MIN)
+    image.logs(broker).all(|log| sound(log) >= REPLICAS_SYNCED_MIN)
         && image.held_by(broker).all(|it| sound(it) >= image.copies(it) || it.replicas.len() == image.copies(it))
 }
 

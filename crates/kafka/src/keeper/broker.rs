@@ -193,6 +193,7 @@ impl Duty for Broker {
         {
             post.note_taken_over();
         }
+        repair::spread_logs(&quorum, image, self.id)?;
         let mut complaints = image.held_by(self.id).filter_map(|it| Some(self.vacancy(it)?.complaint(it)));
         complaints.next().map_or(Ok(None), Err)
     }

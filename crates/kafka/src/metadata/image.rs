@@ -51,6 +51,7 @@ struct Registration {
     is_leaving: bool,
     disks: Vec<Uuid>,
     endpoints: Vec<Endpoint>,
+    zone: Option<String>,
     /// If it is a placeholder, which has no address, the epoch of the last process that it displaced, or a later one.
     displaced: Option<i64>,
 }
@@ -236,6 +237,7 @@ impl Image {
     pub fn topology(&self) -> Topology {
         Topology {
             alive: self.brokers.keys().copied().filter(|&id| self.is_alive(id) && !self.is_placeholder(id)).collect(),
+            zones: self.brokers.iter().filter_map(|(&id, it)| Some((id, it.zone.clone()?))).collect(),
             partitions: self.partitions.values().map(PartitionState::summary).collect(),
         }
     }
@@ -250,9 +252,10 @@ impl Image {
         self.setting(BROKER_SETTINGS, &broker.to_string(), &note_key(watcher, VOTE_KEY))?.parse().ok()
     }
 
-    /// Whether its topic demands that, as those of Tidewater's logs do.
-    pub fn syncs_every_append(&self, partition: &PartitionState) -> bool {
-        self.setting(TOPIC_SETTINGS, &partition.topic, "flush.messages") == Some("1")
+    /// A broker's partitions that are set up as Tidewater's logs are: they sync every append, and have a replica to spare.
+    pub fn logs(&self, broker: i32) -> impl Iterator<Item = &PartitionState> {
+        let is_synced = |it: &PartitionState| self.setting(TOPIC_SETTINGS, &it.topic, "flush.messages") == Some("1");
+        self.held_by(broker).filter(move |it| it.replicas.len() > REPLICAS_SYNCED_MIN && is_synced(it))
     }
 
     /// How many replicas have a record before it is acknowledged.
@@ -318,11 +321,11 @@ impl Image {
             self.features.push((record.text()??, record.0.try_get_i16().ok()?, record.0.try_get_i16().ok()?));
             record.tagged()?;
         }
-        let (_rack, is_alive, is_leaving) = (record.text()?, record.byte()? == 0, version >= 1 && record.byte()? != 0);
+        let (zone, is_alive, is_leaving) = (record.text()?, record.byte()? == 0, version >= 1 && record.byte()? != 0);
         let disks = record.tagged()?.get_mut(&0).and_then(Fields::uuids).unwrap_or_default();
         let before = self.brokers.get(&id).map_or(epoch, Registration::process_epoch);
         let displaced = (listeners == 0).then_some(before);
-        self.brokers.insert(id, Registration { epoch, is_alive, is_leaving, disks, endpoints, displaced });
+        self.brokers.insert(id, Registration { epoch, is_alive, is_leaving, disks, endpoints, zone, displaced });
         Some(())
     }
 

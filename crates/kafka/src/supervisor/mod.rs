@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::admin::{Controllers, Partition, Topology};
 use crate::status::{Health, Status};
 use crate::wire::Wire;
-use crate::{Error, Jars, Keys, Node, REPLICAS, REPLICAS_SYNCED_MIN, Role, repair};
+use crate::{Error, Jars, LocalOptions, Node, REPLICAS, REPLICAS_SYNCED_MIN, Role, repair};
 use nodes::NodeSet;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -33,11 +33,11 @@ impl Supervisor {
         folder: &Path,
         first_port: u16,
         jars: Jars,
-        keys: Option<Keys>,
+        options: LocalOptions,
         status: Arc<Mutex<Status>>,
     ) -> Result<Self, Error> {
-        let wire = Wire::secured(keys.as_ref());
-        let nodes = NodeSet::open(folder, first_port, jars, keys)?;
+        let wire = Wire::secured(options.keys.as_ref());
+        let nodes = NodeSet::open(folder, first_port, jars, options)?;
         let controllers = Controllers::new(wire, nodes.voters());
         Ok(Self { nodes, status, controllers, declared: Vec::new(), unregistered: Vec::new() })
     }
@@ -98,7 +98,9 @@ impl Supervisor {
         }
         let brokers = self.brokers();
         let mut views = brokers.iter().filter_map(|broker| Topology::ask(&self.controllers.wire, broker).ok());
-        let topology = views.next().ok_or_else(|| Error::NotReady("no broker answers".into()))?;
+        let mut topology = views.next().ok_or_else(|| Error::NotReady("no broker answers".into()))?;
+        // A broker names the zones of the live brokers only.
+        topology.zones = self.nodes.zones();
         let is_lost = |id| lost.contains(&id);
         let moved = repair::move_replicas(&quorum, &topology, is_lost)?;
         if moved && lost != self.unregistered {
@@ -112,7 +114,7 @@ impl Supervisor {
             topology.partitions.iter().all(|partition| in_sync(partition) >= wanted.min(partition.replicas.len()))
         };
 
-        let is_whole = are_all_voting && moved && alive == brokers.len() && all_in_sync(REPLICAS);
+        let is_whole = are_all_voting && moved && alive == brokers.len() && all_in_sync(brokers.len());
         if is_whole {
             self.nodes.delete_replaced();
         }

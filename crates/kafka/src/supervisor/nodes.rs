@@ -1,5 +1,6 @@
 //! The processes and disks of a local cluster. A disk that is not as it was left is given to a new member at once.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -7,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use crate::membership::{MemberRecord, Membership, first_stamp, next_stamp};
 use crate::wire::Wire;
-use crate::{Error, Jars, Keeper, Keys, Mandate, Member, Node, REPLICAS_SYNCED_MIN, Role, Voter, at};
+use crate::{
+    Error, Jars, Keeper, LocalOptions, Mandate, Member, Node, REPLICAS_SYNCED_MIN, Role, Voter, at, local_zone,
+    zone_setting,
+};
 
 const HOST: &str = "127.0.0.1";
 /// A copy of a disk that is older than this is recognised as one.
@@ -18,7 +22,7 @@ const PORT_PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct NodeSet {
     folder: PathBuf,
     jars: Jars,
-    keys: Option<Keys>,
+    options: LocalOptions,
     membership: Membership,
     /// One for each of the membership's records.
     keepers: Vec<Option<Keeper>>,
@@ -26,11 +30,11 @@ pub(super) struct NodeSet {
 }
 
 impl NodeSet {
-    pub fn open(folder: &Path, first_port: u16, jars: Jars, keys: Option<Keys>) -> Result<Self, Error> {
+    pub fn open(folder: &Path, first_port: u16, jars: Jars, options: LocalOptions) -> Result<Self, Error> {
         let folder = fs::create_dir_all(folder).and_then(|()| folder.canonicalize()).map_err(at(folder))?;
         let membership = Membership::load(&folder.join("ledger.json"), first_port)?;
         let keepers = membership.records().iter().map(|_| None).collect();
-        let mut nodes = Self { folder, jars, keys, membership, keepers, stamped: Instant::now() };
+        let mut nodes = Self { folder, jars, options, membership, keepers, stamped: Instant::now() };
         for (index, record) in nodes.membership.records().iter().enumerate() {
             if !nodes.membership_path().exists() && nodes.disk(record).exists() {
                 return Err(Error::Unsafe(format!("{} is missing", nodes.membership_path().display())));
@@ -54,9 +58,20 @@ impl NodeSet {
     pub fn members(&self) -> Vec<Member> {
         let member = |(record, keeper): (&MemberRecord, &Option<Keeper>)| {
             let pid = keeper.as_ref()?.pid()?;
-            Some(Member { name: record.name.clone(), role: record.role(), id: record.id, pid, dir: self.disk(record) })
+            Some(Member {
+                name: record.name.clone(),
+                role: record.role(),
+                id: record.id,
+                pid,
+                dir: self.disk(record),
+                zone: self.zone(record),
+            })
         };
         self.membership.records().iter().zip(&self.keepers).filter_map(member).collect()
+    }
+
+    pub fn zones(&self) -> BTreeMap<i32, String> {
+        self.membership.records().iter().filter_map(|record| Some((record.id, self.zone(record)?))).collect()
     }
 
     pub fn lost_brokers(&self) -> Vec<i32> {
@@ -81,7 +96,7 @@ impl NodeSet {
             for index in 0..self.keepers.len() {
                 if self.keepers[index].is_none() && self.membership.records()[index].stamp > 0 {
                     let mandate = Mandate { trusts_settings: true, ..Mandate::default() };
-                    let wire = Wire::secured(self.keys.as_ref());
+                    let wire = Wire::secured(self.options.keys.as_ref());
                     let started = Keeper::start_over(wire, self.node(index), self.jars.clone(), mandate);
                     self.keepers[index] = started.inspect_err(|error| tracing::warn!("starting Kafka: {error}")).ok();
                 }
@@ -169,6 +184,7 @@ impl NodeSet {
 
     fn node(&self, index: usize) -> Node {
         let record = &self.membership.records()[index];
+        let keys = self.options.keys.iter().flat_map(|keys| keys.settings.clone());
         Node {
             cluster: self.membership.cluster().into(),
             controllers: self.voters(),
@@ -176,8 +192,13 @@ impl NodeSet {
             host: HOST.into(),
             port: self.membership.first_port() + index as u16,
             folder: self.member_folder(record, record.generation),
-            settings: self.keys.as_ref().map(|keys| keys.settings.clone()).unwrap_or_default(),
+            settings: keys.chain(self.zone(record).as_deref().map(zone_setting)).collect(),
         }
+    }
+
+    fn zone(&self, record: &MemberRecord) -> Option<String> {
+        let mut peers = self.membership.records().iter().filter(|peer| peer.role() == record.role());
+        peers.position(|peer| peer.id == record.id).filter(|_| self.options.has_zones).map(local_zone)
     }
 
     fn disk(&self, record: &MemberRecord) -> PathBuf {

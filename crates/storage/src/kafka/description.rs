@@ -1,6 +1,6 @@
 //! What a broker says of a topic. The Rust binding lacks this question, so it goes to the C library.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString};
 use std::time::Duration;
 
 use rdkafka::ClientContext;
@@ -14,6 +14,8 @@ pub(super) struct Description {
     pub leader: Option<i32>,
     pub replicas: Vec<i32>,
     pub in_sync: Vec<i32>,
+    /// The rack of each replica that is in sync.
+    pub zones: Vec<Option<String>>,
     /// `None` if that was not asked, or the server keeps no rights.
     pub may_write: Option<bool>,
 }
@@ -95,10 +97,16 @@ unsafe fn read(event: *mut native::rd_kafka_event_t) -> Option<Description> {
         let ids = |nodes: &[*const native::rd_kafka_Node_t]| {
             Vec::from_iter(nodes.iter().filter(|node| !node.is_null()).map(|&node| native::rd_kafka_Node_id(node)))
         };
+        let rack = |&node: &*const native::rd_kafka_Node_t| {
+            let name = (!node.is_null()).then(|| native::rd_kafka_Node_rack(node)).filter(|name| !name.is_null())?;
+            Some(CStr::from_ptr(name).to_string_lossy().into_owned())
+        };
+        let in_sync = array(|count| native::rd_kafka_TopicPartitionInfo_isr(partition, count));
         Some(Description {
             leader: ids(&[native::rd_kafka_TopicPartitionInfo_leader(partition)]).pop().filter(|&id| id >= 0),
             replicas: ids(array(|count| native::rd_kafka_TopicPartitionInfo_replicas(partition, count))),
-            in_sync: ids(array(|count| native::rd_kafka_TopicPartitionInfo_isr(partition, count))),
+            in_sync: ids(in_sync),
+            zones: in_sync.iter().map(rack).collect(),
             // This login has just been let describe the topic, so an empty list is from a server that keeps none.
             may_write: (!rights.is_empty()).then(|| rights.iter().any(|right| writing.contains(right))),
         })

@@ -25,11 +25,12 @@ use rdkafka::admin::{AdminClient, AdminOptions};
 use rdkafka::consumer::ConsumerContext;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientContext, Offset, TopicPartitionList};
-use tidewater_host::{Log, LogError, LogReader};
+use tidewater_host::{Log, LogCopies, LogError, LogReader};
 use tidewater_model::Position;
 use tokio::runtime::Handle;
 
 use crate::{OpenError, check_size, in_time, on_thread, tail, within};
+use description::{Question, describe};
 use durability::Durability;
 use failover::SILENCE_LIMIT;
 pub use failover::contact_all_brokers;
@@ -165,6 +166,13 @@ impl Log for KafkaLog {
             topics::IN_SYNC_MIN.. => Ok(()),
             count => Err(LogError::Unavailable(format!("only {count} replicas of {} are in sync", self.topic))),
         }
+    }
+
+    async fn copies(&self) -> Option<LogCopies> {
+        let (producer, topic) = (self.connect().ok()?, self.topic.clone());
+        let ask = move || Ok(describe(producer.client(), &topic, Question::to(None)));
+        let description = on_thread(&self.runtime, ask).await.ok()??;
+        Some(LogCopies { zones: description.zones, required: topics::IN_SYNC_MIN })
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use tidewater_kafka::{Error, Jars, Keeper, Mandate, Node, Voter};
+use tidewater_kafka::{Error, Jars, Keeper, Mandate, Node, Voter, Watcher, zone_setting};
 
 use crate::fatal::fatal;
 use crate::node::refuse_exposure;
@@ -21,6 +21,27 @@ pub enum Arguments {
     Jars,
     /// Run one controller or broker in the foreground
     Node(Box<NodeArguments>),
+    /// Beside each controller of a Kafka of your own: have a failed broker fenced at once. `node` does that by itself
+    Watch(WatchArguments),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct WatchArguments {
+    /// The id of the controller that it runs beside
+    #[arg(long)]
+    id: i32,
+    /// All the controllers
+    #[arg(long, required = true, value_name = "ID@HOST:PORT,...", value_delimiter = ',')]
+    controllers: Vec<Voter>,
+    /// A folder of its own, for the files of the Java process that speaks to secured listeners
+    #[arg(long)]
+    dir: PathBuf,
+    /// A folder of Kafka's jars [default: fetched with Maven]
+    #[arg(long, value_name = "DIR")]
+    jars: Option<PathBuf>,
+    /// Kafka's settings for the listeners' names, TLS and logins, with one KEY=VALUE on each line
+    #[arg(long, value_name = "FILE")]
+    settings: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -40,6 +61,9 @@ pub struct NodeArguments {
     /// Its own disk
     #[arg(long)]
     dir: PathBuf,
+    /// Its zone. With five brokers in three zones, at most two in each, the logs survive the loss of any zone
+    #[arg(long, env = "TIDEWATER_ZONE", value_name = "NAME", value_parser = |name: &str| setting(&zone_setting(name)))]
+    zone: Option<String>,
     /// The Kafka cluster's name
     #[arg(long, default_value = "tidewater")]
     cluster: String,
@@ -86,7 +110,29 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     match arguments {
         Arguments::Jars => Jars::fetch().map(|jars| println!("{}", jars.folder().display())).map_err(Into::into),
         Arguments::Node(arguments) => run_node(*arguments).await,
+        Arguments::Watch(arguments) => watch(arguments).await,
     }
+}
+
+async fn watch(arguments: WatchArguments) -> Result<()> {
+    let WatchArguments { id, controllers, dir, jars, settings } = arguments;
+    let own = controllers.iter().find(|voter| voter.id == id).and_then(|voter| voter.address.rsplit_once(':'));
+    let (host, port) = own.ok_or_else(|| fatal(anyhow!("--id {id} is not among the --controllers")))?;
+    let controller = Node {
+        cluster: String::new(),
+        id,
+        host: host.into(),
+        port: port.parse()?,
+        folder: std::path::absolute(dir)?,
+        settings: settings.as_deref().map(read_settings).transpose().map_err(fatal)?.unwrap_or_default(),
+        controllers,
+    };
+    let jars = jars.map_or_else(Jars::fetch, |folder| Jars::in_folder(&folder))?;
+    let stop = stop_requested()?;
+    let _watcher = Watcher::start(controller, &jars);
+    tracing::info!("watching the brokers beside controller {id}");
+    stop.await;
+    Ok(())
 }
 
 async fn run_node(arguments: NodeArguments) -> Result<()> {
@@ -96,6 +142,7 @@ async fn run_node(arguments: NodeArguments) -> Result<()> {
         port,
         controllers,
         dir,
+        zone,
         cluster,
         jars,
         new,
@@ -110,8 +157,8 @@ async fn run_node(arguments: NodeArguments) -> Result<()> {
     for key in set.iter().filter_map(|it| it.split('=').next()).filter(is_secret) {
         tracing::warn!("every account on this machine can read {key} in the list of processes; move it to --settings");
     }
-    let settings =
-        [settings.as_deref().map(read_settings).transpose().map_err(fatal)?.unwrap_or_default(), set].concat();
+    let from_file = settings.as_deref().map(read_settings).transpose().map_err(fatal)?.unwrap_or_default();
+    let settings = from_file.into_iter().chain(zone).chain(set).collect();
     let node = Node { cluster, controllers, id, host, port, folder: std::path::absolute(dir)?, settings };
     if node.role() == tidewater_kafka::Role::Broker && replaces == Some(id) {
         bail!("a broker cannot replace itself; give it an --id that has never been used");

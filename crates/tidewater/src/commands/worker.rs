@@ -50,7 +50,15 @@ async fn supervise(count: u16, dir: &Path) -> Result<()> {
             command
         };
         let (name, dir) = (format!("worker {ordinal}"), dir.join(ordinal.to_string()));
-        supervisor.keep(Node { name, role: "worker", replica: None, dir, output: None, launch: Box::new(launch) });
+        supervisor.keep(Node {
+            name,
+            role: "worker",
+            replica: None,
+            zone: None,
+            dir,
+            output: None,
+            launch: Box::new(launch),
+        });
     }
     let outcome = tokio::select! {
         error = supervisor.run() => Err(error),

@@ -24,6 +24,8 @@ pub struct Node {
     pub role: &'static str,
     /// The replica that it works for, if it is a worker and no spare.
     pub replica: Option<u8>,
+    /// The zone that it poses as being in.
+    pub zone: Option<String>,
     /// Its own disk, made anew before each start if it has gone.
     pub dir: PathBuf,
     /// The file that its output is appended to, which is rotated. With none it shares the supervisor's.
@@ -39,6 +41,8 @@ pub struct Running {
     pub role: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replica: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     pub pid: u32,
     pub dir: PathBuf,
 }

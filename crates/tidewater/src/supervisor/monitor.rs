@@ -90,7 +90,7 @@ impl Monitor {
     }
 
     fn start(&self) -> Result<Child> {
-        let Node { name, role, replica, dir, output, launch } = &self.node;
+        let Node { name, role, replica, zone, dir, output, launch } = &self.node;
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let mut command = launch();
         command.stdin(self.lock.as_ref().map_or(Ok(Stdio::null()), |lock| lock.try_clone().map(Stdio::from))?);
@@ -101,7 +101,8 @@ impl Monitor {
         }
         let child = process::spawn(command)?;
         let pid = child.id().context("it has no process id")?;
-        let running = Running { name: name.clone(), role, replica: *replica, pid, dir: dir.clone() };
+        let running =
+            Running { name: name.clone(), role, replica: *replica, zone: zone.clone(), pid, dir: dir.clone() };
         self.running_nodes.send_modify(|running_nodes| drop(running_nodes.insert(self.number, running)));
         Ok(child)
     }

@@ -3,6 +3,7 @@
 //! Each scene is the worst for it. The broker is the one that Kafka missed last, and so the one that Kafka would elect.
 //! The controller shares a majority with one that was down, and the only one that has everything is the last to return.
 
+mod fencing;
 mod late_orders;
 mod machines;
 mod traffic;

@@ -18,5 +18,6 @@ mod replicas;
 mod resizing;
 mod site;
 mod storm;
+mod zones;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");

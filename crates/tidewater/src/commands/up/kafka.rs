@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tidewater_kafka::{Jars, Keys, LocalKafka, Member};
+use tidewater_kafka::{Jars, LocalKafka, LocalOptions, Member};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -15,10 +15,10 @@ const PORT_OFFSET: u16 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Founds or resumes the cluster, and waits until it takes writes.
-pub async fn start(folder: &Folder, port: u16, jars: Jars, keys: Option<Keys>) -> Result<LocalKafka> {
+pub async fn start(folder: &Folder, port: u16, jars: Jars, options: LocalOptions) -> Result<LocalKafka> {
     let home = folder.join("kafka");
     tracing::info!("starting three Kafka controllers and five brokers in {}", home.display());
-    let kafka = spawn_blocking(move || LocalKafka::start_with_keys(&home, port + PORT_OFFSET, jars, keys)).await??;
+    let kafka = spawn_blocking(move || LocalKafka::start_with(&home, port + PORT_OFFSET, jars, options)).await??;
     while !kafka.is_writable() {
         kafka.check()?;
         sleep(POLL_INTERVAL).await;
@@ -28,7 +28,8 @@ pub async fn start(folder: &Folder, port: u16, jars: Jars, keys: Option<Keys>) -
 
 /// Its processes, as `cluster.json` lists them.
 pub fn report(kafka: Option<&LocalKafka>) -> Vec<Running> {
-    let node = |Member { name, role, pid, dir, .. }| Running { name, role: role.name(), replica: None, pid, dir };
+    let node =
+        |Member { name, role, pid, dir, zone, .. }| Running { name, role: role.name(), replica: None, zone, pid, dir };
     kafka.into_iter().flat_map(LocalKafka::members).map(node).collect()
 }
 

@@ -4,7 +4,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::Result;
-use tidewater_kafka::{Jars, LocalKafka};
+use tidewater_kafka::{Jars, LocalKafka, LocalOptions};
 use tidewater_storage::LogSpec;
 use tokio::task::spawn_blocking;
 
@@ -49,6 +49,7 @@ impl LogChoice {
         folder: &Folder,
         port: u16,
         has_tokens: bool,
+        has_zones: bool,
         rebuilds: &Rebuilds,
         started: &mut Option<LocalKafka>,
     ) -> Result<Written<LogSpec>> {
@@ -66,7 +67,7 @@ impl LogChoice {
                 let jars = spawn_blocking(Jars::fetch).await??;
                 folder.insist_on_log("kafka")?;
                 let (keys, login) = has_tokens.then(|| security::for_kafka(folder)).transpose()?.unzip();
-                let kafka = started.insert(kafka::start(folder, port, jars, keys).await?);
+                let kafka = started.insert(kafka::start(folder, port, jars, LocalOptions { keys, has_zones }).await?);
                 let login = login.map(|file| format!("?properties={}", file.display())).unwrap_or_default();
                 Written::of(format!("kafka://{}{login}", kafka.brokers()))?
             }

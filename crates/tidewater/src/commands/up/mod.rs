@@ -60,8 +60,13 @@ pub struct Arguments {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=4096))]
     workers: u32,
     /// How many whole sets of that many workers to run. With two or more, results go on through a failure in one
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=REPLICAS_MAX as i64))]
+    #[arg(long, default_value_t = 1, default_value_if("zones", "3", "2"))]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=REPLICAS_MAX as i64))]
     replicas: u8,
+    /// With 3, the nodes pose as being in three zones, and there are two replicas unless --replicas is given. With
+    /// --log kafka, the cluster then survives the loss of any zone
+    #[arg(long, value_enum, default_value = "1")]
+    zones: Zones,
     /// How many more stand by, to take the place of one that is lost
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=4096))]
     spares: u32,
@@ -85,6 +90,14 @@ pub struct Arguments {
     config: Option<PathBuf>,
     #[command(flatten)]
     engine: settings::Engine,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Zones {
+    #[value(name = "1")]
+    One,
+    #[value(name = "3")]
+    Three,
 }
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
@@ -135,7 +148,8 @@ async fn operate(
     supervisor: &mut Supervisor,
     kafka: &mut Option<LocalKafka>,
 ) -> Result<Infallible> {
-    let Arguments { port, workers, replicas, spares, log, .. } = arguments;
+    let Arguments { port, workers, replicas, spares, log, zones, .. } = arguments;
+    let has_zones = zones == Zones::Three;
     let (has_own_log, is_named) = (!matches!(log, LogChoice::External(_)), settings.cluster.name.is_some());
     if let LogChoice::External(log) = &log {
         settings.cluster.log = Some(log.clone());
@@ -143,7 +157,8 @@ async fn operate(
     }
     let addresses = Addresses::from_port(port).await?;
     let rebuilds = Rebuilds::read(folder)?;
-    settings.cluster.log = Some(log.provide(folder, port, settings.gateway.tokens.is_some(), &rebuilds, kafka).await?);
+    let has_tokens = settings.gateway.tokens.is_some();
+    settings.cluster.log = Some(log.provide(folder, port, has_tokens, has_zones, &rebuilds, kafka).await?);
     complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
     let host = node::host(&settings, None)?;
     let control = Control::connect(&host).await?;
@@ -175,7 +190,7 @@ async fn operate(
     folder.replace(SETTINGS_FILE, &format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
 
     let old_epoch = control.read(ControlState::epoch_number);
-    let planner = Planner::new(folder, &settings)?;
+    let planner = Planner::new(folder, &settings, has_zones)?;
     planner.initial_nodes(&addresses, replicas, workers).for_each(|node| supervisor.keep(node));
     if spares > 0 {
         // Started any sooner, a spare could take the place of a worker that is merely a moment late.
@@ -188,7 +203,7 @@ async fn operate(
             }
         };
         supervisor.await_start(beginning).await?;
-        planner.spares(spares).for_each(|node| supervisor.keep(node));
+        planner.spares(spares, replicas).for_each(|node| supervisor.keep(node));
     }
     supervisor.await_start(listening(&addresses.gateways)).await?;
     let scheme = if settings.gateway.certificate.is_some() { "https" } else { "http" };

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::CommandFactory;
 use tidewater_cluster::store::EVERY_MACHINE;
+use tidewater_kafka::local_zone;
 use tokio::time::{Instant, sleep};
 
 use super::folder::Folder;
@@ -43,12 +44,13 @@ pub struct Planner<'a> {
     shadowing: Arc<[OsString]>,
     /// Whether the settings name an audit log, which the gateways then share.
     has_audit_log: bool,
+    has_zones: bool,
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(folder: &'a Folder, settings: &Settings) -> Result<Self> {
+    pub fn new(folder: &'a Folder, settings: &Settings, has_zones: bool) -> Result<Self> {
         let has_audit_log = settings.gateway.audit.is_some();
-        Ok(Self { folder, binary: OwnBinary::find()?, shadowing: variables_of_roles(), has_audit_log })
+        Ok(Self { folder, binary: OwnBinary::find()?, shadowing: variables_of_roles(), has_audit_log, has_zones })
     }
 
     /// All but the spares. Coordinators come first, so that they are there for the workers' first heartbeats.
@@ -57,14 +59,17 @@ impl<'a> Planner<'a> {
         let workers = (0..replicas).flat_map(move |replica| {
             // With the replicas in turn, a worker keeps its name and its cache when one is added or dropped.
             let first = u32::from(replica) * workers;
-            (first..first + workers).map(move |number| self.worker(format!("worker-{number}"), Some(replica)))
+            (first..first + workers)
+                .map(move |number| self.worker(format!("worker-{number}"), Some(replica), replica.into()))
         });
         let gateways = (0..).zip(addresses.gateways).map(|(number, address)| self.gateway(number, address));
         coordinators.chain(workers).chain(gateways)
     }
 
-    pub fn spares(&self, count: u32) -> impl Iterator<Item = Node> {
-        (0..count).map(|number| self.worker(format!("spare-{number}"), None))
+    /// The spares take turns among the zones of the replicas.
+    pub fn spares(&self, count: u32, replicas: u8) -> impl Iterator<Item = Node> {
+        (0..count)
+            .map(move |number| self.worker(format!("spare-{number}"), None, number as usize % usize::from(replicas)))
     }
 
     fn coordinator(&self, number: usize, address: SocketAddr) -> Node {
@@ -72,29 +77,34 @@ impl<'a> Planner<'a> {
         let dir = coordinator_dirs(self.folder)[number].clone();
         // Workers only pose as machines here. They have this one's folders, and the same settings.
         let flags = [format!("--listen={address}"), format!("--machine={EVERY_MACHINE}")];
-        Node { dir: dir.clone(), ..self.node("coordinator", name, flags.into_iter().chain([dir_flag(&dir)]).collect()) }
+        Node {
+            dir: dir.clone(),
+            ..self.node("coordinator", name, number, flags.into_iter().chain([dir_flag(&dir)]).collect())
+        }
     }
 
-    fn gateway(&self, number: u32, address: SocketAddr) -> Node {
+    fn gateway(&self, number: usize, address: SocketAddr) -> Node {
         let name = format!("gateway-{number}");
         let audit = self.folder.join(format!("data/{name}.audit"));
         let audit = (!self.has_audit_log).then(|| format!("--audit={}", audit.display()));
-        self.node("gateway", name, [format!("--listen={address}")].into_iter().chain(audit).collect())
+        self.node("gateway", name, number, [format!("--listen={address}")].into_iter().chain(audit).collect())
     }
 
     /// One without a replica is a spare.
-    fn worker(&self, name: String, replica: Option<u8>) -> Node {
+    fn worker(&self, name: String, replica: Option<u8>, zone: usize) -> Node {
         // Each process stands for a machine of its own: it is what can fail alone here.
         let flags = [dir_flag(&self.dir(&name)), format!("--name={name}"), format!("--machine={name}")];
         let part = replica.map_or("--spare".into(), |replica| format!("--replica={replica}"));
-        Node { replica, ..self.node("worker", name, flags.into_iter().chain([part]).collect()) }
+        Node { replica, ..self.node("worker", name, zone, flags.into_iter().chain([part]).collect()) }
     }
 
     fn dir(&self, name: &str) -> PathBuf {
         self.folder.join("nodes").join(name)
     }
 
-    fn node(&self, role: &'static str, name: String, flags: Vec<String>) -> Node {
+    fn node(&self, role: &'static str, name: String, zone: usize, mut flags: Vec<String>) -> Node {
+        let zone = self.has_zones.then(|| local_zone(zone));
+        flags.extend(zone.iter().map(|zone| format!("--zone={zone}")));
         let (binary, shadowing) = (self.binary.clone(), self.shadowing.clone());
         let settings = self.folder.join(SETTINGS_FILE);
         let launch = move || {
@@ -106,7 +116,7 @@ impl<'a> Planner<'a> {
             command
         };
         let (dir, output) = (self.dir(&name), self.folder.join(format!("logs/{name}.log")));
-        Node { name, role, replica: None, dir, output: Some(output), launch: Box::new(launch) }
+        Node { name, role, replica: None, zone, dir, output: Some(output), launch: Box::new(launch) }
     }
 }
 

@@ -8,11 +8,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::metadata::Metadata;
 use tempfile::TempDir;
 use tidewater_harness::{PATIENCE, Ports, Process, post_mortem, wait_for};
+use tidewater_storage::KafkaSpec;
 
 use crate::BINARY;
 use crate::site::{CoreShare, shell};
@@ -20,6 +20,9 @@ use crate::site::{CoreShare, shell};
 /// Each is also the offset of its machine's port.
 pub const CONTROLLERS: [u16; 3] = [1, 2, 3];
 pub const BROKERS: [u16; 4] = [11, 12, 13, 14];
+/// Files that a test may put beside the settings: its clients' properties, and a library for every node to load.
+pub const CLIENT_PROPERTIES: &str = "client.properties";
+pub const PRELOADED: &str = "preloaded.so";
 
 pub struct Machines {
     running: BTreeMap<u16, Process>,
@@ -40,7 +43,16 @@ impl Machines {
     }
 
     pub fn url(&self, prefix: &str) -> String {
-        format!("kafka://{}/{prefix}", BROKERS.map(|id| self.address(id)).join(","))
+        self.url_of(&BROKERS.map(|id| self.address(id)).join(","), prefix)
+    }
+
+    fn url_of(&self, brokers: &str, prefix: &str) -> String {
+        let properties = self.provided(CLIENT_PROPERTIES).map(|file| format!("?properties={}", file.display()));
+        format!("kafka://{brokers}/{prefix}{}", properties.unwrap_or_default())
+    }
+
+    fn provided(&self, name: &str) -> Option<PathBuf> {
+        Some(self.folder.path().join(name)).filter(|file| file.exists())
     }
 
     pub fn disk(&self, machine: u16) -> PathBuf {
@@ -74,6 +86,9 @@ impl Machines {
         command.args(["kafka", "node", "--new", "--host=127.0.0.1", "--controllers", &controllers]).args(options);
         command.args([format!("--id={id}"), format!("--port={}", self.ports.at(machine))]);
         command.arg("--dir").arg(self.disk(machine)).arg("--settings").arg(self.folder.path().join("settings"));
+        if let Some(library) = self.provided(PRELOADED) {
+            command.env("LD_PRELOAD", library).env("MACHINE_DISK", self.disk(machine));
+        }
         assert!(self.running.insert(machine, Process::spawn(&mut command)).is_none());
     }
 
@@ -186,7 +201,8 @@ impl Machines {
     }
 
     fn metadata(&self, broker: u16) -> Option<Metadata> {
-        let client: BaseConsumer = ClientConfig::new().set("bootstrap.servers", self.address(broker)).create().unwrap();
+        let spec: KafkaSpec = self.url_of(&self.address(broker), "").parse().unwrap();
+        let client: BaseConsumer = spec.layered_config(&[], &[]).create().unwrap();
         client.fetch_metadata(None, Duration::from_secs(2)).ok()
     }
 
