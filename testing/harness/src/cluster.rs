@@ -267,7 +267,13 @@ while True:
     #[test]
     fn only_a_node_of_kafkas_may_be_gone_before_it_is_killed_with_its_disk() {
         // No process can have this id.
-        let gone = |role: &str| Node { name: "gone".into(), role: role.into(), pid: i32::MAX, dir: PathBuf::new() };
+        let gone = |role: &str| Node {
+            name: "gone".into(),
+            role: role.into(),
+            zone: None,
+            pid: i32::MAX,
+            dir: PathBuf::new(),
+        };
         let outcome = |role| std::panic::catch_unwind(|| gone(role).kill_with_spoilt_disk()).is_ok();
         assert_eq!(["broker", "controller", "worker"].map(outcome), [true, true, false]);
     }
@@ -278,7 +284,7 @@ while True:
         let locker = Process::spawn(Command::new("python3").args(["-c", LOCKER]).arg(segment.path()));
         wait_for("the locker", || locker.output().contains("ready").then_some(()));
         let pid = locker.pid().as_raw_nonzero().get();
-        let node = Node { name: "locker".into(), role: "worker".into(), pid, dir: PathBuf::new() };
+        let node = Node { name: "locker".into(), role: "worker".into(), zone: None, pid, dir: PathBuf::new() };
         for _ in 0..10 {
             node.freeze_with_log_lock();
             segment.reopen().unwrap().try_lock().unwrap_err();
