@@ -1,0 +1,43 @@
+# Fencing a failed broker
+
+## The problem
+
+Kafka acknowledges a record only once every replica in sync has it. So the loss of *any* broker, leader or not, stopped all writes and results until Kafka missed it.
+`brokers.sh` showed 3.0 to 5.2 s at 20,000 updates a second. With two replicas hiding the loss of a worker, that was the longest stall that a user met.
+
+## The options
+
+Prototypes on `4e79d53`, with 400 records of 12 kB a second, on six cores of a busy machine. Times are in milliseconds.
+
+| Option | Append in calm, p50 | A follower freezes | The leader is lost | Verdict |
+|---|--:|--:|--:|---|
+| Kafka as it was | 15 | 2,774 | 3,353 to 4,285 | With shorter sessions, a new controller fences healthy brokers |
+| **Ask Kafka to fence a silent broker** | 12 to 30 | 304 | 202 to 439 | Chosen. Safety stays Kafka's own |
+| Two partitions, and a second attempt after 150 ms | 13 | Not tried | 184 to 226 | Needs six brokers, and everything assumes one log |
+| Our own log on raft-rs | 1.3 to 2.1 | 6 | 171 to 250 | Restart, trimming, membership, TLS and the keepers' protections would all have to be built |
+
+## Decisions within it
+
+**The probe is `DescribeProducers`.** The prototype's `ApiVersions` misses a hung disk. Comparing the replicas' ends would miss it too, since Kafka moves the end before it syncs.
+A probe of the disk by the keeper would add syncs to a disk that is already the bottleneck. `DescribeProducers` waits for the lock that an append holds while it syncs, on followers too.
+So one measure covers dead, frozen, cut-off, hung and slow brokers. It holds one of the broker's threads meanwhile, so there are three more.
+
+**Votes go through the controllers' log.** A port between the keepers would need its own TLS and firewall rule. A vote is a setting of the suspected broker alone, since a setting of all
+brokers makes each reload its configuration. In one trace, 16 ms passed from the first vote to the fence, and 70 more until the new leader led.
+
+**Only the active controller's watcher gives orders.** The prototype's threads raced, and fenced two brokers of four. Kafka's heartbeat cannot be made conditional on the in-sync set,
+so orders are given one at a time, just after reading the metadata. Kafka itself could still drop another replica in those few milliseconds. Writes then pause until the fenced broker's next heartbeat, and nothing is lost.
+
+**Suspicion is relative,** to the third quickest of the other brokers, since writes would still wait for that one. On a starved machine all are slow, and none stands out. A false alarm doubles that broker's limit.
+
+**Clients need no hook on their sockets.** The prototype shut them through `/proc`, and the plan was to use librdkafka's `connect_cb`, which the Rust binding lacks.
+But the library drops any broker that an answer no longer lists. The trouble was only that it puts its questions to the broker that it spoke to last, which is the frozen one.
+`DescribeTopics` can name a broker, so an overdue client asks the followers in turn. A broker with a hung disk still sends heartbeats, and so is fenced again after each.
+
+**The confirmation of a batch's copies** went only to the broker that had acknowledged it. If that fails just then, its successor now confirms instead, once it has committed the batch.
+
+**Elections are hastened by `EndQuorumEpoch`,** which each watcher sends to its own controller, and only while a broker needs fencing. Kafka's pre-vote supplies the second opinion.
+Shorter limits for the controllers gave 0.5 to 1.2 s in the prototype, against 1.1 to 2.3. They were not taken, since controllers with slow disks already struggle to elect.
+
+**A frozen gateway** cost the Rust client 1.7 s in one run, as it waited for a probe to time out. Giving up sooner would abandon long requests whenever a gateway pauses.
+So the request is repeated at another gateway once a probe is 100 ms late, and the first success counts.

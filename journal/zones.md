@@ -1,0 +1,30 @@
+# The logs in three zones
+
+## The problem
+
+Four copies in three zones put two in one, and three must be in sync. With those two brokers frozen, nothing was acknowledged until they thawed. Replacing a broker also ignored racks, and shrank a topic of five copies to four.
+
+## The options
+
+| Layout | Without a zone | Verdict |
+|---|---|---|
+| Three copies, two in sync | Two are left | Breaks the promise of three copies |
+| Four as 2 + 1 + 1 | Two may be left | Stops |
+| **Five as 2 + 2 + 1** | At least three are left | Chosen. Any three span two zones, and a prototype lost two brokers in 224 ms |
+| Six as 2 + 2 + 2 | Four are left | Survives a broker more, but every write waits for six syncs. Not measured |
+
+## Who makes the fifth copy
+
+Creating topics with five was the obvious way. But nodes start in any order, so whoever creates them may see four brokers in two zones, and an existing cluster has four copies already.
+So topics are still created with four, and the keeper of a log's leader moves it to five once the brokers allow that. One rule covers founding, upgrading and a zone that is added later.
+Until the move is done, `status` says which zone's loss would stop writes. A Kafka that somebody else runs is never moved.
+
+A repair keeps the number of copies that the partition has, or is being moved to. It waits rather than put a third copy in one zone.
+
+## Elections among five
+
+The rule in `election.rs` is unchanged. It is tested on every mix of three replicas that have an acknowledged record and two that have anything, with any one disk old, empty or absent, and up to two more replicas away.
+No replica that lacks the record is judged fit, and one fault alone always leaves a leader.
+
+It was tempting to let the last resort go on without two replicas, as it does without one of four. That would be wrong: if the absent zone has two of a record's three copies and the third disk is old,
+the three that are present agree on a log without it. So after a full stop without a zone, the brokers go on by themselves only if two of them were in sync to the end.
