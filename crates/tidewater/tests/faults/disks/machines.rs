@@ -111,10 +111,11 @@ impl Machines {
         });
     }
 
-    /// Signals a machine's Java, and not its keeper.
+    /// Signals a machine's Kafka, and not its keeper or relay.
     pub fn signal(&self, machine: u16, name: &str) {
         let folder = format!("{}/", self.disk(machine).display());
-        let is_kafka = |command: String| command.starts_with("java\0") && command.contains(&folder);
+        let is_kafka =
+            |command: String| command.starts_with("java\0") && command.contains(&format!("kafka.Kafka\0{folder}"));
         let mut processes = fs::read_dir("/proc").unwrap().flatten();
         let java = processes.find(|process| fs::read_to_string(process.path().join("cmdline")).is_ok_and(is_kafka));
         shell(&format!("kill -{name} {}", java.unwrap().file_name().display()));
