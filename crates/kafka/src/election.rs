@@ -194,7 +194,9 @@ mod tests {
                 let present = |id| if id == bad { harm } else { sound[id] };
                 let log = |id| if away.contains(&id) { "?" } else { present(id) };
                 let logs = [0, 1, 2, 3, 4].map(|id| format!("{}{}", log(id), if id < 3 { star } else { "" }));
-                let verdict = verdict(&logs.each_ref().map(String::as_str), away.len() != 1 && !away.contains(&bad));
+                // The last resort takes a lone absent replica to be the one fault, so it cannot allow for a bad disk too.
+                let has_waited = away.is_empty() || logs.iter().filter(|log| log.starts_with('?')).count() > 1;
+                let verdict = verdict(&logs.each_ref().map(String::as_str), has_waited);
                 assert!(verdict.contains('B') || !away.is_empty(), "{logs:?}");
                 let mut fit = verdict.chars().zip(&logs).filter(|&(letter, _)| letter != '.');
                 assert!(fit.all(|(_, log)| log.starts_with("12")), "{logs:?}: {verdict}");

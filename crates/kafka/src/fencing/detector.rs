@@ -16,7 +16,7 @@ const SILENCE_FACTOR: u32 = 3;
 const FALSE_ALARM_MAX: Duration = Duration::from_millis(1500);
 /// How long a probe's delay is remembered.
 const WINDOW: Duration = Duration::from_secs(3);
-/// A broker is slow if its median delay passes `SLOW_FACTOR` times the others' by this margin.
+/// A broker is slow if its median delay passes `SLOW_FACTOR` times the others' mean by this margin.
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 4;
 /// Fewer delays than this within the window are a pause, and no steady slowness.
@@ -89,6 +89,11 @@ impl Record {
         self.delays.iter().map(|&(_, delay)| delay).fold(self.silence(now), Duration::max)
     }
 
+    /// A mean rises sooner than a median, so the first broker to feel a starved machine does not stand out.
+    fn mean_delay(&self) -> Option<Duration> {
+        self.delays.iter().map(|&(_, delay)| delay).sum::<Duration>().checked_div(self.delays.len() as u32)
+    }
+
     fn median_delay(&self) -> Option<Duration> {
         let mut delays = Vec::from_iter(self.delays.iter().map(|&(_, delay)| delay));
         (delays.len() >= SLOW_SAMPLES_MIN).then(|| *delays.select_nth_unstable(self.delays.len() / 2).1)
@@ -155,7 +160,7 @@ impl Detector {
             record.delays.push_back((at, delay));
         }
         if delay > SLOW_MARGIN
-            && let Some(usual) = self.among_others(broker, Record::median_delay)
+            && let Some(usual) = self.among_others(broker, Record::mean_delay)
             && record.median_delay().is_some_and(|own| own > usual * SLOW_FACTOR + SLOW_MARGIN)
         {
             record.slow_until = Some(at + SLOW_HOLD);
