@@ -197,7 +197,9 @@ mod tests {
                 // The last resort takes a lone absent replica to be the one fault, so it cannot allow for a bad disk too.
                 let has_waited = away.is_empty() || logs.iter().filter(|log| log.starts_with('?')).count() > 1;
                 let verdict = verdict(&logs.each_ref().map(String::as_str), has_waited);
-                assert!(verdict.contains('B') || !away.is_empty(), "{logs:?}");
+                // Only the eligible can decide between two pairs.
+                let may_tie = star.is_empty() && sound[3..] == ["111", "111"];
+                assert!(verdict.contains('B') || !away.is_empty() || may_tie, "{logs:?}");
                 let mut fit = verdict.chars().zip(&logs).filter(|&(letter, _)| letter != '.');
                 assert!(fit.all(|(_, log)| log.starts_with("12")), "{logs:?}: {verdict}");
             }
