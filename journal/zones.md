@@ -23,9 +23,12 @@ A repair keeps the number of copies that the partition has, or is being moved to
 
 ## Elections among five
 
-The rule in `election.rs` is unchanged. It is tested on every mix of three replicas that have an acknowledged record and two that have anything, with any one disk old, empty or absent, and up to two more replicas away.
+The rule in `election.rs` is tested on every mix of three replicas that have an acknowledged record and two that have anything, with any one disk old, empty or absent, and up to two more replicas away.
 No replica that lacks the record is judged fit, and one fault alone leaves a leader, with one exception that the test found. Two laggards may share a deposed leader's tail,
 and if Kafka has also forgotten who was eligible, two stand against two. They then wait for an operator. As with four, the last resort after 30 s takes a lone absent replica to be the only fault.
+
+The test also found a loss. Those two laggards and one old disk made three copies of the dead tail, and the last resort elected one of them over the two that had a later, acknowledged record.
+Four replicas cannot form that. The last resort now passes over any log that two others reach beyond.
 
 It was tempting to let the last resort go on without two replicas, as it does without one of four. That would be wrong: if the absent zone has two of a record's three copies and the third disk is old,
 the three that are present agree on a log without it. So after a full stop without a zone, the brokers go on by themselves only if two of them were in sync to the end.

@@ -52,6 +52,8 @@ pub(crate) fn fitness(id: i32, replicas: &[Replica], copies: usize, has_waited: 
 
     let awaited = replicas.iter().filter(|replica| matches!(replica.evidence, Evidence::Awaited)).count();
     let is_last_resort = sure.is_empty() && has_waited && awaited <= 1;
+    // Of five replicas, two laggards and an old disk can outnumber the two that still have a later, acknowledged record.
+    safe.retain(|(_, log)| logs.iter().filter(|(_, other)| other.reach() > log.reach()).count() < 2);
     let candidates = if is_last_resort { safe } else { sure };
     let furthest = candidates.iter().map(|(_, log)| log.reach()).max();
     match candidates.iter().find(|(replica, _)| replica.id == id) {
