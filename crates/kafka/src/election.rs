@@ -200,7 +200,9 @@ mod tests {
                 let has_waited = away.is_empty() || logs.iter().filter(|log| log.starts_with('?')).count() > 1;
                 let verdict = verdict(&logs.each_ref().map(String::as_str), has_waited);
                 // Only the eligible can decide between two pairs.
-                let may_tie = star.is_empty() && sound[3..] == ["111", "111"];
+                let is_paired = |start: &&str| logs.iter().filter(|log| log.starts_with(start)).count() >= 2;
+                let may_tie =
+                    star.is_empty() && [["11", "12"], ["122", "123"]].iter().any(|it| it.iter().all(is_paired));
                 assert!(verdict.contains('B') || !away.is_empty() || may_tie, "{logs:?}");
                 let mut fit = verdict.chars().zip(&logs).filter(|&(letter, _)| letter != '.');
                 assert!(fit.all(|(_, log)| log.starts_with("12")), "{logs:?}: {verdict}");
