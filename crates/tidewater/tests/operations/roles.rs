@@ -177,7 +177,7 @@ async fn one_command_keeps_several_workers_running() {
 
     let victims = wait_for("three workers", children);
     for &pid in &victims {
-        Node { name: "a worker".into(), role: "worker".into(), pid, dir: PathBuf::new() }.kill();
+        Node { name: "a worker".into(), role: "worker".into(), zone: None, pid, dir: PathBuf::new() }.kill();
     }
     wait_for("three others", || children().filter(|now| now.iter().all(|pid| !victims.contains(pid))));
     extend_and_check(&site.client(), 1).await;
