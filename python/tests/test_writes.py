@@ -181,6 +181,24 @@ def test_calls_that_have_already_left_the_window_are_counted(start: Callable[...
         assert client.write([Insert(3, 4, time=60), Insert(5, 6)]).late == 1
 
 
+def test_fields_count_the_same_from_inserts_and_from_a_frame(start: Callable[..., Cluster]) -> None:
+    client = start("--window", "7d").client()
+    imei = 352_099_001_761_481
+    client.write([Insert(1, 9, duration=0, imei=imei), Insert(1, 9, duration=61, cell="234-15-7")])
+    frame = pd.DataFrame(
+        {"src": 1, "dst": 9, "duration": [0, 61, None], "imei": [imei, None, None], "cell": [None, "234-15-7", None]}
+    )
+    client.write_calls(frame)
+    client.write_calls(frame, fields=["duration", "imei", "cell"])
+    client.write_calls(frame.assign(kind="sms", answered=False), fields=["kind", "answered"])
+    totals = {"id": 1, "voice_calls": 4, "unanswered": 2, "seconds": 122, "texts": 3, "handsets": 1, "cells": 1}
+    assert client.export("activity").select(list(totals)).to_pylist() == [totals]
+    with pytest.raises(ValueError, match="`imei` does not hold exact"):
+        client.write_calls(frame.assign(imei=2.0**60), fields=["imei"])
+    with pytest.raises(ValueError, match="no column `kind`"):
+        client.write_calls(frame, fields=["kind"])
+
+
 def test_a_call_that_is_far_ahead_is_counted_and_shown_to_wait(start: Callable[..., Cluster]) -> None:
     client = Client(start("--window", "7d").urls[0], patience=PATIENCE)
     client.write([Insert(1, callee, time=1_000_000) for callee in range(2, 50)])

@@ -76,6 +76,8 @@ pub const BINARY: &str = "application/vnd.tidewater";
 
 /// The most inserts that one chunk of a bulk import may hold.
 pub const CHUNK_ROWS_MAX: usize = 1 << 20;
+/// The same if any of them has fields.
+pub const CHUNK_ROWS_WITH_FIELDS_MAX: usize = 500_000;
 
 /// The default of a field that is left out unless it is false.
 fn yes() -> bool {

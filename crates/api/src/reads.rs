@@ -143,11 +143,14 @@ pub enum Export {
     Flags,
     /// The same for cleared numbers that have calls.
     Cleared,
+    /// `id,voice_calls,unanswered,seconds,texts,handsets,cells,days,busiest_day`, for those that made calls with fields.
+    Activity,
 }
 
 impl Export {
     /// Every table.
-    pub const ALL: [Self; 6] = [Self::Subscribers, Self::Edges, Self::Rings, Self::Owners, Self::Flags, Self::Cleared];
+    pub const ALL: [Self; 7] =
+        [Self::Subscribers, Self::Edges, Self::Rings, Self::Owners, Self::Flags, Self::Cleared, Self::Activity];
 
     /// The inverse of [`Export::name`].
     pub fn named(name: &str) -> Option<Self> {
@@ -163,6 +166,7 @@ impl Export {
             Self::Rings => "rings",
             Self::Flags => "flags",
             Self::Cleared => "cleared",
+            Self::Activity => "activity",
         }
     }
 }

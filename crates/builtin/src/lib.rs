@@ -6,13 +6,18 @@
 use tidewater_compute::Catalog;
 use tidewater_fraud::Fraud;
 use tidewater_inquiry::Scorers;
-use tidewater_programs::{Cdlp, KCore, Lcc, PageRank, ParameterError, Parameters, ROUND_LIMIT_MAX, ShortestPaths, Wcc};
+use tidewater_programs::{
+    Cdlp, Counters, Counting, Degrees, KCore, Lcc, PageRank, ParameterError, Parameters, Prefixes, ProgramSpec,
+    ROUND_LIMIT_MAX, RecentActivity, ShortestPaths, Wcc, WindowActivity,
+};
 use tidewater_suspicion::{Model, Suspicion, SuspicionScorer};
 
 /// What a cluster computes unless it is told otherwise.
 pub const DEFAULT_PROGRAM: &str = Suspicion::NAME;
 
 const DEFAULT_ROUNDS: usize = 10;
+/// One insert that was an hour ahead would end every recent call.
+const RECENT_CLOCK_LEAD: u32 = 300;
 
 /// Every program that ships.
 ///
@@ -32,6 +37,15 @@ pub fn catalog() -> Catalog {
         .with_converging("sssp", |given| shortest_paths(given, true))
         .with_converging("kcore", |_| Ok(KCore))
         .with_triangles("lcc", |_| Ok(Lcc))
+        .with(Degrees::NAME, |_| Ok(Counting(Degrees)))
+        .with(WindowActivity::NAME, |_| Ok(Counting(WindowActivity)))
+        .with(RecentActivity::NAME, recent_activity)
+}
+
+fn recent_activity(given: &mut Parameters) -> Result<Counting<RecentActivity>, ParameterError> {
+    let prefixes = given.or("prefixes", Prefixes::default())?;
+    given.within(ProgramSpec::CLOCK_LEAD, 30..=RECENT_CLOCK_LEAD, Some(RECENT_CLOCK_LEAD))?;
+    Ok(Counting(RecentActivity { prefixes }))
 }
 
 fn shortest_paths(given: &mut Parameters, is_weighted: bool) -> Result<ShortestPaths, ParameterError> {

@@ -26,7 +26,7 @@ impl Log {
     /// The next record, with the inserts that it names if it is a bulk chunk, or `None` after the cutoff.
     pub async fn next_record(&mut self) -> Result<Option<(Record, Vec<Edge>)>, Error> {
         let Some(entry) = self.next_entry().await? else { return Ok(None) };
-        let edges = entry.edges().map_err(malformed)?;
+        let edges = entry.inserts().map_err(malformed)?.edges;
         Ok(Some((entry.record, edges)))
     }
 

@@ -277,7 +277,9 @@ impl<'a> Follower<'a> {
             }
             progress.note_record(offset);
             match self.feed.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis()) {
-                Ok(call) => inserts.push(Insert { source: sources[&partition].clone(), offset, call, origin: record }),
+                Ok((call, fields)) => {
+                    inserts.push(Insert { source: sources[&partition].clone(), offset, call, fields, origin: record })
+                }
                 Err(flaw) => flawed.push((record, flaw)),
             }
         }

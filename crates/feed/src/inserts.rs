@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_client::Client;
-use tidewater_model::{Batch, Change, Edge, Source, Update};
+use tidewater_model::{Batch, Change, Edge, Fields, Source, Update};
 
 use crate::{Error, persist};
 
@@ -12,6 +12,7 @@ pub(crate) struct Insert<T> {
     pub source: Source,
     pub offset: u64,
     pub call: Edge,
+    pub fields: Option<Fields>,
     pub origin: T,
 }
 
@@ -38,6 +39,7 @@ fn batch<T>(inserts: &[Insert<T>]) -> Batch {
         if source == next {
             batch.sources.push(insert.source.clone());
         }
+        batch.fields.add(batch.updates.len(), insert.fields);
         batch.updates.push(Update { source, seq: insert.offset, change: Change::Insert(insert.call) });
     }
     batch

@@ -10,12 +10,13 @@ use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
-use tidewater_model::{BATCH_UPDATES_MAX, Edge};
+use tidewater_model::BATCH_UPDATES_MAX;
 
 use crate::dead_letters::Origin;
 use crate::inserts::{Insert, write};
 use crate::kafka::{RETRY_PAUSE, Reports, next_arrivals, sift};
 use crate::ledger::Ledger;
+use crate::mapping::Call;
 use crate::probe::{Found, Probe};
 use crate::topic::{Topic, TopicId};
 use crate::{Error, Kafka, Mapping};
@@ -187,14 +188,15 @@ impl<'a> Recovery<'a> {
                 *unknown.insert(ledger.lost_below(partition).await?)
             }
         };
-        let insert = |(offset, call): (u64, Option<Edge>)| {
-            Some(Insert { source: ledger.calls(partition), offset, call: call?, origin: offset < lost_below })
+        let insert = |(offset, call): (u64, Option<Call>)| {
+            let (call, fields) = call?;
+            Some(Insert { source: ledger.calls(partition), offset, call, fields, origin: offset < lost_below })
         };
         Ok(calls.into_iter().filter_map(insert).collect())
     }
 
     /// The offsets and calls of the records that a pointer stands for. What cannot be had any more is one that is no call.
-    async fn follow(&self, origin: &Origin, topic: &str, last: u64) -> Result<Vec<(u64, Option<Edge>)>, Error> {
+    async fn follow(&self, origin: &Origin, topic: &str, last: u64) -> Result<Vec<(u64, Option<Call>)>, Error> {
         let (nothing, home) = (vec![(origin.offset, None)], Topic::new(self.kafka, topic)?);
         loop {
             let partitions = self.kafka.partitions(topic)?.unwrap_or(0);

@@ -176,6 +176,13 @@ pub fn edge_checksum(src: VertexId, dst: VertexId, weight: u32) -> u64 {
     mix_all([src, dst, weight.into()])
 }
 
+/// A packed activity's share of the checksum of all activities, which is the wrapping sum of these.
+pub fn activity_checksum(id: VertexId, bytes: &[u8]) -> u64 {
+    let mut counts = Counts::default();
+    counts.count_activity(Sign::ADD, id, StoredActivity::of(bytes));
+    counts.checksum_activities
+}
+
 /// A vertex's share of the checksum of who owns what.
 pub fn owner_checksum(id: VertexId, owner: Rank) -> u64 {
     mix_all([id, owner as u64])

@@ -36,7 +36,7 @@ mod slot_set;
 
 pub use adjacency::NeighbourSlice;
 pub use base::Encoder;
-pub use counts::{Counts, edge_checksum, owner_checksum};
+pub use counts::{Counts, activity_checksum, edge_checksum, owner_checksum};
 pub use graph::{Graph, MigratedVertex};
 pub use index::{CheckedIndex, IdIndex};
 pub use journal::Journal;

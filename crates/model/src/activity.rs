@@ -10,6 +10,7 @@
 //! 3. the recent calls, of which the last ends first.
 
 mod bucket;
+mod contents;
 mod editor;
 mod links;
 mod recent;
@@ -20,6 +21,7 @@ mod varint;
 use serde::{Deserialize, Serialize};
 
 pub use self::bucket::Bucket;
+pub use self::contents::ActivityContents;
 pub use self::editor::{ActivityEditor, Edited};
 pub use self::links::Link;
 use self::recent::PackedCall;

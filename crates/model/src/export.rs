@@ -7,7 +7,7 @@
 use bytes::{Buf, Bytes, BytesMut};
 
 use crate::format::FormatError;
-use crate::{Attributed, Dating, Edge, Record};
+use crate::{Attributed, Dating, Inserts, Record};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -35,10 +35,10 @@ pub struct LogEntry {
 
 impl LogEntry {
     /// Checks the object, if there is one, and gives its inserts.
-    pub fn edges(&self) -> Result<Vec<Edge>, FormatError> {
+    pub fn inserts(&self) -> Result<Inserts, FormatError> {
         match (&self.record, &self.object) {
             (Record::Bulk(chunk), Some(object)) => chunk.unpack(object),
-            _ => Ok(Vec::new()),
+            _ => Ok(Inserts::default()),
         }
     }
 }
@@ -89,7 +89,7 @@ impl Decoder {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BulkChunk, Source};
+    use crate::{BulkChunk, Edge, Source};
 
     #[test]
     fn records_come_whole_however_the_stream_is_split() {
@@ -102,7 +102,8 @@ mod tests {
         let (mut decoder, mut records) = (Decoder::default(), Vec::new());
         for byte in stream {
             decoder.feed(&[byte]);
-            records.extend(decoder.entry().unwrap().map(|entry| (entry.record.clone(), entry.edges().unwrap())));
+            records
+                .extend(decoder.entry().unwrap().map(|entry| (entry.record.clone(), entry.inserts().unwrap().edges)));
         }
         assert_eq!(records, [(bulk, edges.into()), (advance, Vec::new())]);
     }

@@ -74,7 +74,7 @@ impl Fields {
     }
 
     /// Whether an insert may have these fields.
-    pub fn suit(self, insert: Edge) -> bool {
+    pub(crate) fn suit(self, insert: Edge) -> bool {
         insert.weight == 1 && (self.kind == CallKind::Voice || (self.duration == 0 && self.is_answered))
     }
 }

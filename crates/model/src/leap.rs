@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Edge, Position, Time};
+use crate::{Edge, Fields, Position, Time};
 
 /// Once so many calls wait, they are evidence enough for any leap.
 pub const WAITING_CALLS_MAX: u64 = 30_000;
@@ -86,7 +86,7 @@ pub struct LeapState {
     /// How many calls have been applied in each recent seventieth of the window, by the number of that slice of time.
     pub calls_by_slice: Vec<(Time, u64)>,
     /// The calls that wait, earliest first.
-    pub waiting: Vec<Edge>,
+    pub waiting: Vec<(Edge, Option<Fields>)>,
     /// The leap from before which the graph is kept.
     pub kept_leap: Option<Leap>,
 }

@@ -1,5 +1,7 @@
 //! The records of the update log. The graph as of a cutoff is the result of applying them in order.
 
+mod layout;
+
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -8,12 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{Format, FormatError, append, take};
 use crate::hash::Digest;
-use crate::{Batch, ClusterId, Dating, Edge, Omission, Source, SourceChange, Time};
+use crate::{Batch, ClusterId, Dating, Edge, FieldColumn, Inserts, Omission, Source, SourceChange, Time};
 
 pub(crate) const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 3 };
 /// Release 0.1.0's records, which are the same without the [`Dating`] that begins a record.
 const UNDATED_RECORD: Format = RECORD.at_version(2);
 const CHUNK: Format = Format { name: "import chunk", tag: *b"TWim", version: 2 };
+/// The fields follow the rows. A reader of the plain version would ignore them, so they need one of their own.
+const CHUNK_WITH_FIELDS: Format = CHUNK.at_version(3);
 /// A chunk is read six times on its way into two replicas, so its rows are compressed, at zstd's quickest level.
 const CHUNK_LEVEL: i32 = 1;
 /// The most that its rows may take before that. A million of the largest fit.
@@ -28,7 +32,7 @@ const CHUNK_PLAIN_BYTES_MAX: usize = 32 << 20;
 /// assert_eq!(Record::decode(&bytes), Ok(record));
 /// assert!(Record::decode(&bytes[..bytes.len() - 1]).is_err());
 /// ```
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
     /// Ordinary updates.
     Batch(Batch),
@@ -174,7 +178,7 @@ impl Record {
 /// # use tidewater_model::{BulkChunk, Edge, Source};
 /// let edges = [Edge { src: 7, dst: 8, weight: 3, time: 1_700_000_000 }];
 /// let (chunk, object) = BulkChunk::pack(Source::new("import").unwrap(), 1, &edges);
-/// assert_eq!(chunk.unpack(&object).unwrap(), edges);
+/// assert_eq!(chunk.unpack(&object).unwrap().edges, edges);
 /// assert!(chunk.unpack(b"another object").is_err());
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,10 +203,20 @@ pub struct BulkChunk {
 impl BulkChunk {
     /// Packs inserts into an object, to be stored under [`BulkChunk::key`] before the chunk is logged.
     pub fn pack(source: Source, seq: u64, edges: &[Edge]) -> (Self, Bytes) {
+        Self::pack_with_fields(source, seq, edges, &FieldColumn::default())
+    }
+
+    /// The same for inserts that may have fields.
+    pub fn pack_with_fields(source: Source, seq: u64, edges: &[Edge], fields: &FieldColumn) -> (Self, Bytes) {
         let mut plain = Vec::new();
         append(&mut plain, &edges);
+        let mut format = CHUNK;
+        if !fields.is_empty() {
+            append(&mut plain, fields);
+            format = CHUNK_WITH_FIELDS;
+        }
         let compressed = zstd::bulk::compress(&plain, CHUNK_LEVEL).expect("any bytes can be compressed");
-        let object = CHUNK.seal(compressed.len() + size_of::<u64>(), |bytes| {
+        let object = format.seal(compressed.len() + size_of::<u64>(), |bytes| {
             append(bytes, &plain.len());
             bytes.extend_from_slice(&compressed);
         });
@@ -247,29 +261,46 @@ impl BulkChunk {
     }
 
     /// Checks `object`, and reads it.
-    pub fn unpack(&self, object: &[u8]) -> Result<Vec<Edge>, FormatError> {
+    pub fn unpack(&self, object: &[u8]) -> Result<Inserts, FormatError> {
         self.unpack_up_to(usize::MAX, object).map(Option::unwrap_or_default)
     }
 
     /// The same, or `None` if it has more rows than this. They are then not read, since each can take six times its bytes.
-    pub fn unpack_up_to(&self, rows_max: usize, object: &[u8]) -> Result<Option<Vec<Edge>>, FormatError> {
+    pub fn unpack_up_to(&self, rows_max: usize, object: &[u8]) -> Result<Option<Inserts>, FormatError> {
         self.check(object)?;
         let plain = decompress(object)?;
         if take::<usize>(&mut &*plain).is_ok_and(|rows| rows > rows_max) {
             return Ok(None);
         }
-        let edges: Vec<Edge> = take(&mut &*plain).map_err(|_| FormatError::Malformed(CHUNK.name))?;
-        if edges.iter().all(|edge| edge.weight > 0) { Ok(Some(edges)) } else { Err(FormatError::Malformed(CHUNK.name)) }
+        let malformed = || FormatError::Malformed(CHUNK.name);
+        let rest = &mut &*plain;
+        let edges: Vec<Edge> = take(rest).map_err(|_| malformed())?;
+        let mut fields = FieldColumn::default();
+        if Self::has_fields(object) {
+            take::<usize>(&mut &**rest).ok().filter(|&count| count <= edges.len()).ok_or_else(malformed)?;
+            fields = take(rest).map_err(|_| malformed())?;
+        }
+        let is_sound = edges.iter().all(|edge| edge.weight > 0) && fields.suits(|row| edges.get(row).copied());
+        if is_sound { Ok(Some(Inserts { edges, fields })) } else { Err(malformed()) }
+    }
+
+    /// Whether an object claims that its rows have fields.
+    pub fn has_fields(object: &[u8]) -> bool {
+        CHUNK_WITH_FIELDS.labels(object)
     }
 
     /// How many bytes [`BulkChunk::unpack`] would have to go through. A small object may stand for many.
     pub fn plain_bytes(object: &[u8]) -> usize {
-        CHUNK.open(object).and_then(|payload| take(&mut &*payload)).unwrap_or(0).min(CHUNK_PLAIN_BYTES_MAX)
+        open_chunk(object).and_then(|payload| take(&mut &*payload)).unwrap_or(0).min(CHUNK_PLAIN_BYTES_MAX)
     }
 }
 
+fn open_chunk(object: &[u8]) -> Result<Cow<'_, [u8]>, FormatError> {
+    if BulkChunk::has_fields(object) { CHUNK_WITH_FIELDS.open(object) } else { CHUNK.open(object) }
+}
+
 fn decompress(object: &[u8]) -> Result<Vec<u8>, FormatError> {
-    let payload = CHUNK.open(object)?;
+    let payload = open_chunk(object)?;
     let compressed = &mut &*payload;
     let plain_bytes = take::<usize>(compressed)?.min(CHUNK_PLAIN_BYTES_MAX);
     zstd::bulk::decompress(compressed, plain_bytes).map_err(|_| FormatError::Malformed(CHUNK.name))
@@ -331,7 +362,7 @@ mod tests {
                 bytes.extend(zstd::bulk::compress(&plain, CHUNK_LEVEL).unwrap());
             });
             let empty = BulkChunk::pack(Source::new("import").unwrap(), 0, &[]).0;
-            BulkChunk { digest: Digest::of(&object), ..empty }.unpack(&object).map(|edges| edges.len())
+            BulkChunk { digest: Digest::of(&object), ..empty }.unpack(&object).map(|edges| edges.edges.len())
         };
         assert_eq!(unpack(100, 401), Ok(100));
         assert!(unpack(100, 400).is_err());

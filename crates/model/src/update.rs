@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Time, VertexId};
+use crate::{FieldColumn, Fields, Time, VertexId};
 
 /// The most updates that one batch may hold.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
@@ -117,13 +117,27 @@ pub struct Batch {
     pub sources: Vec<Source>,
     /// The updates, in the order in which they apply.
     pub updates: Vec<Update>,
+    /// The fields of those that have any, which must be inserts of weight 1.
+    #[serde(default)]
+    pub fields: FieldColumn,
 }
 
 impl Batch {
     /// A batch from one source, numbered upwards from `first_seq`.
     pub fn numbered(source: Source, first_seq: u64, changes: impl IntoIterator<Item = Change>) -> Self {
         let updates = changes.into_iter().zip(first_seq..).map(|(change, seq)| Update { source: 0, seq, change });
-        Self { sources: vec![source], updates: updates.collect() }
+        Self { sources: vec![source], updates: updates.collect(), fields: FieldColumn::default() }
+    }
+
+    /// The same for inserts that may have fields.
+    pub fn of_calls(source: Source, first_seq: u64, calls: impl IntoIterator<Item = (Edge, Option<Fields>)>) -> Self {
+        let mut column = FieldColumn::default();
+        let changes = calls.into_iter().enumerate().map(|(position, (edge, fields))| {
+            column.add(position, fields);
+            Change::Insert(edge)
+        });
+        let batch = Self::numbered(source, first_seq, changes);
+        Self { fields: column, ..batch }
     }
 
     /// The updates in order, as runs that have one source and consecutive numbers.
@@ -135,10 +149,15 @@ impl Batch {
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {
-        self.updates.iter().all(|update| {
-            usize::from(update.source) < self.sources.len()
-                && !matches!(update.change, Change::Insert(Edge { weight: 0, .. }))
-        })
+        let insert = |position: usize| match self.updates.get(position)?.change {
+            Change::Insert(edge) => Some(edge),
+            _ => None,
+        };
+        self.fields.suits(insert)
+            && self.updates.iter().all(|update| {
+                usize::from(update.source) < self.sources.len()
+                    && !matches!(update.change, Change::Insert(Edge { weight: 0, .. }))
+            })
     }
 }
 

@@ -10,6 +10,7 @@
 
 mod cdlp;
 mod converging;
+mod counters;
 mod kcore;
 mod margin;
 mod pagerank;
@@ -24,6 +25,7 @@ mod wcc;
 
 pub use cdlp::Cdlp;
 pub use converging::{ConvergingContext, ConvergingProgram, ROUND_LIMIT_MAX};
+pub use counters::{Counters, Counting, Degrees, Prefixes, RecentActivity, WindowActivity};
 pub use kcore::KCore;
 pub use margin::{Margin, NeighbourChange};
 pub use pagerank::PageRank;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::hash::Digest;
+use tidewater_model::{Time, clock_lead_max};
 
 /// The parameter that a value without a name is given to, as in `cdlp:3`.
 const UNNAMED: &str = "rounds";
@@ -37,6 +38,18 @@ pub struct ProgramSpec {
 }
 
 impl ProgramSpec {
+    /// A program with a parameter of this name needs stream time to be at most so many seconds ahead of the present.
+    /// Its cluster refuses later inserts.
+    pub const CLOCK_LEAD: &str = "clock_lead";
+
+    /// How far ahead of the present an insert's time may be, in a cluster with this window, whose programs have these
+    /// parameters.
+    pub fn clock_lead_max<'a>(parameters: impl Iterator<Item = (&'a String, &'a String)>, window: Time) -> Time {
+        let asked =
+            parameters.filter(|(name, _)| *name == Self::CLOCK_LEAD).filter_map(|(_, value)| value.parse().ok());
+        asked.fold(clock_lead_max(window), Time::min)
+    }
+
     /// Whether the two are one program with the same parameters and model, be either on or off.
     pub fn is_same_but_for_switch(&self, other: &Self) -> bool {
         (&self.name, &self.parameters, &self.model) == (&other.name, &other.parameters, &other.model)

@@ -38,6 +38,12 @@ const KEPT_BYTES_PER_LOGGED_BYTE: u64 = 3;
 const FREE_RECORD_BYTES: u64 = 256;
 /// A row of a bulk chunk on the one worker that reads it, until the rows have been passed on.
 pub const CHUNK_ROW_BYTES: u64 = 128;
+/// What its fields add to that.
+const CHUNK_ROW_FIELDS_BYTES: u64 = 160;
+/// The fields of a call on its caller's owner, if they begin a new activity, with their entry in the journal.
+pub const CALL_RECORD_BYTES: u64 = 160;
+/// The activity of a subscriber who calls on every day of the window.
+const ACTIVITY_BYTES: u64 = 200;
 /// An arc in the partitioner, with its share of the coarser levels and the messages. A vertex counts as three arcs.
 pub const ARC_BYTES: u64 = 16;
 /// A compacted copy of a partition, for each slot in use,
@@ -127,6 +133,8 @@ pub struct Demand {
     pub updates: u64,
     /// Its inserts, self-calls apart.
     pub inserts: u64,
+    /// Those of them that have fields.
+    pub call_records: u64,
     /// Its flags and clears.
     pub marks: u64,
     /// Its unflags.
@@ -167,6 +175,7 @@ impl Demand {
                         Change::Expire { .. } => demand.expiries += 1,
                     }
                 }
+                demand.call_records = batch.fields.iter().count() as u64;
                 demand = demand.with_ends(&ends);
             }
             Record::Bulk(chunk) => {
@@ -196,6 +205,11 @@ impl Demand {
         Self { hub_ends: ends.most_at_one_vertex().min(self.inserts), ..self }
     }
 
+    /// The same for a chunk in which so many rows have fields. Its record does not say that either.
+    pub fn with_call_records(self, call_records: u64) -> Self {
+        Self { call_records, reading_bytes: self.reading_bytes + call_records * CHUNK_ROW_FIELDS_BYTES, ..self }
+    }
+
     /// The same in a cluster with this window, as after an outage. Inserts that are all far ahead of stream time either
     /// wait or move the window. That may end few calls, so a worker with no room at all takes them only if it ends every call.
     pub fn with_window(self, window: Option<Time>, summary: &Summary) -> Self {
@@ -219,12 +233,15 @@ impl Demand {
     /// What the fullest of so many workers would hold: its even share, unless one hub takes more.
     pub fn bytes_each(&self, workers: u64) -> u64 {
         let graph_bytes = self.inserts * EDGE_BYTES + self.vertices * VERTEX_BYTES + self.marks * MARK_BYTES;
+        let graph_bytes = graph_bytes + self.call_records * CALL_RECORD_BYTES;
         graph_bytes.div_ceil(workers.max(1)).max(self.hub_ends * HUB_END_BYTES) + self.leader_bytes
     }
 
     /// The same without its edges and vertices, for a record that is in the sketch of a [first import](first_import_bytes_each).
     pub fn bytes_each_beside_sketch(&self, workers: u64) -> u64 {
-        (self.marks * MARK_BYTES).div_ceil(workers.max(1)) + self.leader_bytes
+        // An import has dozens of calls for each caller, and they make one activity.
+        let activity_bytes = if self.call_records > 0 { self.vertices * ACTIVITY_BYTES } else { 0 };
+        (self.marks * MARK_BYTES + activity_bytes).div_ceil(workers.max(1)) + self.leader_bytes
     }
 
     /// The room that the fullest worker of `summary` has for the likes of this, if any has a limit. Until memory is
@@ -393,7 +410,8 @@ impl MemoryGuard {
         let (slots, counts) = (partition.index().used_count() as u64, partition.counts());
         let ends = counts.edges_out + counts.edges_in;
         let bytes = slots * COPY_SLOT_BYTES + ends * COPY_END_BYTES + counts.edges_cut * COPY_CUT_BYTES;
-        self.room_bytes().is_none_or(|room| bytes <= room)
+        // An activity's checksum, its length and the allocator's rounding add up to a half.
+        self.room_bytes().is_none_or(|room| bytes + counts.activity_bytes * 3 / 2 <= room)
     }
 }
 

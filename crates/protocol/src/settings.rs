@@ -53,6 +53,8 @@ impl Default for Settings {
 #[allow(missing_docs, reason = "each is described in `Settings` or `Limits`")]
 pub struct ClusterSettings {
     pub window: Option<Time>,
+    /// How far ahead of the present an insert's time may be, if there is a window.
+    pub clock_lead_max: Option<Time>,
     pub trim_after: Option<Duration>,
     pub source_budgets: SourceBudgets,
     pub snapshot_records: u64,
@@ -63,7 +65,10 @@ impl Settings {
     pub(crate) fn of_cluster(&self) -> ClusterSettings {
         let Self { window, trim_after, source_budgets, limits, .. } = *self;
         let Limits { snapshot_records, control_records_kept, .. } = limits;
-        ClusterSettings { window, trim_after, source_budgets, snapshot_records, control_records_kept }
+        let parameters =
+            self.programs.iter().flat_map(|program| &program.parameters).map(|(name, value)| (name, value));
+        let clock_lead_max = window.map(|window| ProgramSpec::clock_lead_max(parameters, window));
+        ClusterSettings { window, clock_lead_max, trim_after, source_budgets, snapshot_records, control_records_kept }
     }
 }
 

@@ -1,12 +1,12 @@
 //! From one record of CSV or JSON to a call.
 
-use tidewater_model::{Edge, Time};
+use tidewater_model::{Edge, Fields, Time};
 
 use crate::convention::{Clue, preference_in_topic};
 use crate::first_times::FirstTimes;
 use crate::json::Object;
 use crate::mapping::{Call, FIELDS, Value};
-use crate::{Error, Flaw, Mapping, Preference, csv};
+use crate::{Error, FieldMapping, Flaw, Mapping, Preference, csv};
 
 /// How a record is written.
 #[derive(Clone, Debug)]
@@ -59,6 +59,11 @@ impl Decoder {
 
     /// Reads a record of a topic. `own_time` stands in if it has no `time`, and the mapping names no other field for that.
     pub fn call(&self, record: &[u8], own_time: Option<Time>) -> Result<Edge, Flaw> {
+        self.call_with_fields(record, own_time).map(|(call, _)| call)
+    }
+
+    /// The same, with the call's fields if it has any.
+    pub fn call_with_fields(&self, record: &[u8], own_time: Option<Time>) -> Result<(Edge, Option<Fields>), Flaw> {
         self.with_values(self.unframed(record)?, |values| {
             let call = match self.mapping.call(values, own_time) {
                 Err(flaw) if flaw.is_ambiguous() => {
@@ -66,7 +71,7 @@ impl Decoder {
                 }
                 call => call,
             }?;
-            self.mapping.check_time(values, false).map(|()| call.edge)
+            self.mapping.check_time(values, false).map(|()| (call.edge, call.fields))
         })
     }
 
@@ -112,8 +117,9 @@ impl Decoder {
         let line = without_line_end(record);
         let separator = separator.or_else(|| csv::separator_for(line, columns.len())).unwrap_or(b',');
         let mut values = [Value::Missing; FIELDS];
+        let wanted = &self.indexes[..FIELDS - if self.mapping.fields.is_empty() { FieldMapping::COUNT } else { 0 }];
         let found = csv::split(line, separator, |index, text| {
-            for (value, wanted) in values.iter_mut().zip(self.indexes) {
+            for (value, &wanted) in values.iter_mut().zip(wanted) {
                 if wanted == Some(index) {
                     *value = Value::text(text);
                 }

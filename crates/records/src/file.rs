@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Seek};
 use std::path::{Path, PathBuf};
 
-use tidewater_model::Edge;
+use tidewater_model::{Edge, Fields};
 
 use crate::convention::Tally;
 use crate::lines::{BUFFER_BYTES, Lines};
@@ -39,6 +39,8 @@ pub struct Row {
     pub place: Place,
     /// What it says.
     pub call: Result<Edge, Flaw>,
+    /// The call's fields, if the mapping names any and the row has any.
+    pub fields: Option<Fields>,
     /// Whether it is a last line that may still be being written, so that `call` may be wrong.
     pub is_unfinished: bool,
     /// A hash of the row as it is written, which is the same under every mapping.
@@ -52,7 +54,8 @@ impl Row {
     #[inline]
     pub(crate) fn new(place: Place, call: Result<Call, Flaw>, is_unfinished: bool, fingerprint: u64) -> Self {
         let id = call.as_ref().ok().and_then(|call| call.id);
-        Self { place, call: call.map(|call| call.edge), is_unfinished, fingerprint, id }
+        let fields = call.as_ref().ok().and_then(|call| call.fields);
+        Self { place, call: call.map(|call| call.edge), fields, is_unfinished, fingerprint, id }
     }
 }
 

@@ -14,6 +14,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod call_fields;
 mod convention;
 mod csv;
 mod decimal;
@@ -34,6 +35,7 @@ mod tests;
 mod text;
 mod time;
 
+pub use call_fields::FieldMapping;
 pub use convention::Convention;
 pub use decoder::{Decoder, Encoding};
 pub use error::{Error, Flaw};

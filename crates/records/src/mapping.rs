@@ -1,16 +1,18 @@
 //! Which fields make a call, and the rules for their values. Each format only finds the [`Value`]s.
 
-use tidewater_model::{Edge, Time, VertexId};
+use tidewater_model::{Edge, Fields, Time, VertexId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::convention::Clue;
 use crate::decimal::exact_whole_number;
 use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
 use crate::time::{seconds, whole_part};
-use crate::{Error, Flaw, NumberFlaw, Numbering, Preference, TimeFormat};
+use crate::{Error, FieldMapping, Flaw, NumberFlaw, Numbering, Preference, TimeFormat};
 
 /// How many fields a mapping can name.
-pub(crate) const FIELDS: usize = 5;
+pub(crate) const FIELDS: usize = OPTIONS.len();
+/// The options that name them.
+const OPTIONS: [&str; 10] = ["src", "dst", "weight", "time", "id", "duration", "kind", "answered", "imei", "cell"];
 
 /// Which fields of a record make a call, and how they are written. In JSON, a dot leads into a nested object.
 #[derive(Clone, Debug)]
@@ -25,6 +27,8 @@ pub struct Mapping {
     pub time: Option<String>,
     /// The record's own id, if it has one: any text.
     pub id: Option<String>,
+    /// The call's duration, kind, answer, handset and cell.
+    pub fields: FieldMapping,
     /// How subscribers are written.
     pub numbering: Numbering,
     /// How to read digits that are a national number and an international one alike. By default a file's
@@ -53,6 +57,7 @@ pub enum Weight {
 pub(crate) struct Call {
     pub edge: Edge,
     pub id: Option<u128>,
+    pub fields: Option<Fields>,
 }
 
 /// One field of one record.
@@ -86,6 +91,7 @@ impl Default for Mapping {
             weight: Weight::Usual,
             time: None,
             id: None,
+            fields: FieldMapping::default(),
             numbering: Numbering::default(),
             if_ambiguous: None,
             needs_times: true,
@@ -95,34 +101,34 @@ impl Default for Mapping {
 }
 
 impl Mapping {
-    /// The fields for the caller, the callee, the weight, the time and the id. Other arrays are in this order too.
+    /// The fields that the [`OPTIONS`] name. Other arrays are in this order too.
     pub(crate) fn names(&self) -> [Option<&str>; FIELDS] {
         let weight = match &self.weight {
             Weight::Usual => Some("weight"),
             Weight::Field(name) => Some(name.as_str()),
             Weight::Ignored => None,
         };
-        [Some(&self.src), Some(&self.dst), weight, Some(self.time.as_deref().unwrap_or("time")), self.id.as_deref()]
+        let time = Some(self.time.as_deref().unwrap_or("time"));
+        let [duration, kind, answered, imei, cell] = self.fields.names();
+        [Some(&self.src), Some(&self.dst), weight, time, self.id.as_deref(), duration, kind, answered, imei, cell]
     }
 
     /// Where each field is among these columns. Upper and lower case are the same.
     pub(crate) fn locate(&self, columns: &[String], has_own_times: bool) -> Result<[Option<usize>; FIELDS], Error> {
-        let is_needed = [
-            true,
-            true,
-            self.weight != Weight::Usual,
-            self.time.is_some() || (self.needs_times && !has_own_times),
-            true,
-        ];
+        let is_needed = |option| match option {
+            "weight" => self.weight != Weight::Usual,
+            "time" => self.time.is_some() || (self.needs_times && !has_own_times),
+            _ => true,
+        };
         let mut indexes = [None; FIELDS];
-        for (field, option) in ["src", "dst", "weight", "time", "id"].into_iter().enumerate() {
+        for (field, option) in OPTIONS.into_iter().enumerate() {
             let Some(name) = self.names()[field] else { continue };
             let matches = |column: &String| column.to_lowercase() == name.to_lowercase();
             indexes[field] = columns.iter().position(matches);
             if indexes[field] != columns.iter().rposition(matches) {
                 return Err(Error::AmbiguousColumn(name.into()));
             }
-            if indexes[field].is_none() && is_needed[field] {
+            if indexes[field].is_none() && is_needed(option) {
                 return Err(Error::NoColumn { name: name.into(), option, columns: columns.to_vec() });
             }
         }
@@ -157,7 +163,18 @@ impl Mapping {
             time: self.time(values[3], own_time).map_err(flaw(3))?,
         };
         let id = self.id.as_ref().map(|_| record_id(values[4])).transpose().map_err(flaw(4))?;
-        Ok(Call { edge, id })
+        if self.fields.is_empty() {
+            return Ok(Call { edge, id, fields: None });
+        }
+        let [_, _, _, _, _, call_values @ ..] = values;
+        let fields = self
+            .fields
+            .read(call_values)
+            .map_err(|(index, expected)| flaw(FIELDS - FieldMapping::COUNT + index)(expected))?;
+        if fields.is_some() && edge.weight != 1 {
+            return Err(flaw(2)("1, as that of a call with fields must be"));
+        }
+        Ok(Call { edge, id, fields })
     }
 
     /// Those of the caller and the callee.

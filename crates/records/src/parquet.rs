@@ -127,8 +127,10 @@ impl ParquetRows {
             Value::Integer(number) => number.to_string(),
             Value::Timestamp { seconds, .. } => seconds.to_string(),
         };
-        values_in(&self.columns, self.returned_of_page - 1).map(text)[..FIELDS - usize::from(self.mapping.id.is_none())]
-            .join(",")
+        // The caller, the callee, the weight and the time always have their places.
+        let values = values_in(&self.columns, self.returned_of_page - 1).into_iter().enumerate();
+        let read = values.filter(|&(field, _)| field < 4 || self.indexes[field].is_some());
+        Vec::from_iter(read.map(|(_, value)| text(value))).join(",")
     }
 
     fn read_page(&mut self) -> Result<bool, Error> {
@@ -252,7 +254,9 @@ impl Column {
             ColumnReader::FixedLenByteArrayColumnReader(reader) => {
                 cells(reader, rows, defined, |it| kind.cell_of_bytes(it.into()))?
             }
-            ColumnReader::BoolColumnReader(_) => return Err(Error::ColumnType(self.name.clone())),
+            ColumnReader::BoolColumnReader(reader) => {
+                cells(reader, rows, defined, |value| Cell::Number(Value::Text(if value { b"true" } else { b"false" })))?
+            }
         };
         if self.page.len() != rows {
             return Err(ParquetError::EOF(format!("the column `{}` is shorter than the file says", self.name)).into());

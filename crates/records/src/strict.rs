@@ -22,6 +22,19 @@ pub fn whole_number(text: &[u8]) -> Option<u64> {
     })
 }
 
+/// A call's seconds: digits, however many.
+#[inline]
+pub fn duration(text: &[u8]) -> Option<u64> {
+    whole_number(text).or_else(|| (!text.is_empty() && text.iter().all(u8::is_ascii_digit)).then_some(u64::MAX))
+}
+
+/// `true` or `false`, in either case, or `1` or `0`.
+#[inline]
+pub fn boolean(text: &[u8]) -> Option<bool> {
+    let words = [("1", true), ("0", false), ("true", true), ("false", false)];
+    words.into_iter().find(|(word, _)| text.eq_ignore_ascii_case(word.as_bytes())).map(|(_, value)| value)
+}
+
 /// An id as Tidewater prints it: a whole number without a leading zero.
 #[inline]
 pub fn plain_id(text: &[u8]) -> Option<u64> {

@@ -6,9 +6,13 @@ use std::ops::RangeInclusive;
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
 use tidewater_model::leap::LeapState;
-use tidewater_model::{Attributed, Change, Dating, Edge, Mark, Position, Record, Source, SourceChange, Time, VertexId};
+use tidewater_model::{
+    ActivityContents, Attributed, Change, Dating, Edge, Fields, Inserts, Mark, Position, Record, Source, SourceChange,
+    Time, VertexId,
+};
 
 use crate::Snapshot;
+use crate::activity::Activities;
 use crate::fraud::hash;
 use crate::ids::Ids;
 use crate::leaps::Leaps;
@@ -21,6 +25,7 @@ pub struct Graph {
     calls: Map<(VertexId, VertexId, u64), (u32, Time)>,
     calls_after_purge: usize,
     marks: BTreeMap<VertexId, Mark>,
+    activities: Activities,
     ids: Ids,
     /// From the first dated record on, if there is a window.
     leaps: Option<Leaps>,
@@ -29,14 +34,14 @@ pub struct Graph {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Window {
+pub(crate) struct Window {
     seconds: Option<u32>,
     stream_time: Time,
 }
 
 impl Window {
     /// The stream time at which a call stops counting: its caller's first turn that is at least a window later.
-    fn end(self, src: VertexId, time: Time) -> u64 {
+    pub(crate) fn end(self, src: VertexId, time: Time) -> u64 {
         let Some(seconds) = self.seconds.map(u64::from) else { return u64::MAX };
         let (step, earliest) = (seconds.div_ceil(7), u64::from(time) + seconds);
         earliest + (hash(src) % step + step - earliest % step) % step
@@ -48,12 +53,12 @@ impl Window {
         (0..count).map(move |steps| self.end(src, self.stream_time.saturating_sub(step.saturating_mul(steps))))
     }
 
-    fn has_reached(self, end: u64) -> bool {
+    pub(crate) fn has_reached(self, end: u64) -> bool {
         u64::from(self.stream_time) >= end
     }
 
     /// A call's time as a cluster gives it back: the start of its minute, or the earliest time that has the same end.
-    fn rounded(self, src: VertexId, time: Time) -> Time {
+    pub(crate) fn rounded(self, src: VertexId, time: Time) -> Time {
         let Some(seconds) = self.seconds.map(u64::from) else { return time - time % 60 };
         (self.end(src, time) + 1).saturating_sub(seconds + seconds.div_ceil(7)) as Time
     }
@@ -67,6 +72,7 @@ impl Graph {
             calls: Map::default(),
             calls_after_purge: 0,
             marks: BTreeMap::new(),
+            activities: Activities::default(),
             ids: Ids::default(),
             leaps: None,
             position: 0,
@@ -91,6 +97,11 @@ impl Graph {
         self.leaps = self.window.seconds.zip(state).map(|(window, state)| Leaps::resume(window, state));
     }
 
+    /// Takes over a caller's activity as it was there.
+    pub fn note_activity(&mut self, caller: VertexId, contents: ActivityContents) {
+        self.activities.resume(caller, contents);
+    }
+
     /// Takes note of a handover in the part of the log that was [skipped](Self::skip_to).
     pub fn note_handover(&mut self, source: &Source, position: Position, token: &str, is_completed: bool) {
         self.ids.apply(position, &SourceChange::HandOver { source: source.clone(), token: token.into() });
@@ -105,43 +116,47 @@ impl Graph {
     }
 
     /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out.
-    pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_edges: &[Edge]) {
+    pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_rows: &Inserts) {
         let Attributed { record, token, yields_to_feeds, dating } = attributed;
         if token.as_ref().is_some_and(|token| self.ids.is_shut_out(token, record))
             || (*yields_to_feeds && self.ids.meets_a_feed(record))
         {
             self.position += 1;
         } else {
-            self.apply_dated(record, *dating, chunk_edges);
+            self.apply_dated(record, *dating, chunk_rows);
         }
     }
 
     /// Applies the log's next record. `chunk_edges` is what a [`Record::Bulk`] names, and empty for other records.
     pub fn apply(&mut self, record: &Record, chunk_edges: &[Edge]) {
-        self.apply_dated(record, None, chunk_edges);
+        self.apply_dated(record, None, &chunk_edges.to_vec().into());
     }
 
-    fn apply_dated(&mut self, record: &Record, dating: Option<Dating>, chunk_edges: &[Edge]) {
+    fn apply_dated(&mut self, record: &Record, dating: Option<Dating>, chunk_rows: &Inserts) {
         self.position += 1;
         if self.leaps.is_none() && dating.is_some() {
             self.leaps = self.window.seconds.map(|window| Leaps::new(window, self.stream_time()));
         }
         match record {
             Record::Batch(batch) => {
-                for update in &batch.updates {
+                for (position, update) in batch.updates.iter().enumerate() {
+                    let fields = batch.fields.get(position);
                     if self.ids.is_new(&batch.sources[usize::from(update.source)], update.seq)
-                        && self.admit(update.change, dating)
+                        && self.admit(update.change, fields, dating)
                     {
-                        self.change(update.change);
+                        match update.change {
+                            Change::Insert(call) => self.insert(call, fields),
+                            change => self.change(change),
+                        }
                     }
                 }
             }
             Record::Bulk(chunk) => {
-                assert_eq!(chunk.rows, chunk_edges.len() as u64, "a chunk must be given its edges");
+                assert_eq!(chunk.rows, chunk_rows.edges.len() as u64, "a chunk must be given its edges");
                 let mut new_rows = 0;
-                for (&edge, seq) in chunk_edges.iter().zip(chunk.seq..=u64::MAX) {
+                for ((edge, fields), seq) in chunk_rows.iter().zip(chunk.seq..=u64::MAX) {
                     if self.ids.is_new(&chunk.source, seq) {
-                        self.insert(edge);
+                        self.insert(edge, fields);
                         new_rows += 1;
                     }
                 }
@@ -154,15 +169,15 @@ impl Graph {
             Record::Source(change) => self.ids.apply(self.position, change),
         }
         let released = self.leaps.as_mut().map(|leaps| leaps.release(self.window.stream_time, dating));
-        released.into_iter().flatten().for_each(|call| self.insert(call));
+        released.into_iter().flatten().for_each(|(call, fields)| self.insert(call, fields));
     }
 
     /// Whether a new update applies at once. If not, it waits.
-    fn admit(&mut self, change: Change, dating: Option<Dating>) -> bool {
+    fn admit(&mut self, change: Change, fields: Option<Fields>, dating: Option<Dating>) -> bool {
         let Some(leaps) = &mut self.leaps else { return true };
         match (change, dating) {
             (Change::Insert(call), Some(dating)) if call.src != call.dst => {
-                return leaps.admit(call, self.window.stream_time, dating);
+                return leaps.admit(call, fields, self.window.stream_time, dating);
             }
             (Change::Expire { src, dst }, _) => leaps.expire(src, dst),
             _ => {}
@@ -173,7 +188,7 @@ impl Graph {
     /// Applies a change that has no id.
     pub fn change(&mut self, change: Change) {
         match change {
-            Change::Insert(edge) => self.insert(edge),
+            Change::Insert(edge) => self.insert(edge, None),
             Change::Expire { src, dst } => {
                 self.window.ends(src).for_each(|end| _ = self.calls.remove(&(src, dst, end)))
             }
@@ -192,7 +207,7 @@ impl Graph {
     }
 
     /// The calls that are too far ahead of stream time to count yet.
-    pub fn waiting(&self) -> &[Edge] {
+    pub fn waiting(&self) -> &[(Edge, Option<Fields>)] {
         self.leaps.as_ref().map_or(&[], Leaps::waiting)
     }
 
@@ -218,16 +233,20 @@ impl Graph {
             }
             is_same
         });
-        Snapshot::new(edges, &self.marks)
+        Snapshot::new(edges, &self.marks).with_activities(self.window.seconds, self.activities.at(self.window))
     }
 
-    fn insert(&mut self, Edge { src, dst, weight, time }: Edge) {
+    /// Applies an insert that has no id. Its fields count only if there is a window.
+    pub fn insert(&mut self, edge @ Edge { src, dst, weight, time }: Edge, fields: Option<Fields>) {
         if src == dst {
             return;
         }
         let calls = self.calls.entry((src, dst, self.window.end(src, time))).or_default();
         *calls = (calls.0.saturating_add(weight), calls.1.max(time));
         self.advance(time);
+        if let Some(fields) = fields.filter(|_| self.window.seconds.is_some()) {
+            self.activities.add(self.window, edge, fields);
+        }
     }
 
     fn advance(&mut self, time: Time) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_model::leap::LeapState;
-use tidewater_model::{Dating, Edge, Sender, Time, TimeBasis, VertexId, clock_lead_max};
+use tidewater_model::{Dating, Edge, Fields, Sender, Time, TimeBasis, VertexId, clock_lead_max};
 
 const WAITING_MAX: usize = 30_000;
 
@@ -14,7 +14,7 @@ pub(crate) struct Leaps {
     is_live: bool,
     /// By seventieth of the window.
     applied: BTreeMap<Time, u64>,
-    waiting: Vec<Edge>,
+    waiting: Vec<(Edge, Option<Fields>)>,
 }
 
 impl Leaps {
@@ -32,16 +32,16 @@ impl Leaps {
         Self { window, is_live: state.is_live, applied, waiting: state.waiting }
     }
 
-    pub(crate) fn waiting(&self) -> &[Edge] {
+    pub(crate) fn waiting(&self) -> &[(Edge, Option<Fields>)] {
         &self.waiting
     }
 
     /// Whether a new call counts at once. Otherwise it is kept.
-    pub(crate) fn admit(&mut self, call: Edge, now: Time, dating: Dating) -> bool {
+    pub(crate) fn admit(&mut self, call: Edge, fields: Option<Fields>, now: Time, dating: Dating) -> bool {
         let is_believed = dating.sender != Sender::Writer || (self.is_live && dating.basis != TimeBasis::Unproven);
         let must_wait = !is_believed && self.is_leap(now, call.time);
         if must_wait {
-            self.waiting.push(call)
+            self.waiting.push((call, fields))
         } else {
             self.count(call.time, 1)
         }
@@ -49,7 +49,7 @@ impl Leaps {
     }
 
     pub(crate) fn expire(&mut self, src: VertexId, dst: VertexId) {
-        self.waiting.retain(|call| (call.src, call.dst) != (src, dst));
+        self.waiting.retain(|(call, _)| (call.src, call.dst) != (src, dst));
     }
 
     /// A chunk's rows count as spread over the last seventy slices, with what is left over in the last.
@@ -62,14 +62,14 @@ impl Leaps {
     }
 
     /// The calls that stop waiting at the end of a record.
-    pub(crate) fn release(&mut self, mut now: Time, dating: Option<Dating>) -> Vec<Edge> {
+    pub(crate) fn release(&mut self, mut now: Time, dating: Option<Dating>) -> Vec<(Edge, Option<Fields>)> {
         let time_max = dating.map_or(now, |dating| dating.time_max);
         let is_confirmed = dating.is_some_and(|dating| dating.sender == Sender::Operator);
-        self.waiting.sort_by_key(|call| call.time);
-        let possible = self.waiting.partition_point(|call| call.time <= time_max);
+        self.waiting.sort_by_key(|(call, _)| call.time);
+        let possible = self.waiting.partition_point(|(call, _)| call.time <= time_max);
         let mut released = 0;
         while released < possible {
-            let time = self.waiting[released].time;
+            let time = self.waiting[released].0.time;
             let is_held = self.is_leap(now, time)
                 && !is_confirmed
                 && self.waiting.len() - released < WAITING_MAX

@@ -16,10 +16,12 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod activity;
 mod cdlp;
 mod clustering;
 mod common;
 mod components;
+mod counters;
 mod fraud;
 mod graph;
 mod ids;
@@ -35,6 +37,7 @@ pub use cdlp::cdlp;
 pub use clustering::{CLUSTERING_ONE, clustering};
 pub use common::{CommonNeighbours, common_neighbours};
 pub use components::{components, cores};
+pub use counters::activity_totals;
 pub use fraud::{Fraud, Ring, Subscriber, fraud};
 pub use graph::Graph;
 pub use pagerank::{RANK_ONE, pagerank};

@@ -4,12 +4,13 @@ use std::str::FromStr;
 
 use tidewater_model::VertexId;
 
-use crate::{Search, Snapshot, Trees, cdlp, clustering, components, cores, fraud, pagerank, suspicion};
+use crate::{Search, Snapshot, Trees, cdlp, clustering, components, cores, counters, fraud, pagerank, suspicion};
 
 const ROUNDS_DEFAULT: usize = 10;
 
 /// A program that has a reference, written `fraud`, `suspicion`, `cdlp[:rounds=N]`, `pagerank[:rounds=N]`, `wcc`,
-/// `bfs:source=ID[:limit=N]`, `sssp:source=ID[:limit=N]`, `lcc` or `kcore`.
+/// `bfs:source=ID[:limit=N]`, `sssp:source=ID[:limit=N]`, `lcc`, `kcore`, `degrees`, `activity` or
+/// `recent[:prefixes=A+B]`.
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub enum Program {
@@ -21,6 +22,9 @@ pub enum Program {
     Paths(Search),
     Lcc,
     KCore,
+    Degrees,
+    Activity,
+    Recent { prefixes: Vec<String> },
 }
 
 /// A name that is not a [`Program`].
@@ -41,6 +45,12 @@ impl FromStr for Program {
             _ if text == "wcc" => Ok(Self::Wcc),
             _ if text == "lcc" => Ok(Self::Lcc),
             _ if text == "kcore" => Ok(Self::KCore),
+            _ if text == "degrees" => Ok(Self::Degrees),
+            _ if text == "activity" => Ok(Self::Activity),
+            ("recent", _) => {
+                let prefixes = text.split(':').find_map(|part| part.strip_prefix("prefixes=")).unwrap_or_default();
+                Ok(Self::Recent { prefixes: prefixes.split_terminator('+').map(String::from).collect() })
+            }
             ("bfs" | "sssp", _) => search(text, name == "sssp").map(Self::Paths).ok_or(UnknownProgram(text.into())),
             ("cdlp", Ok(rounds)) => Ok(Self::Cdlp { rounds }),
             ("pagerank", Ok(rounds)) => Ok(Self::PageRank { rounds }),
@@ -75,6 +85,11 @@ impl Program {
             Self::Paths(Search { is_weighted: true, .. }) => &["distance"],
             Self::Lcc => &["clustering"],
             Self::KCore => &["core"],
+            Self::Degrees => &["degree", "out_degree", "in_degree"],
+            Self::Activity => &["voice_calls", "unanswered", "seconds", "texts", "handsets", "cells"],
+            Self::Recent { .. } => {
+                &["hour_calls", "hour_unanswered", "hour_seconds", "hour_texts", "hour_callees", "hour_prefix_seconds"]
+            }
         }
     }
 
@@ -110,6 +125,9 @@ impl Program {
             }
             Self::Lcc => (clustering(graph), Vec::new()),
             Self::KCore => (cores(graph), Vec::new()),
+            Self::Degrees => (counters::degrees(graph).into_flattened(), Vec::new()),
+            Self::Activity => (counters::activity(graph).into_flattened(), Vec::new()),
+            Self::Recent { prefixes } => (counters::recent(graph, prefixes).into_flattened(), Vec::new()),
         };
         Results { vertices: graph.vertices().to_vec(), width: self.columns().len(), values, rings, has_converged }
     }

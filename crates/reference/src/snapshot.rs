@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use tidewater_model::{Edge, Mark, VertexId};
+use tidewater_model::{ActivityContents, Edge, Mark, Time, VertexId};
 
 /// Less work than this stays on the calling thread, which keeps tiny graphs cheap.
 const ITEMS_PER_TASK_MIN: usize = 4096;
@@ -18,6 +18,8 @@ pub struct Snapshot {
     /// In order of vertex. Those of vertex `v` are at `starts[v]..starts[v + 1]`.
     contacts: Vec<Contact>,
     starts: Vec<usize>,
+    window: Option<Time>,
+    activities: BTreeMap<VertexId, ActivityContents>,
 }
 
 /// What passes between a vertex and one other. A weight of 0 means that there is no edge that way.
@@ -69,7 +71,31 @@ impl Snapshot {
         let starts = in_parallel(vertices.len() + 1, |v| contacts.partition_point(|at| (at.vertex as usize) < v));
         let [flagged, cleared] =
             [Mark::Flagged, Mark::Cleared].map(|mark| vertices.iter().map(|id| marks.get(id) == Some(&mark)).collect());
-        Self { vertices, edges, flagged, cleared, contacts, starts }
+        Self { vertices, edges, flagged, cleared, contacts, starts, window: None, activities: BTreeMap::new() }
+    }
+
+    pub(crate) fn with_activities(
+        self,
+        window: Option<Time>,
+        activities: BTreeMap<VertexId, ActivityContents>,
+    ) -> Self {
+        Self { window, activities, ..self }
+    }
+
+    /// The window's length, if there is one.
+    pub fn window(&self) -> Option<Time> {
+        self.window
+    }
+
+    /// Each caller's activity. A caller whose edges have been expired is no vertex, and may still have one.
+    pub fn activities(&self) -> &BTreeMap<VertexId, ActivityContents> {
+        &self.activities
+    }
+
+    /// The rows of `export activity`, by ascending id.
+    pub fn exported_activities(&self) -> impl Iterator<Item = (VertexId, [u64; 8])> {
+        let of_vertices = self.activities.iter().filter(|(id, _)| self.vertices.binary_search(id).is_ok());
+        of_vertices.map(|(&id, activity)| (id, crate::activity_totals(activity)))
     }
 
     /// The ends of the edges and the flagged ids, ascending.

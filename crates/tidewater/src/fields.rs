@@ -7,8 +7,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_client::{Client, LOOKUP_IDS_MAX, Wanted};
 use tidewater_model::VertexId;
 use tidewater_records::{
-    CallFile, Charset, Decoder, Encoding, Flaw, Layout, Listed, Mapping, NumberFlaw, Numbering, Place, Preference,
-    Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone, read_numbers,
+    CallFile, Charset, Decoder, Encoding, FieldMapping, Flaw, Layout, Listed, Mapping, NumberFlaw, Numbering, Place,
+    Preference, Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone, read_numbers,
 };
 
 /// The most of a bad row that a message shows.
@@ -59,6 +59,9 @@ pub struct Fields {
     /// The field with each record's own id. Only `import` has an option for it.
     #[arg(skip)]
     pub id: Option<String>,
+    /// What [`CallFields`](crate::call_fields::CallFields) names, for the commands that have those options.
+    #[arg(skip)]
+    pub of_call: FieldMapping,
 }
 
 /// How subscribers' numbers are written.
@@ -112,6 +115,7 @@ impl Fields {
             weight,
             time: self.time.clone(),
             id: self.id.clone(),
+            fields: self.of_call.clone(),
             numbering: self.region.numbering(),
             if_ambiguous: self.region.if_ambiguous,
             needs_times: true,

@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
-use tidewater_model::{Edge, VertexId};
+use tidewater_model::{Edge, FieldColumn, Inserts, VertexId};
 use tidewater_programs::ModelFile;
+use tidewater_records::FieldMapping;
 use tidewater_suspicion::{MODEL_BYTES_MAX, ModelError};
 
 use crate::commands::RowsLeftOut;
@@ -33,11 +34,15 @@ pub struct GraphFiles {
     rejects: Option<PathBuf>,
     #[command(flatten)]
     fields: Fields,
+    /// Whether the calls' times matter.
+    #[arg(skip)]
+    needs_times: bool,
 }
 
 /// What [`GraphFiles`] hold.
 pub struct MarkedGraph {
     pub edges: Vec<Edge>,
+    pub fields: FieldColumn,
     pub flagged: Vec<VertexId>,
     pub cleared: Vec<VertexId>,
 }
@@ -64,14 +69,22 @@ impl BadRows {
 }
 
 impl GraphFiles {
+    /// The same files for a graph with a window, whose calls need times and may have fields.
+    pub fn with_window(self, of_call: FieldMapping) -> Self {
+        let mut fields = self.fields;
+        fields.of_call = of_call;
+        Self { fields, needs_times: true, ..self }
+    }
+
     pub fn read(&self) -> Result<(MarkedGraph, BadRows)> {
         let [flagged, cleared] = self.read_marks()?;
-        let mut edges = Vec::new();
-        let bad_rows = self.report(self.for_each_call(|call| edges.push(call))?)?;
+        let mut calls = Inserts::default();
+        let bad_rows = self.report(self.for_each_call(|call, fields| calls.push(call, fields))?)?;
+        let Inserts { edges, fields } = calls;
         for (path, ids) in [(&self.flags, &flagged), (&self.cleared, &cleared)] {
             path.iter().for_each(|path| warn_of_numbers_without_calls(path, ids, &edges));
         }
-        Ok((MarkedGraph { edges, flagged, cleared }, bad_rows))
+        Ok((MarkedGraph { edges, fields, flagged, cleared }, bad_rows))
     }
 
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
@@ -93,7 +106,7 @@ impl GraphFiles {
         self.region().read_numbers(path)
     }
 
-    pub fn for_each_call(&self, mut visit: impl FnMut(Edge)) -> Result<LeftOut> {
+    pub fn for_each_call(&self, mut visit: impl FnMut(Edge, Option<tidewater_model::Fields>)) -> Result<LeftOut> {
         let read = |path: PathBuf| self.read_file(&path, &mut visit).with_context(|| path.display().to_string());
         files_in(&self.edges)?.into_iter().map(read).collect::<Result<_>>().map(LeftOut)
     }
@@ -114,8 +127,12 @@ impl GraphFiles {
     }
 
     /// What these commands write can be made again, so a last line without its end gets only a note.
-    fn read_file(&self, path: &Path, visit: &mut impl FnMut(Edge)) -> Result<LeftOutOfFile> {
-        let mut file = self.fields.open_edges(path)?;
+    fn read_file(
+        &self,
+        path: &Path,
+        visit: &mut impl FnMut(Edge, Option<tidewater_model::Fields>),
+    ) -> Result<LeftOutOfFile> {
+        let mut file = if self.needs_times { self.fields.open(path)? } else { self.fields.open_edges(path)? };
         let mut left_out = LeftOutOfFile { path: path.into(), ..LeftOutOfFile::default() };
         let mut self_calls = 0;
         while let Some(row) = file.next_row()? {
@@ -125,7 +142,7 @@ impl GraphFiles {
             match row.call {
                 Ok(call) => {
                     self_calls += u64::from(call.src == call.dst);
-                    visit(call);
+                    visit(call, row.fields);
                 }
                 Err(flaw) if self.rejects.is_some() => left_out.rejects.add(path, row.place, &flaw, &file.text())?,
                 Err(flaw) => return Err(stop_at_row(&file, row.place, &flaw)),

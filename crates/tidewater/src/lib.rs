@@ -22,6 +22,7 @@ compile_error!(
 extern crate anstream;
 
 mod allocator;
+mod call_fields;
 mod commands;
 mod connection;
 mod fatal;

@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 use tidewater_compute::Catalog;
-use tidewater_model::{Change, VertexId};
+use tidewater_model::{Change, VertexId, Window};
 use tidewater_programs::{ProgramSpec, Row, Schema, plain};
 use tidewater_reference as reference;
 use tidewater_reference::{Snapshot, Trees};
@@ -59,8 +59,11 @@ impl OneMachine {
         let marks = graph.vertices().iter().enumerate().filter_map(|(index, &id)| {
             graph.flagged()[index].then_some(Change::Flag(id)).or(graph.cleared()[index].then_some(Change::Clear(id)))
         });
-        let graph = plain::Graph::of(graph.edges().iter().copied().map(Change::Insert).chain(marks));
-        Ok(Computed::Plain(catalog.run_plainly(spec, &graph, usize::MAX)?, width))
+        let mut whole = plain::Graph::of(graph.edges().iter().copied().map(Change::Insert).chain(marks));
+        if let Some(window) = graph.window().map(Window::new) {
+            whole = whole.with_activities(window, |id| Some(graph.activities().get(&id)?.pack(id, window)));
+        }
+        Ok(Computed::Plain(catalog.run_plainly(spec, &whole, usize::MAX)?, width))
     }
 }
 

@@ -6,7 +6,7 @@ use tidewater_cluster::chunk_copy;
 use tidewater_cluster::store::{Loss, read_again};
 use tidewater_compute::exchange::Peers;
 use tidewater_host::{Host, RETRY_PAUSE, StoreError, Task};
-use tidewater_model::{BulkChunk, ClusterId, Edge, Omission, Position};
+use tidewater_model::{BulkChunk, ClusterId, Inserts, Omission, Position};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::CHUNK_ROW_BYTES;
 
@@ -27,7 +27,7 @@ struct Fetch {
 
 impl ChunkReader {
     /// The rows of this worker's chunk that are to be applied. `None` if no worker has a chunk in this wave.
-    pub(crate) async fn read(&mut self, peers: &Peers, wave: &Wave) -> Result<Option<Vec<Edge>>, EpochError> {
+    pub(crate) async fn read(&mut self, peers: &Peers, wave: &Wave) -> Result<Option<Inserts>, EpochError> {
         let key = |chunk: &BulkChunk| chunk.key(peers.epoch().cluster);
         let ahead = self.ahead.take();
         let rows = match wave.chunks.get(peers.position()) {
@@ -39,7 +39,7 @@ impl ChunkReader {
                     fetch.finish(peers.host(), peers.epoch().cluster, admitted.position, &admitted.chunk).await?,
                 )
             }
-            None => Vec::new(),
+            None => Inserts::default(),
         };
         self.ahead = wave.next_chunks.get(peers.position()).map(|chunk| Fetch::begin(peers.host(), key(chunk)));
         Ok((!wave.chunks.is_empty()).then_some(rows))
@@ -52,7 +52,7 @@ pub(crate) async fn read_chunk(
     cluster: ClusterId,
     position: Position,
     chunk: &BulkChunk,
-) -> Result<Vec<Edge>, EpochError> {
+) -> Result<Inserts, EpochError> {
     Fetch::begin(host, chunk.key(cluster)).finish(host, cluster, position, chunk).await
 }
 
@@ -73,7 +73,7 @@ impl Fetch {
         cluster: ClusterId,
         position: Position,
         chunk: &BulkChunk,
-    ) -> Result<Vec<Edge>, EpochError> {
+    ) -> Result<Inserts, EpochError> {
         let lost = |reason| EpochError::Unreadable(position, Omission::of_chunk(chunk, cluster, reason));
         // The task is dropped unfinished only when the node is shutting down.
         let Ok(mut answer) = self.object.await else { return std::future::pending().await };

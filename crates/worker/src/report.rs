@@ -94,6 +94,7 @@ pub(crate) fn summarise(
         sources: plan.sources.clone(),
         stream_time: plan.stream_time,
         edge_checksum: inbox.sum::<Checksums>().edges(),
+        activity_checksum: inbox.sum::<Checksums>().activities(),
         moves: inbox.sum::<Moves>().into(),
         bytes_sent: usage.bytes_sent,
         // With no edge left to expire, a refusal would last for ever. Gateways still take only a batch at a time.

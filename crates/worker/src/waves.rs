@@ -84,7 +84,7 @@ impl Waves {
         let mut edges = Edges::for_import(peers);
         while received.wave.purpose == Purpose::Preview {
             let rows = self.chunks.read(peers, &received.wave).await?;
-            edges.add_inserts(peers, received.inbox, rows.unwrap_or_default()).await?;
+            edges.add_inserts(peers, received.inbox, rows.unwrap_or_default().edges).await?;
             received = self.next(peers, leader).await?;
         }
         if received.wave.purpose != (Purpose::EndPreview { is_worth_placing: true }) {

@@ -128,15 +128,21 @@ class Client:
         return self._write(batch, "application/json", len(listed), source, first_seq, reason)
 
     def write_calls(
-        self, calls: pa.Table | pd.DataFrame, *, source: str | None = None, first_seq: int | None = None
+        self,
+        calls: pa.Table | pd.DataFrame,
+        *,
+        fields: Sequence[str] = (),
+        source: str | None = None,
+        first_seq: int | None = None,
     ) -> Written:
         """Like `write`, for a table with the columns src and dst, and perhaps weight and time (seconds or timestamps).
 
-        Upper and lower case are the same in their names.
+        Upper and lower case are the same in their names. `fields` lists those of the columns duration, kind, answered,
+        imei and cell that are to be sent too, which needs a cluster with a window.
         """
         from . import tables
 
-        checked = tables._checked_calls(calls)
+        checked = tables._checked_calls(calls, fields)
 
         def batch(start: int, source: str, first_seq: int) -> bytes:
             return tables._as_csv(checked.slice(start, BATCH_UPDATES_MAX), source, first_seq)
@@ -268,7 +274,7 @@ class Client:
 
     def export(
         self,
-        table: Literal["subscribers", "edges", "rings", "owners", "flags", "cleared"],
+        table: Literal["subscribers", "edges", "rings", "owners", "flags", "cleared", "activity"],
         *,
         program: str | None = None,
     ) -> pa.Table:

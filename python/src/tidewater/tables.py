@@ -10,6 +10,7 @@ import pyarrow.csv
 import pyarrow.parquet
 
 _IDS = {"id", "community", "label", "src", "dst"}
+_FIELDS = ("duration", "kind", "answered", "imei", "cell")
 
 
 def to_arrow(rows: Sequence[msgspec.Struct]) -> pa.Table:
@@ -26,23 +27,49 @@ def to_pandas(rows: Sequence[msgspec.Struct]) -> pd.DataFrame:
     return frame
 
 
-def _checked_calls(calls: pa.Table | pd.DataFrame) -> pa.Table:
+def _checked_calls(calls: pa.Table | pd.DataFrame, fields: Sequence[str] = ()) -> pa.Table:
     table = pa.Table.from_pandas(calls, preserve_index=False) if isinstance(calls, pd.DataFrame) else pa.table(calls)
     columns = {}
     for name, kind in [("src", pa.uint64()), ("dst", pa.uint64()), ("weight", pa.uint32()), ("time", pa.uint32())]:
-        matches = [index for index, found in enumerate(table.column_names) if found.strip().lower() == name]
-        if len(matches) > 1:
-            raise ValueError(f"more than one column is called `{name}`, in upper or lower case; rename all but one")
-        if not matches:
+        column = _column(table, name)
+        if column is None:
             if name in _IDS:
                 raise ValueError(f"there is no column `{name}`; calls have src, dst, and perhaps weight and time")
             columns[name] = pa.nulls(table.num_rows, kind)
             continue
         try:
-            columns[name] = _whole_numbers(name, table.column(matches[0]), kind)
+            columns[name] = _whole_numbers(name, column, kind)
         except pa.ArrowException as error:
             raise ValueError(f"the column `{name}` does not fit {kind}: {error}") from error
+    if not set(fields) <= set(_FIELDS):
+        raise ValueError(f"`fields` is a list of some of {', '.join(_FIELDS)}")
+    for name in _FIELDS if fields else ():
+        columns[name] = _field(name, _column(table, name)) if name in fields else pa.nulls(table.num_rows, pa.string())
     return pa.table(columns)
+
+
+def _column(table: pa.Table, name: str) -> pa.ChunkedArray | None:
+    matches = [index for index, found in enumerate(table.column_names) if found.strip().lower() == name]
+    if len(matches) > 1:
+        raise ValueError(f"more than one column is called `{name}`, in upper or lower case; rename all but one")
+    return table.column(matches[0]) if matches else None
+
+
+def _field(name: str, column: pa.ChunkedArray | None) -> pa.ChunkedArray:
+    """One of a call's fields as text, which the gateway checks. pandas makes floats of whole numbers that have gaps."""
+    if column is None:
+        raise ValueError(f"there is no column `{name}`")
+    try:
+        if pa.types.is_dictionary(column.type):
+            column = column.cast(column.type.value_type)
+        if pa.types.is_duration(column.type):
+            column = column.cast(pa.duration("s")).cast(pa.int64())
+        elif pa.types.is_floating(column.type):
+            # The cast back refuses a number that is so long that its float may have rounded it.
+            column = column.cast(pa.int64()).cast(column.type).cast(pa.int64())
+        return column.cast(pa.string())
+    except pa.ArrowException as error:
+        raise ValueError(f"the column `{name}` does not hold exact whole numbers or text: {error}") from error
 
 
 def _whole_numbers(name: str, column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:

@@ -8,12 +8,20 @@ MarkState = Literal["unmarked", "flagged", "cleared"]
 
 
 class Insert(Struct, frozen=True, omit_defaults=True, tag_field="op", tag="insert"):
-    """Adds calls to the edge from `src` to `dst`. `time` is in Unix seconds, and by default now."""
+    """Adds calls to the edge from `src` to `dst`. `time` is in Unix seconds, and by default now.
+
+    The last five describe one call, and need a cluster with a window. `duration` is in seconds.
+    """
 
     src: int
     dst: int
     weight: int = 1
     time: int | None = None
+    duration: int | None = None
+    kind: Literal["voice", "sms"] | None = None
+    answered: bool | None = None
+    imei: int | str | None = None
+    cell: int | str | None = None
 
 
 class Expire(Struct, frozen=True, tag_field="op", tag="expire"):

@@ -3,6 +3,7 @@
 //! There are no sockets, logs, checkpoints or migration, so the CPU time compares two builds even on a busy machine,
 //! and the digest shows that they compute the same. `MALLOC_CONF=thp:always` gives it the huge pages that a worker has.
 
+mod fields;
 mod meters;
 mod start;
 mod worker;
@@ -38,6 +39,9 @@ struct Arguments {
     rate: f64,
     #[arg(long, default_value_t = 4711)]
     seed: u64,
+    /// Gives every call fields, and begins with the activities of so many calls for each imported row
+    #[arg(long, value_name = "CALLS", conflicts_with = "saved")]
+    fields: Option<u64>,
     /// Loads the graph from this file if it exists, and otherwise saves it there after the import
     #[arg(long, value_name = "FILE")]
     saved: Option<PathBuf>,
@@ -64,7 +68,8 @@ fn main() -> Result<()> {
 }
 
 /// Returns the digest of every row that any superstep published.
-fn replay(Arguments { subscribers, workers, program, days, rate, seed, saved, stages }: Arguments) -> Result<u64> {
+fn replay(arguments: Arguments) -> Result<u64> {
+    let Arguments { subscribers, workers, program, days, rate, seed, fields, saved, stages } = arguments;
     let window = (days > 0).then(|| Time::from(days) * DAY);
     let world = World::new(Model { window, ..Model::new(subscribers, seed) })?;
     let stream = world.stream(Traffic::new(rate), Share::WHOLE)?.filter(|sent| !sent.is_retry);
@@ -84,6 +89,7 @@ fn replay(Arguments { subscribers, workers, program, days, rate, seed, saved, st
         import_time,
         import_waves: (subscribers as usize).div_ceil(125_000),
         empty_bytes,
+        fields,
         world: &world,
         changes,
         stages,

@@ -9,17 +9,17 @@ use tidewater_compute::exchange::{Channel, Outbox, Peers, SendBuffers};
 use tidewater_compute::planning::Edges;
 use tidewater_compute::publish::Publisher;
 use tidewater_compute::rounds::{Programs, Publication};
-use tidewater_compute::shard::{Shard, address};
+use tidewater_compute::shard::{Shard, address, send_call_record};
 use tidewater_graph::Graph;
-use tidewater_model::hash::checksum;
+use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Change, Edge, Time, VertexId};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Stamp, Summary};
 use tidewater_workload::{Share, World};
 
-use crate::Stage;
 use crate::meters::{cpu_micros, resident_bytes};
 use crate::start::{Base, Start};
+use crate::{Stage, fields};
 
 /// What all workers share.
 pub struct Replay<'a> {
@@ -30,6 +30,8 @@ pub struct Replay<'a> {
     pub is_saving: bool,
     pub import_time: Time,
     pub import_waves: usize,
+    /// If calls have fields, how many earlier ones each imported row stands for.
+    pub fields: Option<u64>,
     pub changes: Vec<Change>,
     pub stages: Vec<Stage>,
     /// What was resident before there was a graph.
@@ -88,7 +90,7 @@ impl<'a> Worker<'a> {
             for _ in 0..supersteps {
                 let wave = changes.split_off(..updates).unwrap_or_default();
                 let before = time;
-                time = wave.iter().filter_map(time_of).fold(time, Time::max);
+                time = wave.iter().filter_map(call_of).map(|call| call.time).fold(time, Time::max);
                 let spent = self.superstep(wave, before..time).await?;
                 phases.iter_mut().zip(spent).for_each(|((_, sum), micros)| *sum += micros);
             }
@@ -130,12 +132,34 @@ impl<'a> Worker<'a> {
             self.apply(&[], Some(part.to_vec()), import_time..import_time).await?;
         }
         self.shard.end_placed_import()?;
+        for number in 0..self.replay.fields.unwrap_or(0) {
+            for wave in 0..import_waves {
+                self.add_earlier_calls(rows.iter().skip(wave).step_by(import_waves), number).await?;
+            }
+        }
         drop(rows);
         let load = self.lap().await?;
 
         self.shard.compact_before_full_run(&mut self.peers).await?;
 
         Ok([plan, load, self.lap().await?])
+    }
+
+    /// Adds a call at some time in the window to the activity of each row's caller. The edges stay as they are.
+    async fn add_earlier_calls(&mut self, rows: impl Iterator<Item = &Edge>, number: u64) -> Result<(), EpochError> {
+        let now = self.replay.import_time;
+        let window = self.peers.epoch().settings.window.unwrap_or(1);
+        let calls =
+            rows.map(|&row| Edge { time: now - mix_all([row.dst, row.time.into(), number]) as Time % window, ..row });
+        let inbox = self.peers.exchange(Outbox::of(Channel::CallRecords, self.address_fields(calls))).await?;
+        self.shard.apply(&mut self.peers, inbox, None, now..now).await
+    }
+
+    fn address_fields(&self, calls: impl Iterator<Item = Edge>) -> SendBuffers {
+        let mut buffers = SendBuffers::default();
+        let homes = self.peers.homes();
+        calls.for_each(|call| send_call_record(fields::record_of(call), homes.of(call.src), &mut buffers));
+        buffers
     }
 
     async fn full_run(&mut self) -> Result<[f64; 2], EpochError> {
@@ -158,8 +182,12 @@ impl<'a> Worker<'a> {
         let mut buffers = SendBuffers::default();
         let has_effect = |change: &&Change| !matches!(change, Change::Insert(call) if call.src == call.dst);
         wave.iter().filter(has_effect).for_each(|&change| address(change, &mut buffers, &self.peers.homes()));
-        let inbox = self.peers.exchange(Outbox::of(Channel::Updates, buffers)).await?;
-        self.shard.apply(&mut self.peers, inbox, rows, times).await
+        let mut outbox = Outbox::of(Channel::Updates, buffers);
+        if self.replay.fields.is_some() {
+            outbox.post(Channel::CallRecords, self.address_fields(wave.iter().filter(has_effect).filter_map(call_of)));
+        }
+        let inbox = self.peers.exchange(outbox).await?;
+        self.shard.apply(&mut self.peers, inbox, rows.map(Into::into), times).await
     }
 
     async fn compute(&mut self) -> Result<(Vec<Publication>, f64), EpochError> {
@@ -202,6 +230,6 @@ impl<'a> Worker<'a> {
     }
 }
 
-fn time_of(change: &Change) -> Option<Time> {
-    if let Change::Insert(call) = change { Some(call.time) } else { None }
+fn call_of(change: &Change) -> Option<Edge> {
+    if let Change::Insert(call) = change { Some(*call) } else { None }
 }

@@ -161,6 +161,10 @@ async fn ask(reader: &Reader, question: Question, wanted: Wanted) -> Result<Answ
     results.sort_by_key(|result| result.id);
     edges.sort_unstable();
     owners.sort_unstable();
-    let export = Export { summary: Arc::clone(pin.summary()), results, edges, owners };
+    // The checksum is judged too, so no activity can hide behind one that is 0.
+    let totals = if pin.summary().activity_checksum == 0 { Vec::new() } else { pin.activities().try_concat().await? };
+    let mut activities = Vec::from_iter(totals.into_iter().map(|(id, totals)| (id, totals.values())));
+    activities.sort_unstable();
+    let export = Export { summary: Arc::clone(pin.summary()), results, edges, owners, activities };
     Ok(Answer { stamp: pin.stamp(), layout: Arc::clone(pin.layout()), value: Seen::Export(export) })
 }

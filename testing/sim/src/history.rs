@@ -87,4 +87,5 @@ pub(crate) struct Export {
     pub results: Vec<VertexResult>,
     pub edges: Vec<Edge>,
     pub owners: Vec<(VertexId, Rank)>,
+    pub activities: Vec<(VertexId, [u64; 8])>,
 }

@@ -18,6 +18,7 @@ mod client;
 mod cluster;
 mod echo;
 mod faults;
+mod fields;
 mod follower;
 mod greed;
 mod history;

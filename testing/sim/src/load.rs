@@ -29,8 +29,9 @@ pub(crate) struct Load {
 impl Load {
     pub(crate) fn new(cluster: &Arc<Cluster>) -> Self {
         let setup = cluster.setup.lock();
-        let stream = Mutex::new(Stream::new(cluster.world.rng(), setup.shape, setup.settings.window));
-        Self { cluster: Arc::clone(cluster), stream }
+        let mut stream = Stream::new(cluster.world.rng(), setup.shape, setup.settings.window);
+        stream.has_fields = setup.has_fields;
+        Self { cluster: Arc::clone(cluster), stream: Mutex::new(stream) }
     }
 
     /// Writes and reads while `meanwhile` runs. Where there can be several replicas, it follows a feed too.

@@ -31,6 +31,8 @@ pub(crate) struct Setup {
     /// Whether vertices are moved at random, and not by the settings' strategy.
     pub is_shuffled: bool,
     pub shape: Shape,
+    /// Whether calls have fields.
+    pub has_fields: bool,
 }
 
 impl Setup {
@@ -59,6 +61,7 @@ impl Setup {
             settings,
             is_shuffled,
             shape,
+            has_fields: false,
         }
     }
 }

@@ -10,6 +10,8 @@ use tidewater_model::{
 };
 use tidewater_reference::Snapshot;
 
+use crate::fields;
+
 /// Degrees on both sides of where the fraud program, the lists and the engine each treat a vertex differently.
 const BUSY_DEGREES: [usize; 8] = [0, 1, 63, 64, 65, 66, 128, 130];
 const HUB_DEGREES: [usize; 10] = [0, 65, 1000, 1024, 1025, 1030, 1280, 1281, 1290, 1400];
@@ -53,6 +55,8 @@ pub(crate) struct Stream {
     pub has_imports: bool,
     /// Whether imports are declared. Most never end, and all lie about their rows.
     pub declares_imports: bool,
+    /// Whether most calls have fields. Time then goes faster if the window is long, so that calls leave it.
+    pub has_fields: bool,
     rng: Rng,
     shape: Shape,
     window: Option<Time>,
@@ -68,11 +72,24 @@ impl Stream {
     pub(crate) fn new(mut rng: Rng, shape: Shape, window: Option<Time>) -> Self {
         let time = [0, 1_700_000_000, Time::MAX - 500][rng.usize(..3)];
         let (called, spokes, sent) = Default::default();
-        Self { has_imports: true, declares_imports: false, rng, shape, window, time, next_seq: 0, called, spokes, sent }
+        Self {
+            has_imports: true,
+            declares_imports: false,
+            has_fields: false,
+            rng,
+            shape,
+            window,
+            time,
+            next_seq: 0,
+            called,
+            spokes,
+            sent,
+        }
     }
 
     pub(crate) fn next(&mut self) -> Write {
-        self.time = self.time.saturating_add(self.rng.u32(..8));
+        let pace = self.window.filter(|_| self.has_fields).map_or(1, |window| window.div_ceil(100));
+        self.time = self.time.saturating_add(pace * self.rng.u32(..8));
         let write = match self.rng.u8(..21) {
             _ if self.declares_imports && (self.sent.is_empty() || self.rng.u8(..8) == 0) => {
                 Write { record: Record::Source(self.import_change()), object: None }
@@ -91,6 +108,7 @@ impl Stream {
                 self.batch(changes)
             }
         };
+        let write = if self.has_fields { fields::add_to(write, &mut self.rng) } else { write };
         self.sent.push(write.clone());
         write
     }
@@ -191,8 +209,11 @@ impl Stream {
         // A star must reach the degree that was meant, so its ids are all new.
         let may_repeat = changes.len() <= 40;
         let update = |change| Update { source: self.rng.u16(..3), seq: self.seq(may_repeat), change };
-        let mut batch =
-            Batch { updates: changes.into_iter().map(update).collect(), sources: SOURCES.map(source).into() };
+        let mut batch = Batch {
+            updates: changes.into_iter().map(update).collect(),
+            sources: SOURCES.map(source).into(),
+            ..Batch::default()
+        };
         if may_repeat && self.rng.u8(..4) == 0 {
             // Positions are not known here, so these ids are in and around what a recent record may have reserved.
             let position = (self.sent.len() as u64 + 2).saturating_sub(self.rng.u64(..8));

@@ -33,6 +33,14 @@ fn programs_that_converge_equal_their_references_with_faults_and_without() {
 }
 
 #[test]
+fn activities_and_their_programs_equal_the_reference_with_faults_and_without() {
+    passes(Scenario::CalmFields, 80, &["activities checked", "moves", "hubs promoted", "compactions"]);
+    let reached = ["activities checked", "moves", "records trimmed", "reads from a further replica"];
+    passes(Scenario::StormFields, 80, &reached);
+    passes(Scenario::WaitingFields, 15, &["activities checked", "supersteps with waiting calls"]);
+}
+
+#[test]
 fn margins_hold_while_hubs_come_and_go() {
     passes(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
 }

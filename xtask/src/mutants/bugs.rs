@@ -100,6 +100,18 @@ pub const BUGS: &[Bug] = &[
         replace: "mark: self.mark(slot).filter(|_| !self.is_cleared(slot) || !self.exists(slot)),",
     },
     Bug {
+        name: "A migrating vertex leaves its activity behind",
+        file: "crates/graph/src/graph.rs",
+        find: "let activity = self.activity_bytes(slot).to_vec();",
+        replace: "let activity = Vec::new();",
+    },
+    Bug {
+        name: "A call that has waited loses its fields",
+        file: "crates/worker/src/leader/leap_guard.rs",
+        find: "apply(Change::Insert(call), fields);",
+        replace: "apply(Change::Insert(call), fields.filter(|_| false));",
+    },
+    Bug {
         name: "A stale epoch's frame is accepted",
         file: "crates/compute/src/exchange/mailbox.rs",
         find: "let reached = if",

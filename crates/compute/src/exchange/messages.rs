@@ -87,6 +87,8 @@ pub enum Channel {
     BucketRows,
     /// The recent changes of results, from a home that leaves its epoch.
     History,
+    /// The fields of calls, on their way to their callers' owners.
+    CallRecords,
     /// A leading piece of a message that is too long for one frame. No inbox has these.
     Pieces,
 }
@@ -95,6 +97,7 @@ impl Channel {
     pub(super) fn traffic(self) -> Traffic {
         match self {
             Self::Updates | Self::Imported | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
+            Self::CallRecords => Traffic::Updates,
             Self::Backfill(_) | Self::Values(_) | Self::Repeats(_) | Self::Votes(_) => Traffic::Values,
             Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
             Self::Sizes(_) | Self::Lists(_) | Self::Credits(_) => Traffic::Values,

@@ -168,6 +168,11 @@ impl Pinned {
                 ensure_whole(page.1.is_some() || graph.are_marks_whole());
                 reply.with(Some(page))
             }
+            PinnedQuery::Activities { cursor: Cursor(first, _), reply } => {
+                let active = graph.index().slots_from(first).filter(|&slot| !graph.activity(slot).is_empty());
+                let row = |slot| (Cursor(slot, 0), (graph.id(slot), graph.activity(slot).totals()));
+                reply.with(Some(self.page(active.filter(|&slot| graph.exists(slot)).map(row))))
+            }
             PinnedQuery::Lookup { ids, reply } => reply.with(Some(ids.iter().map(|&id| table.get(id)).collect())),
             PinnedQuery::Select { selection, reply } => reply.with(Some(self.select(&selection).unwrap_or_default())),
             PinnedQuery::Ranking { program, reply } => reply.with(Some(table.ranking(program, usize::MAX))),

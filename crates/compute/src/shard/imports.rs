@@ -7,9 +7,10 @@
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{PREFETCH_BATCH, Place};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Change, Edge, VertexId};
+use tidewater_model::{CallRecord, Change, Inserts, VertexId};
 use tidewater_protocol::error::EpochError;
 
+use super::call_records::send_call_record;
 use super::directory::Directory;
 use super::routed::{PackedPlace, RoutedUpdate};
 use crate::exchange::{Channel, Outbox, Peers, SendBuffers};
@@ -53,23 +54,28 @@ impl Question for Caller {
     }
 }
 
-/// Addresses each of this worker's rows to the owners of its ends. Every worker calls this.
+/// Addresses each of this worker's rows to the owners of its ends, and its fields to its caller's in `calls`. Every
+/// worker calls this.
 pub(super) async fn address_rows(
     peers: &mut Peers,
     directory: &mut Directory,
-    rows: Vec<Edge>,
+    Inserts { edges: rows, fields }: Inserts,
+    calls: &mut SendBuffers,
 ) -> Result<SendBuffers, EpochError> {
     let callees = locate(peers, directory, rows.iter().map(|row| Callee(row.dst))).await?;
     let callers = rows.iter().zip(&callees).map(|(row, &callee)| Caller { id: row.src, callee });
     let callers = locate(peers, directory, callers).await?;
 
     let mut to_owners = SendBuffers::default();
-    for ((row, caller), callee) in rows.into_iter().zip(callers).zip(callees) {
+    for (position, ((row, caller), callee)) in rows.into_iter().zip(callers).zip(callees).enumerate() {
         let (caller, callee) = (Place::from(caller), Place::from(callee));
         if caller.owner().max(callee.owner()) >= peers.size() {
             return Err(EpochError::Inconsistent("a vertex is placed on no worker"));
         }
         RoutedUpdate::new(Change::Insert(row)).with_callee(callee).with_caller(caller).send_to_owners(&mut to_owners);
+        if let Some(fields) = fields.get(position) {
+            send_call_record(CallRecord::new(row, fields), caller.owner(), calls);
+        }
     }
     Ok(to_owners)
 }

@@ -15,6 +15,8 @@ pub struct Checksums {
     edges_in: u64,
     owners_by_owners: u64,
     owners_by_homes: u64,
+    /// Each is kept only once, so this is compared between replicas.
+    activities: u64,
 }
 
 impl Aggregate for Checksums {
@@ -29,12 +31,18 @@ impl Checksums {
             edges_in: counts.checksum_in,
             owners_by_owners: counts.checksum_owners,
             owners_by_homes: directory.checksum(),
+            activities: counts.checksum_activities,
         }
     }
 
     /// The wrapping sum of [`edge_checksum`](tidewater_graph::edge_checksum) over the graph.
     pub fn edges(&self) -> u64 {
         self.edges_out
+    }
+
+    /// The same of [`activity_checksum`](tidewater_graph::activity_checksum).
+    pub fn activities(&self) -> u64 {
+        self.activities
     }
 
     /// Checks that every edge is held once at each end, and every vertex once, where its home says.

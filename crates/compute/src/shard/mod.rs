@@ -1,5 +1,6 @@
 //! One worker's share of the graph, and everything that changes it: updates, migrations and compaction.
 
+mod call_records;
 mod compaction;
 mod directory;
 mod expiry;
@@ -14,13 +15,14 @@ mod updates;
 use std::ops::Range;
 
 use tidewater_graph::{Graph, Journal, MigratedVertex, PREFETCH_BATCH, Partition, Renumbering, Slot, VertexRef};
-use tidewater_model::{Change, Edge, Rank, Time, VertexId, Window};
+use tidewater_model::{Change, Inserts, Rank, Time, VertexId, Window};
 use tidewater_placement::partitioner::Hints;
 use tidewater_placement::{LoadReport, Signal};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::results::WorkerReport;
 
+pub use self::call_records::send_call_record;
 pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;
 use self::directory::Directory;
@@ -128,11 +130,12 @@ impl Shard {
         &mut self,
         peers: &mut Peers,
         inbox: Inbox,
-        rows: Option<Vec<Edge>>,
+        rows: Option<Inserts>,
         times: Range<Time>,
     ) -> Result<(), EpochError> {
         let Self { partition, directory, compactor, staging, memory } = self;
         let mut to_callers = SendBuffers::default();
+        let calls = call_records::received(&inbox)?;
         updates::place_callees(directory, inbox, &mut to_callers)?;
         let inbox = peers.exchange(Outbox::of(Channel::Updates, to_callers)).await?;
 
@@ -141,18 +144,24 @@ impl Shard {
             staging.vote(updates::has_removals(&inbox)?, &mut outbox);
         }
         outbox.post(Channel::Updates, updates::place_callers(directory, inbox)?);
+        let mut calls = call_records::address_to_owners(directory, calls)?;
         let expiry = Expiry::begin(peers, partition, times, &mut outbox);
         let inbox = match rows {
             Some(rows) => {
-                outbox.post(Channel::Imported, imports::address_rows(peers, directory, rows).await?);
+                outbox.post(Channel::Imported, imports::address_rows(peers, directory, rows, &mut calls).await?);
+                outbox.post(Channel::CallRecords, calls);
                 peers.exchange_in_bulk(outbox).await?
             }
-            None => peers.exchange(outbox).await?,
+            None => {
+                outbox.post(Channel::CallRecords, calls);
+                peers.exchange(outbox).await?
+            }
         };
 
         expiry.finish(peers, partition, compactor, &inbox).await?;
         let staged = staging.as_mut().map(|staging| staging.begin_wave(&inbox, partition, memory)).transpose()?;
-        updates::apply_changes(partition, inbox, staged.flatten(), memory)
+        updates::apply_changes(partition, &inbox, staged.flatten(), memory)?;
+        call_records::apply(partition, &inbox, memory)
     }
 
     /// Has new vertices go where these hints say, and their calls be added in bulk. Every worker calls this.

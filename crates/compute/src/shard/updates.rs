@@ -66,7 +66,7 @@ fn place(directory: &mut Directory, id: VertexId, change: Change, other_end: Opt
 /// Imported rows come last, as they did in the log.
 pub(super) fn apply_changes(
     partition: &mut Partition,
-    inbox: Inbox,
+    inbox: &Inbox,
     mut staged: Option<&mut StagedCalls>,
     memory: &MemoryGuard,
 ) -> Result<(), EpochError> {

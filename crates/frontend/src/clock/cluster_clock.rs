@@ -52,17 +52,17 @@ impl ClusterClock {
 
     /// Waits for the cluster to start and, if it has a window, for clocks to agree. `None` if the control log fails.
     pub(crate) async fn present(&self) -> Option<Present> {
-        let window = self.control.until(|state| Some(state.cluster_settings()?.window)).await.ok()?;
-        let Some(window) = window else {
+        let lead_max = self.control.until(|state| Some(state.cluster_settings()?.clock_lead_max)).await.ok()?;
+        let Some(lead_max) = lead_max else {
             // Without a window a wrong time harms nothing else, so no write need wait.
             let own = || self.host.runtime.unix_time().as_secs().try_into().unwrap_or(Time::MAX);
             let now = self.agreed_time().unwrap_or_else(own);
             return Some(Present { now, time_max: Time::MAX, disputed_max: Time::MAX });
         };
         let present = |clocks: &mut Clocks| {
-            let now = self.rough_present(clocks, window)?;
+            let now = self.rough_present(clocks, lead_max)?;
             let rival = clocks.rival_present(self.host.runtime.uptime()).unwrap_or(now);
-            let [time_max, disputed_max] = [now, rival].map(|time| time.saturating_add(clock_lead_max(window)));
+            let [time_max, disputed_max] = [now, rival].map(|time| time.saturating_add(lead_max));
             Some(Present { now, time_max, disputed_max })
         };
         Some(self.clocks.until(present).await)
@@ -71,14 +71,18 @@ impl ClusterClock {
     /// The latest time that an insert may have while [`present`](Self::present) is not known. It takes no more off the
     /// window than an early sender may at any time.
     pub(crate) fn safe_time_max(&self, stream_time: Time) -> Option<Time> {
-        let window = self.control.read(|state| state.cluster_settings()?.window)?;
+        let lead_max = self.lead_max()?;
         let reached = self.clocks.with(|clocks| clocks.surely_reached(stream_time, self.host.runtime.uptime()));
-        Some(reached.saturating_add(clock_lead_max(window)).max(stream_time))
+        Some(reached.saturating_add(lead_max).max(stream_time))
+    }
+
+    fn lead_max(&self) -> Option<Time> {
+        self.control.read(|state| state.cluster_settings()?.clock_lead_max)
     }
 
     /// The earlier of two clocks is taken, and a call that is punctual by the other must still be allowed.
-    fn rough_present(&self, clocks: &Clocks, window: Time) -> Option<Time> {
-        clocks.rough_present(self.own_reading(), self.host.runtime.uptime(), clock_lead_max(window) / 2)
+    fn rough_present(&self, clocks: &Clocks, lead_max: Time) -> Option<Time> {
+        clocks.rough_present(self.own_reading(), self.host.runtime.uptime(), lead_max / 2)
     }
 
     pub(crate) fn agreed_time(&self) -> Option<Time> {
@@ -96,7 +100,7 @@ impl ClusterClock {
     /// Where to move stream time while inserts are refused, if a move is due.
     pub(crate) fn next_stream_time(&self, stream_time: Time, window: Time) -> Option<Time> {
         // In short steps, so that it stops soon after enough has been freed, or if no news of that comes.
-        let present = self.clocks.with(|clocks| self.rough_present(clocks, window))?;
+        let present = self.clocks.with(|clocks| self.rough_present(clocks, clock_lead_max(window)))?;
         let limit = present.min(stream_time.saturating_add(clock_lead_max(window).max(1)));
         self.advance.lock().due(stream_time, limit, self.host.runtime.now())
     }

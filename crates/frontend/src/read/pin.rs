@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Host, Task, race};
-use tidewater_model::{Edge, Rank, Superstep, Time, VertexId};
+use tidewater_model::{ActivityTotals, Edge, Rank, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::messages::{AboutPin, to_worker};
@@ -180,6 +180,11 @@ impl Pin {
     /// Every vertex that each worker holds, straight from its partition. One held twice would be listed twice.
     pub fn owners(&self) -> Pages<(VertexId, Rank)> {
         self.pages(|cursor| pinned_query::Owners { cursor })
+    }
+
+    /// The totals of every vertex that has an activity, from its owner.
+    pub fn activities(&self) -> Pages<(VertexId, ActivityTotals)> {
+        self.pages(|cursor| pinned_query::Activities { cursor })
     }
 
     /// Every flagged vertex, or every cleared one, from its owner.

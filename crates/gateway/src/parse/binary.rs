@@ -7,7 +7,7 @@ use crate::refusal::Refusal;
 
 /// The sender has read the subscribers' numbers already, so these are ids.
 pub fn parse(body: &[u8], clock: Clock, _: &mut Subscribers) -> Result<Batch, Refusal> {
-    let rules = "it must be a batch whose sources are valid and whose weights are at least 1";
+    let rules = "it must be a batch whose sources are valid and whose weights are at least 1, and just 1 with fields";
     let mut batch = match Record::decode(body) {
         Ok(Record::Batch(batch)) => batch,
         Ok(_) => return Err(Refusal::malformed(format!("not a batch; {rules}"))),

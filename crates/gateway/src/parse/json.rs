@@ -8,7 +8,7 @@ use tidewater_model::Batch;
 use tidewater_records::strict::plain_id;
 use utoipa::ToSchema;
 
-use super::{Builder, Clock, Fault, Fields, Subscribers, number};
+use super::{Builder, CallFields, Clock, Fault, Fields, Subscribers, number, quoted};
 use crate::refusal::Refusal;
 
 /// Updates that enter the log together or not at all.
@@ -50,15 +50,66 @@ struct Update<'a> {
     /// Unix seconds; now by default.
     #[schema(value_type = Option<u32>)]
     time: Option<&'a RawValue>,
+    /// The call's seconds. This and the next four need an insert of weight 1, and a cluster with a window.
+    #[schema(value_type = Option<u64>)]
+    duration: Option<&'a RawValue>,
+    /// `voice` or `sms`.
+    #[schema(value_type = Option<String>, default = "voice")]
+    kind: Option<&'a RawValue>,
+    /// By default true, unless `duration` is given as 0.
+    #[schema(value_type = Option<bool>)]
+    answered: Option<&'a RawValue>,
+    /// The caller's handset: a whole number, or a string with any text.
+    #[schema(value_type = Option<u64>)]
+    imei: Option<&'a RawValue>,
+    /// The caller's cell, likewise.
+    #[schema(value_type = Option<u64>)]
+    cell: Option<&'a RawValue>,
 }
 
 impl Update<'_> {
-    fn fields(&self) -> Result<Fields<'_>, Fault> {
+    fn add_to(&self, builder: &mut Builder<'_>) -> Result<(), Refusal> {
+        match self.call_texts() {
+            Ok(texts) => builder.push(self.fields(CallFields(texts.each_ref().map(|text| text.as_bytes())))),
+            Err(fault) => builder.push(Err(fault)),
+        }
+    }
+
+    fn call_texts(&self) -> Result<[Cow<'_, str>; 5], Fault> {
+        Ok([
+            text(self.duration)?,
+            text(self.kind)?,
+            text(self.answered)?,
+            key("imei", self.imei)?,
+            key("cell", self.cell)?,
+        ])
+    }
+
+    fn fields<'a>(&'a self, call: CallFields<'a>) -> Result<Fields<'a>, Fault> {
         let numbers = [Some(self.seq), Some(self.src), self.dst, self.weight, self.time];
         let [seq, src, dst, weight, time] = numbers.map(|number| number.map_or("", RawValue::get).as_bytes());
         let (src, dst) = (subscriber("src", src)?, subscriber("dst", dst)?);
-        Ok(Fields { source: self.source.as_bytes(), seq, op: self.op.as_bytes(), src, dst, weight, time })
+        Ok(Fields { source: self.source.as_bytes(), seq, op: self.op.as_bytes(), src, dst, weight, time, call })
     }
+}
+
+/// A value as CSV would have it.
+fn text(value: Option<&RawValue>) -> Result<Cow<'_, str>, Fault> {
+    match value.map_or("", RawValue::get) {
+        string if string.starts_with('"') => {
+            serde_json::from_str(string).map_err(|why| Fault::Shape(without_position(&why)))
+        }
+        other => Ok(other.into()),
+    }
+}
+
+/// Any text names a handset or a cell, but a float or an object would name another than was meant.
+fn key<'a>(field: &'static str, value: Option<&'a RawValue>) -> Result<Cow<'a, str>, Fault> {
+    let written = value.map_or("", RawValue::get).as_bytes();
+    if written.starts_with(b"\"") || written.iter().all(|byte| byte.is_ascii_digit() || *byte == b'-') {
+        return text(value);
+    }
+    Err(Fault::CallField { field, found: quoted(written), expected: "a whole number or a string" })
 }
 
 /// An id is a whole number, and a phone number is a string. A float may have been rounded by whatever wrote it.
@@ -76,7 +127,7 @@ pub fn parse(body: &[u8], clock: Clock, subscribers: &mut Subscribers) -> Result
     let mut builder = Builder::new(clock, subscribers);
     for text in updates {
         match serde_json::from_str::<Update>(text.get()) {
-            Ok(update) => builder.push(update.fields())?,
+            Ok(update) => update.add_to(&mut builder)?,
             Err(why) => builder.push(Err(Fault::Shape(without_position(&why))))?,
         }
     }

@@ -5,6 +5,7 @@
 //! may also be a phone number.
 
 mod binary;
+mod call_fields;
 mod csv;
 mod json;
 mod subscribers;
@@ -21,6 +22,7 @@ use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mar
 use tidewater_records::NumberFlaw;
 use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};
 
+use self::call_fields::CallFields;
 pub use self::json::Updates;
 pub use self::subscribers::{Doubt, Subscribers};
 use crate::refusal::Refusal;
@@ -65,6 +67,13 @@ impl Clock {
         }
     }
 
+    /// Fields end with the window, so they need one. Only a cluster without one allows every time.
+    pub fn ensure_window(self) -> Result<(), Refusal> {
+        let detail = "a call's duration, kind, answered, imei and cell are kept only by a cluster that was started with \
+                      --window. Nothing of this write was applied";
+        if self.time_max == Time::MAX { Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail)) } else { Ok(()) }
+    }
+
     /// The time of an insert that brings none.
     fn date(self) -> Result<Time, Fault> {
         if self.is_in_doubt { Err(Fault::ClocksInDoubt { time_max: self.time_max }) } else { Ok(self.now) }
@@ -92,6 +101,10 @@ pub enum Fault {
     Op(String),
     #[error("`{0}` does not apply to this op, so leave it out")]
     Unwanted(&'static str),
+    #[error("`{field}` is {found}, but must be {expected}")]
+    CallField { field: &'static str, found: String, expected: &'static str },
+    #[error("`{0}` describes one call, so `weight` must be 1")]
+    SeveralCalls(&'static str),
     #[error("`time` is {0}, which is after the year 2106; send Unix seconds, not milliseconds")]
     Milliseconds(u64),
     #[error("`time` is {time}, over {lead_max} s ahead of the cluster's clock ({now}); check the sender's clock")]
@@ -128,6 +141,7 @@ struct Fields<'a> {
     dst: &'a [u8],
     weight: &'a [u8],
     time: &'a [u8],
+    call: CallFields<'a>,
 }
 
 impl Fields<'_> {
@@ -146,6 +160,15 @@ impl Fields<'_> {
                 let mark = mark(op, src).ok_or_else(|| Fault::Op(quoted(op)))?;
                 absent("dst", self.dst).and(absent("weight", self.weight)).and(Ok(mark))
             }
+        }
+    }
+
+    fn call_fields(&self, change: Change) -> Result<Option<tidewater_model::Fields>, Fault> {
+        match (self.call.first_given(), change) {
+            (None, _) => Ok(None),
+            (Some(_), Change::Insert(Edge { weight: 1, .. })) => self.call.read(),
+            (Some(field), Change::Insert(_)) => Err(Fault::SeveralCalls(field)),
+            (Some(field), _) => Err(Fault::Unwanted(field)),
         }
     }
 
@@ -210,7 +233,10 @@ impl<'a> Builder<'a> {
         if row > BATCH_UPDATES_MAX {
             return Err(too_many_updates());
         }
-        let update = fields.and_then(|fields| self.update(row, &fields)).map_err(|fault| fault.in_row(row))?;
+        let in_row = |fault: Fault| fault.in_row(row);
+        let fields = fields.map_err(in_row)?;
+        let update = self.update(row, &fields).map_err(in_row)?;
+        self.batch.fields.add(row - 1, fields.call_fields(update.change).map_err(in_row)?);
         self.batch.updates.push(update);
         Ok(())
     }

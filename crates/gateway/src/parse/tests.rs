@@ -213,3 +213,27 @@ fn a_phone_number_is_read_as_in_a_file_and_an_id_that_a_file_would_read_otherwis
         assert_eq!(in_json(value), None, "{value}");
     }
 }
+
+#[test]
+fn a_calls_fields_are_checked_and_need_an_insert_of_weight_one() {
+    let parse = |members: &str| {
+        let body = format!(r#"{{"updates": [{{"source": "s", "seq": 1, "src": 1, "dst": 2, {members}}}]}}"#);
+        json::parse(body.as_bytes(), CLOCK, &mut Subscribers::default())
+    };
+    let long = parse(r#""op": "insert", "duration": 99999999999999999999, "answered": 0, "cell": "a\u0062c""#);
+    let fields = long.unwrap().fields.get(0).unwrap();
+    assert_eq!((fields.duration, fields.is_answered, fields.cell), (65_535, false, 0x78AF_5F94_892F_3950));
+    for (members, words) in [
+        (r#""op": "insert", "duration": -1"#, "`duration` is `-1`"),
+        (r#""op": "insert", "duration": 1.5"#, "whole number of seconds"),
+        (r#""op": "insert", "kind": "fax""#, "voice or sms"),
+        (r#""op": "insert", "answered": "perhaps""#, "true, false, 1 or 0"),
+        (r#""op": "insert", "imei": 3.5e14"#, "a whole number or a string"),
+        (r#""op": "insert", "cell": {}"#, "a whole number or a string"),
+        (r#""op": "insert", "weight": 2, "cell": 7"#, "`weight` must be 1"),
+        (r#""op": "expire", "imei": 7"#, "`imei` does not apply"),
+    ] {
+        let refusal = parse(members).unwrap_err();
+        assert!(refusal.row == Some(1) && refusal.detail.contains(words), "{members}: {}", refusal.detail);
+    }
+}

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use tidewater_api::{Export, ExportOptions, Pinned, Stamped, TIME_RESOLUTION_HEADER, UNSCORED_HEADER, Wanted};
 use tidewater_frontend::{Pages, Pin};
 use tidewater_inquiry::{Scorers, time_resolution};
+use tidewater_model::ActivityTotals;
 use tidewater_programs::Meaning;
 use utoipa::IntoParams;
 
@@ -105,6 +106,10 @@ fn cells(
         Export::Flags | Export::Cleared => {
             (integers(&["subscriber"]), flatten(pin.marked(table == Export::Cleared), |cells, id| cells.push(id)))
         }
+        Export::Activity => (
+            [integers(&["id"]), integers(&ActivityTotals::NAMES)].concat(),
+            flatten(pin.activities(), |cells, (id, totals)| cells.extend([id].into_iter().chain(totals.values()))),
+        ),
         Export::Rings => {
             let View { program, columns } =
                 View::of_groups(pin.control(), pin.layout(), pin.stamp(), scorers, program, raw)?;

@@ -8,11 +8,14 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
-use tidewater_api::{Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, MarkReason, PartOfImport, StoredChunk};
+use tidewater_api::{
+    Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, MarkReason, PartOfImport,
+    StoredChunk,
+};
 use tidewater_frontend::Writer;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
-use tidewater_model::{BulkChunk, ClusterId, Record, Source};
+use tidewater_model::{BulkChunk, ClusterId, Inserts, Record, Source};
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::memory::EndCounts;
@@ -40,7 +43,8 @@ use crate::writes::{Kind, UnloggedChunks, Write, Writes, count_early, dating};
 /// The role `analyst` may send flags, and only `writer` may insert or expire.
 #[utoipa::path(post, path = "/v1/updates", tag = "Writes", params(PartOfImport, MarkReason),
     request_body(
-        description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`.",
+        description = "Up to 10,000 updates. CSV has the header `source,seq,op,src,dst,weight,time`, \
+            which `,duration,kind,answered,imei,cell` may follow.",
         content((Updates = "application/json"), (String = "text/csv")),
     ),
     responses((status = OK, description = "Durable", body = BatchAcknowledgement)),
@@ -63,6 +67,9 @@ pub async fn updates(
     let prepare = move || {
         let mut subscribers = Subscribers::new(*numbering);
         let batch = parse(&bytes, clock, &mut subscribers)?;
+        if !batch.fields.is_empty() {
+            clock.ensure_window()?;
+        }
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         let marks = SentMarks::of(&batch, reason.as_deref())?;
         let late = cluster.count_late(&batch);
@@ -120,7 +127,7 @@ pub async fn store_chunk(
     let generation = cluster.writer(START_WAIT).await?.chunk_generation();
     let (stored, chunk) = offload(move || {
         let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
-        describe(unexamined(&stored, generation), &object, clock, None).map(|(chunk, _)| (stored, chunk))
+        describe(unexamined(&stored, generation), &object, clock, None).map(|(chunk, ..)| (stored, chunk))
     })
     .await??;
     let store = cluster.store().await?;
@@ -157,11 +164,11 @@ pub async fn log_chunk(
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
     let copy = object.clone();
-    let (chunk, ends) = offload(move || describe(chunk, &object, clock, sketch_key)).await??;
+    let (chunk, ends, call_records) = offload(move || describe(chunk, &object, clock, sketch_key)).await??;
     let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
     let intent = Intent::new(caller.name.as_deref(), seqs);
     let write = Write::of_updates(&Record::Bulk(chunk.clone()), intent, dating(&cluster, clock, true), sketch_key);
-    let mut write = write.with_ends(&ends);
+    let mut write = write.with_rows(&ends, call_records);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
     let last_piece = writes.keep_chunk(writer, &chunk, &copy).await?;
@@ -202,17 +209,22 @@ fn unexamined(StoredChunk { source, seq, digest }: &StoredChunk, generation: u64
     }
 }
 
-/// A chunk's record, worked out from its object and not taken from the client.
+/// A chunk's record, worked out from its object and not taken from the client. Also its rows' ends, and how many of them
+/// have fields.
 fn describe(
     chunk: BulkChunk,
     object: &[u8],
     clock: Clock,
     sketch_key: Option<u64>,
-) -> Result<(BulkChunk, EndCounts), Refusal> {
-    let Some(edges) = chunk.unpack_up_to(CHUNK_ROWS_MAX, object).map_err(Refusal::malformed)? else {
-        let detail = format!("a chunk holds at most {CHUNK_ROWS_MAX} inserts; split it");
+) -> Result<(BulkChunk, EndCounts, u64), Refusal> {
+    let rows_max = if BulkChunk::has_fields(object) { CHUNK_ROWS_WITH_FIELDS_MAX } else { CHUNK_ROWS_MAX };
+    let Some(Inserts { edges, fields }) = chunk.unpack_up_to(rows_max, object).map_err(Refusal::malformed)? else {
+        let detail = format!("a chunk holds at most {rows_max} inserts; split it");
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
     };
+    if !fields.is_empty() {
+        clock.ensure_window()?;
+    }
     let mut ends = EndCounts::default();
     for (row, edge) in (1..).zip(&edges) {
         ends.add(*edge);
@@ -222,5 +234,5 @@ fn describe(
     let sketch = sketch_key.map(|key| GraphSketch::of_edges(edges.iter().copied(), key).into_bytes());
     let chunk = BulkChunk { rows: edges.len() as u64, latest, sketch: sketch.unwrap_or_default(), ..chunk };
     chunk.seqs().ok_or_else(|| Refusal::malformed("the numbers of its rows run out of 64 bits; start lower"))?;
-    Ok((chunk, ends))
+    Ok((chunk, ends, fields.iter().count() as u64))
 }

@@ -91,9 +91,9 @@ impl Write {
         Self { sketch: key.and_then(|key| GraphSketch::of_record(record, key)), ..Self::dated(record, intent, dating) }
     }
 
-    /// The same for a chunk whose rows have these ends.
-    pub fn with_ends(self, ends: &EndCounts) -> Self {
-        Self { demand: self.demand.with_ends(ends), ..self }
+    /// The same for a chunk whose rows have these ends, and so many of them fields.
+    pub fn with_rows(self, ends: &EndCounts, call_records: u64) -> Self {
+        Self { demand: self.demand.with_ends(ends).with_call_records(call_records), ..self }
     }
 
     pub fn demand(&self) -> Demand {

@@ -203,7 +203,8 @@ impl Ledger {
             };
         };
         let new_vertices = self.vertices.union(sketch).vertices().saturating_sub(self.vertices.vertices());
-        let bytes = demand.with_vertices(new_vertices).bytes_each(workers);
+        let demand = demand.with_vertices(new_vertices);
+        let bytes = demand.bytes_each(workers);
         Charge { bytes, bytes_beside_sketch: demand.bytes_each_beside_sketch(workers), marks }
     }
 

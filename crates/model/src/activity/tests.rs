@@ -48,6 +48,7 @@ fn the_bytes_depend_on_neither_the_order_of_the_calls_nor_their_waves() {
         assert_eq!(add_in_waves(window, &calls, 1), at_once);
         calls.sort_by_key(|call| call.time);
         assert_eq!(add_in_waves(window, &calls, 7), at_once);
+        assert_eq!(ActivityContents::from(Activity::new(CALLER, window, &at_once)).pack(CALLER, window), at_once);
         capped += usize::from(Activity::new(CALLER, window, &at_once).recent().len() == Activity::RECENT_CALLS_MAX);
     }
     assert!(capped > 0);

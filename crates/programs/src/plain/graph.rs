@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_model::{Activity, Change, Edge, Mark, VertexId, Weights};
+use tidewater_model::{Activity, Change, Edge, Mark, VertexId, Weights, Window};
 
 use crate::{TRIANGLE_DEGREE_MAX, Vertex};
 
@@ -20,6 +20,7 @@ pub(super) struct Node {
     mark: Option<Mark>,
     /// Each one's position in the graph, ascending.
     neighbours: Vec<(usize, Weights)>,
+    activity: Option<(Window, Box<[u8]>)>,
 }
 
 impl Graph {
@@ -46,7 +47,7 @@ impl Graph {
 
         let flagged = marks.iter().filter(|(_, mark)| **mark == Mark::Flagged).map(|(&id, _)| id);
         let ids = BTreeSet::from_iter(edges.keys().flat_map(|&(src, dst)| [src, dst]).chain(flagged));
-        let node = |id| Node { id, mark: marks.get(&id).copied(), neighbours: Vec::new() };
+        let node = |id| Node { id, mark: marks.get(&id).copied(), neighbours: Vec::new(), activity: None };
         let mut nodes = Vec::from_iter(ids.into_iter().map(node));
         for (&(src, dst), &made) in &edges {
             let [caller, callee] = [src, dst].map(|id| nodes.partition_point(|node| node.id < id));
@@ -58,6 +59,12 @@ impl Graph {
         }
         nodes.iter_mut().for_each(|node| node.neighbours.sort_unstable_by_key(|&(other, _)| other));
         Self { nodes, is_reversed: false }
+    }
+
+    /// The same graph, in which each vertex has the packed activity that `bytes_of` gives.
+    pub fn with_activities(mut self, window: Window, bytes_of: impl Fn(VertexId) -> Option<Vec<u8>>) -> Self {
+        self.nodes.iter_mut().for_each(|node| node.activity = bytes_of(node.id).map(|bytes| (window, bytes.into())));
+        self
     }
 
     /// The same graph, in which every vertex meets its neighbours in the opposite order. No result may change.
@@ -132,7 +139,6 @@ impl Vertex for Node {
     }
 
     fn activity(&self) -> Activity<'_> {
-        // Fields need a window, and this graph has none.
-        Activity::default()
+        self.activity.as_ref().map(|(window, bytes)| Activity::new(self.id, *window, bytes)).unwrap_or_default()
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Slot;
-use tidewater_model::{Edge, Rank, Time, VertexId, Weights};
+use tidewater_model::{ActivityTotals, Edge, Rank, Time, VertexId, Weights};
 use tidewater_programs::Row;
 
 use super::answer::VertexResult;
@@ -58,6 +58,8 @@ requests! {
         Cleared { ids: Vec<VertexId> } -> Option<Vec<VertexId>>;
         /// A page of a query's scan.
         Scan { scan: crate::results::Scan, cursor: Cursor } -> Option<crate::results::ScanPage>;
+        /// The vertices that it holds and that have an activity.
+        Activities { cursor: Cursor } -> Option<Page<(VertexId, ActivityTotals)>>;
     }
 }
 

@@ -75,6 +75,8 @@ pub struct Summary {
     pub stream_time: StreamTime,
     /// The wrapping sum of [`edge_checksum`](tidewater_graph::edge_checksum) over the graph.
     pub edge_checksum: u64,
+    /// The same of [`activity_checksum`](tidewater_graph::activity_checksum).
+    pub activity_checksum: u64,
     /// How many vertices have moved.
     pub moves: u64,
     /// The bytes that workers have sent to workers, in the order of [`Traffic::ALL`].

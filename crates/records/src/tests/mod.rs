@@ -1,3 +1,4 @@
+mod call_fields;
 mod conventions;
 mod files;
 mod numbers;

@@ -8,6 +8,7 @@ use tidewater_client::{Interest, Subscription};
 use tidewater_feed::{AlertFeed, CallFeed, Figures, Kafka, Mapping, Recovered};
 use tidewater_storage::KafkaSpec;
 
+use crate::call_fields::CallFields;
 use crate::connection::Connection;
 use crate::fatal::fatal;
 use crate::fields::Fields;
@@ -44,6 +45,8 @@ pub struct Calls {
     recover: bool,
     #[command(flatten)]
     fields: Fields,
+    #[command(flatten)]
+    call_fields: CallFields,
 }
 
 #[derive(Debug, clap::Args)]
@@ -135,7 +138,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
-    let Calls { ends, dead_letters, source, give_up_after, accept_holes_below, recover, mut fields } = calls;
+    let Calls { ends, dead_letters, source, give_up_after, accept_holes_below, recover, mut fields, call_fields } =
+        calls;
+    fields.of_call = call_fields.into();
     // Options that cannot work are refused without waiting for the cluster.
     fields.decoder()?;
     let client = ends.connection.client()?;

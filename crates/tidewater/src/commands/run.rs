@@ -4,18 +4,21 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use itertools::Itertools;
 use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
+use tidewater_records::FieldMapping;
 use tidewater_reference::Graph;
 
+use crate::call_fields::CallFields;
 use crate::fields::Region;
 use crate::files::{GraphFiles, MarkedGraph, read_model_file};
 use crate::one_machine::{Computed, OneMachine};
+use crate::settings::Window;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -30,19 +33,29 @@ pub struct Arguments {
     /// The CSV file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// Forget calls that are older than this by the time of the latest, as in 7d. The calls then need times
+    #[arg(long, value_name = "DURATION")]
+    window: Option<Window>,
+    #[command(flatten)]
+    call_fields: CallFields,
 }
 
-pub fn run(Arguments { graph, programs, model, out }: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result<()> {
+pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result<()> {
+    let Arguments { graph, programs, model, out, window, call_fields } = arguments;
+    let of_call = FieldMapping::from(call_fields);
+    ensure!(of_call.is_empty() || window.is_some(), "the fields of calls are counted over a window; give --window");
+    let graph = if window.is_some() { graph.with_window(of_call) } else { graph };
     let programs = with_source_as_id(programs, graph.region())?;
     let program = match model {
         Some(path) => OneMachine::new(catalog, ProgramSpec { model: Some(read_model_file(&path)?), ..programs })
             .with_context(|| format!("with the model in {}", path.display()))?,
         None => OneMachine::new(catalog, programs)?,
     };
-    let (MarkedGraph { edges, flagged, cleared }, bad_rows) = graph.read()?;
+    let (MarkedGraph { edges, fields, flagged, cleared }, bad_rows) = graph.read()?;
     let marks = flagged.into_iter().map(Change::Flag).chain(cleared.into_iter().map(Change::Clear));
-    let mut graph = Graph::new(None);
-    edges.into_iter().map(Change::Insert).chain(marks).for_each(|change| graph.change(change));
+    let mut graph = Graph::new(window.map(|window| window.0));
+    edges.into_iter().enumerate().for_each(|(row, call)| graph.insert(call, fields.get(row)));
+    marks.for_each(|mark| graph.change(mark));
     let results = program.run(&graph.snapshot())?;
 
     let mut columns = program.schema.shown_columns().to_vec();

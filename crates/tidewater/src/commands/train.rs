@@ -64,7 +64,7 @@ pub fn run(Arguments { graph, outcomes, passes, sample, out, review }: Arguments
 
 fn read(graph: &GraphFiles, sample: Option<i64>) -> Result<(Evidence, BadRows)> {
     let Some(people) = sample else {
-        let (MarkedGraph { edges, flagged, cleared }, bad_rows) = graph.read()?;
+        let (MarkedGraph { edges, flagged, cleared, .. }, bad_rows) = graph.read()?;
         let evidence = Evidence::new(edges, &flagged, &cleared);
         let standing = &HashSet::<_>::from_iter(flagged) - &HashSet::from_iter(cleared);
         if let without_calls @ 1.. = standing.len() - evidence.counts()[1] {
@@ -79,7 +79,7 @@ fn read(graph: &GraphFiles, sample: Option<i64>) -> Result<(Evidence, BadRows)> 
     let mut left_out = LeftOut::default();
     let evidence = Evidence::sample(people as usize, [&flagged, &cleared], |visit| {
         eprintln!("Reading the calls.");
-        graph.for_each_call(visit).map(|latest| left_out = latest)
+        graph.for_each_call(|call, _| visit(call)).map(|latest| left_out = latest)
     })?;
     Ok((evidence, graph.report(left_out)?))
 }

@@ -15,7 +15,7 @@ pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker, read
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::memory::LIMIT_BYTES_MIN;
 use toml::{Table, Value};
-pub use values::Endpoint;
+pub use values::{Endpoint, Window};
 pub use written::Written;
 
 use crate::fatal::fatal;

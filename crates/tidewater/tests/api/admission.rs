@@ -92,7 +92,11 @@ async fn names_reach_the_log_only_with_updates_that_are_taken() {
     site.write(Role::Analyst, &rows).await.assert_refused(422, "sources_per_token");
     assert_eq!(site.logged_after(before).await, 0);
 
-    let unused = Batch { sources: names().map(|name| Source::new(name).unwrap()).collect(), updates: Vec::new() };
+    let unused = Batch {
+        sources: names().map(|name| Source::new(name).unwrap()).collect(),
+        updates: Vec::new(),
+        ..Batch::default()
+    };
     let body = Record::Batch(unused).encode();
     assert_eq!(site.post(Role::Analyst, "/v1/updates", "application/vnd.tidewater", body).await.status, 200);
     assert!(site.logged_after(before).await < 200);

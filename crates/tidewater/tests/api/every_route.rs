@@ -86,7 +86,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
             },
             body(BINARY_TYPE, {
                 let sources = names(BATCH_UPDATES_MAX).into_iter().map(|name| Source::new(name).unwrap()).collect();
-                Record::Batch(Batch { sources, updates: Vec::new() }).encode()
+                Record::Batch(Batch { sources, updates: Vec::new(), ..Batch::default() }).encode()
             }),
         ],
         "POST /v1/imports/chunks" => chunks()

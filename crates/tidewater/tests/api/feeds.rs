@@ -189,7 +189,7 @@ async fn await_calls(cluster: &Cluster, at_least: u64) -> u64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn feeds_carry_calls_in_and_alerts_out() {
     let kafka = Kafka::start();
-    for topic in ["calls", "lines", "gappy", "restored", "misread", "watched"] {
+    for topic in ["calls", "lines", "gappy", "restored", "misread", "watched", "detailed"] {
         kafka.create(topic, PARTITIONS).await;
     }
     kafka.create("alerts", 1).await;
@@ -198,11 +198,26 @@ async fn feeds_carry_calls_in_and_alerts_out() {
         bad_records_are_set_aside(&kafka),
         recovered_letters_count_once(&kafka),
         gaps_are_closed(&kafka),
+        fields_reach_a_cluster_with_a_window_and_stop_a_feed_without(&kafka),
         a_first_start_takes_the_clusters_region_and_logs_no_error(&kafka),
         monitors_are_told(&kafka),
         what_a_backup_lacks_is_read_again(&kafka),
         no_alert_is_missed(&kafka)
     );
+}
+
+async fn fields_reach_a_cluster_with_a_window_and_stop_a_feed_without(kafka: &Kafka) {
+    let call = |secs: u64| json!({"src": 1, "dst": 2, "time": 1_700_000_000, "secs": secs, "at": {"cell": "A7"}});
+    kafka.send("detailed", "none", (0..10).map(|secs| call(secs).to_string())).await;
+    let arguments = "calls --topic detailed --duration secs --cell at.cell";
+    let plain = start(&["--workers", "1"]).await;
+    let mut refused = kafka.feed(&plain, arguments);
+    assert!(!refused.wait().success() && refused.output().contains("--window"), "{}", refused.output());
+
+    let cluster = start(&["--workers", "1", "--window", "7d"]).await;
+    let _feed = kafka.feed(&cluster, &format!("{arguments} --group windowed"));
+    await_calls(&cluster, 10).await;
+    assert_eq!(call_fields::exported(&cluster, &["activity"]).await[0], "1,10,1,45,0,0,1,1,10");
 }
 
 async fn each_call_applies_once(kafka: &Kafka) {

@@ -7,6 +7,7 @@ mod algorithms;
 mod backup;
 mod budgets;
 mod builds;
+mod call_fields;
 mod clocks;
 mod commands;
 mod conditional_marks;

@@ -98,7 +98,7 @@ impl Checkpointer {
     pub fn save(&mut self, barrier: Barrier, shard: &mut Shard, sequencer: Option<impl Serialize + Send + 'static>) {
         // From the graph, since the last base may be from before an import, or not yet encoded.
         let counts = shard.partition().counts();
-        let graph_bytes = counts.load() as usize * BYTES_PER_LOAD;
+        let graph_bytes = counts.load() as usize * BYTES_PER_LOAD + counts.activity_bytes as usize;
         let mut journal = shard.journal().restart(self.epoch.settings.limits.journal_bytes_min.max(graph_bytes));
         self.has_gap = journal.is_none();
         self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_model::format::FormatError;
-use tidewater_model::{Change, Time, Window};
+use tidewater_model::{Activity, Change, Time, VertexId, Window};
 use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::store::checkpoint_keys::{Kind, name};
@@ -43,12 +43,20 @@ pub fn read_sequencer(checkpoint: &Checkpoint, object: &[u8]) -> Result<Sequence
     if sequencer.position() == checkpoint.cutoff { Ok(sequencer) } else { Err(FormatError::Malformed(OBJECT.name)) }
 }
 
-/// Gives `visit` changes that make its graph, from all the objects that were taken out.
-pub fn changes(
+/// One of the things that make up a checkpoint's graph.
+pub enum Saved<'a> {
+    /// Some calls, or a mark.
+    Change(Change),
+    /// A caller's activity, which no change can express.
+    Activity(VertexId, Activity<'a>),
+}
+
+/// Gives `visit` all that makes up its graph, from all the objects that were taken out.
+pub fn contents(
     checkpoint: &Checkpoint,
     objects: &BTreeMap<String, Bytes>,
     window: Option<Time>,
-    mut visit: impl FnMut(Change),
+    mut visit: impl FnMut(Saved<'_>),
 ) -> Result<(), EpochError> {
     let window = window.map(Window::new);
     let sequencer = objects.get(&checkpoint.sequencer_name()).ok_or(FormatError::Malformed(OBJECT.name))?;
@@ -64,11 +72,14 @@ pub fn changes(
         let graph = Stored { rank, base, deltas: deltas.collect::<Result<_, _>>()? }.into_graph(|_| Ok(()), drop)?;
         for slot in graph.owned() {
             let calls = graph.edge_pairs(slot).flat_map(|neighbour| graph.calls(slot, neighbour, window, now));
-            calls.map(Change::Insert).for_each(&mut visit);
+            calls.map(Change::Insert).map(Saved::Change).for_each(&mut visit);
             if graph.is_flagged(slot) {
-                visit(Change::Flag(graph.id(slot)));
+                visit(Saved::Change(Change::Flag(graph.id(slot))));
             } else if graph.is_cleared(slot) {
-                visit(Change::Clear(graph.id(slot)));
+                visit(Saved::Change(Change::Clear(graph.id(slot))));
+            }
+            if let (bytes @ [_, ..], Some(window)) = (graph.activity_bytes(slot), window) {
+                visit(Saved::Activity(graph.id(slot), Activity::new(graph.id(slot), window, bytes)));
             }
         }
     }

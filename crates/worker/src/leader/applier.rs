@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_compute::exchange::SendBuffers;
-use tidewater_compute::shard::address;
+use tidewater_compute::shard::{address, send_call_record};
 use tidewater_host::{Host, LogError, RETRY_PAUSE};
-use tidewater_model::{Position, Record, Update};
+use tidewater_model::{CallRecord, Change, Position, Record, Update};
 use tidewater_protocol::anchor::LogRange;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
@@ -63,6 +63,8 @@ pub(super) struct LogApplier {
     meeting: Option<Position>,
     /// The last chunk whose rows were read here, to learn how far they move stream time.
     examined: Position,
+    /// The fields of the last wave's inserts, addressed to their callers' homes.
+    call_records: SendBuffers,
 }
 
 /// Where the next wave is to come from.
@@ -132,6 +134,7 @@ impl LogApplier {
             cutoff: None,
             meeting: None,
             examined: 0,
+            call_records: SendBuffers::default(),
         }
     }
 
@@ -313,12 +316,22 @@ impl LogApplier {
             if logged.record == Record::Meeting {
                 self.meeting = Some(logged.position);
             }
-            let apply = |update| address(update, updates, &homes);
+            let apply = |update, fields| {
+                address(update, updates, &homes);
+                if let (Change::Insert(call), Some(fields)) = (update, fields) {
+                    send_call_record(CallRecord::new(call, fields), homes.of(call.src), &mut self.call_records);
+                }
+            };
             chunks.extend(self.sequencer.admit(logged.record, logged.dating, &self.epoch.settings, apply));
         }
         let times = time_before..self.sequencer.stream_time();
         let (is_full_run, next_chunks) = (self.full_run.is_some(), first_chunks(&self.backlog, homes.worker_count()));
         Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, next_chunks, times, plan: None })
+    }
+
+    /// The fields that go with the wave that was just taken.
+    pub(super) fn take_call_records(&mut self) -> SendBuffers {
+        std::mem::take(&mut self.call_records)
     }
 
     /// Ends the superstep, unless another wave must follow the one that was just taken.
@@ -375,7 +388,7 @@ impl LogApplier {
             && self.sequencer.doubts_latest(chunk)
         {
             let rows = read_chunk(&self.host, self.epoch.cluster, *position, chunk).await?;
-            (chunk.latest, self.examined) = (self.sequencer.latest_new(chunk, &rows), *position);
+            (chunk.latest, self.examined) = (self.sequencer.latest_new(chunk, &rows.edges), *position);
         }
         Ok(())
     }

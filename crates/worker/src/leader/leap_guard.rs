@@ -15,7 +15,7 @@ use tidewater_graph::Checked;
 use tidewater_model::leap::{
     ENDED_CALLS_PER_EARLY_CALL, ENDED_CALLS_PER_NEAR_CALL, Leap, LeapState, WAITING_CALLS_MAX, slice_length, stride,
 };
-use tidewater_model::{Change, Dating, Edge, Position, Sender, Time, TimeBasis, VertexId, clock_lead_max};
+use tidewater_model::{Change, Dating, Edge, Fields, Position, Sender, Time, TimeBasis, VertexId, clock_lead_max};
 use tidewater_protocol::results::{Reach, Waiting};
 
 use self::recent_calls::RecentCalls;
@@ -113,12 +113,12 @@ impl LeapGuard {
 impl Judge<'_> {
     /// Whether a new call counts at once. If not, it waits.
     #[inline]
-    pub(super) fn admit(&mut self, call: Edge) -> bool {
+    pub(super) fn admit(&mut self, call: Edge, fields: Option<Fields>) -> bool {
         let is_near = !self.may_wait || self.is_near(call.time);
         if is_near {
             self.count(call.time)
         } else {
-            self.guard.waiting.push(call)
+            self.guard.waiting.push(call, fields)
         }
         is_near
     }
@@ -137,7 +137,7 @@ impl Judge<'_> {
     }
 
     /// Applies the waiting calls that may now count, and returns the stream time after the record at `position`.
-    pub(super) fn finish(mut self, position: Position, mut apply: impl FnMut(Change)) -> Time {
+    pub(super) fn finish(mut self, position: Position, mut apply: impl FnMut(Change, Option<Fields>)) -> Time {
         let time_max = self.dating.map_or(self.now, |dating| dating.time_max);
         let is_confirmed = self.dating.is_some_and(|dating| dating.sender == Sender::Operator);
         // A call beyond `time_max` was dated by clocks that have since been set back, and is evidence of nothing.
@@ -148,9 +148,9 @@ impl Judge<'_> {
                 }
                 self.note_leap(Leap { position, time });
             }
-            let call = self.guard.waiting.pop_earliest().expect("it has an earliest time");
+            let (call, fields) = self.guard.waiting.pop_earliest().expect("it has an earliest time");
             self.count(time);
-            apply(Change::Insert(call));
+            apply(Change::Insert(call), fields);
         }
 
         let is_settled = |leap: &mut Leap| {
@@ -214,7 +214,7 @@ impl From<LeapState> for LeapGuard {
         let mut guard =
             Self { is_live: Checked::new(state.is_live.into()), kept_leap: state.kept_leap, ..Self::default() };
         state.calls_by_slice.into_iter().for_each(|(slice, calls)| guard.recent.add(slice, calls));
-        state.waiting.into_iter().for_each(|call| guard.waiting.push(call));
+        state.waiting.into_iter().for_each(|(call, fields)| guard.waiting.push(call, fields));
         guard
     }
 }

@@ -204,7 +204,8 @@ impl Leader {
     pub fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox, results_digest: u64) {
         if summary.is_meeting && self.epoch.replicas > 1 {
             let Stamp { superstep, cutoff, vertices, .. } = summary.stamp;
-            let digest = mix_all([results_digest, summary.edge_checksum, vertices]);
+            let graph_checksum = summary.edge_checksum.wrapping_add(summary.activity_checksum);
+            let digest = mix_all([results_digest, graph_checksum, vertices]);
             let arrival = Arrival { replica: self.epoch.replica, epoch: self.epoch.number, superstep, digest };
             self.meeting = Some(self.propose_in_background(ControlRecord::Met { cutoff, arrival }));
         }
@@ -250,6 +251,7 @@ impl Leader {
             None => self.applied_wave(&mut updates).await?,
         };
         let mut outbox = Outbox::of(Channel::Updates, updates);
+        outbox.post(Channel::CallRecords, self.applier.take_call_records());
         outbox.broadcast(Channel::Plan, &wave);
         Ok(outbox)
     }

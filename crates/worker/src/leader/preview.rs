@@ -130,7 +130,7 @@ impl Preview {
                 self.latest = self.latest.max(import.latest.unwrap_or(0));
             }
             let horizon = Horizon { window: settings.window, time: self.sequencer.stream_time().max(self.latest) };
-            let chunk = self.sequencer.admit(logged.record, logged.dating, settings, |update| {
+            let chunk = self.sequencer.admit(logged.record, logged.dating, settings, |update, _| {
                 if matches!(update, Change::Insert(call) if horizon.counts(call)) {
                     address(update, updates, &homes);
                 }
@@ -240,7 +240,7 @@ mod tests {
         let chunk = (0, Record::Bulk(BulkChunk::pack(source(), 0, &rows).0));
         let outcome = preview(&[&opening[..], &[chunk, end()]].concat());
         let chunks = outcome.waves.iter().flat_map(|(wave, _)| &wave.chunks);
-        let previewed = Vec::from_iter(chunks.flat_map(|chunk| chunk.sequence(rows.to_vec())));
+        let previewed = Vec::from_iter(chunks.flat_map(|chunk| chunk.sequence(rows.to_vec().into()).edges));
         assert_eq!(previewed, [calls[2]]);
     }
 }

@@ -113,7 +113,7 @@ fn decoded_bytes(record: &Record, logged_bytes: usize) -> u64 {
     let contents = match record {
         Record::Batch(batch) => {
             let names = batch.sources.iter().map(|source| size_of_val(source) + source.as_str().len());
-            size_of_val(&*batch.updates) + names.sum::<usize>()
+            size_of_val(&*batch.updates) + batch.fields.heap_bytes() + names.sum::<usize>()
         }
         // Either may have been logged with a piece of a chunk, which is not kept.
         Record::Bulk(chunk) => 8 * (chunk.source.as_str().len() + chunk.sketch.len()),
@@ -228,7 +228,7 @@ mod tests {
         let mut sequencer = Sequencer::default();
         for (record, position) in [flag(1), Record::Meeting].into_iter().zip(1..) {
             sequencer.reach(position, checksum(0, &record.encode()));
-            sequencer.admit(record, None, &tidewater_protocol::settings::Settings::default(), drop);
+            sequencer.admit(record, None, &tidewater_protocol::settings::Settings::default(), |_, _| ());
         }
         let declared = Declaration { landmark: sequencer.landmark(), ..Declaration::default() };
         let control = ControlState::default().assuming_declared(declared);
@@ -249,7 +249,7 @@ mod tests {
         let cluster = MemoryCluster::default();
         let host = cluster.host();
         let sources = (0..1_000).map(|number| Source::new(format!("{number:064}")).unwrap()).collect();
-        let record = Record::Batch(Batch { sources, updates: Vec::new() }).encode();
+        let record = Record::Batch(Batch { sources, ..Batch::default() }).encode();
         cluster.block_on(async {
             for _ in 0..20 {
                 host.updates.append(record.clone()).await.unwrap();

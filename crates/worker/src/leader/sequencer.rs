@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::leap::LeapState;
-use tidewater_model::{Batch, BulkChunk, Change, Dating, Edge, Position, Record, Source, SourceChange, Time, Window};
+use tidewater_model::{
+    Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Source, SourceChange, Time, Window,
+};
 use tidewater_protocol::flaw::running_checksum;
 use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::results::StreamTime;
@@ -54,9 +56,9 @@ impl AdmittedChunk {
     }
 
     /// Those of the chunk's rows that are to be applied.
-    pub(crate) fn sequence(&self, mut rows: Vec<Edge>) -> Vec<Edge> {
+    pub(crate) fn sequence(&self, mut rows: Inserts) -> Inserts {
         let mut seqs = self.chunk.seq..=u64::MAX;
-        rows.retain(|&row| {
+        rows.retain(|row| {
             seqs.next().is_some_and(|seq| !is_among(&self.repeats, seq))
                 && row.src != row.dst
                 && self.horizon.counts(row)
@@ -231,14 +233,14 @@ impl Sequencer {
         new.map(|(row, _)| row.time).max()
     }
 
-    /// Takes in the record that has just been [reached](Self::reach). A batch's new updates go to `apply`, as do
-    /// calls that stop waiting. A chunk with any new row is returned.
+    /// Takes in the record that has just been [reached](Self::reach). A batch's new updates go to `apply` with their
+    /// fields, as do calls that stop waiting. A chunk with any new row is returned.
     pub(super) fn admit(
         &mut self,
         record: Record,
         dating: Option<Dating>,
         settings: &Settings,
-        mut apply: impl FnMut(Change),
+        mut apply: impl FnMut(Change, Option<Fields>),
     ) -> Option<AdmittedChunk> {
         if record.updates() > 0 {
             self.landmark = Some(Landmark { position: self.position(), checksum: self.last_checksum });
@@ -267,7 +269,7 @@ impl Sequencer {
         batch: &Batch,
         dating: Option<Dating>,
         settings: &Settings,
-        mut apply: impl FnMut(Change),
+        mut apply: impl FnMut(Change, Option<Fields>),
     ) {
         let mut now = self.stream_time();
         let guard = self.leap_guard.as_mut().zip(settings.window);
@@ -282,14 +284,15 @@ impl Sequencer {
                     skipped_marks.extend(update.change.is_mark().then_some(index));
                     continue;
                 }
+                let fields = batch.fields.get(index as usize);
                 match update.change {
                     Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst } if src == dst => continue,
-                    Change::Insert(call) if judge.as_mut().is_some_and(|judge| !judge.admit(call)) => continue,
+                    Change::Insert(call) if judge.as_mut().is_some_and(|judge| !judge.admit(call, fields)) => continue,
                     Change::Insert(call) => now = now.max(call.time),
                     Change::Expire { src, dst } => judge.iter_mut().for_each(|judge| judge.expire(src, dst)),
                     _ => {}
                 }
-                apply(update.change);
+                apply(update.change, fields);
             }
         }
         self.stream_time = CrossChecked::new(now.into());

@@ -109,7 +109,7 @@ impl Writer<'_> {
                 updates.push(repeat);
             }
         }
-        Batch { sources: self.state.sources().to_vec(), updates }
+        Batch { sources: self.state.sources().to_vec(), updates, ..Batch::default() }
     }
 
     /// The history has neither request, so if the closed id were applied, its flag would show as a stray one.
@@ -121,7 +121,9 @@ impl Writer<'_> {
             self.numbered_at_close = self.numbered;
             // The updates have only odd numbers.
             let stray = Update { source, seq: below - 2, change: Change::Flag(u64::MAX - below) };
-            gateway.write(&http::csv(&Batch { sources: sources.to_vec(), updates: vec![stray] })).ok();
+            gateway
+                .write(&http::csv(&Batch { sources: sources.to_vec(), updates: vec![stray], ..Batch::default() }))
+                .ok();
         }
     }
 
@@ -131,7 +133,7 @@ impl Writer<'_> {
         if self.rng.u8(..50) == 0 {
             // If any of this were applied, it would leave a stray flag and use up an id of the real batch.
             let stray = Update { change: Change::Flag(self.rng.u64(..)), ..batch.updates[0] };
-            let good = http::csv(&Batch { sources: batch.sources.clone(), updates: vec![stray] });
+            let good = http::csv(&Batch { sources: batch.sources.clone(), updates: vec![stray], ..Batch::default() });
             attempts.push(state.write(self.gateway, &format!("{good}spoiler,0,insert,1,2,0,\n"), true));
         }
         let mut was_full = false;

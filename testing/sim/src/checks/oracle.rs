@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewater_model::{Attributed, Omission, Position, Record};
+use tidewater_model::{Attributed, Inserts, Omission, Position, Record};
 use tidewater_programs::{Row, row};
 use tidewater_reference::{Graph, Program, Snapshot};
 
@@ -58,7 +58,7 @@ impl Oracle {
                     Record::Bulk(chunk) => {
                         chunk.unpack(&self.objects[&chunk.digest.to_string()]).expect("and sound chunks")
                     }
-                    _ => Vec::new(),
+                    _ => Inserts::default(),
                 };
                 self.graph.apply_attributed(&logged, &edges);
             }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_frontend::Answer;
-use tidewater_graph::edge_checksum;
-use tidewater_model::{Position, VertexId};
+use tidewater_graph::{activity_checksum, edge_checksum};
+use tidewater_model::{Position, VertexId, Window};
 use tidewater_programs::Row;
 use tidewater_protocol::control::{Checkpoint, ControlRecord, ControlState};
 use tidewater_protocol::results::Stamp;
@@ -93,6 +93,15 @@ pub(super) fn once(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
     let checksum = edges.iter().map(|edge| edge_checksum(edge.src, edge.dst, edge.weight)).fold(0, u64::wrapping_add);
     let figures = (summary.edges(), summary.edge_checksum);
     require!("once", figures == (edges.len() as u64, checksum), "the summary's {} edges are wrong", figures.0);
+
+    let window = truth.graph.window().map(Window::new);
+    let activities = truth.graph.activities().iter();
+    let checksums = activities.filter_map(|(&id, contents)| Some(activity_checksum(id, &contents.pack(id, window?))));
+    require!("once", summary.activity_checksum == checksums.fold(0, u64::wrapping_add), "some activity is wrong");
+    if let Seen::Export(export) = &answer.value {
+        let expected = Vec::from_iter(truth.graph.exported_activities());
+        require!("once", export.activities == expected, "activities: {}", difference(&export.activities, &expected));
+    }
     Ok(())
 }
 

@@ -182,6 +182,7 @@ fn setup() -> Setup {
         ..Settings::default()
     };
     Setup {
+        has_fields: false,
         coordinators: 2,
         are_coordinators_told: true,
         replicas: 1,
@@ -318,7 +319,7 @@ impl Traffic {
             Update { source: 0, seq: *seq - 1, change }
         };
         let updates = changes.into_iter().map(update).collect();
-        let batch = Record::Batch(Batch { sources: vec![source.clone()], updates });
+        let batch = Record::Batch(Batch { sources: vec![source.clone()], updates, ..Batch::default() });
         let repeat = (part == 0).then(|| self.first_batch.get_or_insert_with(|| batch.clone()).clone());
         let closes = self.closes_gaps && self.rng.u8(..3) == 0;
         let closing = closes.then(|| Record::Source(SourceChange::Close { source, below: self.next_seqs[number] }));

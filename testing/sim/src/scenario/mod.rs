@@ -29,7 +29,7 @@ use crate::poll::Poll;
 use crate::setup::{Setup, add_converging, pick};
 use crate::stream::{Shape, Stream};
 use crate::world::World;
-use crate::{Campaign, Report};
+use crate::{Campaign, Report, fields};
 
 /// What happens to the cluster. The five promises are checked in all of them.
 // A seed is mixed with its scenario's place here, so a new one goes at the end.
@@ -287,6 +287,12 @@ pub enum Scenario {
     ReleasedSpare,
     /// A loss that only the write's gateway knows of halts the cluster
     RememberingGateway,
+    /// `calm`, with calls that have fields, and the programs that count them.
+    CalmFields,
+    /// `import-storm` with the same, often on several replicas.
+    StormFields,
+    /// `wrong-dates` with the same, so that calls wait with their fields.
+    WaitingFields,
 }
 
 impl Scenario {
@@ -306,6 +312,9 @@ impl Scenario {
         let load = &Load::new(&cluster);
         let outcome = match self {
             Self::Calm | Self::CalmSuspicion | Self::CalmConverging => calm::run(load, Vec::new()).await,
+            Self::CalmFields => calm::run(load, Vec::new()).await,
+            Self::StormFields => storm::with_imports(load).await,
+            Self::WaitingFields => leaps::wrong_dates(load).await,
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).await,
             Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion | Self::StormConverging => {
                 storm::run(load).await
@@ -436,6 +445,12 @@ impl Scenario {
 
     /// Runs with faults last a minute or more, so they keep to smaller clusters and graphs.
     fn setup(self, rng: &mut Rng) -> Setup {
+        match self {
+            Self::CalmFields => return fields::setup(Self::Calm.setup(rng), rng),
+            Self::StormFields => return fields::setup(Self::ImportStorm.setup(rng), rng),
+            Self::WaitingFields => return fields::setup(Self::WrongDates.setup(rng), rng),
+            _ => {}
+        }
         let workers = match self {
             Self::Calm if rng.u8(..8) == 0 => rng.usize(9..=30),
             Self::Calm | Self::CalmConverging => rng.usize(1..=8),
@@ -644,6 +659,7 @@ fn count_work(cluster: &Cluster) {
         }
         if let Seen::Export(export) = &read.answer.value {
             observer.count("exports checked", 1_u64);
+            observer.count("activities checked", export.activities.len() as u64);
             let most = moves.entry(read.answer.layout.epoch.number).or_default();
             *most = export.summary.moves.max(*most);
         }

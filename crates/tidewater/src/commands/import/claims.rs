@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tidewater_client::{Client, ImportedFiles};
-use tidewater_model::{Edge, IndexRun, KnownFile, RowClaim, Source, Time};
+use tidewater_model::{Edge, IndexRun, Inserts, KnownFile, RowClaim, Source, Time};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -138,7 +138,7 @@ impl Grouper {
             let resuming = RunBuilder::resume(&self.client, source, run, claim.rows % IndexRun::ROWS, self.expired);
             builder = Handle::current().block_on(resuming)?;
         }
-        let mut calls = Vec::new();
+        let mut calls = Inserts::default();
         let mut counts = Counts::default();
         file.read_batches(|batch| {
             for row in batch.iter().filter(|row| row.number >= entry.claimed()) {
@@ -150,7 +150,10 @@ impl Grouper {
                     Some(Omission::SameCall) => &mut counts.same_calls,
                 } += 1;
                 // A call from a number to itself has no effect. It uses up the row's id, so the source has no gap.
-                calls.push(if omission.is_some() { Edge { src: 0, dst: 0, ..row.call } } else { row.call });
+                match omission {
+                    Some(_) => calls.push(Edge { src: 0, dst: 0, ..row.call }, None),
+                    None => calls.push(row.call, row.fields),
+                }
                 let end = row.number + 1;
                 if end.is_multiple_of(IndexRun::ROWS) || end == target.rows() {
                     let (run, objects) = std::mem::take(&mut builder).finish();
@@ -175,7 +178,7 @@ impl Grouper {
         counts: Counts,
         follows_another: bool,
     ) -> Result<()> {
-        let rows = block.calls.len() as u64;
+        let rows = block.calls.edges.len() as u64;
         let waits = follows_another && counts.sent < rows;
         if waits || self.rows + rows > IndexRun::ROWS {
             self.flush()?;

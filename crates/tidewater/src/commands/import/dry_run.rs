@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
-use tidewater_model::Edge;
+use tidewater_model::{Edge, Fields};
 
 use super::file::{CheckedFile, Rules, Summary};
 use super::search::Probes;
@@ -25,7 +25,7 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
             progress_bar(path.metadata()?.len(), "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
         let file = CheckedFile::check(path.clone(), &rules, &Probes::default(), &progress)?;
         drop(progress);
-        let Summary { rows, self_calls, lines_skipped, times, convention } = file.summary();
+        let Summary { rows, self_calls, rows_with_fields, lines_skipped, times, convention } = file.summary();
         let warning = times.and_then(|(first, _)| time_warning(first)).map(String::from);
         let times = times.map_or(String::new(), |(first, last)| format!(", from {} to {}", utc(first), utc(last)));
         println!(
@@ -33,6 +33,9 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
             HumanCount(rows),
             HumanCount(self_calls)
         );
+        if !rules.fields.of_call.is_empty() {
+            println!("{} have fields.", HumanCount(rows_with_fields));
+        }
         skipped_lines_note(lines_skipped).iter().chain(&warning).for_each(|note| println!("{note}"));
         convention.iter().for_each(|convention| println!("{}", convention.describe()));
         println!();
@@ -50,10 +53,12 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
 fn first_rows(path: &Path, rules: &Rules) -> Result<String> {
     let mut file = rules.fields.open(path)?;
     let mut rows = Vec::new();
+    let mut fields = Vec::new();
     while rows.len() < ROWS_SHOWN
         && let Some(row) = file.next_row()?
     {
         let place = row.place.to_string();
+        fields.push(row.fields.map(field_cells).unwrap_or_default());
         rows.push(match row.call {
             Ok(Edge { src, dst, weight, time }) => {
                 [place, src.to_string(), dst.to_string(), weight.to_string(), utc(time)]
@@ -64,5 +69,15 @@ fn first_rows(path: &Path, rules: &Rules) -> Result<String> {
             }
         });
     }
-    Ok(table(["", "Caller", "Callee", "Calls", "Time"], rows))
+    if rules.fields.of_call.is_empty() {
+        return Ok(table(["", "Caller", "Callee", "Calls", "Time"], rows));
+    }
+    let headings = ["", "Caller", "Callee", "Calls", "Time", "Duration", "Kind", "Answered", "IMEI", "Cell"];
+    let whole_rows = rows.into_iter().zip(fields).filter_map(|(call, fields)| [call, fields].concat().try_into().ok());
+    Ok(table(headings, whole_rows))
+}
+
+fn field_cells(Fields { duration, kind, is_answered, imei, cell }: Fields) -> [String; 5] {
+    let key = |value: u64| if value == 0 { String::new() } else { value.to_string() };
+    [duration.to_string(), kind.name().into(), is_answered.to_string(), key(imei), key(cell)]
 }

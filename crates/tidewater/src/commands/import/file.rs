@@ -49,6 +49,7 @@ pub struct CheckedFile {
 pub struct Summary {
     pub rows: u64,
     pub self_calls: u64,
+    pub rows_with_fields: u64,
     /// Those that are no rows at all, such as titles.
     pub lines_skipped: u64,
     /// The earliest and the latest.
@@ -105,17 +106,18 @@ impl CheckedFile {
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
         let mut unfinished = None;
-        while let Some(Row { place, call, is_unfinished, fingerprint, id }) = reading.next_row()? {
+        while let Some(Row { place, call, fields, is_unfinished, fingerprint, id }) = reading.next_row()? {
             match call {
                 _ if is_unfinished => unfinished = Some(place),
                 Err(flaw) if rules.keeps_rejects => rejects.add(path, place, &flaw, &reading.file.text())?,
                 Err(flaw) => return Err(stop_at_row(&reading.file, place, &flaw)),
                 Ok(call) => {
-                    let row = GoodRow { number: hash.rows(), place, call, id, text: fingerprint };
+                    let row = GoodRow { number: hash.rows(), place, call, fields, id, text: fingerprint };
                     hash.add(&row);
                     sampler.add(&row);
                     search.look(&hash, &row);
                     summary.add(call);
+                    summary.rows_with_fields += u64::from(fields.is_some());
                     call_times.iter_mut().filter(|_| call.src != call.dst).for_each(|times| times.add(call.time, 1));
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
                         batches.push(hash.version());
@@ -181,8 +183,14 @@ impl CheckedFile {
                     && let Some(row) = reading.next_row()?
                 {
                     if let Ok(call) = row.call {
-                        let row =
-                            GoodRow { number: hash.rows(), place: row.place, call, id: row.id, text: row.fingerprint };
+                        let row = GoodRow {
+                            number: hash.rows(),
+                            place: row.place,
+                            call,
+                            fields: row.fields,
+                            id: row.id,
+                            text: row.fingerprint,
+                        };
                         hash.add(&row);
                         look(&hash, &row);
                         rows.push(row);

@@ -31,7 +31,8 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use rayon::prelude::*;
 use tidewater_client::{Status, Wanted};
-use tidewater_model::{Import, clock_lead_max};
+use tidewater_model::Import;
+use tidewater_programs::ProgramSpec;
 use tokio::task::block_in_place;
 
 use self::claims::Counts;
@@ -40,6 +41,7 @@ use self::known::KnownFiles;
 use self::search::Probes;
 use self::session::{EqualRows, Options, Session};
 use self::stray_times::{CallTimes, Strays};
+use crate::call_fields::CallFields;
 use crate::connection::Connection;
 use crate::fields::Fields;
 use crate::inputs::{files_in, time_warning};
@@ -87,6 +89,8 @@ pub struct Arguments {
     connection: Connection,
     #[command(flatten)]
     fields: Fields,
+    #[command(flatten)]
+    call_fields: CallFields,
 }
 
 /// Every row has been taken, but for those that this names.
@@ -113,8 +117,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         trust_times,
         connection,
         mut fields,
+        call_fields,
     } = arguments;
     fields.id = id;
+    fields.of_call = call_fields.into();
+    let reads_fields = !fields.of_call.is_empty();
     let files = files_in(&files)?;
     ensure!(files.len() <= Import::SOURCES_MAX, "give at most {} files at a time", Import::SOURCES_MAX);
     let mut rules = Rules {
@@ -132,8 +139,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let client = connection.client()?;
     rules.fields.region.default_to_clusters(&client).await?;
     let status = client.status(Wanted::LATEST).await?.value;
+    ensure!(
+        !reads_fields || status.window_s.is_some(),
+        "this cluster has no --window, so it cannot keep the fields of calls. Nothing was imported"
+    );
     let present = status.present.map_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), u64::from);
-    rules.time_max = status.window_s.map(|window| present + u64::from(clock_lead_max(window)));
+    let parameters = status.programs.iter().flat_map(|program| &program.parameters);
+    rules.time_max = status.window_s.map(|window| present + u64::from(ProgramSpec::clock_lead_max(parameters, window)));
     rules.call_times = CallTimes::for_cluster(&status).filter(|_| !trust_times);
     let client = client.with_patience(PATIENCE);
 
@@ -159,7 +171,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
     let seconds = began.elapsed().as_secs_f64();
     println!("Imported {} rows in {seconds:.1} s, durable up to position {position}.", HumanCount(counts.sent));
-    explain_rows_without_effect(&files, counts, &status);
+    explain_rows_without_effect(&files, counts, &status, reads_fields);
     rejects.iter().try_for_each(|path| rejects::write(path, &files))?;
     let left_out = Vec::from_iter(files.iter().flat_map(|file| file.left_out(rejects.as_deref())));
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
@@ -199,7 +211,7 @@ fn check(paths: Vec<PathBuf>, rules: &Rules, known: &KnownFiles) -> Result<Vec<C
     checks.into_iter().collect()
 }
 
-fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &Status) {
+fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &Status, reads_fields: bool) {
     let summaries = || files.iter().map(CheckedFile::summary);
     let rows: u64 = summaries().map(|summary| summary.rows).sum();
     for (count, why) in [
@@ -210,6 +222,12 @@ fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &S
         if count > 0 {
             println!("{} rows {why}.", HumanCount(count));
         }
+    }
+    if reads_fields && counts.sent < rows {
+        println!("A call keeps the fields that it was first imported with, so none were added for those rows.");
+    }
+    if reads_fields && rows > 0 && summaries().all(|summary| summary.rows_with_fields == 0) {
+        eprintln!("Warning: no row has any of the fields that were named. Check their names with --dry-run.");
     }
     let self_calls: u64 = summaries().map(|summary| summary.self_calls).sum();
     if self_calls > 0 {

@@ -2,7 +2,7 @@
 //!
 //! The cluster keeps these hashes for good, so the way in which they are made must never change.
 
-use tidewater_model::{Edge, FileVersion, SampledLine, Time};
+use tidewater_model::{Edge, Fields, FileVersion, SampledLine, Time};
 use tidewater_records::Place;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
@@ -14,6 +14,8 @@ pub struct GoodRow {
     pub number: u64,
     pub place: Place,
     pub call: Edge,
+    /// No hash covers these, so a file is the same one whichever of them are read.
+    pub fields: Option<Fields>,
     pub id: Option<u128>,
     /// A hash of the row as it is written.
     pub text: u64,

@@ -4,8 +4,8 @@ use std::pin::pin;
 
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, stream};
-use tidewater_client::{CHUNK_ROWS_MAX, Client, Error, Importer};
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Change, Edge, Import, Position, Source};
+use tidewater_client::{CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, Client, Error, Importer};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Edge, Fields, Import, Inserts, Position, Source};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
@@ -19,16 +19,27 @@ const STOPPED: &str = "the import has stopped";
 pub struct Block {
     pub source: Source,
     pub first_seq: u64,
-    pub calls: Vec<Edge>,
+    pub calls: Inserts,
 }
 
 impl Block {
     fn split(self, rows_max: usize) -> impl Iterator<Item = Self> {
-        (0..self.calls.len()).step_by(rows_max).map(move |start| Self {
+        (0..self.calls.edges.len()).step_by(rows_max).map(move |start| Self {
             source: self.source.clone(),
             first_seq: self.first_seq + start as u64,
-            calls: self.calls[start..self.calls.len().min(start + rows_max)].into(),
+            calls: self.rows_from(start).take(rows_max).collect(),
         })
+    }
+
+    fn into_chunks(self) -> impl Iterator<Item = Self> {
+        let rows_max = if self.calls.fields.is_empty() { CHUNK_ROWS_MAX } else { CHUNK_ROWS_WITH_FIELDS_MAX };
+        // Workers read a wave's chunks side by side, so the chunks of a block are of one size.
+        let rows = self.calls.edges.len().max(1);
+        self.split(rows.div_ceil(rows.div_ceil(rows_max)))
+    }
+
+    fn rows_from(&self, start: usize) -> impl Iterator<Item = (Edge, Option<Fields>)> {
+        (start..self.calls.edges.len()).map(|row| (self.calls.edges[row], self.calls.fields.get(row)))
     }
 }
 
@@ -41,7 +52,7 @@ pub struct Outbox {
 
 impl Outbox {
     pub async fn send(&mut self, blocks: Vec<Block>) -> Result<()> {
-        self.rows_given += blocks.iter().map(|block| block.calls.len() as u64).sum::<u64>();
+        self.rows_given += blocks.iter().map(|block| block.calls.edges.len() as u64).sum::<u64>();
         self.blocks.send(blocks).await.ok().context(STOPPED)
     }
 
@@ -92,19 +103,19 @@ pub async fn resend(target: &Target, outbox: &mut Outbox) -> Result<()> {
     let Target { file, source, entry } = target.clone();
     let (sender, mut blocks) = mpsc::channel(1);
     let reading = spawn_blocking(move || {
-        let mut block = Block { source, first_seq: entry.applied + entry.seq_offset(), calls: Vec::new() };
+        let mut block = Block { source, first_seq: entry.applied + entry.seq_offset(), calls: Inserts::default() };
         let deliver = |block: &mut Block| {
             let next = Block {
                 source: block.source.clone(),
-                first_seq: block.first_seq + block.calls.len() as u64,
-                calls: Vec::new(),
+                first_seq: block.first_seq + block.calls.edges.len() as u64,
+                calls: Inserts::default(),
             };
             sender.blocking_send(std::mem::replace(block, next)).ok().context(STOPPED)
         };
         file.read_batches(|batch| {
             let rows = batch.iter().filter(|row| (entry.applied..entry.claimed()).contains(&row.number));
-            block.calls.extend(rows.map(|row| row.call));
-            if block.calls.len() + BATCH_UPDATES_MAX > CHUNK_ROWS_MAX { deliver(&mut block) } else { Ok(()) }
+            rows.for_each(|row| block.calls.push(row.call, row.fields));
+            if block.calls.edges.len() + BATCH_UPDATES_MAX > CHUNK_ROWS_MAX { deliver(&mut block) } else { Ok(()) }
         })?;
         deliver(&mut block)
     });
@@ -123,7 +134,7 @@ async fn send_batches(
     let mut position = 0;
     while let Some(block) = blocks.next().await {
         position = send_as_batches(importer, &block).await?;
-        note_durable(block.calls.len() as u64);
+        note_durable(block.calls.edges.len() as u64);
     }
     Ok(position)
 }
@@ -131,9 +142,9 @@ async fn send_batches(
 /// One batch at a time, since only an acknowledgement orders one write before the next.
 async fn send_as_batches(importer: &Importer, block: &Block) -> Result<Position, Error> {
     let mut position = 0;
-    for (calls, first_seq) in block.calls.chunks(BATCH_UPDATES_MAX).zip((block.first_seq..).step_by(BATCH_UPDATES_MAX))
-    {
-        let batch = Batch::numbered(block.source.clone(), first_seq, calls.iter().copied().map(Change::Insert));
+    for start in (0..block.calls.edges.len()).step_by(BATCH_UPDATES_MAX) {
+        let calls = block.rows_from(start).take(BATCH_UPDATES_MAX);
+        let batch = Batch::of_calls(block.source.clone(), block.first_seq + start as u64, calls);
         position = importer.write(&batch).await?;
     }
     Ok(position)
@@ -146,10 +157,13 @@ async fn send_chunks(
     blocks: impl Stream<Item = Block>,
     note_durable: impl Fn(u64),
 ) -> Result<Position> {
-    let uploads = blocks.flat_map(|block| stream::iter(block.split(CHUNK_ROWS_MAX))).map(|block| {
+    let uploads = blocks.flat_map(|block| stream::iter(block.into_chunks())).map(|block| {
         let client = client.clone();
         tokio::spawn(async move {
-            let pack = move || (BulkChunk::pack(block.source.clone(), block.first_seq, &block.calls), block);
+            let pack = move || {
+                let Inserts { edges, fields } = &block.calls;
+                (BulkChunk::pack_with_fields(block.source.clone(), block.first_seq, edges, fields), block)
+            };
             let ((chunk, object), block) = spawn_blocking(pack).await?;
             anyhow::Ok((client.store_chunk(&chunk, object).await, block))
         })
@@ -158,7 +172,7 @@ async fn send_chunks(
     let mut position = 0;
     while let Some(upload) = uploads.next().await {
         let (stored, block) = upload??;
-        let rows = block.calls.len() as u64;
+        let rows = block.calls.edges.len() as u64;
         position = match async { importer.log_chunk(&stored?, rows).await }.await {
             // Small workers may never have room for a whole chunk at once, and one that waited long may be gone.
             Err(Error::Refused(problem)) if problem.status == 413 || problem.detail.contains("no such chunk") => {

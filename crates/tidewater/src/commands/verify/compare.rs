@@ -93,6 +93,7 @@ pub fn compare(graph: &Snapshot, skipped: Vec<Position>, mut observed: Observed)
     observed.owners.par_sort_unstable();
     let mut differences = vec![
         difference("edges (weight, time)", edges, observed.edges),
+        difference("activities", graph.exported_activities(), observed.activities),
         difference("vertices that workers hold", graph.vertices().iter().map(|&id| (id, ())), held),
         difference("owners that homes have on record", observed.owners.into_iter(), observed.directory),
         (!observed.copies_agree).then(|| "the second copies of the results differ from the first".into()),
@@ -182,6 +183,7 @@ mod tests {
         let observed = Observed {
             stamp: Stamp { superstep: 1, cutoff: 1 },
             edges: graph.edges().iter().map(|edge| ((edge.src, edge.dst), (edge.weight, edge.time))).collect(),
+            activities: graph.exported_activities().collect(),
             directory: owners.clone(),
             owners,
             programs: ["fraud", "cdlp", "pagerank"].map(publish).into(),
@@ -207,7 +209,8 @@ mod tests {
     #[test]
     fn every_kind_of_fault_is_found() {
         type Fault = fn(&mut Observed);
-        let faults: [(Fault, &str); 12] = [
+        let faults: [(Fault, &str); 13] = [
+            (|it| it.activities.push((2, [1; 8])), "activities: 1 wrong; 2 is there once too often"),
             (|it| it.copies_agree = false, "the second copies"),
             (|it| it.edges[0].1.0 += 1, "(1, 2) is (5, 60), and should be (4, 60)"),
             (|it| it.edges.truncate(3), "(5, 6) is missing"),

@@ -15,6 +15,7 @@ use crate::one_machine::OneMachine;
 pub struct Observed {
     pub stamp: Stamp,
     pub edges: Vec<((VertexId, VertexId), (u32, Time))>,
+    pub activities: Vec<(VertexId, [u64; 8])>,
     /// Each vertex and its worker, by the account of the workers that hold them.
     pub owners: Vec<(VertexId, u64)>,
     /// The same, by the record of their homes.
@@ -60,6 +61,7 @@ impl Observed {
         let mut observed = Self {
             stamp: pin.stamp,
             edges,
+            activities: table(pin, Export::Activity, None, 9, |row| Some((row[0], padded(&row[1..])))).await?,
             owners,
             directory,
             programs: Vec::new(),

@@ -6,10 +6,10 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Error, Log};
 use tidewater_model::export::LogEntry;
-use tidewater_model::{Attributed, Edge, Position, Record, Time};
+use tidewater_model::{Attributed, Inserts, Position, Record, Time};
 use tidewater_protocol::control::{Checkpoint, Held};
 use tidewater_reference::{Graph, Snapshot};
-use tidewater_worker::checkpoint::portable;
+use tidewater_worker::checkpoint::portable::{self, Saved};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -69,7 +69,10 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
             graph.note_handover(source, position, token, is_completed);
         }
         sequencer.announced_feeds().for_each(|mark| graph.note_feed(mark));
-        portable::changes(&checkpoint, &objects, window, |change| graph.change(change))?;
+        portable::contents(&checkpoint, &objects, window, |saved| match saved {
+            Saved::Change(change) => graph.change(change),
+            Saved::Activity(caller, activity) => graph.note_activity(caller, activity.into()),
+        })?;
         Ok(graph)
     })
     .await?
@@ -77,7 +80,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
 
 /// Applies the records after `position`. Returns the graph, and those of them that were skipped.
 async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result<(Snapshot, Vec<Position>)> {
-    let (sender, mut receiver) = mpsc::channel::<Vec<(Attributed, Vec<Edge>)>>(2);
+    let (sender, mut receiver) = mpsc::channel::<Vec<(Attributed, Inserts)>>(2);
     let snapshot = spawn_blocking(move || {
         while let Some(records) = receiver.blocking_recv() {
             records.iter().for_each(|(record, edges)| graph.apply_attributed(record, edges));
@@ -87,7 +90,7 @@ async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result
     let (mut records, mut skipped) = (Vec::new(), Vec::new());
     let mut updates = 0;
     while let Some(entry) = log.next_entry().await.context("cannot read the log")? {
-        let chunk_edges = entry.edges().context("cannot read the log")?;
+        let chunk_edges = entry.inserts().context("cannot read the log")?;
         let LogEntry { record, token, yields_to_feeds, dating, .. } = entry;
         position += 1;
         if let Record::Omitted(omission) = &record {

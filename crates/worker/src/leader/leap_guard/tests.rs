@@ -41,7 +41,7 @@ impl Log {
     fn log(&mut self, dating: Option<Dating>, record: Record) {
         let settings = Settings { window: Some(WEEK), ..Settings::default() };
         self.sequencer.reach(self.sequencer.position() + 1, 0);
-        self.sequencer.admit(record, dating, &settings, |change| {
+        self.sequencer.admit(record, dating, &settings, |change, _| {
             self.applied += u64::from(matches!(change, Change::Insert(_)));
         });
         let mut saved = Vec::new();

@@ -1,9 +1,9 @@
 //! The calls that are acknowledged, and too far ahead of stream time to count yet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_graph::CrossChecked;
-use tidewater_model::{Edge, Time, VertexId};
+use tidewater_model::{Edge, Fields, Time, VertexId};
 use tidewater_protocol::results::Waiting;
 
 /// A call's time, its number, its caller, its callee and its weight. The number tells equal calls apart.
@@ -16,6 +16,8 @@ type ByEdge = [CrossChecked; 5];
 pub(super) struct WaitingCalls {
     by_time: BTreeSet<ByTime>,
     by_edge: BTreeSet<ByEdge>,
+    /// The outcome, the handset and the cell of each call that has fields, by its number.
+    fields: BTreeMap<CrossChecked, [CrossChecked; 3]>,
     pushed: u64,
 }
 
@@ -38,22 +40,26 @@ impl WaitingCalls {
     }
 
     /// Earliest first.
-    pub(super) fn iter(&self) -> impl Iterator<Item = Edge> {
-        self.by_time.iter().map(call)
+    pub(super) fn iter(&self) -> impl Iterator<Item = (Edge, Option<Fields>)> {
+        self.by_time.iter().map(|entry @ [_, number, ..]| (call(entry), self.fields.get(number).copied().map(unpack)))
     }
 
     #[cold]
-    pub(super) fn push(&mut self, Edge { src, dst, weight, time }: Edge) {
+    pub(super) fn push(&mut self, Edge { src, dst, weight, time }: Edge, fields: Option<Fields>) {
         self.pushed += 1;
+        if let Some(fields) = fields {
+            let packed = [fields.outcome_bits().into(), fields.imei, fields.cell];
+            self.fields.insert(CrossChecked::new(self.pushed), packed.map(CrossChecked::new));
+        }
         self.by_time.insert(key([time.into(), self.pushed, src, dst, weight.into()]));
         self.by_edge.insert(key([src, dst, time.into(), self.pushed, weight.into()]));
     }
 
-    pub(super) fn pop_earliest(&mut self) -> Option<Edge> {
+    pub(super) fn pop_earliest(&mut self) -> Option<(Edge, Option<Fields>)> {
         let entry = self.by_time.pop_first()?;
         let [time, number, src, dst, weight] = entry.map(CrossChecked::get);
         self.by_edge.remove(&key([src, dst, time, number, weight]));
-        Some(call(&entry))
+        Some((call(&entry), self.fields.remove(&CrossChecked::new(number)).map(unpack)))
     }
 
     #[inline]
@@ -65,12 +71,18 @@ impl WaitingCalls {
         for entry in self.by_edge.extract_if(of_edge, |_| true) {
             let [_, _, time, number, weight] = entry.map(CrossChecked::get);
             self.by_time.remove(&key([time, number, src, dst, weight]));
+            self.fields.remove(&CrossChecked::new(number));
         }
     }
 }
 
 fn key(fields: [u64; 5]) -> [CrossChecked; 5] {
     fields.map(CrossChecked::new)
+}
+
+fn unpack(packed: [CrossChecked; 3]) -> Fields {
+    let [outcome, imei, cell] = packed.map(CrossChecked::get);
+    Fields::from_outcome_bits(outcome as u32, imei, cell)
 }
 
 fn call(entry: &ByTime) -> Edge {

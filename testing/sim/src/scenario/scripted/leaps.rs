@@ -7,12 +7,12 @@ use tidewater_model::{Batch, BulkChunk, Change, Dating, Edge, Record, Sender, So
 
 use super::time::{export, window};
 use crate::checks::{Verdict, require};
-use crate::client;
 use crate::cluster::GATEWAYS;
 use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
 use crate::stream::Write;
+use crate::{client, fields};
 
 const PRESENT: Time = 1_700_000_000;
 
@@ -36,6 +36,7 @@ pub(crate) async fn wrong_dates(load: &Load) -> Verdict {
             },
         };
         let write = some_write(&mut rng, number, time, window, dating.time_max);
+        let write = if cluster.setup.lock().has_fields { fields::add_to(write, &mut rng) } else { write };
         let dating = (rng.u8(..20) > 0).then_some(dating);
         let position = client::write_dated(cluster, &GATEWAYS, &write, dating).await;
         export(cluster, position).await;

@@ -1,0 +1,107 @@
+//! How a [`Record`] is serialised. A batch with fields has a variant of its own, so one without keeps the bytes that it
+//! always had, and a reader that knows nothing of fields refuses the record and does not drop them.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Batch, BulkChunk, FieldColumn, Omission, Record, Source, SourceChange, Time, Update};
+
+#[derive(Serialize, Deserialize)]
+enum Stored<'a> {
+    Batch(Cow<'a, [Source]>, Cow<'a, [Update]>),
+    Bulk(Cow<'a, BulkChunk>),
+    Advance(Time),
+    Source(Cow<'a, SourceChange>),
+    Omitted(Cow<'a, Omission>),
+    Meeting,
+    Restored,
+    BatchWithFields(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>),
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let stored = match self {
+            Self::Batch(Batch { sources, updates, fields }) if fields.is_empty() => {
+                Stored::Batch(sources.into(), updates.into())
+            }
+            Self::Batch(Batch { sources, updates, fields }) => {
+                Stored::BatchWithFields(sources.into(), updates.into(), Cow::Borrowed(fields))
+            }
+            Self::Bulk(chunk) => Stored::Bulk(Cow::Borrowed(chunk)),
+            Self::Advance(time) => Stored::Advance(*time),
+            Self::Source(change) => Stored::Source(Cow::Borrowed(change)),
+            Self::Omitted(omission) => Stored::Omitted(Cow::Borrowed(omission)),
+            Self::Meeting => Stored::Meeting,
+            Self::Restored => Stored::Restored,
+        };
+        stored.serialize(to)
+    }
+}
+
+impl<'a> Deserialize<'a> for Record {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        let batch = |sources: Cow<'_, [Source]>, updates: Cow<'_, [Update]>, fields| {
+            Self::Batch(Batch { sources: sources.into_owned(), updates: updates.into_owned(), fields })
+        };
+        Ok(match Stored::deserialize(from)? {
+            Stored::Batch(sources, updates) => batch(sources, updates, FieldColumn::default()),
+            Stored::BatchWithFields(sources, updates, fields) => batch(sources, updates, fields.into_owned()),
+            Stored::Bulk(chunk) => Self::Bulk(chunk.into_owned()),
+            Stored::Advance(time) => Self::Advance(time),
+            Stored::Source(change) => Self::Source(change.into_owned()),
+            Stored::Omitted(omission) => Self::Omitted(omission.into_owned()),
+            Stored::Meeting => Self::Meeting,
+            Stored::Restored => Self::Restored,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{CHUNK, RECORD};
+    use super::*;
+    use crate::{CallKind, Change, Edge, Fields, Inserts};
+
+    const CALL: Edge = Edge { src: 1, dst: 2, weight: 1, time: 3 };
+    const FIELDS: Fields = Fields { duration: 4, kind: CallKind::Voice, is_answered: true, imei: 5, cell: 6 };
+
+    fn record(change: Change, position: usize, fields: Fields) -> Record {
+        let mut batch = Batch::numbered(Source::new("s").unwrap(), 9, [change]);
+        batch.fields.add(position, Some(fields));
+        Record::Batch(batch)
+    }
+
+    #[test]
+    fn a_batch_with_fields_keeps_its_layout() {
+        let record = record(Change::Insert(CALL), 0, FIELDS);
+        let payload = [0, 7, 1, 1, b's', 1, 0, 9, 0, 1, 2, 1, 3, 1, 1, 4, 0, 1, 5, 6];
+        assert_eq!(*RECORD.open(&record.encode()).unwrap(), payload);
+        assert_eq!(Record::decode(&record.encode()), Ok(record));
+    }
+
+    #[test]
+    fn only_an_insert_of_one_call_can_have_fields() {
+        for malformed in [
+            record(Change::Flag(1), 0, FIELDS),
+            record(Change::Insert(CALL), 1, FIELDS),
+            record(Change::Insert(Edge { weight: 2, ..CALL }), 0, FIELDS),
+            record(Change::Insert(CALL), 0, Fields { kind: CallKind::Sms, ..FIELDS }),
+        ] {
+            assert!(Record::decode(&malformed.encode()).is_err(), "{malformed:?}");
+        }
+    }
+
+    #[test]
+    fn a_chunk_with_fields_has_a_version_of_its_own() {
+        let pack = |edge| {
+            let rows = Inserts::from_iter([(CALL, None), (edge, Some(FIELDS))]);
+            (BulkChunk::pack_with_fields(Source::new("s").unwrap(), 0, &rows.edges, &rows.fields), rows)
+        };
+        let ((chunk, object), rows) = pack(CALL);
+        assert_eq!(chunk.unpack(&object), Ok(rows));
+        assert!(CHUNK.open(&object).is_err());
+        let ((chunk, object), _) = pack(Edge { weight: 2, ..CALL });
+        assert!(chunk.unpack(&object).is_err());
+    }
+}

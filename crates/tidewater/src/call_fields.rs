@@ -1,0 +1,32 @@
+//! The options that name a call's duration, kind, answer, handset and cell, which `import`, the feed and `run` share.
+
+use tidewater_records::FieldMapping;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct CallFields {
+    /// The call's whole seconds. This and the next options need a window, and a column is read only if it is named
+    #[arg(long, value_name = "FIELD", help_heading = "Fields")]
+    duration: Option<String>,
+    /// Whether it is `voice` or `sms`
+    #[arg(long, value_name = "FIELD", help_heading = "Fields")]
+    kind: Option<String>,
+    /// The values of that field that mean a text. Any other then means a voice call
+    #[arg(long, value_name = "VALUE,...", value_delimiter = ',', requires = "kind", help_heading = "Fields")]
+    sms_values: Vec<String>,
+    /// Whether it was answered: true, false, 1 or 0 [default: true, unless its duration is 0]
+    #[arg(long, value_name = "FIELD", help_heading = "Fields")]
+    answered: Option<String>,
+    /// The caller's handset
+    #[arg(long, value_name = "FIELD", help_heading = "Fields")]
+    imei: Option<String>,
+    /// The caller's cell
+    #[arg(long, value_name = "FIELD", help_heading = "Fields")]
+    cell: Option<String>,
+}
+
+impl From<CallFields> for FieldMapping {
+    fn from(CallFields { duration, kind, sms_values, answered, imei, cell }: CallFields) -> Self {
+        Self { duration, kind, sms_values, answered, imei, cell }
+    }
+}
