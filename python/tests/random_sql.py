@@ -15,7 +15,13 @@ MACROS = """
     CREATE MACRO whole_avg(x) AS quotient(sum(x), count(*));
 """
 # Each table's columns of ids, and its smaller numbers.
-TABLES = {"subscribers": (["id", "community"], ["score", "fraud_risk"]), "edges": (["src", "dst"], ["weight", "time"])}
+TABLES = {
+    "subscribers": (["id", "community"], ["score", "fraud_risk"]),
+    "edges": (["src", "dst"], ["weight", "time"]),
+    "calls": (["src", "dst"], ["duration", "time"]),
+    "links": (["subscriber"], ["value"]),
+}
+KINDS = {"calls": ["voice", "sms"], "links": ["imei", "cell"]}
 
 
 @dataclass
@@ -28,7 +34,7 @@ class Query:
 class Generator:
     def __init__(self, draw: random.Random, ids: list[int]) -> None:
         self._draw, self._ids = draw, ids
-        self._table = draw.choice(["subscribers", "edges", "edges"])
+        self._table = draw.choice([*TABLES, "subscribers", "edges", "edges"])
         self._id_columns, self._number_columns = TABLES[self._table]
 
     def query(self) -> Query:
@@ -62,7 +68,8 @@ class Generator:
     def _key(self) -> str:
         draw = self._draw
         id, number = draw.choice(self._id_columns), draw.choice(self._number_columns)
-        return draw.choice([id, id, number, f"{id} % {draw.randint(2, 50)}", f"{number} > 1"])
+        kind = ["kind"] if self._table in KINDS else []
+        return draw.choice([id, id, number, f"{id} % {draw.randint(2, 50)}", f"{number} > 1", *kind])
 
     def _aggregate(self) -> str:
         value = self._number(1)
@@ -97,6 +104,10 @@ class Generator:
                 return f"starts_with({id}«¦::VARCHAR», '{str(draw.choice(self._ids))[: draw.randint(1, 10)]}')"
             case 5 if self._table == "subscribers":
                 return negation + draw.choice(["flagged", "depth > 9", f"depth «IS NULL¦= {2**64 - 1}»"])
+            case 5 if self._table in KINDS:
+                kind = f"'{draw.choice(KINDS[self._table])}'"
+                answered = ["answered"] if self._table == "calls" else []
+                return negation + draw.choice([f"kind = {kind}", f"{kind} < kind", f"kind IN ({kind})", *answered])
             case 5:
                 return f"{draw.choice(self._number_columns)} % 7 < 3"
             case 6:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from conftest import Cluster
 
-from tidewater import Insert
+from tidewater import Alerts, Insert
 
 NOW, DAY = int(time.time()), 86_400
 RING = FIRST, SECOND, THIRD = 447400123456, 447400123457, 447400123458
@@ -16,8 +16,9 @@ FAR, PREMIUM = 447400123999, 37120912345
 
 
 def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
-    client = start("--window", "7d", "--programs", "suspicion").client()
-    client.write([Insert(FIRST, PREMIUM, time=NOW), Insert(FIRST, PREMIUM, time=NOW)])
+    client = start("--window", "7d", "--programs", "suspicion,activity,recent").client()
+    client.write(Insert(FIRST, PREMIUM, time=NOW - age, duration=1000, imei=7 + age, cell="LDS-0412") for age in (0, 1))
+    client.write([Insert(SECOND, THIRD, time=NOW - 3 * DAY, kind="sms", imei=7, cell=5)])
     client.write(Insert(src, dst, 5, NOW - 4 * DAY) for src, dst in permutations(RING, 2))
     client.write(Insert(FAR, THIRD, time=NOW - days * DAY) for days in (3, 2, 1))
     client.flag(FIRST, SECOND)
@@ -33,9 +34,26 @@ def test_each_question_gets_its_answer(start: Callable[..., Cluster]) -> None:
         [THIRD],
         [FIRST],
         sorted({score // 100 * 100 for score in scores.values()}),
+        [FIRST, SECOND],
+        [FIRST],
+        [NOW - 1, NOW],
+        [FIRST],
+        [FIRST],
     ]
 
     page = (Path(__file__).parents[2] / "docs/queries.md").read_text(encoding="utf-8")
     questions = re.findall(r"^-- (.*)\n([^;]*;)", page, re.MULTILINE)
     for (question, sql), expected in zip(questions, first_columns, strict=True):
         assert [row[0] for row in client.query(sql).rows] == expected, question
+
+    [[time_of_use]] = client.query(f"SELECT DISTINCT time FROM links WHERE subscriber = {SECOND}").rows
+    assert NOW - 4 * DAY < time_of_use <= NOW - 3 * DAY
+
+    [rule] = re.findall(r"--where '(.*)'", page)
+    events = client.alerts_where(rule)
+    client.write(Insert(FAR, callee, time=NOW, duration=0) for callee in range(200))
+    told = next(event for event in events if isinstance(event, Alerts))
+    assert (told.time, [(it["id"], it["hour_unanswered"], it["matches"]) for it in told.alerts]) == (
+        NOW,
+        [(FAR, 200, True)],
+    )

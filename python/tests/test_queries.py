@@ -1,4 +1,4 @@
-"""SQL, held against DuckDB on exports of the same pin, and walks, held against a plain search."""
+"""SQL, held against DuckDB on exports of the same pin and on the calls that were sent, and walks, held against a plain search."""
 
 import io
 import json
@@ -20,12 +20,16 @@ from conftest import PATIENCE, Cluster
 from random_sql import MACROS, Generator
 
 import tidewater
+from tidewater import tables
 
 GROUPS, GROUP_SIZE = 150, 30
 # Some ids need all 64 bits, and many share their first digits.
 IDS = [(447_400_000_000, 37_120_900, 0, 2**64 - 5_000)[index % 4] + index for index in range(GROUPS * GROUP_SIZE)]
 WEEK = 7 * 86_400
 START = 1_700_000_000
+END = START + WEEK
+# It has made a call with fields, and is no longer in the graph.
+DEPARTED = 999_999
 
 
 class PinLost(Exception):
@@ -43,11 +47,16 @@ class Pinned:
         self.duckdb.execute(MACROS)
         for name, table in [("f", "subscribers?program=fraud&"), ("b", "subscribers?program=bfs&"), ("e", "edges?")]:
             self.duckdb.register(name, parquet(self._request("GET", f"export/{table}raw=true&format=parquet")))
-        self.duckdb.execute("""
+        self.duckdb.register("sent", tables.to_arrow(RECORDS))
+        self.duckdb.execute(f"""
             CREATE TABLE subscribers AS SELECT id::HUGEINT AS id, community::HUGEINT AS community,
                 score::HUGEINT AS score, risk::HUGEINT AS fraud_risk, flagged = 1 AS flagged, depth::HUGEINT AS depth
                 FROM f JOIN b USING (id);
-            CREATE TABLE edges AS SELECT COLUMNS(*)::HUGEINT FROM e
+            CREATE TABLE edges AS SELECT COLUMNS(*)::HUGEINT FROM e;
+            CREATE TABLE calls AS SELECT COLUMNS('src|dst|time|duration')::HUGEINT, kind, answered FROM sent
+                WHERE time + duration + 3600 > {END};
+            CREATE TABLE links AS SELECT src::HUGEINT AS subscriber, 'imei' AS kind, imei::HUGEINT AS value FROM sent
+                UNION SELECT src, 'cell', cell FROM sent WHERE cell > 0
         """)
         self.owners = dict(self.duckdb.execute("SELECT id, worker FROM f").fetchall())
 
@@ -87,17 +96,36 @@ def calls(draw: random.Random, count: int) -> list[tidewater.Insert]:
     return made
 
 
+def record(draw: random.Random, src: int, dst: int) -> tidewater.Insert:
+    """A call with fields. No caller has more handsets or cells than are kept."""
+    is_text = draw.random() < 0.3
+    return tidewater.Insert(
+        src,
+        dst,
+        time=END - draw.randrange(6_000 if src != DEPARTED else 1),
+        duration=0 if is_text else draw.randrange(900),
+        kind="sms" if is_text else "voice",
+        answered=is_text or draw.random() < 0.8,
+        imei=350_000_000_000_000 + draw.randrange(16),
+        cell=draw.randrange(9),
+    )
+
+
+PAIRS = [(DEPARTED, IDS[0]), *((it.src, it.dst) for it in calls(random.Random(4), 4_000) if it.src != it.dst)]
+RECORDS = [record(random.Random(seed), *pair) for seed, pair in enumerate(PAIRS)]
+
+
 def loaded(start: Callable[..., Cluster]) -> Cluster:
     cluster = start("--workers", "3", "--window", "7d", "--programs", f"fraud,bfs:source={IDS[40]}")
     draw, client = random.Random(1), cluster.client()
-    client.write([*sorted(calls(draw, 12_000), key=lambda call: call.time or 0), *map(tidewater.Flag, IDS[::17])])
+    client.write([*RECORDS, *calls(draw, 8_000), tidewater.Expire(*PAIRS[0]), *map(tidewater.Flag, IDS[::17])])
     client.status()
     return cluster
 
 
 def check_query(pinned: Pinned, seed: int, may_stream: bool) -> bool:
     """Returns whether the answer had any rows."""
-    query = Generator(random.Random(seed), IDS).query()
+    query = Generator(random.Random(seed), [DEPARTED, *IDS]).query()
     expected = pinned.duckdb.execute(query.for_duckdb).fetchall()
     assert pinned.rows(query.sql) == expected, (seed, query.sql)
     if query.can_stream and may_stream:
@@ -120,7 +148,7 @@ def test_random_queries_equal_duckdb_while_vertices_move_and_a_worker_fails(star
     with ThreadPoolExecutor() as pool:
         writing = pool.submit(keep_writing)
         try:
-            while seed < 400 or not moves_under_pins:
+            while seed < 500 or not moves_under_pins:
                 assert time.monotonic() < deadline, (
                     f"{seed} queries were checked, and {moves_under_pins} vertices moved"
                 )
@@ -153,7 +181,7 @@ def test_walks_equal_a_plain_search(start: Callable[..., Cluster]) -> None:
     lengths = set()
     for seed in range(200):
         draw = random.Random(seed)
-        first, last = (draw.choice(draw.choice([IDS, IDS, IDS, [*IDS[:3], 999_999]])) for _ in range(2))
+        first, last = (draw.choice(draw.choice([IDS, IDS, IDS, [*IDS[:3], DEPARTED]])) for _ in range(2))
         hops, max_hops, max_degree = draw.randint(1, 4), draw.choice([2, 6, 30]), draw.choice([5, 8, 50, 1024])
         paths = smallest_paths(graph, first, max_degree)
 
