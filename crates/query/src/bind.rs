@@ -282,6 +282,10 @@ impl<'a> Binder<'a> {
         refuse_aggregates(&expr, "another aggregate")?;
         Ok(match (name, shown_as) {
             ("count", _) if is_distinct => self.aggregate(Aggregate::CountDistinct(expr), Type::Unsigned),
+            ("count", Type::Optional) => {
+                let is_present = Expr::binary(Operator::NotEqual, expr, Expr::Constant(ABSENT.into()));
+                self.aggregate(Aggregate::Sum(is_present), Type::Unsigned)
+            }
             ("count", _) => self.aggregate(Aggregate::Count, Type::Unsigned),
             ("min", _) => self.aggregate(Aggregate::Min(expr), shown_as),
             ("max", _) => self.aggregate(Aggregate::Max(expr), shown_as),

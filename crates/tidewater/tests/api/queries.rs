@@ -39,6 +39,7 @@ async fn a_query_and_every_inquiry_answer_from_a_pin_until_it_is_lost() {
     let wide = format!("SELECT sum(id * {}) FROM subscribers WHERE id < 3", u64::MAX);
     let answer = cluster.client().query::<(i128,)>(&wide, Wanted::LATEST).await.unwrap();
     assert_eq!(answer.value.rows, [(3 * i128::from(u64::MAX),)]);
+    assert_eq!(rows(&cluster, "SELECT count(id), count(depth) FROM subscribers").await, json!([[8, 3]]));
     assert_eq!(rows(&cluster, "SELECT * FROM edges LIMIT 1").await, json!([[1, 2, 4, 60, null]]));
 
     let audit = std::fs::read_to_string(cluster.dir().join("data/gateway-0.audit")).unwrap();
