@@ -115,3 +115,13 @@ async fn what_is_over_a_budget_is_refused_whole_and_a_hub_is_counted_whole() {
     ask(&cluster, "", limited.clone()).await.assert_refused(400, "LIMIT");
     ask(&cluster, "format=json", limited).await.assert_refused(400, "csv or parquet");
 }
+
+#[tokio::test]
+async fn a_walk_over_a_million_contacts_is_refused() {
+    let cluster = start(&["--workers", "2", "--programs", "degrees"]).await;
+    let calls = (0..710).flat_map(|src| (1_000..1_710).map(move |dst| insert(src, dst, 1, 70)));
+    apply(&cluster, "dense", &Vec::from_iter(calls)).await;
+    assert_eq!(rows(&cluster, "SELECT count(*) FROM neighbours(0)").await, json!([[1_420]]));
+    let walk = json!({ "sql": "SELECT count(*) FROM neighbours(0, hops => 3)" });
+    ask(&cluster, "", walk).await.assert_refused(422, "1000000 contacts");
+}
