@@ -41,3 +41,4 @@ Shorter limits for the controllers gave 0.5 to 1.2 s in the prototype, against 1
 
 **A frozen gateway** cost the Rust client 1.7 s in one run, as it waited for a probe to time out. Giving up sooner would abandon long requests whenever a gateway pauses.
 So the request is repeated at another gateway once a probe is 100 ms late, and the first success counts.
+The Python client waited 15 s. It has no cheap way to run two attempts, so it abandons the first, and allows each further attempt longer.

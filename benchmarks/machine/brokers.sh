@@ -8,7 +8,7 @@ start --workers "${WORKERS:-4}" --log kafka
 for harm in ${HARMS:-stop kill freeze}; do
     faults=
     for number in {0..4}; do
-        faults+=${faults:+,}$harm:broker-$number@$((5 + number * gap))$([ "$harm" != freeze ] || echo +8)
+        faults+=${faults:+,}$harm:broker-$number@$((5 + number * gap))$([ "$harm" != freeze ] || echo "+$((gap * 2 / 5))")
     done
     run "brokers-$harm" "${RATE:-20000}" $((5 + 5 * gap)) --subscribers "${SUBSCRIBERS:-100000}" --faults "$faults"
     echo "  load average: $(cut -d ' ' -f 1-3 /proc/loadavg)"

@@ -4,11 +4,13 @@ import copy
 import random
 import time
 from collections.abc import Mapping, Sequence
+from functools import partial
 from urllib.parse import urlencode
 
 import msgspec
 import urllib3
 
+from ._frozen import OVERDUE_SECONDS, unless_frozen
 from ._process import PerProcess
 from .errors import OtherCluster, Refused, TidewaterError, Unreachable
 
@@ -73,8 +75,13 @@ class Gateways:
         while True:
             current = self._current
             attempts += 1
+            url = self._urls[current]
+            # The last attempt is never abandoned, since its gateway may only have paused.
+            is_last = attempts >= len(self._urls) and time.monotonic() >= deadline
+            others = [] if is_last else [other for other in self._urls if other != url]
             try:
-                return self._attempt(self._urls[current], target, body, media_type, streamed)
+                attempt = partial(self._attempt, url, target, body, media_type, streamed)
+                return unless_frozen(attempt, self._pool.get(), url, others, OVERDUE_SECONDS * attempts)
             except TidewaterError as error:
                 is_passing = isinstance(error, Unreachable) or (isinstance(error, Refused) and error.is_temporary)
                 # Only a gateway's own refusal shows that nothing was done, and only if no attempt went before it.
