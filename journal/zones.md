@@ -21,6 +21,16 @@ Until the move is done, `status` says which zone's loss would stop writes. A Kaf
 
 A repair keeps the number of copies that the partition has, or is being moved to. It waits rather than put a third copy in one zone.
 
+## Two stalls that the first run of `zones.sh` showed
+
+It took 1.3, 2.8 and 2.4 s to get past the three zones, at 3,000 updates a second on a busy machine.
+
+In the second, nobody was fenced. Kafka's own topic of offsets had two of its four replicas in that zone, and the watchers refused to leave *any* topic short. A topic that the suspects stop anyway now has no say.
+
+In the third, the fence came after half a second, but the brokers did not hear of it. Each waited 700 ms for the frozen controller, then chose that same one at random from its list, and then tried it a third time.
+In zones that limit is now 330 ms, and an address that has failed is avoided for 600. An idle fetch lasts 500 ms, which cannot be changed, so controllers in zones write an empty record every 150 ms.
+Every node syncs each of those, which is why clusters without zones keep the old limits.
+
 ## Elections among five
 
 The rule in `election.rs` is tested on every mix of three replicas that have an acknowledged record and two that have anything, with any one disk old, empty or absent, and up to two more replicas away.

@@ -15,7 +15,7 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::gate::Gate;
-use crate::{Error, Jars, at, listeners, run, sync_tree};
+use crate::{Error, Jars, at, listeners, run, sync_tree, zones};
 
 /// A script that runs the command in its arguments, and kills it when standard input closes. The parent holds the other
 /// end of that pipe, so a node dies with its parent even if the parent is killed.
@@ -199,6 +199,7 @@ impl Node {
     pub(crate) fn properties(&self) -> String {
         let scheme = if self.role() == Role::Controller { "CONTROLLER" } else { "PLAINTEXT" };
         let controllers: Vec<&str> = self.controllers.iter().map(|voter| &*voter.address).collect();
+        let has_zone = self.settings.iter().any(|line| line.starts_with(&zones::zone_setting("")));
         let own = [
             format!("\nnode.id={}", self.id),
             format!("process.roles={}", self.role().name()),
@@ -206,6 +207,7 @@ impl Node {
             format!("advertised.listeners={scheme}://{}", self.address()),
             format!("controller.quorum.bootstrap.servers={}", controllers.join(",")),
             format!("log.dirs={}", self.data().display()),
+            if has_zone { zones::further_settings(self.role()).into() } else { String::new() },
         ];
         include_str!("server.properties").to_owned() + &[&own, &self.settings[..]].concat().join("\n")
     }

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::REPLICAS_SYNCED_MIN;
 use crate::admin::{Partition, Topology};
+use crate::{REPLICAS_SYNCED_MIN, Role};
 
 /// How many zones a local cluster poses as, if it has any.
 pub const ZONES: usize = 3;
@@ -21,6 +21,17 @@ pub fn local_zone(number: usize) -> String {
 /// The setting that gives a broker its zone.
 pub fn zone_setting(zone: &str) -> String {
     format!("broker.rack={zone}")
+}
+
+/// Further settings for a node that has a zone, since the active controller is then often lost together with brokers.
+///
+/// A broker hears of a fence only once it has given up on the old controller, which can take three requests. Their limit
+/// can be short only if a live controller always has news sooner.
+pub(crate) fn further_settings(role: Role) -> &'static str {
+    match role {
+        Role::Controller => "metadata.max.idle.interval.ms=150",
+        Role::Broker => "controller.quorum.request.timeout.ms=330\ncontroller.quorum.retry.backoff.ms=600",
+    }
 }
 
 /// How many of these replicas are in a broker's zone. One that has no zone shares it with none.

@@ -48,11 +48,12 @@ pub(super) fn is_waited_for(image: &Image, broker: i32) -> bool {
     image.logs(broker).any(|log| log.in_sync.contains(&broker))
 }
 
-/// A partition that needs all of its replicas stops with a failed broker whether or not that is fenced, and has no say.
+/// Every log must keep three sound copies in sync. Any other partition must keep what it needs too, unless the suspects
+/// alone stop it whether or not they are fenced, as the loss of a zone stops Kafka's own topics of four replicas.
 fn can_be_spared(image: &Image, broker: i32, suspects: &BTreeSet<i32>) -> bool {
-    let sound = |it: &PartitionState| it.in_sync.iter().filter(|&id| *id != broker && !suspects.contains(id)).count();
-    image.logs(broker).all(|log| sound(log) >= REPLICAS_SYNCED_MIN)
-        && image.held_by(broker).all(|it| sound(it) >= image.copies(it) || it.replicas.len() == image.copies(it))
+    let sound = |ids: &[i32]| ids.iter().filter(|&id| *id != broker && !suspects.contains(id)).count();
+    let is_harmed = |it: &PartitionState| (sound(&it.in_sync) + 1..=sound(&it.replicas)).contains(&image.copies(it));
+    image.logs(broker).all(|log| sound(&log.in_sync) >= REPLICAS_SYNCED_MIN) && !image.held_by(broker).any(is_harmed)
 }
 
 #[cfg(test)]
@@ -104,6 +105,19 @@ mod tests {
             let sound = in_sync.iter().filter(|id| !accused.contains(id)).count();
             assert_eq!(choice(&image, &accused).is_some(), sound >= 3, "{in_sync:?} without {accused:?}");
         }
+    }
+
+    #[test]
+    fn another_topic_forbids_a_fence_only_if_it_could_do_without_the_suspects() {
+        let choice_beside = |in_sync: &[i32], accused: &[i32]| {
+            let mut image = image(&[11, 12, 13, 14, 15], &[(2, 12)]);
+            let replicas = Vec::from_iter(11..=14);
+            let topic = "other".into();
+            image.add(PartitionState { topic, index: 1, replicas, in_sync: in_sync.into(), ..Default::default() });
+            choice(&image, accused)
+        };
+        assert_eq!(choice_beside(&[11, 12, 13], &[12]), None);
+        assert_eq!(choice_beside(&[11, 12, 13, 14], &[12, 14]), Some(12));
     }
 
     #[test]

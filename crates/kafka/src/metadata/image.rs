@@ -155,6 +155,11 @@ impl Image {
     }
 
     #[cfg(test)]
+    pub fn add(&mut self, partition: PartitionState) {
+        self.partitions.insert((partition.topic_id, partition.index), partition);
+    }
+
+    #[cfg(test)]
     pub fn unfence(&mut self, broker: i32) {
         self.apply(&[&[1, UNFENCE_BROKER as u8, 0][..], &broker.to_be_bytes()].concat()).unwrap();
     }
