@@ -31,6 +31,8 @@ In the third, the fence came after half a second, but the brokers did not hear o
 In zones that limit is now 330 ms, and an address that has failed is avoided for 600. An idle fetch lasts 500 ms, which cannot be changed, so controllers in zones write an empty record every 150 ms.
 Every node syncs each of those, which is why clusters without zones keep the old limits.
 
+A later run still had a stall of 3.3 s. A watcher had counted the freeze of its own controller as false alarms, and so called the next election 2.4 s late. It no longer counts those.
+
 ## Elections among five
 
 The rule in `election.rs` is tested on every mix of three replicas that have an acknowledged record and two that have anything, with any one disk old, empty or absent, and up to two more replicas away.

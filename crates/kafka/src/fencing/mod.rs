@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
-use crate::admin::{Quorum, accepted, end_epoch};
+use crate::admin::{ORDER_LIMIT, Quorum, accepted, end_epoch};
 use crate::metadata::{self, Follower};
 use crate::wire::Wire;
 use crate::{Error, Jars, Node, listeners};
@@ -38,6 +38,8 @@ const ABSENT_PAUSE: Duration = Duration::from_millis(250);
 const CONTROLLER_LIMIT: Duration = Duration::from_millis(200);
 /// Each further controller waits this much longer, since two that stand at once split the vote.
 const CONTROLLER_STAGGER: Duration = Duration::from_millis(100);
+/// After this much silence, the controllers call an election by themselves.
+const KAFKAS_LIMIT: Duration = Duration::from_secs(1);
 /// How long a watcher waits for the result of an election before it tries the old leader again.
 const ELECTION_PATIENCE: Duration = Duration::from_millis(400);
 /// How long an order that was not answered may still take effect. No other is given meanwhile.
@@ -169,6 +171,9 @@ impl Watch {
     }
 
     fn silence_limit(&self, active: &Active) -> Duration {
+        if active.id == self.controller.id {
+            return ORDER_LIMIT;
+        }
         let earlier = self.peers.iter().filter(|&&id| id != active.id && id < self.controller.id).count();
         self.controller_backoff.apply(CONTROLLER_LIMIT + CONTROLLER_STAGGER * earlier as u32, Instant::now())
     }
@@ -177,16 +182,12 @@ impl Watch {
     ///
     /// That only cuts a timer short. Kafka's pre-vote keeps the leader unless most controllers have given up on it.
     fn hasten_election(&mut self, silent: &Active) {
-        if let Some(heard) = silent.heard {
-            sleep(silent.quorum.limit.saturating_sub(heard.elapsed()));
-        }
+        // A newly elected controller refuses requests for a moment, which is no silence.
+        let Some(heard) = silent.heard.filter(|_| silent.id != self.controller.id) else { return };
+        sleep(silent.quorum.limit.min(KAFKAS_LIMIT).saturating_sub(heard.elapsed()));
+        self.controller_backoff.raise(Instant::now());
         self.judge();
-        // A newly elected controller refuses requests for a moment, which is no sign of a starved machine.
-        if silent.heard.is_some() || self.accused.is_empty() {
-            self.controller_backoff.raise(Instant::now());
-        }
-        let is_urgent = self.accused.iter().any(|&broker| rules::is_waited_for(&self.metadata.image, broker));
-        if !is_urgent || silent.heard.is_none() || silent.id == self.controller.id {
+        if !self.accused.iter().any(|&broker| rules::is_waited_for(&self.metadata.image, broker)) {
             return;
         }
         tracing::info!("controller {} calls an election, since controller {} is silent", self.controller.id, silent.id);
