@@ -53,6 +53,12 @@ pub trait Service: Send + Sync {
     /// Takes a message from [`Network::send`]. It never blocks.
     fn receive(&self, message: Bytes);
 
+    /// How many more messages must come before any of them is of use, or 0 if nothing waits for one. A network may put
+    /// off delivering until there are so many.
+    fn messages_awaited(&self) -> usize {
+        1
+    }
+
     /// Answers a [`Network::call`]. It may wait for seconds, but never blocks its thread. If the caller gives up,
     /// the future may be dropped wherever it waits.
     async fn answer(&self, request: Bytes) -> Bytes;

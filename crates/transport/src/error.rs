@@ -24,6 +24,9 @@ pub enum Failure {
     Backlog,
     #[error("a newer connection has taken this one's place")]
     Superseded,
+    #[cfg(target_os = "linux")]
+    #[error("the memory that it shares with its peer is damaged")]
+    DamagedRing,
     #[error("TLS failed: {0}; every node needs a certificate from the same authority")]
     Tls(io::Error),
     #[error("the other end is not a Tidewater node, or only one end uses TLS")]

@@ -44,6 +44,12 @@ impl Frame {
         header
     }
 
+    /// The length of the payload, which may be up to `limit`, and the number of the call.
+    pub fn parse_header(mut header: &[u8], limit: usize) -> Result<(usize, u64), Failure> {
+        let length = header.get_u32_le() as usize;
+        if length > limit { Err(Failure::Oversized { length, limit }) } else { Ok((length, header.get_u64_le())) }
+    }
+
     /// Reads one frame, whose payload may be up to `limit` bytes long.
     pub async fn read(reader: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<Self, Failure> {
         let mut header = [0; HEADER_BYTES];
@@ -51,11 +57,7 @@ impl Frame {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(Failure::Closed),
             result => result?,
         };
-        let mut header = &header[..];
-        let (length, call) = (header.get_u32_le() as usize, header.get_u64_le());
-        if length > limit {
-            return Err(Failure::Oversized { length, limit });
-        }
+        let (length, call) = Self::parse_header(&header, limit)?;
 
         // Growing in one step, rather than by doubling, spares this thread from ever copying hundreds of megabytes.
         let mut payload = Vec::new();

@@ -5,6 +5,9 @@
 //! never waits behind a superstep's data. Connections are made on first use and forgotten when they fail. Nothing is
 //! ever sent twice: noticing a loss, and deciding what it means, is the engine's job. Payloads are opaque here.
 //!
+//! A server with a [`Receiver`] delivers messages on the thread that waits for them, and those from its own machine
+//! come through shared memory.
+//!
 //! ```
 //! use std::sync::Arc;
 //!
@@ -41,6 +44,8 @@ mod limits;
 mod link;
 mod network;
 mod outbox;
+#[cfg_attr(not(target_os = "linux"), path = "polling/unsupported.rs")]
+mod polling;
 mod runtime;
 mod server;
 mod tls;
@@ -48,6 +53,7 @@ mod tls;
 pub use certificates::{Authority, Credentials};
 pub use connection::Identity;
 pub use network::TcpNetwork;
+pub use polling::Receiver;
 pub use runtime::TokioRuntime;
 pub use server::Server;
 pub use tls::{Tls, TlsError};

@@ -14,6 +14,13 @@ pub const BACKLOG_BYTES: usize = 2 << 30;
 pub const TURN_BYTES: usize = 256 << 10;
 /// Small, because a machine may hold a hundred thousand connections. Long frames bypass it.
 pub const READ_BUFFER_BYTES: usize = 8 << 10;
+/// The shared memory of one connection. It counts as resident at both ends, and a longer message costs more in
+/// computing than it does in a socket.
+#[cfg(target_os = "linux")]
+pub const RING_BYTES: usize = 64 << 10;
+/// The part of a ring that small messages keep to.
+#[cfg(target_os = "linux")]
+pub const RING_WARM_BYTES: usize = 7 << 10;
 
 /// The calls from one connection that are being answered at once. Further ones wait in the socket.
 pub const CONCURRENT_CALLS: usize = 1 << 16;
@@ -27,6 +34,9 @@ pub const HANDSHAKE_TIME: Duration = Duration::from_secs(15);
 /// A connection whose data or probes go unacknowledged for this long is dead.
 #[cfg(target_os = "linux")]
 pub const UNACKNOWLEDGED_TIME: Duration = Duration::from_secs(8);
+/// How often the I/O thread reads the sockets of a computing thread that is busy.
+#[cfg(target_os = "linux")]
+pub const BUSY_READ_INTERVAL: Duration = Duration::from_millis(250);
 /// A connection that has been quiet for this long is probed.
 pub const QUIET_TIME: Duration = Duration::from_secs(20);
 /// The time between those probes.

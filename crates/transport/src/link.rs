@@ -12,11 +12,20 @@ use crate::error::Failure;
 use crate::frame::Frame;
 use crate::limits::{BACKLOG_BYTES, FRAME_BYTES};
 use crate::outbox::Outbox;
+use crate::polling::Outlet;
 
 type Callers = HashMap<u64, oneshot::Sender<Result<Bytes, String>>>;
 
+#[derive(Default)]
+struct SharedMemory {
+    outlet: Option<Outlet>,
+    /// How many messages have gone to the outbox instead.
+    bypassed: u64,
+}
+
 pub struct Link {
     outbox: Outbox,
+    shared_memory: Mutex<SharedMemory>,
     next_call: AtomicU64,
     /// Who waits for an answer, or why none will ever come.
     callers: Mutex<Result<Callers, String>>,
@@ -26,13 +35,18 @@ impl Link {
     pub fn new() -> Self {
         Self {
             outbox: Outbox::new(BACKLOG_BYTES),
+            shared_memory: Mutex::default(),
             next_call: AtomicU64::new(1),
             callers: Mutex::new(Ok(Callers::new())),
         }
     }
 
     pub fn send(&self, message: Bytes) {
-        self.outbox.write(Frame::message(message));
+        let SharedMemory { outlet, bypassed } = &mut *self.shared_memory.lock();
+        if !outlet.as_mut().is_some_and(|outlet| outlet.send(&message, *bypassed)) {
+            *bypassed += 1;
+            self.outbox.write(Frame::message(message));
+        }
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes, String> {
@@ -45,7 +59,9 @@ impl Link {
     }
 
     /// Carries frames until the connection fails.
-    pub async fn run(&self, Connection { reader, writer }: Connection) -> Failure {
+    pub async fn run(&self, connection: Connection, outlet: Option<Outlet>) -> Failure {
+        let (reader, writer) = connection.split();
+        self.shared_memory.lock().outlet = outlet;
         tokio::select! {
             failure = self.outbox.pump(writer) => failure,
             failure = self.hear_answers(reader) => failure,

@@ -71,7 +71,7 @@ impl TcpNetwork {
 impl NetworkState {
     async fn drive(self: Arc<Self>, link: Arc<Link>, to: Address, traffic: Traffic, purpose: Purpose) {
         let failure = match Connection::dial(&to, &self.identity, purpose).await {
-            Ok(connection) => link.run(connection).await,
+            Ok((connection, outlet)) => link.run(connection, outlet).await,
             Err(failure) => failure,
         };
         // In this order, a caller that hears of the failure and tries again gets a new link.

@@ -6,23 +6,26 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_host::Service;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 
-use crate::connection::{Connection, Identity, Purpose, Reader};
+use crate::connection::{Connection, Identity, Offer, Purpose};
 use crate::error::{Failure, Reporter};
 use crate::frame::Frame;
 use crate::limits::{ACCEPT_PAUSE, BACKLOG_BYTES, CONCURRENT_CALLS, FRAME_BYTES, LISTEN_BACKLOG};
 use crate::outbox::Outbox;
+use crate::polling::{Consumer, Receiver};
 
 /// A bound port. Binding comes before serving because a node must know its address before it has a service.
 pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
     identity: Identity,
+    receiver: Option<Arc<Receiver>>,
 }
 
 impl Server {
@@ -32,7 +35,12 @@ impl Server {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let listener = socket.listen(LISTEN_BACKLOG)?;
-        Ok(Self { address: listener.local_addr()?, listener, identity })
+        Ok(Self { address: listener.local_addr()?, listener, identity, receiver: None })
+    }
+
+    /// Leaves messages to a receiver. Without one, the runtime's own threads deliver them.
+    pub fn with_receiver(self, receiver: Option<Arc<Receiver>>) -> Self {
+        Self { receiver, ..self }
     }
 
     /// Where it listens.
@@ -42,10 +50,14 @@ impl Server {
 
     /// Serves until it is dropped, which closes every connection.
     pub async fn serve(self, service: Arc<dyn Service>) -> Infallible {
-        let Self { listener, identity, .. } = self;
-        let shared =
-            Arc::new(ServerState { service, identity, streams: Mutex::default(), reporter: Reporter::default() });
+        let Self { listener, identity, receiver, .. } = self;
+        let state =
+            ServerState { service, identity, receiver, streams: Mutex::default(), reporter: Reporter::default() };
+        let shared = Arc::new(state);
         let mut connections = JoinSet::new();
+        if let Some(receiver) = shared.receiver.clone() {
+            connections.spawn(async move { match receiver.read_while_busy().await {} });
+        }
         loop {
             tokio::select! {
                 accepted = listener.accept() => match accepted {
@@ -64,6 +76,7 @@ impl Server {
 struct ServerState {
     service: Arc<dyn Service>,
     identity: Identity,
+    receiver: Option<Arc<Receiver>>,
     /// The newest generation of each stream that still has a connection.
     streams: Mutex<HashMap<u64, Weak<Mutex<u64>>>>,
     reporter: Reporter,
@@ -71,23 +84,48 @@ struct ServerState {
 
 /// One connection's right to deliver its stream's messages. It lapses when a newer connection is admitted, and so
 /// whatever the older one still holds is dropped rather than delivered late.
-struct Lease {
+pub struct Lease {
     generation: u64,
     newest: Arc<Mutex<u64>>,
 }
 
+impl Lease {
+    pub fn deliver(&self, service: &dyn Service, message: Bytes) -> Result<(), Failure> {
+        // The lock is held through the delivery, so that no newer connection can be admitted in between.
+        let newest = self.newest.lock();
+        if *newest != self.generation {
+            return Err(Failure::Superseded);
+        }
+        service.receive(message);
+        Ok(())
+    }
+}
+
 impl ServerState {
     async fn attend(self: Arc<Self>, socket: TcpStream, peer: SocketAddr) {
-        let admit = |purpose| match purpose {
-            Purpose::Messages { stream, generation } => Some(self.take_lease(stream, generation)),
-            Purpose::Calls => None,
-        };
-        let Err(failure) = match Connection::accept(socket, &self.identity, admit).await {
-            Ok((mut connection, Some(lease))) => self.deliver_messages(&mut connection.reader, lease).await,
-            Ok((connection, None)) => self.answer_calls(connection).await,
-            Err(failure) => Err(failure),
-        };
-        self.reporter.report(peer, &failure);
+        if let Err(failure) = self.accept_and_serve(socket, peer).await {
+            self.reporter.report(peer, &failure);
+        }
+    }
+
+    /// Succeeds only by handing the connection to the receiver.
+    async fn accept_and_serve(&self, socket: TcpStream, peer: SocketAddr) -> Result<(), Failure> {
+        let admit = |purpose, offer| self.admit(purpose, offer);
+        let (connection, admission) = Connection::accept(socket, &self.identity, admit).await?;
+        match (admission, &self.receiver) {
+            (Some((lease, ring)), Some(receiver)) => {
+                Ok(receiver.adopt(peer, connection.into_polled()?, ring, lease)?)
+            }
+            (Some((lease, _)), None) => match self.deliver_messages(connection, lease).await? {},
+            (None, _) => match self.answer_calls(connection).await? {},
+        }
+    }
+
+    /// What a connection for messages needs to deliver them.
+    fn admit(&self, purpose: Purpose, offer: Option<Offer>) -> Option<(Lease, Option<Consumer>)> {
+        let Purpose::Messages { stream, generation } = purpose else { return None };
+        let ring = self.receiver.as_ref().zip(offer).and_then(|(receiver, offer)| receiver.take_up(&offer));
+        Some((self.take_lease(stream, generation), ring))
     }
 
     fn take_lease(&self, stream: u64, generation: u64) -> Lease {
@@ -100,19 +138,15 @@ impl ServerState {
         Lease { generation, newest: newest.clone() }
     }
 
-    async fn deliver_messages(&self, reader: &mut Reader, lease: Lease) -> Result<Infallible, Failure> {
+    async fn deliver_messages(&self, connection: Connection, lease: Lease) -> Result<Infallible, Failure> {
+        let (mut reader, _writer) = connection.split();
         loop {
-            let frame = Frame::read(reader, FRAME_BYTES).await?;
-            // Held through the delivery, so that no newer connection can be admitted in between.
-            let newest = lease.newest.lock();
-            if *newest != lease.generation {
-                return Err(Failure::Superseded);
-            }
-            self.service.receive(frame.payload);
+            lease.deliver(&*self.service, Frame::read(&mut reader, FRAME_BYTES).await?.payload)?;
         }
     }
 
-    async fn answer_calls(&self, Connection { mut reader, writer }: Connection) -> Result<Infallible, Failure> {
+    async fn answer_calls(&self, connection: Connection) -> Result<Infallible, Failure> {
+        let (mut reader, writer) = connection.split();
         let outbox = Arc::new(Outbox::new(BACKLOG_BYTES));
         let places = Arc::new(Semaphore::new(CONCURRENT_CALLS));
         // A call is cancelled by dropping its entry, so the end of the connection cancels them all.
@@ -152,11 +186,11 @@ impl ServerState {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use tokio::io::AsyncWriteExt;
     use tokio::sync::mpsc;
 
     use super::*;
+    use crate::connection::{Reader, Writer};
 
     struct Inbox(mpsc::UnboundedSender<Bytes>);
 
@@ -171,9 +205,9 @@ mod tests {
         }
     }
 
-    async fn send(connection: &mut Connection, message: &'static str) {
+    async fn send((_, writer): &mut (Reader, Writer), message: &'static str) {
         let frame = Frame::message(message.into());
-        connection.writer.write_all(&[&frame.header()[..], &frame.payload].concat()).await.unwrap();
+        writer.write_all(&[&frame.header()[..], &frame.payload].concat()).await.unwrap();
     }
 
     #[tokio::test]
@@ -183,11 +217,13 @@ mod tests {
         let address = server.address().to_string();
         let (sender, mut inbox) = mpsc::unbounded_channel();
         tokio::spawn(server.serve(Arc::new(Inbox(sender))));
-        let dial = |stream, generation| Connection::dial(&address, &identity, Purpose::Messages { stream, generation });
+        let dial = async |stream, generation| {
+            Connection::dial(&address, &identity, Purpose::Messages { stream, generation }).await.unwrap().0.split()
+        };
 
-        let mut old = dial(7, 1).await.unwrap();
-        let mut unrelated = dial(8, 0).await.unwrap();
-        let mut new = dial(7, 2).await.unwrap();
+        let mut old = dial(7, 1).await;
+        let mut unrelated = dial(8, 0).await;
+        let mut new = dial(7, 2).await;
         send(&mut new, "new").await;
         assert_eq!(inbox.recv().await.unwrap(), "new");
 
@@ -196,7 +232,7 @@ mod tests {
         send(&mut old, "late").await;
         tokio::select! {
             message = inbox.recv() => panic!("{message:?} was delivered"),
-            closed = Frame::read(&mut old.reader, 0) => assert!(closed.is_err()),
+            closed = Frame::read(&mut old.0, 0) => assert!(closed.is_err()),
         }
         send(&mut unrelated, "unrelated").await;
         assert_eq!(inbox.recv().await.unwrap(), "unrelated");

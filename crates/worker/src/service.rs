@@ -37,6 +37,10 @@ impl Service for WorkerService {
         self.worker.mailbox.receive(&message);
     }
 
+    fn messages_awaited(&self) -> usize {
+        self.worker.mailbox.frames_awaited()
+    }
+
     async fn answer(&self, request: Bytes) -> Bytes {
         serve(request, |request| self.handle(request)).await
     }

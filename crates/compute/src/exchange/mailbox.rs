@@ -48,6 +48,11 @@ impl Mailbox {
         }
     }
 
+    /// How many frames the hop that is being collected still lacks.
+    pub fn frames_awaited(&self) -> usize {
+        self.0.with(|state| state.frames_missing())
+    }
+
     /// The last hop whose frames this worker has sent, and a message that says so on behalf of `rank`.
     pub fn progress(&self, rank: Rank) -> (Hop, Bytes) {
         let sent = self.0.with(|state| state.sent);
@@ -79,8 +84,11 @@ impl Mailbox {
             let oldest = Hop { term, number: hop.number.saturating_sub(HOPS_BEHIND_MAX), ..hop };
             state.kept = state.kept.split_off(&(oldest, 0));
         });
-        let arrived = |state: &State| state.frames.get(&hop).map_or(0, BTreeMap::len);
-        self.0.until(|state| (arrived(state) >= count).then(|| state.frames.remove(&hop).unwrap_or_default())).await
+        let take_all = |state: &mut State| {
+            state.awaited_frames = 0;
+            state.frames.remove(&hop).unwrap_or_default()
+        };
+        self.0.until(|state| (state.frames_missing() == 0).then(|| take_all(state))).await
     }
 
     /// The first of `senders` whose frame of the current hop is missing, and whether that frame is known to be lost.
@@ -94,6 +102,10 @@ impl Mailbox {
 }
 
 impl State {
+    fn frames_missing(&self) -> usize {
+        self.awaited_frames.saturating_sub(self.frames.get(&self.current).map_or(0, BTreeMap::len))
+    }
+
     /// Returns whether the frame completes the current hop.
     fn file(&mut self, hop: Hop, from: Rank, frame: Frame) -> bool {
         let reached = if hop.is_in_term_of(self.current) { self.current.number } else { 0 };

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail};
 use tidewater_compute::Catalog;
 use tidewater_model::hash::checksum;
 use tidewater_protocol::epoch::Member;
+use tidewater_transport::Receiver;
 use tidewater_worker::{Worker, WorkerConfig, WorkerVitals};
 use tokio::sync::oneshot;
 
@@ -116,11 +117,18 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         gauge(registry, "worker_resident_bytes", "Its memory", resident_bytes);
         readiness
     });
+    let receiver = Receiver::new(service.clone(), own.shared_memory != Some(false))
+        .inspect_err(|error| tracing::info!("all frames will pass through sockets and a second thread: {error}"))
+        .ok();
+    let server = server.with_receiver(receiver.clone());
     let (alive, died) = oneshot::channel::<()>();
     std::thread::Builder::new().name("computing".into()).spawn(move || {
         let _alive = alive;
         crate::allocator::use_first_arena();
-        futures::executor::block_on(worker.run());
+        match receiver {
+            Some(receiver) => receiver.block_on(worker.run()),
+            None => futures::executor::block_on(worker.run()),
+        }
     })?;
     tokio::select! {
         never = server.serve(service) => match never {},

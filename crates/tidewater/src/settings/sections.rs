@@ -198,6 +198,10 @@ pub struct Worker {
     /// The memory that one worker may use, as in 4GiB. Near it, inserts are refused
     #[arg(long, env = "TIDEWATER_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<Written<ByteSize>>,
+    /// Take messages from this machine's workers through shared memory. Turn it off to shape or capture them on
+    /// loopback [default: true]
+    #[arg(long, env = "TIDEWATER_SHARED_MEMORY", value_name = "BOOL")]
+    pub shared_memory: Option<bool>,
     /// Run this many workers, one for each core, and restart any that dies.
     /// Each takes the next port, for metrics too, and a folder of its own
     #[arg(long, env = "TIDEWATER_PROCESSES", value_name = "N")]
