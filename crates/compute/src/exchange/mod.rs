@@ -102,7 +102,7 @@ impl Peers {
             rank,
             legs: in_ranks(route.legs(&epoch.members, position), epoch),
             legs_by_leader: in_ranks(route.legs_by_leader(&epoch.members, position), epoch),
-            shortcut: route.shortcut(epoch.members.len(), position).map(|legs| in_ranks(legs, epoch)),
+            shortcut: route.shortcut(&epoch.members, position).map(|legs| in_ranks(legs, epoch)),
             mailbox: Arc::clone(mailbox),
             hop: Hop { epoch: epoch.number, term: epoch.term.number, number: 0 },
             bytes_sent: Default::default(),

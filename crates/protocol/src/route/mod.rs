@@ -16,6 +16,9 @@ use crate::epoch::{Epoch, Member};
 
 /// Up to this many workers, passing messages on costs more than the frames that it saves. See `journal/routes.md`.
 const DIRECT_WORKERS_MAX: usize = 16;
+/// The same if all frames go through shared memory, where waking a worker for a second leg costs as much as many frames.
+/// See `journal/shared-memory-frames.md`.
+const SHARED_DIRECT_WORKERS_MAX: usize = 32;
 /// Up to this many, a third leg costs more than the frames that it saves, unless it keeps them off the network.
 const GRID_WORKERS_MAX: usize = 32;
 /// Up to this many, large messages go directly. Beyond it, connections between all pairs would cost too much memory.
@@ -64,7 +67,7 @@ impl Route {
     pub fn legs(self, members: &[Member], rank: Rank) -> Vec<Leg> {
         let count = members.len();
         match self {
-            Self::Auto if count <= DIRECT_WORKERS_MAX => Self::Direct.legs(members, rank),
+            Self::Auto if count <= DIRECT_WORKERS_MAX || are_frames_cheap(members) => Self::Direct.legs(members, rank),
             Self::Auto if count <= GRID_WORKERS_MAX && !HostGroups::are_machines(members) => {
                 Self::Grid.legs(members, rank)
             }
@@ -76,8 +79,10 @@ impl Route {
 
     /// The legs that small outboxes take instead. Where the leader would send a frame to everyone anyway, it may as well
     /// pass on the others' messages too, and then they send and receive only one frame each.
-    pub fn shortcut(self, count: usize, rank: Rank) -> Option<Vec<Leg>> {
-        (self == Self::Auto && count <= DIRECT_WORKERS_MAX && STAR_WORKERS.contains(&count)).then(|| star(count, rank))
+    pub fn shortcut(self, members: &[Member], rank: Rank) -> Option<Vec<Leg>> {
+        let count = members.len();
+        let saves_frames = self == Self::Auto && count <= DIRECT_WORKERS_MAX && STAR_WORKERS.contains(&count);
+        (saves_frames && !are_frames_cheap(members)).then(|| star(count, rank))
     }
 
     /// The legs for an exchange in which workers other than the leader have only sums to give.
@@ -116,6 +121,13 @@ impl Leg {
     pub fn choose(&self, addressee: Rank) -> Option<usize> {
         self.choices.get(addressee).copied().flatten().map(usize::from)
     }
+}
+
+/// Whether the workers are few and can all share memory. Their addresses tell that, since machines' names may be made up.
+fn are_frames_cheap(members: &[Member]) -> bool {
+    let hosts = Vec::from_iter(members.iter().map(|member| member.address.rsplit_once(':').map(|(host, _)| host)));
+    let is_one_host = hosts.iter().all(|host| host.is_some() && *host == hosts[0]);
+    cfg!(target_os = "linux") && is_one_host && members.len() <= SHARED_DIRECT_WORKERS_MAX
 }
 
 /// A row is a host group, so that only the second leg crosses the network. In a row that is too short to have the
@@ -190,6 +202,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_few_workers_on_one_host_send_directly() {
+        let on_hosts = |count: usize, hosts: usize| {
+            let at = |(rank, member)| Member { address: format!("10.0.0.{}:{rank}", rank % hosts).into(), ..member };
+            Vec::from_iter(members(&vec![1; count]).into_iter().enumerate().map(at))
+        };
+        let legs = |(count, hosts)| Route::Auto.legs(&on_hosts(count, hosts), 0).len();
+        assert_eq!([(20, 1), (20, 2), (33, 1)].map(legs), [1, 2, 3]);
+        assert_eq!([1, 2].map(|hosts| Route::Auto.shortcut(&on_hosts(12, hosts), 0).is_some()), [false, true]);
     }
 
     #[test]
