@@ -5,11 +5,9 @@ use std::fs::File;
 use std::io::Read;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use tidewater_compute::Catalog;
-use tidewater_host::{Address, Network, Service};
 use tidewater_model::hash::checksum;
 use tidewater_protocol::epoch::Member;
 use tidewater_transport::Receiver;
@@ -35,53 +33,10 @@ pub struct Arguments {
 pub async fn run(Arguments { common, worker, ordinal }: Arguments, catalog: Catalog) -> Result<()> {
     let settings = common.resolve(Settings { worker, ..Settings::default() })?;
     node::refuse_bypass(&settings)?;
-    if let Ok(count) = std::env::var("SHARDS_AS_THREADS") {
-        return work_as_threads(settings, count.parse()?, catalog).await;
-    }
     match (settings.worker.processes, ordinal) {
         (Some(count), None) => supervise(count.get(), required(&settings.worker.dir, "worker", "dir")?).await,
         _ => work(&settings, ordinal, catalog).await,
     }
-}
-
-/// The shards of this process, by address.
-static SHARDS: std::sync::RwLock<Vec<(Address, &'static dyn Service)>> = std::sync::RwLock::new(Vec::new());
-
-/// Hands a frame to another shard of this process by pointer.
-struct ByPointer(Arc<dyn Network>);
-
-impl Network for ByPointer {
-    fn send(&self, to: &Address, message: bytes::Bytes) {
-        let shard = SHARDS.read().expect("nothing panics").iter().find(|it| it.0 == *to).map(|it| it.1);
-        match shard {
-            Some(shard) => shard.receive(message),
-            None => self.0.send(to, message),
-        }
-    }
-
-    fn call<'a: 'c, 'b: 'c, 'c>(
-        &'a self,
-        to: &'b Address,
-        request: bytes::Bytes,
-    ) -> futures::future::BoxFuture<'c, Result<bytes::Bytes, tidewater_host::Unreachable>> {
-        self.0.call(to, request)
-    }
-}
-
-/// A trial of one worker a machine, under `up`. The first worker's process runs every shard, and the others idle.
-async fn work_as_threads(settings: Settings, count: usize, catalog: Catalog) -> Result<()> {
-    let stop = stop_requested()?;
-    for number in (0..count).filter(|_| settings.worker.name.as_deref() == Some("worker-0")) {
-        let (mut settings, catalog) = (settings.clone(), catalog.clone());
-        let name = format!("worker-{number}");
-        settings.worker.dir = settings.worker.dir.map(|dir| dir.with_file_name(&name));
-        settings.worker.machine = Some(name.clone());
-        settings.worker.name = Some(name);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        std::thread::spawn(move || runtime.block_on(work(&settings, None, catalog)).expect("a shard runs"));
-    }
-    stop.await;
-    Ok(())
 }
 
 /// Keeps `count` copies of this very command line running.
@@ -143,25 +98,17 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         build: own_build().context("cannot read this program's own file")?,
         policy: None,
     };
-    let mut host = node::host(settings, Some(&dir))?;
-    let is_thread = std::env::var_os("SHARDS_AS_THREADS").is_some();
-    if is_thread {
-        host.network = Arc::new(ByPointer(host.network));
-    }
+    let host = node::host(settings, Some(&dir))?;
     crate::allocator::return_large_blocks_at_once();
     if let Some(limit) = config.memory_limit {
         crate::allocator::purge_near_limit(host.runtime.clone(), limit)?;
     }
     #[cfg(target_os = "linux")]
-    if !is_thread || name == "worker-0" {
-        crate::huge_pages::collapse_in_background(host.runtime.clone(), config.memory_limit)?;
-    }
+    crate::huge_pages::collapse_in_background(host.runtime.clone(), config.memory_limit)?;
     let worker = Worker::new(host, config);
     tracing::info!("{name} is listening on {}", server.address());
 
     let service = worker.service();
-    let shard: &'static Arc<dyn Service> = Box::leak(Box::new(service.clone()));
-    SHARDS.write().expect("nothing panics").push((server.address().to_string().into(), &**shard));
     let vitals = worker.vitals();
     let metrics = monitoring::serve(metrics, |registry| {
         let WorkerVitals { epoch, is_at_work, resident_bytes, readiness } = vitals();
@@ -177,9 +124,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
     let (alive, died) = oneshot::channel::<()>();
     std::thread::Builder::new().name("computing".into()).spawn(move || {
         let _alive = alive;
-        if !is_thread {
-            crate::allocator::use_first_arena();
-        }
+        crate::allocator::use_first_arena();
         match receiver {
             Some(receiver) => receiver.block_on(worker.run()),
             None => futures::executor::block_on(worker.run()),
