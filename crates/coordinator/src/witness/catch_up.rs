@@ -316,6 +316,9 @@ mod tests {
         assert!(!catches_up("b ab", "b", false, &[], true));
         assert!(catches_up("b ab", "b", false, &[('b', true)], true));
         assert!(catches_up("ab", "b", false, &[], true), "the store has been the second vote all along");
+        assert!(catches_up("bc ab", "b", false, &[], true), "so it has if the other never voted");
+        assert!(!catches_up("bc ab", "bc", false, &[], true));
+        assert!(!catches_up("bc ab", "bx", false, &[], true), "that may be the other, by another name");
         assert!(!catches_up("abc ab", "abc", true, &[], true));
         assert!(catches_up("abc ab", "abc", true, &[('c', true)], true), "one that is no longer listed is asked too");
         assert!(!catches_up("abcde abc", "abcde", true, &[('b', true)], true));

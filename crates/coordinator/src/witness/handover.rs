@@ -89,9 +89,21 @@ impl Witness {
 fn awaited(state: &ControlState, former: &[Address], heard: &Heard, has_store: bool) -> Vec<Address> {
     let answers = BTreeMap::from_iter(former.iter().filter_map(|address| heard.get(address).copied()));
     let with_memory = answers.values().filter(|anchors| anchors.binds(state)).count();
-    if with_memory + usize::from(has_store && former.len().is_multiple_of(2)) > former.len() / 2 {
+    if with_memory + never_voted(state, former, heard) + usize::from(has_store && former.len().is_multiple_of(2))
+        > former.len() / 2
+    {
         return Vec::new();
     }
     let is_awaited = |address: &Address| former.contains(address) && !heard.contains_key(address);
     state.witnesses().into_iter().filter(is_awaited).collect()
+}
+
+/// How many silent ones of a former list have been in no majority. A witness may have enrolled under another address than
+/// is listed for it, so this is known only if every enrolled address is listed.
+fn never_voted(state: &ControlState, former: &[Address], heard: &Heard) -> usize {
+    let (enrolled, listed) = (state.enrolled_witnesses(), state.witnesses());
+    if !enrolled.iter().all(|address| former.contains(address) || listed.contains(address)) {
+        return 0;
+    }
+    former.iter().filter(|address| !enrolled.contains(address) && !heard.contains_key(*address)).count()
 }
