@@ -42,3 +42,19 @@ Shorter limits for the controllers gave 0.5 to 1.2 s in the prototype, against 1
 **A frozen gateway** cost the Rust client 1.7 s in one run, as it waited for a probe to time out. Giving up sooner would abandon long requests whenever a gateway pauses.
 So the request is repeated at another gateway once a probe is 100 ms late, and the first success counts.
 The Python client waited 15 s. It has no cheap way to run two attempts, so it abandons the first, and allows each further attempt longer.
+
+## Results
+
+These are single verified runs of the dev build, on five cores of a machine with a load average of 110 to 225. They are the worst freshness after each fault, in milliseconds.
+**The comparison with `4e79d53` at 200,000 updates a second has not been made,** nor has the probes' cost in calm been measured.
+
+| Fault | Updates a second | Worst freshness |
+|---|--:|---|
+| Each broker is frozen | 10,000 | 480, 438, 342, 491, 566 |
+| A broker is killed | 10,000 | 530 |
+| A gateway is killed; frozen | 10,000; 3,000 | 305; 311 |
+| A coordinator is frozen | 3,000 | 221 |
+| A zone is frozen, without the active controller | 3,000 | 414, 355 |
+| A zone is frozen with it, before [the last fix](zones.md) | 3,000 | 1,118, 1,703, 1,518, 3,311 |
+
+The runs at 3,000 a second had their disks in memory.
