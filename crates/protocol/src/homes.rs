@@ -119,12 +119,12 @@ impl BucketRun {
 }
 
 /// Each bucket's home and backup.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "Vec<BucketRun>", try_from = "Vec<BucketRun>")]
 pub struct BucketTable(Arc<Columns>);
 
 /// Homes are looked up for every update and backups are not, so each has its own lines of the cache.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct Columns {
     homes: [u16; BUCKETS],
     /// A bucket with no backup has its home here.

@@ -44,7 +44,7 @@ impl Aggregate for Overdue {
 fn settings_crc(peers: &Peers, shard: &Shard) -> CrcHasher {
     let mut state = CrcHasher::default();
     let epoch = peers.epoch();
-    (epoch.settings.window, &epoch.settings.programs, epoch.home_key).hash(&mut state);
+    (epoch.settings.window, &epoch.settings.programs, epoch.home_key, &epoch.term.buckets).hash(&mut state);
     (peers.rank(), shard.partition().rank()).hash(&mut state);
     state
 }

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_compute::exchange::{Aggregate, Outbox};
+use tidewater_graph::ensure_parity;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Traffic;
 use tidewater_protocol::term::Amendment;
 
-use super::Driver;
+use super::{Driver, settings_crc};
 
 /// What the workers that leave have sent in this epoch.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -36,7 +37,9 @@ impl Driver<'_> {
         if is_leaving {
             return Ok(ControlFlow::Break(()));
         }
+        ensure_parity(settings_crc(self.peers, &self.shard) == self.settings_crc);
         self.peers.begin_term(&epoch);
+        self.settings_crc = settings_crc(self.peers, &self.shard);
         self.begin_term().await.map(ControlFlow::Continue)
     }
 
