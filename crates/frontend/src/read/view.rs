@@ -240,9 +240,9 @@ impl View {
             if is_allowed {
                 known.floor = known.floor.max(stamp.superstep);
             }
-            let same_term =
-                known.replicas[epoch.replica].as_mut().filter(|it| it.layout.epoch.version() == epoch.version());
-            same_term.filter(|it| it.stamp.superstep < stamp.superstep).map(|it| it.stamp = stamp).is_some()
+            // A pin may be granted in a later term than it was asked for in, and the stamp must keep up with the floor.
+            let same_epoch = known.replicas[epoch.replica].as_mut().filter(|it| it.layout.epoch.number == epoch.number);
+            same_epoch.filter(|it| it.stamp.superstep < stamp.superstep).map(|it| it.stamp = stamp).is_some()
         });
         is_allowed
     }
@@ -285,6 +285,7 @@ impl View {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use tidewater_protocol::term::Amendment;
 
     use super::*;
 
@@ -320,6 +321,17 @@ mod tests {
         view.note_answer(&Epoch { number: 1, ..Epoch::on_machines(["m"]) }, stamp(3));
         hear(&view, 2);
         assert_eq!(readable(&view), [Some(3), None]);
+    }
+
+    #[test]
+    fn a_pin_that_was_asked_for_in_an_earlier_term_holds_no_read_up() {
+        let view = View::new(0, Serving::example(1, &[]));
+        let asked_in = Epoch::on_machines(["m"]);
+        let epoch = Arc::new(Amendment::after(&asked_in).apply_to(&asked_in).unwrap());
+        let summary = Arc::new(Summary { stamp: stamp(2), ..Summary::default() });
+        view.note_news(0, News { summary, layout: Some(Arc::new(Layout { epoch, schemas: Vec::new() })) }, None);
+        view.note_answer(&asked_in, stamp(3));
+        assert_eq!(readable(&view)[0], Some(3));
     }
 
     #[test]
