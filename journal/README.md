@@ -27,6 +27,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [results](results.md) | Ring scores, which superstep may be shown, and pins |
 | [checkpoints](checkpoints.md) | Bases and deltas, one path for recovery, and slow networks |
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
+| [terms](terms.md), [home-buckets](home-buckets.md) | Adding and draining workers with no new epoch, and homes that can change hands a few at a time |
 | [replicas](replicas.md) | Whole sets of workers on one log, and superstep numbers that need no agreement |
 | [meetings-and-shadows](meetings-and-shadows.md) | Being in step without a clock, replicas that differ, changing programs at one number, and upgrades |
 | [served-programs](served-programs.md) | When the served programs and model change, and how a past cutoff keeps its own |
