@@ -611,12 +611,6 @@ pub const BUGS: &[Bug] = &[
         replace: "let _: (_, Totals) = (totals, item?.1);",
     },
     Bug {
-        name: "A worker answers a reader that has another term's homes",
-        file: "crates/compute/src/publish/versions.rs",
-        find: ".filter(|newest| newest.proof().has_layout_of(proof))",
-        replace: "",
-    },
-    Bug {
         name: "A worker that leaves takes its alerts with it",
         file: "crates/compute/src/publish/table/terms.rs",
         find: "self.history.pass_on(outbox);",

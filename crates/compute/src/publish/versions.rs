@@ -131,7 +131,23 @@ fn graph_percent(workers: &[WorkerReport], started_bytes: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_protocol::epoch::Epoch;
+    use tidewater_protocol::results::{Layout, Stamp};
+    use tidewater_protocol::term::Amendment;
+
     use super::*;
+
+    #[test]
+    fn a_reader_that_has_an_earlier_terms_homes_is_not_answered() {
+        let earlier = Epoch::on_machines(["a", "b"]);
+        let epoch = Arc::new(Amendment::after(&earlier).apply_to(&earlier).unwrap());
+        let table = Table::new(&Arc::new(Layout { epoch: Arc::clone(&epoch), schemas: Vec::new() }), 0);
+        let summary = Arc::new(Summary { stamp: Stamp { superstep: 2, ..Stamp::default() }, ..Summary::default() });
+        let versions = ResultVersions::default();
+        versions.stage(Arc::new(Published { summary, table }));
+        assert!(versions.at_least(Proof::new(&epoch, 2)).is_some());
+        assert!(versions.at_least(Proof::new(&earlier, 1)).is_none());
+    }
 
     #[test]
     fn a_graph_needs_enough_workers_to_number_its_vertices_even_without_a_memory_limit() {
