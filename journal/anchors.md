@@ -60,8 +60,17 @@ A superstep takes 71 ms where it took 37, though the cadence is the same and the
 | While the workers compute | Append the declaration | A vote on the records, the same append, and a vote that waits for the witnesses' fetch and sync |
 | Afterwards | Nothing | One more exchange, and the append that [completes the superstep](bugs/superstep-goes-back-across-gateways.md) |
 
-Each of those appends also asks Kafka's leader about the topic. A fixed wait counts more than once, because more updates gather during it. The next step is to time each link,
-and then to begin the next superstep while the last one's completion is logged.
+Each of those appends also asks Kafka's leader about the topic. A fixed wait counts more than once, because more updates gather during it. [Overlapping the last two waits with the next superstep](superstep-chain.md) wins most of it back.
+
+**The anchors' own share is about a tenth.** `4e79d53`, which had receipts, and `9fdb9ca` took turns on the same workload:
+
+| | `4e79d53` | `9fdb9ca` |
+|---|--:|--:|
+| Freshness p50 | 112, 113, 106 | 140, 123, 125 |
+| Freshness p99 | 323, 229, 249 | 369, 249, 358 |
+| Acknowledgement p50 | 25 | 28 |
+| The workers' CPU, in seconds | 174, 166, 169 | 194, 174, 189 |
+| The coordinators' CPU, in seconds | 1.2 | 14 |
 
 **The store is off the path.** With `0285f22`, four workers, the local log, 200,000 subscribers and 20,000 updates a second:
 

@@ -1,0 +1,55 @@
+# A shorter chain for each superstep
+
+## The problem
+
+Median freshness [rose from 81 ms to about 125](anchors.md#what-it-costs) with no more work for the workers. After computing, they sat idle through a vote, an append and a closing exchange.
+A wait counts more than once, since the updates that gather during it make the next superstep longer.
+
+## The timeline
+
+These are the leader's medians over 200 supersteps, in six runs with 20 workers and Kafka on one machine of 32 cores.
+**They are of an idle cluster, so they are lower bounds.** We took each run's last supersteps, which turned out to come after the stream. The links have yet to be timed under load.
+
+| Link, in order | Milliseconds |
+|---|--:|
+| The vote on the superstep's records | Not measured: there were none |
+| The declaration, appended and read back | 9.3 to 11.8 |
+| The vote on it, with the witnesses' sync | 0.2 to 0.3 |
+| The completion's wait for that outcome | 1.6 to 1.9 |
+| The completion, appended and read back | 7.7 to 10.4 |
+| The whole phase of publishing, which waits for these | 15.5 to 20.4 |
+
+So when idle, the two appends are nearly all of it. The question to Kafka's leader about its copies is part of each, and was not timed apart.
+
+## Beginning the next superstep before the last is complete
+
+**This is built and measured, and is not merged,** since it has passed only a part of the simulator's scenarios and no fault test on real processes.
+
+If records are waiting at the commit of S, the leader says so in that exchange. Once everyone has staged S, it waits for the anchor and logs `Complete` in the background, and the closing exchange is left out.
+It joins the commit of S + 1 only after reading that record back, so that exchange tells the workers. Before then, gateways bring them the proof from the control log.
+Nothing is shown any sooner relative to the log, so the promises rest on the same arguments. A full run, a pin, the end of a term and a cluster with replicas keep the old order.
+
+**The stable superstep, for a repair, is still the last whose `Complete` is in the log.** At most two are beyond it: one that is committed and staged, and one that is being applied or computed.
+An undo must cover both, and the migration and any compaction between them. So `Shard::commit` may free a superstep's slots only at the next commit.
+
+One release build took turns with the overlap off and on. Every run passed its sampled verification. The host was busy during the second pair.
+
+| | Off | On |
+|---|--:|--:|
+| [200,000 updates a second on 20 workers](anchors.md#what-it-costs): freshness p50, in ms | 117, 140, 103 | 81, 112, 85 |
+| Freshness p99 | 320, 357, 214 | 172, 256, 196 |
+| Supersteps | 302, 262, 346 | 636, 441, 605 |
+| Workers' CPU for an update, in µs | 43, 43, 44 | 54, 50, 55 |
+| Brokers' cores | 1.9, 1.6, 2.2 | 2.5, 2.1, 2.6 |
+| 5,000 a second on 7 workers, with 300,000 subscribers: p50 | 52, 56, 56 | 49, 56, 56 |
+| Its p99 | 74, 79, 80 | 70, 77, 83 |
+| Its workers' CPU for an update | 321, 327, 332 | 281, 303, 327 |
+
+The median and the number of supersteps are back to about those of `7669cd4`, which was not run beside it. **The price is a quarter more of the workers' CPU,** since twice as many supersteps each pay for their exchanges.
+A thin stream gains nothing, probably because the cadence sets its pace.
+
+## Not tried
+
+- **Showing a superstep before `Complete` is logged** would save an append at no cost in CPU. But [a read with no floor](bugs/superstep-goes-back-across-gateways.md) could not then tell what a lost leader had shown.
+- **One record for a completion and the next declaration.** It halves the appends, but makes either wait for the other's vote.
+- **A longer cadence with the overlap,** to give some of the CPU back; sequencing ahead; and cheaper witnesses, which still take 0.7 to 0.9 cores.
