@@ -42,6 +42,13 @@ Threads that pass pointers are the most that any way of passing frames can give,
 One crash would also take a machine's shards with it. So they lost. The commit "Try every shard as a thread of one process" has them, and "Remove the trial of shards as threads" removes them.
 Threads that read each other's values in place, with no mirrors, were not built.
 
+## Damage, and many workers
+
+With twenty shared pages of five loaded workers overwritten by random bytes, results paused for at most 3.3 s and were verified exact.
+
+600 workers had 15,294 mappings and 129 MiB of resident shared memory between them, and none had over 203 descriptors. They ran on seven cores of an overloaded machine, where they applied the stream and had the right checksum,
+but a worker was evicted as slow before the results could be verified. 1,000 were not tried.
+
 ## What remains
 
 A profile of 20 workers at 25,000 updates a second, on a very busy machine, has these shares of their CPU.
