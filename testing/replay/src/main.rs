@@ -5,10 +5,12 @@
 
 mod fields;
 mod meters;
+mod shape;
 mod start;
 mod worker;
 
 use std::cell::Cell;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -42,6 +44,12 @@ struct Arguments {
     /// Gives every call fields, and begins with the activities of so many calls for each imported row
     #[arg(long, value_name = "CALLS", conflicts_with = "saved")]
     fields: Option<u64>,
+    /// Sends every second call to one number
+    #[arg(long)]
+    hub: bool,
+    /// Keeps every second call among so many numbers
+    #[arg(long, value_name = "SIZE", conflicts_with = "hub")]
+    clique: Option<NonZeroU64>,
     /// Loads the graph from this file if it exists, and otherwise saves it there after the import
     #[arg(long, value_name = "FILE")]
     saved: Option<PathBuf>,
@@ -69,12 +77,18 @@ fn main() -> Result<()> {
 
 /// Returns the digest of every row that any superstep published.
 fn replay(arguments: Arguments) -> Result<u64> {
-    let Arguments { subscribers, workers, program, days, rate, seed, fields, saved, stages } = arguments;
+    let Arguments { subscribers, workers, program, days, rate, seed, hub, clique, fields, saved, stages } = arguments;
     let window = (days > 0).then(|| Time::from(days) * DAY);
     let world = World::new(Model { window, ..Model::new(subscribers, seed) })?;
     let stream = world.stream(Traffic::new(rate), Share::WHOLE)?.filter(|sent| !sent.is_retry);
     let count = stages.iter().map(|stage| stage.updates * stage.supersteps).sum();
-    let changes = stream.map(|sent| sent.change).take(count).collect();
+    let mut changes = Vec::from_iter(stream.map(|sent| sent.change).take(count));
+    if hub {
+        shape::redirect_to_hub(&mut changes);
+    }
+    if let Some(size) = clique {
+        shape::redirect_to_clique(&mut changes, size.get());
+    }
     let empty_bytes = meters::resident_bytes();
     let workload = format!("{subscribers} subscribers, {workers} workers, {days} days and the seed {seed}");
     let (starts, import_time) = match &saved {
