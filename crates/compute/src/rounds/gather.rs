@@ -91,6 +91,7 @@ impl<'a, P: Program> Gather<'a, P> {
         for (index, slot) in partition.prefetching(active, prefetch).enumerate() {
             if let Some(&ahead) = active.get(index + PREFETCH_BATCH / 4) {
                 current.prefetch(ahead);
+                partition.index().prefetch_id(ahead);
             }
             let vertex = self.context(slot);
             vertex.neighbours.prefetch_if_long(prefetch);
@@ -193,7 +194,7 @@ impl<P: Program> Vertex for Context<'_, P> {
 }
 
 impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
-    #[inline]
+    #[inline(always)]
     fn value(&self) -> P::Value {
         self.inputs.values().get(self.slot)
     }

@@ -15,6 +15,8 @@ use tidewater_protocol::containment::broken_rule;
 /// So many bits of parity cover the other 26 of a [`RowTag`].
 const PARITY_BITS: u32 = 6;
 const ROWS_MAX: usize = 1 << (u32::BITS - PARITY_BITS);
+/// Rows are kept in pages, since one growing vector would now and then need room for all of them twice.
+const PAGE_ROWS: usize = if cfg!(test) { 4 } else { 4096 };
 
 /// The row of every slot that was never set. Its users are not counted, and it is never freed.
 const FIRST_ROW: RowTag = RowTag(0);
@@ -83,8 +85,8 @@ pub(super) struct SharedRows<T> {
     /// What those left behind, whose rows have yet to lose a user.
     dropped: Vec<Vec<RowTag>>,
     width: usize,
-    /// The rows, end to end.
-    entries: Vec<Entry<T>>,
+    /// Each has its rows end to end.
+    pages: Vec<Vec<Entry<T>>>,
     states: Vec<RowState>,
     unused: Vec<RowTag>,
     /// Finds a row by its items. What it finds is compared with them, so it needs no check of its own.
@@ -107,8 +109,8 @@ struct Unmoved {
 pub(super) struct SharedColumn<'a, T> {
     by_slot: &'a [RowTag],
     unmoved: &'a Vec<Unmoved>,
-    /// From the first row's item in this column on.
-    entries: &'a [Entry<T>],
+    pages: &'a [Vec<Entry<T>>],
+    column: usize,
     width: usize,
 }
 
@@ -121,11 +123,13 @@ impl<T: Pod> SharedColumn<'_, T> {
             return T::zeroed();
         }
 
-        let Entry { item, check } =
-            self.entries.get(row.unchecked_number() * self.width).copied().unwrap_or_else(|| {
-                ensure_parity(false);
-                Entry::zeroed()
-            });
+        let number = row.unchecked_number();
+        let entry =
+            self.pages.get(number / PAGE_ROWS).and_then(|it| it.get(number % PAGE_ROWS * self.width + self.column));
+        let Entry { item, check } = entry.copied().unwrap_or_else(|| {
+            ensure_parity(false);
+            Entry::zeroed()
+        });
         ensure_parity(Entry::new(item).toggled(row).check == check);
         item
     }
@@ -145,7 +149,7 @@ impl<T: Pod> SharedRows<T> {
             unmoved: Vec::new(),
             dropped: Vec::new(),
             width,
-            entries: vec![Entry::zeroed(); width],
+            pages: vec![vec![Entry::zeroed(); width]],
             states: vec![RowState { users: Checked::new(1), hash: 0 }],
             unused: Vec::new(),
             by_items: HashTable::new(),
@@ -163,12 +167,7 @@ impl<T: Pod> SharedRows<T> {
 
     #[inline(always)]
     pub(super) fn column(&self, column: usize) -> SharedColumn<'_, T> {
-        SharedColumn {
-            by_slot: &self.by_slot,
-            unmoved: &self.unmoved,
-            entries: &self.entries[column..],
-            width: self.width,
-        }
+        SharedColumn { by_slot: &self.by_slot, unmoved: &self.unmoved, pages: &self.pages, column, width: self.width }
     }
 
     /// Returns the old item.
@@ -191,7 +190,10 @@ impl<T: Pod> SharedRows<T> {
 
     /// Gives every slot the item that it has in the column before. Rows that become equal by this are not merged.
     pub(super) fn repeat_previous(&mut self, column: usize) {
-        self.entries.chunks_mut(self.width).for_each(|row| row[column] = row[column - 1]);
+        self.pages
+            .iter_mut()
+            .flat_map(|page| page.chunks_mut(self.width))
+            .for_each(|row| row[column] = row[column - 1]);
         self.index_all();
     }
 
@@ -221,6 +223,27 @@ impl<T: Pod> SharedRows<T> {
             }
             *budget -= 1;
         }
+        let tolerated = PAGE_ROWS.max(self.states.len() / 2).max(self.by_slot.len() / 16);
+        if self.unused.len() > tolerated && self.unmoved.is_empty() && self.dropped.is_empty() {
+            self.drop_unused_rows();
+        }
+    }
+
+    /// Gives their memory back. It reads every slot, so it waits until they take more room than the slots do.
+    #[cold]
+    fn drop_unused_rows(&mut self) {
+        let mut old = std::mem::replace(self, Self::new(self.width));
+        let mut new_rows = vec![FIRST_ROW; old.states.len()];
+        for (number, new) in new_rows.iter_mut().enumerate().skip(1) {
+            if let users @ 1.. = old.states[number].users.get() {
+                old.copy_to_draft(RowTag::new(number));
+                self.draft.clone_from(&old.draft);
+                *new = self.find_or_add_draft();
+                self.states[new.number()].users.update(|others| others + users);
+            }
+        }
+        self.by_slot = old.by_slot;
+        self.by_slot.iter_mut().for_each(|row| *row = new_rows[row.number()]);
     }
 
     #[inline(never)]
@@ -228,7 +251,7 @@ impl<T: Pod> SharedRows<T> {
         let old = row_of(&self.by_slot, &self.unmoved, slot);
         let [from, changed, to] = self.last_step.get();
         if [from, changed] == [old.0, column as u32]
-            && bytes_of(&self.entries[RowTag(to).number() * self.width + column])
+            && bytes_of(&entries_of(&self.pages, self.width, RowTag(to))[column])
                 == bytes_of(&Entry::new(item).toggled(RowTag(to)))
         {
             return self.assign(slot, RowTag(to));
@@ -283,14 +306,14 @@ impl<T: Pod> SharedRows<T> {
     #[inline]
     fn copy_to_draft(&mut self, row: RowTag) {
         self.draft.clear();
-        self.draft.extend(self.entries[row.number() * self.width..][..self.width].iter().map(|it| it.toggled(row)));
+        self.draft.extend(entries_of(&self.pages, self.width, row).iter().map(|it| it.toggled(row)));
     }
 
     fn find_or_add_draft(&mut self) -> RowTag {
-        let Self { width, entries, states, unused, by_items, seed, draft, .. } = self;
+        let Self { width, pages, states, unused, by_items, seed, draft, .. } = self;
         let hash = checksum(*seed, cast_slice(draft));
         let is_equal = |&row: &RowTag| {
-            let kept = entries[row.number() * *width..].iter().map(|entry| entry.toggled(row));
+            let kept = entries_of(pages, *width, row).iter().map(|entry| entry.toggled(row));
             kept.zip(&*draft).all(|(kept, wanted)| bytes_of(&kept) == bytes_of(wanted))
         };
         if let Some(&row) = by_items.find(hash, is_equal) {
@@ -301,11 +324,14 @@ impl<T: Pod> SharedRows<T> {
             if states.len() == ROWS_MAX {
                 broken_rule("a program whose vertices nearly all differ must not declare `HAS_FEW_VALUES`");
             }
+            pages.resize_with(states.len() / PAGE_ROWS + 1, Vec::new);
+            pages[states.len() / PAGE_ROWS].extend_from_slice(draft);
             states.push(RowState::default());
-            entries.extend_from_slice(draft);
             RowTag::new(states.len() - 1)
         });
-        entries[row.number() * *width..].iter_mut().zip(&*draft).for_each(|(kept, new)| *kept = new.toggled(row));
+        let number = row.number();
+        let entries = &mut pages[number / PAGE_ROWS][number % PAGE_ROWS * *width..];
+        entries.iter_mut().zip(&*draft).for_each(|(kept, new)| *kept = new.toggled(row));
         self.index(row, hash);
         row
     }
@@ -325,6 +351,12 @@ impl<T: Pod> SharedRows<T> {
             }
         }
     }
+}
+
+#[inline]
+fn entries_of<T>(pages: &[Vec<Entry<T>>], width: usize, row: RowTag) -> &[Entry<T>] {
+    let number = row.number();
+    &pages[number / PAGE_ROWS][number % PAGE_ROWS * width..][..width]
 }
 
 #[inline(always)]
@@ -405,6 +437,17 @@ mod tests {
     }
 
     #[test]
+    fn the_memory_of_rows_that_nobody_has_any_more_is_given_back() {
+        let mut rows = SharedRows::<u16>::new(3);
+        (0..1_000).for_each(|slot| _ = rows.set(1, slot, slot as u16));
+        (0..1_000).for_each(|slot| _ = rows.set(1, slot, 998 + slot as u16 % 2));
+        rows.continue_compaction(1_000, |_| true, &mut 1);
+        assert_eq!((rows.states.len(), rows.pages.len()), (3, 1));
+        assert!((0..1_000).all(|slot| rows.set(1, slot, 0) == 998 + slot as u16 % 2));
+        assert_eq!(rows.by_items.len(), 1, "the rows kept their counts of users");
+    }
+
+    #[test]
     fn no_two_changed_bits_of_a_number_or_an_item_are_read_even_after_a_write_beside_them() {
         let number_bits = 8 * size_of::<RowTag>();
         for last in 0..number_bits + 8 * size_of::<Entry<u16>>() {
@@ -414,7 +457,7 @@ mod tests {
                 for &bit in &[first, last][usize::from(first == last)..] {
                     match bit.checked_sub(number_bits) {
                         None => flip(&mut rows.by_slot, bit),
-                        Some(bit) => flip(&mut rows.entries[2..], bit),
+                        Some(bit) => flip(&mut rows.pages[0][2..], bit),
                     }
                 }
                 assert!(is_noticed(|| rows.column(0).get(0)));

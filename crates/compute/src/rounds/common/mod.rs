@@ -100,7 +100,12 @@ impl CommonNeighbours {
         });
         outbox.post(Channel::Crossings, notices);
         pairs.for_each_vertex(partition, |vertex, ahead| {
-            ahead.iter().for_each(|&(_, other, _)| partition.prefetch_place(other));
+            for &(slot, other, _) in ahead {
+                partition.prefetch_place(other);
+                if !partition.owns(other) {
+                    [slot, other].into_iter().for_each(|end| partition.index().prefetch_id(end));
+                }
+            }
             if self.may_send(&vertex, partition) {
                 senders.push(vertex.slot);
             }
