@@ -76,7 +76,9 @@ impl WorkerPool {
         let elsewhere = &names(state.members()) - &members;
         self.diagnoses.forget_all_but(|name| self.detector.latest(name).is_some() && !elsewhere.contains(name));
         // Workers check the network against members, so the results mean little while some of those are gone.
-        if members.iter().any(|name| self.detector.is_silent(name, now)) {
+        let has_restarted = |member: &Member| self.detector.latest(&member.name).is_some_and(|it| it.member != *member);
+        let have_all_restarted = !members.is_empty() && state.replica(self.replica).members().iter().all(has_restarted);
+        if have_all_restarted || members.iter().any(|name| self.detector.is_silent(name, now)) {
             return;
         }
         let reports = self.detector.responsive(now).map(|Heartbeat { member, checks, .. }| Report {

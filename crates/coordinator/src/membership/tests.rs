@@ -599,3 +599,11 @@ fn a_halted_cluster_tries_again_when_its_workers_have_been_replaced() {
     assert_eq!(scene.run("ab", 60), ["no"]);
     assert_eq!(scene.run("cd", 60), ["cd"]);
 }
+
+#[test]
+fn newcomers_are_not_blamed_for_missing_members_that_have_all_restarted() {
+    let mut scene = Scene::running(1, "a");
+    scene.worker('a').member.incarnation += 1;
+    "bc".chars().for_each(|name| scene.worker(name).checks.network = Some(FAILED));
+    assert_eq!(scene.run("abc", 3), ["abc"]);
+}
