@@ -86,3 +86,6 @@ The codes are linear, so the tests in `check.rs` prove their distances from the 
 
 **Plain data that could have a check and has none:** the running counts of vertices and edges, and a superstep's figures; the copies of the homes' key, and their table; the records of imports and of sources' owners;
 each node's view of the control log, from which the next epoch's settings come; and what gateways and coordinators keep.
+
+**Their cost.** `tidewater-replay --subscribers 400000 --workers 20 20000:5` ran alternately on `47a88f1a` and `2257f275`, with the tests' profile on a busy machine. An update took 17.7, 19.1 and 18.3 µs before, and 15.0, 16.2 and 16.5 after.
+Resident memory rose from 58 to 69 bytes an edge. By the layout, most of that is the lists' checks, and 16 bits on each round's value.
