@@ -44,3 +44,10 @@ Four replicas cannot form that. The last resort now passes over any log that two
 
 It was tempting to let the last resort go on without two replicas, as it does without one of four. That would be wrong: if the absent zone has two of a record's three copies and the third disk is old,
 the three that are present agree on a log without it. So after a full stop without a zone, the brokers go on by themselves only if two of them were in sync to the end.
+
+## The engine's nodes
+
+- **A replica's zone is not stored.** The roster fills a replica from each zone in turn, as it does from each build, and takes the best. A zone fixed in the control log would need an order to move after its loss.
+  Going by the zone of the replica's own workers alone failed on paper: when one of them returned, it would displace a whole replica of spares.
+- **Second copies go to another zone only if each worker there keeps at most two of this zone's.** Taking the nearest worker elsewhere, as is done for machines, would give one worker 21 copies with zones of 60 and 40.
+- **The status asks the coordinators for their zones, and Kafka for the copies in sync,** rather than reading settings from the log. So it tells what would be survived now, with something already down.
