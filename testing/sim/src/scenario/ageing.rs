@@ -133,6 +133,9 @@ async fn live_a_month(
     traffic.begin_month();
     for day in month * MONTH_DAYS..(month + 1) * MONTH_DAYS {
         restart_something(cluster, day).await;
+        if day == FIRST_DAYS_WITH_RECOVERIES {
+            fill_lists_of_epochs(cluster).await?;
+        }
         if day == FIRST_DAYS_WITH_RECOVERIES || day == MONTHS_WITH_RECOVERIES.end * MONTH_DAYS {
             await_every_worker(cluster).await?;
         }
@@ -207,6 +210,17 @@ async fn restart_something(cluster: &Arc<Cluster>, day: u32) {
         _ => return,
     };
     Fault::Crash(vec![node], disk).during(cluster, cluster.world.sleep(6 * PAUSE)).await;
+}
+
+/// Crashes two workers in turn until the nodes have forgotten the first epoch, so that their lists grow no further.
+async fn fill_lists_of_epochs(cluster: &Arc<Cluster>) -> Verdict {
+    let are_full = || cluster.control().claim_position(1).is_none() && cluster.control().history()[0].number > 1;
+    for turn in (0..MONTH_DAYS).take_while(|_| !are_full()) {
+        await_every_worker(cluster).await?;
+        restart_something(cluster, turn % 2).await;
+    }
+    require!("scene", are_full(), "the lists of past epochs are not full yet");
+    Ok(())
 }
 
 /// A worker that keeps crashing is left out for minutes. Each worker at work has half a megabyte of fixed buffers, so
