@@ -89,6 +89,9 @@ impl Kafka {
         // A starved Kafka can time out, try again, and find what it made the first time.
         let made = self.admin().create_topics([&new], &options).await.unwrap().remove(0);
         assert!(matches!(made, Ok(_) | Err((_, RDKafkaErrorCode::TopicAlreadyExists))), "{made:?}");
+        // The controller answers before the broker has heard, and a feed ends if the broker denies its topic.
+        let consumer: StreamConsumer = self.config().create().unwrap();
+        wait_for("the broker to have the topic", || consumer.fetch_watermarks(topic, 0, PATIENCE).ok());
     }
 
     async fn send(&self, topic: &str, compression: &str, records: impl IntoIterator<Item = String>) {
