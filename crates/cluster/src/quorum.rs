@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidewater_host::{Address, RETRY_PAUSE, race};
+use tidewater_host::{Address, LogError, PerLog, RETRY_PAUSE, race};
 use tidewater_model::Position;
-use tidewater_protocol::anchor::{Depth, Motion, Objection, Vote};
+use tidewater_protocol::anchor::{Depth, LogRange, Motion, Objection, Vote};
 use tidewater_protocol::control::ControlState;
+use tidewater_protocol::error::ControlError;
+use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
 
@@ -96,6 +98,33 @@ pub async fn await_majority(control: &Control, motion: Motion) -> Result<Majorit
     }
 }
 
+/// Waits until a majority has anchored a control record that this node has logged, and a range of the update log.
+/// Returns false if they have other logs.
+///
+/// After a long outage the record may be older than all that a witness remembers. A new greeting then stands for it.
+pub async fn await_anchored(control: &Control, record: Landmark, updates: LogRange) -> Result<bool, ControlError> {
+    let mut newest = record;
+    loop {
+        let ranges = PerLog { updates: Some(updates), control: Some(LogRange::of(newest)) };
+        match await_majority(control, Motion { ranges, ..Motion::on_updates(updates, Depth::Disk) }).await {
+            Err(Objection::TooOld) => {}
+            outcome => return Ok(outcome.is_ok()),
+        }
+        control.host().runtime.sleep(RETRY_PAUSE).await;
+        let greeting = control.greet().await?;
+        // If even a new record is too old, this log is a copy that the cluster has long left.
+        if let Err(Objection::TooOld) = put_to_vote(control, Motion::on_control(greeting, Depth::Read)).await {
+            return Ok(false);
+        }
+        // The greeting proves nothing if its log has lost the record meanwhile.
+        match control.host().runtime.within(CALL_LIMIT, record.is_in(&*control.host().control)).await {
+            Some(Ok(true)) => newest = greeting,
+            None | Some(Err(LogError::Unavailable(_))) => {}
+            Some(Ok(false) | Err(_)) => return Ok(false),
+        }
+    }
+}
+
 impl Control {
     /// Waits until the witnesses refuse the control log for having gone back, which is normally never. Returns their words.
     pub async fn refusal_by_witnesses(&self) -> String {
@@ -127,7 +156,6 @@ mod tests {
     use async_trait::async_trait;
     use bytes::Bytes;
     use tidewater_host::{MemoryCluster, Service};
-    use tidewater_protocol::anchor::LogRange;
     use tidewater_protocol::messages::ToCoordinator;
     use tidewater_protocol::rpc::serve;
     use tidewater_protocol::site::Site;
@@ -177,6 +205,42 @@ mod tests {
         assert!(!passes(&[(1, Read), (2, Disk)]));
         assert!(!passes(&[(1, Store), (2, Read), (3, Read)]));
         assert!(!passes(&[(1, Store), (2, Read), (3, Read), (4, Read)]));
+    }
+
+    /// A witness that remembers only the control records after this position.
+    struct LateStarter(Position);
+
+    #[async_trait]
+    impl Service for LateStarter {
+        fn receive(&self, _message: Bytes) {}
+
+        async fn answer(&self, request: Bytes) -> Bytes {
+            serve(request, async |request| match request {
+                ToCoordinator::Attest { motion, reply } => reply.with(match motion.ranges.control {
+                    Some(range) if range.until <= self.0 => Err(Objection::TooOld),
+                    _ => Ok(Vote { witness: 1, control_end: 0, losses_accepted: 0 }),
+                }),
+                _ => std::future::pending().await,
+            })
+            .await
+        }
+    }
+
+    #[test]
+    fn a_record_from_before_all_that_the_witnesses_remember_is_anchored_only_if_the_log_has_it() {
+        let cluster = MemoryCluster::default();
+        cluster.block_on(async {
+            let control = Control::connect(&cluster.host()).await.unwrap();
+            let site = Site { coordinators: vec!["coordinator".into()], store: String::new() };
+            crate::site::impose(&site, &control).await.unwrap();
+            let logged = control.greet().await.unwrap();
+            cluster.serve("coordinator".into(), Arc::new(LateStarter(logged.position)));
+            assert!(await_anchored(&control, logged, LogRange::empty(0)).await.unwrap());
+            let lost = Landmark::new(logged.position, b"another record has taken its place");
+            assert!(!await_anchored(&control, lost, LogRange::empty(0)).await.unwrap());
+            cluster.serve("coordinator".into(), Arc::new(LateStarter(logged.position + 100)));
+            assert!(!await_anchored(&control, logged, LogRange::empty(0)).await.unwrap(), "this log is an old copy");
+        });
     }
 
     #[test]

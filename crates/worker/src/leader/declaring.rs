@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use tidewater_cluster::control::Control;
-use tidewater_cluster::quorum::await_majority;
-use tidewater_host::{PerLog, Task, Watched};
+use tidewater_cluster::quorum::{await_anchored, await_majority};
+use tidewater_host::{Task, Watched};
 use tidewater_protocol::anchor::{Depth, LogRange, Motion};
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::error::EpochError;
@@ -46,8 +46,6 @@ async fn declare(control: &Control, declaration: &ControlRecord, taken: LogRange
     if !taken.is_empty() {
         await_majority(control, Motion::on_updates(taken, Depth::Read)).await.map_err(|_| EpochError::Unwitnessed)?;
     }
-    let declared = LogRange::of(control.log(declaration).await?);
-    let ranges = PerLog { updates: Some(taken), control: Some(declared) };
-    let motion = Motion { ranges, ..Motion::on_updates(taken, Depth::Disk) };
-    await_majority(control, motion).await.map(drop).map_err(|_| EpochError::Unwitnessed)
+    let declared = control.log(declaration).await?;
+    await_anchored(control, declared, taken).await?.then_some(()).ok_or(EpochError::Unwitnessed)
 }
