@@ -201,6 +201,8 @@ impl Follower<'_> {
                 loop {
                     match reader.next().await {
                         Ok(entry) => return Some(Ok(Landmark::new(entry.position, &entry.payload))),
+                        // A log that has trimmed a position has reached it, though the end that it gives may be stale.
+                        Err(error @ LogError::Trimmed(_)) => return Some(Err(error)),
                         Err(error) if self.log().end().await.is_ok_and(|end| end >= next) => return Some(Err(error)),
                         Err(_) => self.sleep(LOOK_PAUSE).await,
                     }
@@ -319,3 +321,70 @@ impl Follower<'_> {
 pub(super) const ADVICE: &str = "it was wiped or rolled back, or `log` names an old copy. Put the newer logs back and \
     restart every node, run `tidewater rebuild`, or restore a backup. To go back to a cold copy, put back its store too, \
     and empty every coordinator's `dir`";
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use tidewater_host::{Host, MemoryCluster};
+
+    use super::*;
+
+    struct TrimmedReader(Position);
+
+    #[async_trait]
+    impl LogReader for TrimmedReader {
+        async fn next(&mut self) -> Result<Entry, LogError> {
+            Err(LogError::Trimmed(self.0))
+        }
+    }
+
+    /// A log whose end is always out of date, and whose first three records are trimmed.
+    struct StaleEnd(Arc<dyn Log>);
+
+    #[async_trait]
+    impl Log for StaleEnd {
+        async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+            self.0.append(payload).await
+        }
+
+        async fn end(&self) -> Result<Position, LogError> {
+            Ok(0)
+        }
+
+        async fn check_appends(&self) -> Result<(), LogError> {
+            self.0.check_appends().await
+        }
+
+        fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+            if position < 3 { Box::new(TrimmedReader(position + 1)) } else { self.0.read_after(position) }
+        }
+
+        async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+            self.0.trim_before(position).await
+        }
+    }
+
+    /// Whether a witness that has read these records finds them in `abcd`, of which only `d` is left. `None` if it pauses.
+    fn finds_in_trimmed_log(read: &str) -> Option<bool> {
+        let cluster = MemoryCluster::default();
+        let host = Host { updates: Arc::new(StaleEnd(cluster.host().updates)), ..cluster.host() };
+        cluster.block_on(async {
+            let (control, witness) = (Control::connect(&host).await.unwrap(), Witness::new(1, "a".into()));
+            let follower = Follower { witness: &witness, control: &control, log: LogName::Updates };
+            for (logged, read) in "abcd".bytes().zip(read.bytes()) {
+                let position = host.updates.append(vec![logged].into()).await.unwrap();
+                follower.take(Entry { position, payload: vec![read].into() });
+            }
+            host.runtime.within(LOOK_PAUSE / 2, follower.reread(0)).await.map(|outcome| outcome.is_ok())
+        })
+    }
+
+    #[test]
+    fn trimmed_records_are_passed_without_a_pause_though_the_end_is_stale() {
+        assert_eq!(finds_in_trimmed_log("abcd"), Some(true));
+        assert_eq!(finds_in_trimmed_log("abcx"), Some(false));
+    }
+}
