@@ -25,6 +25,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 ## Mended or refuted
 
 - [What the first whole run after the witnesses found](what-the-first-whole-run-found.md)
+- [A restarted witness could cost an epoch, or stall supersteps for seconds](restarted-witnesses-hold-leaders-up.md)
 - [In the local log, damage stopped the cluster until an operator mended it](damage-that-the-local-log-cannot-pass.md)
 - [In a Kafka that Tidewater does not run, one broker's old disk could erase acknowledged updates](foreign-kafka-elects-an-old-disk.md)
 - [A log that lost its last moment while the store was out went unnoticed](last-moment-lost-while-the-store-is-out.md)
