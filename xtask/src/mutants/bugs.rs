@@ -414,9 +414,9 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A superstep is shown before it is anchored",
-        file: "crates/worker/src/leader/declaring.rs",
-        find: "on_updates(taken, Depth::Disk)",
-        replace: "on_updates(taken, Depth::Read)",
+        file: "crates/cluster/src/quorum.rs",
+        find: "on_updates(updates, Depth::Disk)",
+        replace: "on_updates(updates, Depth::Read)",
     },
     Bug {
         name: "A witness passes over an anchor that is older than its chain",
