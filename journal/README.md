@@ -89,6 +89,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [blind-spots](blind-spots.md) | Why two audits and 100,000 storms missed 35 defects, and what mending them broke |
 | [check-of-adapted-tests](check-of-adapted-tests.md) | Whether the tests that replaced the scripts and scenarios of 0.1.0 are as strict |
 | [audit-of-the-witnesses](audit-of-the-witnesses.md) | The independent check after witnesses came in, and three faults in the check itself |
+| [audit-of-terms-and-fencing](audit-of-terms-and-fencing.md) | The independent check after terms, fencing and call fields came in, and the tests that became weaker |
 | [cost-of-checks](cost-of-checks.md) | What seals, the scrub, parity, and imports' copy and index cost a healthy cluster |
 | [admitted-limits](admitted-limits.md) | Which of the limits that the documents admitted were bugs, and what became of the tests that had been weakened |
 | [structure](structure.md) | One owner for each piece of state, and the field's own words |
