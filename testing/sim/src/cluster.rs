@@ -1,5 +1,6 @@
 //! The real workers, coordinators and readers, each in a simulated process.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -137,6 +138,16 @@ impl Cluster {
 
     pub(crate) fn workers_of(&self, replica: usize) -> Vec<usize> {
         self.nodes_where(|node| node.role == Role::Worker && node.replica == replica)
+    }
+
+    /// How many terms have admitted workers after this position of the control log.
+    pub(crate) fn admissions_after(&self, position: u64) -> u64 {
+        let records = self.world.control.records().into_iter().skip(position as usize);
+        let terms = records.filter_map(|logged| match ControlRecord::decode(&logged.payload) {
+            Ok(ControlRecord::Amend(it)) if !it.joining.is_empty() => Some((it.epoch, it.term)),
+            _ => None,
+        });
+        BTreeSet::from_iter(terms).len() as u64
     }
 
     /// Makes sure that a node which is down never starts again.

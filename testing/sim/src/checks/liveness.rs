@@ -39,6 +39,7 @@ pub(crate) async fn progress(load: &Load, gateway: usize) -> Result<Answer<()>, 
 pub(crate) async fn recovery(load: &Load) -> Verdict {
     let (cluster, world) = (&load.cluster, &load.cluster.world);
     let (deadline, healed_in) = (world.now() + PATIENCE, cluster.control().epoch_number());
+    let healed_at = world.control.end();
     loop {
         progress(load, GATEWAYS[1]).await?;
         let answered_in = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
@@ -46,10 +47,11 @@ pub(crate) async fn recovery(load: &Load) -> Verdict {
         world.sleep(QUIET).await;
         let (control, replicas) = (cluster.control(), cluster.setup.lock().replicas);
         let number = control.epoch_number();
+        let admissions = cluster.admissions_after(healed_at);
         require!(
             "steady",
-            number <= healed_in + EPOCHS_AFTER_HEALING_MAX * replicas as u64,
-            "epochs {healed_in} to {number} since healing"
+            number + admissions <= healed_in + EPOCHS_AFTER_HEALING_MAX * replicas as u64,
+            "epochs {healed_in} to {number}, and {admissions} admissions, since healing"
         );
         // A spare keeps the place that it took, since giving it back would cost an epoch.
         let members = Vec::from_iter(control.replicas().iter().map(|replica| replica.members().len()));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::select;
-use tidewater_protocol::control::{ControlRecord, REPLICAS_MAX};
+use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_protocol::epoch::Member;
 
 use super::{A_WHILE, undisturbed, warm_up};
@@ -86,23 +86,13 @@ async fn harm_a_machine(load: &Load, has_spares: bool) -> Verdict {
     world.observer.count("machines borrowed from another replica", has_borrowed);
     world.observer.count("harms whose end cost nothing", has_spares && !has_borrowed);
     let after = cluster.control();
-    let changes = after.epoch_number() - before.epoch_number() + admissions_after(cluster, before.position());
+    let changes = after.epoch_number() - before.epoch_number() + cluster.admissions_after(before.position());
     let due = if has_spares && !has_borrowed { 1 } else { 2 };
     require!("recoveries", changes == due, "harm {kind} to {nodes:?} cost {changes} epochs and resizes, not {due}");
     let healed = after.replica(replica).members();
     let is_whole = healed.len() == members.len() && !healed.iter().any(is_borrowed) && after.is_in_step(replica);
     require!("healed", is_whole, "replica {replica} has {healed:?}");
     Ok(())
-}
-
-/// How many terms have taken workers in since this position of the control log.
-fn admissions_after(cluster: &Cluster, position: u64) -> u64 {
-    let records = cluster.world.control.records().into_iter().skip(position as usize);
-    let terms = records.filter_map(|logged| match ControlRecord::decode(&logged.payload) {
-        Ok(ControlRecord::Amend(it)) if !it.joining.is_empty() => Some((it.epoch, it.term)),
-        _ => None,
-    });
-    BTreeSet::from_iter(terms).len() as u64
 }
 
 /// One more harm to a cluster that has come through a storm, with whatever stand-ins and settings that has left. A

@@ -44,8 +44,16 @@ async fn warm_up(load: &Load) -> Result<Answer<()>, Violation> {
     Ok(answer)
 }
 
-/// Some seconds under load must bring fresh results and no new epoch.
+/// Some seconds under load must bring fresh results, from the workers that this epoch began with.
 async fn undisturbed(load: &Load, epoch: u64) -> Verdict {
+    stays_in_epoch(load, epoch).await?;
+    let resized = load.cluster.control().epochs().find(|epoch| epoch.term.members_since > 0).map(|epoch| epoch.number);
+    require!("one epoch", resized.is_none(), "epoch {resized:?} has changed its workers");
+    Ok(())
+}
+
+/// Some seconds under load must bring fresh results and no new epoch.
+async fn stays_in_epoch(load: &Load, epoch: u64) -> Verdict {
     load.during(load.cluster.world.sleep(A_WHILE)).await;
     progress(load, GATEWAYS[0]).await?;
     let newest = load.cluster.control().epoch_number();

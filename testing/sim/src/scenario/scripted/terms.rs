@@ -14,7 +14,7 @@ use tidewater_protocol::homes::BUCKETS;
 use tidewater_protocol::settings::Limits;
 
 use super::nodes::answered;
-use super::{A_WHILE, undisturbed, warm_up};
+use super::{A_WHILE, stays_in_epoch, warm_up};
 use crate::amender::keep_amending;
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
@@ -75,7 +75,7 @@ pub(crate) async fn live_resize(load: &Load) -> Verdict {
     let amending = keep_amending(cluster).map(|never| match never {});
     let changing = async { select(pin!(resizing), pin!(amending)).await.factor_first().0 };
     while_answered(cluster, load.during(changing)).await?;
-    undisturbed(load, epoch).await?;
+    stays_in_epoch(load, epoch).await?;
     let last = resized(cluster, &[]).await?;
     cluster.world.observer.count("recoveries from checkpoints with vacant ranks", !last.term.vacant.is_empty());
     Fault::Crash(vec![any(&cluster.workers_of(0), &mut rng)], Disk::Lost)
@@ -164,7 +164,7 @@ pub(crate) async fn released_spare(load: &Load) -> Verdict {
         let found = progress(load, GATEWAYS[0]).await?.layout.epoch.members.len();
         require!("spares", found == wanted, "{found} workers are at work, and {wanted} are wanted");
     }
-    undisturbed(load, epoch).await
+    stays_in_epoch(load, epoch).await
 }
 
 /// Warms up, waits until every worker is at work, and returns the number of the newest epoch.
