@@ -63,6 +63,9 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("lost-replica", 100),
     ("last-replica", 20),
     ("replicated-storm", 300),
+    ("calm-fields", 80),
+    ("waiting-fields", 15),
+    ("remembering-gateway", 15),
 ];
 
 /// Checks that every bug still has its one place in the code.
