@@ -1,19 +1,19 @@
 #!/usr/bin/env bash
 # How long results pause when each of three zones is frozen or killed, and when one coordinator or gateway is. The aims
 # are 1.5 s for a zone, one of which has Kafka's active controller, and 0.5 s for the others.
-# A build without zones loses the same processes.
+# A build without zones loses the same processes, but 0.1.0 has no third coordinator.
 . "$(dirname "$0")/common.sh"
 
 gap=${GAP:-20} workers=${WORKERS:-4}
-layout=--replicas=2
-[[ $("$TIDEWATER" up --help) != *--zones* ]] || layout=--zones=3
+layout=--replicas=2 third_coordinator=
+[[ $("$TIDEWATER" up --help) != *--zones* ]] || layout=--zones=3 third_coordinator=coordinator-2
 
 # nodes TARGET: the processes of a zone, or else the one that is named.
 nodes() {
     case $1 in
     zone-0) echo broker-{0,3} {controller,coordinator,gateway}-0 "$(seq -f worker-%g 0 $((workers - 1)))" ;;
     zone-1) echo broker-{1,4} {controller,coordinator,gateway}-1 "$(seq -f worker-%g "$workers" $((2 * workers - 1)))" ;;
-    zone-2) echo {broker,controller,coordinator}-2 ;;
+    zone-2) echo {broker,controller}-2 "$third_coordinator" ;;
     *) echo "$1" ;;
     esac
 }
