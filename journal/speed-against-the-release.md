@@ -1,0 +1,33 @@
+# Speed against the release
+
+Release builds of 0.1.0 (`4e79d53`) and of `ab0b7253` took turns, three times each, on a 32-core machine that ran nothing else.
+
+```sh
+run() { tidewater bench --log kafka --window 7d --programs suspicion --writers 8 --bulk --verify sampled --seed 73109 "$@"; }
+run --workers 20 --subscribers 5000000 --settle 15 --rate 200000 --reads 20000 --duration 20 --out full.json
+run --workers 8 --subscribers 1000000 --settle 5 --rate 28000 --reads 2000 --duration 15 --out thin.json
+```
+
+Each cell has every run, in order. All twelve passed the sampled verification, which leaves out the ring list. In the full runs of `ab0b7253` it also reported two hubs left out.
+
+| | Full, 0.1.0 | Full, `ab0b7253` | Thin, 0.1.0 | Thin, `ab0b7253` |
+|---|---|---|---|---|
+| Freshness p50, ms | 124, 108, 118 | 94, 107, 86 | 53, 52, 53 | 57, 70, 64 |
+| Freshness p99, ms | 291, 222, 364 | 235, 251, 185 | 91, 85, 86 | 86, 102, 94 |
+| Acknowledgement p50, ms | 27.2, 25.3, 25.7 | 27.9, 30.3, 26.6 | 17.4, 17.3, 17.6 | 20.0, 23.3, 21.2 |
+| Read p99, ms | 18.8, 10.8, 17.2 | 13.4, 14.4, 56.1 | 3.3, 3.5, 4.1 | 3.5, 3.5, 3.8 |
+| Supersteps | 293, 347, 304 | 419, 367, 467 | 515, 521, 517 | 511, 458, 488 |
+| Workers' CPU, s | 182, 178, 195 | 149, 143, 145 | 26.0, 25.5, 26.2 | 21.6, 21.2, 21.9 |
+| Gateways' CPU, s | 77, 73, 73 | 81, 80, 79 | 20.8, 19.8, 19.4 | 20.3, 20.6, 19.6 |
+| Brokers' CPU, s | 31, 31, 26 | 46, 39, 46 | 28, 29, 29 | 39, 33, 33 |
+| Coordinators' CPU, s | 1.2, 1.3, 1.2 | 15.4, 14.4, 15.6 | 1.0, 1.0, 1.0 | 12.0, 11.4, 11.4 |
+| Controllers' CPU, s | 1.0, 1.0, 1.0 | 1.9, 1.9, 1.9 | 0.6, 0.7, 0.7 | 1.2, 1.4, 1.4 |
+| Workers' µs an update | 45.4, 44.4, 48.7 | 37.2, 35.8, 36.4 | 63.3, 62.0, 63.5 | 52.4, 51.5, 53.1 |
+| Resident bytes an edge | 78, 78, 75 | 78, 78, 78 | 91, 90, 95 | 92, 91, 111 |
+| Loading, s | 28.5, 25.2, 25.4 | 27.3, 26.2, 27.1 | 8.9, 8.4, 8.5 | 10.2, 9.8, 10.3 |
+| Cut, % | 12.5, 12.6, 12.6 | 12.7, 12.7, 12.7 | 11.4, 11.5, 10.8 | 11.5, 11.2, 10.8 |
+
+**At the full rate,** median freshness and the workers' CPU each fell by a fifth. The change in p99 is within the noise.
+The other roles took what the workers saved: the whole cluster used 288 s of CPU, against 292.
+
+**At the thin rate, the newer build is slower.** Median freshness and acknowledgement each rose by a fifth, and the cluster used 87 s of CPU, against 77. These runs do not show why.
