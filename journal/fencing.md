@@ -46,7 +46,7 @@ The Python client waited 15 s. It has no cheap way to run two attempts, so it ab
 ## Results
 
 These are single verified runs of the dev build, on five cores of a machine with a load average of 110 to 225. They are the worst freshness after each fault, in milliseconds.
-**The comparison with `4e79d53` at 200,000 updates a second has not been made,** nor has the probes' cost in calm been measured.
+The probes' own cost in calm has not been measured.
 
 | Fault | Updates a second | Worst freshness |
 |---|--:|---|
@@ -58,3 +58,27 @@ These are single verified runs of the dev build, on five cores of a machine with
 | A zone is frozen with it, before [the last fix](zones.md) | 3,000 | 1,118, 1,703, 1,518, 3,311 |
 
 The runs at 3,000 a second had their disks in memory.
+
+### Against the release, at 200,000 updates a second
+
+Release builds took turns, three times each, on a 32-core machine that ran nothing else, with `RATE=200000 SUBSCRIBERS=1000000 WORKERS=8 HARMS=freeze SEED=61207`.
+`brokers.sh` had `GAP=10`, which freezes for 4 s, and `zones.sh` had `GAP=14` and freezes for 5 s. To save time, both passed `--bulk --verify sampled --samples 4` to `bench`.
+Every run below passed that check, which leaves out `fraud`'s scores and ring list. The figures are the worst freshness after each fault, in milliseconds, and semicolons separate runs.
+
+| Frozen | `4e79d53` | `b8781cd1` |
+|---|---|---|
+| Broker 0 | 4,162; 2,824; 3,017 | 363; 340; 302 |
+| Broker 1 | 3,956; 2,731; 3,018 | 459; 385; 492 |
+| Broker 2 | 2,926; 3,573; 3,010 | 377; 328; 325 |
+| Broker 3 | 5,932; 5,365; 347 | 318; 264; **529** |
+| Broker 4 | 6,038; 5,452; 4,729 | 468; **605**; 419 |
+| Coordinator 0 | 319 | 277; 296; 286 |
+| Gateway 0 | 1,958 | 441; 407; 437 |
+| Zone 0 | 7,624 | 1,430; 595; 1,355 |
+| Zone 1 | 5,776 | 492; 611; 489 |
+| Zone 2 | 6,502 | 1,263; **2,337**; **1,721** |
+
+**The bold figures miss the aims,** which are 0.5 s for a broker and 1.5 s for a zone. The cause has not been traced.
+
+The release has one run of `zones.sh`, made afterwards on a fresh machine of the same kind. Its first three stopped before any fault, since the script named a third coordinator, which the release lacks.
+In that run, 77 writes and 768 reads were refused. The newer build refused none.
