@@ -108,4 +108,17 @@ updates and 20,000 reads a second, Kafka and 24 workers, on a 32-core machine, w
 | 9922 | 655 / 1,217 | 191 | 47 | 54% | 268 |
 | 9923 | 498 / 834 | 142 | 31 | 54% | 265 |
 
-[docs/benchmarks.md](../docs/benchmarks.md#against-the-baseline-againstsh) has the runs that alternated with these.
+[The older benchmarks](runs/benchmarks.md#against-the-baseline-againstsh) have the runs that alternated with these.
+
+## Runs
+
+These record what was measured and judged at the commits that they name. [The manual](../docs/performance.md) has the current figures.
+
+- Speed: [against the release](speed-against-the-release.md), [the older benchmarks](runs/benchmarks.md), [their targets](runs/targets.md), [placement](runs/placement.md) and [the standard algorithms](runs/programs.md).
+- Faults: [the audit](runs/audit.md), [the checker and the soak](runs/checker.md), and the black-box test's [campaigns](runs/black-box.md) and [checks](runs/black-box-checks.md).
+
+## Finer rules
+
+The manual had grown to 75,000 words, because it retold every branch of the code and every run. It now gives the rule, the symptom and the remedy, and `cargo xtask tidy` holds it to 33,000.
+The branches are here, as they stood then: [writes, time and budgets](finer-rules/writes.md), [workers](finer-rules/workers.md), [logs and stores](finer-rules/storage.md), [Kafka and feeds](finer-rules/kafka.md),
+[placement](finer-rules/placement.md) and [the simulator's scenarios](finer-rules/simulator.md).

@@ -38,7 +38,7 @@ Backups and `verify` now work on a trimmed log, and a test restores from S3. Rep
 | A revoked token's write may still apply, and what was sent still arrives | Both had left the gateway while the token was good |
 | A forged frame can mislead. One key serves all nodes, and nothing is encrypted at rest | [Nodes are trusted](../SECURITY.md) |
 | Pins give way only under a `memory_limit`, and numbers that share a home can be found | Pins are still held to their budget, and such numbers cost no more than a hub |
-| The score's blind spots; dependencies unchecked for vulnerabilities; untried deployment files and real upgrades | No promise covers them. [The status](../docs/status.md) lists each |
+| The score's blind spots; dependencies unchecked for vulnerabilities; untried deployment files and real upgrades | No promise covers them. [The status](runs/targets.md) lists each |
 
 ## Tests that had been weakened
 
@@ -46,7 +46,7 @@ Backups and `verify` now work on a trimmed log, and a test restores from S3. Rep
 |---|---|
 | Nothing froze a holder of the local log's lock | Two tests do, with one replica and with two |
 | Two planted bugs about floors were left out | Both are in the list. Planted again, a first floor from one replica failed 22 seeds of 100 in `lagging-replica`, and a pin below the floor 44 |
-| The black-box test's seed 2712 was never run again | [It has been](../testing/blackbox/README.md#on-one-machine), and showed one more bug. Under 64 MiB every check held, now of contents too. Under its own 48, which is refused, the leader does not always fit |
+| The black-box test's seed 2712 was never run again | [It has been](runs/black-box.md#on-one-machine), and showed one more bug. Under 64 MiB every check held, now of contents too. Under its own 48, which is refused, the leader does not always fit |
 | The ageing test's allowances were widened | Its lowest sizes are held closer than the first allowances were. The two counts that have no steady floor are now judged exactly at rest: two updates too many in the log failed it, and passed every other check. [Seed 100](bugs/ageing-test-fails-on-seed-100.md) passes. CI still runs one seed |
 | A benchmark's test sampled 8 subscribers, and not 16 | It samples 16 |
 | Partition tests restarted nodes that gave up | They fail if any node ends |

@@ -45,7 +45,7 @@ claim before it. Transactions would also have slowed each append from 3.3 to 58 
 - **Kafka's default time limits.** A frozen leader stalled writes for 61 s; for 9.7 s with a tuned client, and for 3 to 4 s with tuned
   brokers too. Tighter still, a new controller fenced healthy brokers, and writes stopped for the whole freeze.
 - **A wiped broker under its old id.** With the brokers killed one by one and the last wiped, Kafka elected it and lost 323 acknowledged
-  records, though unclean elections were off. Hence the rule in [docs/kafka.md](../docs/kafka.md#losing-a-disk), and the running checksum that
+  records, though unclean elections were off. Hence the rule in [docs/kafka.md](finer-rules/kafka.md#losing-a-disk), and the running checksum that
   notices a changed log.
 - **Leaving repeats to the idempotent producer.** It wrote one record twice across a crash of all brokers, so Tidewater [keeps ids itself](ids.md).
 - **`rskafka`,** which would have spared a C build, hung for all 25 s of a leader's freeze and wrote duplicates. The client is librdkafka.

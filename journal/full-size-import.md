@@ -50,7 +50,7 @@ Huge pages for everything (`MALLOC_CONF=thp:always`) took 12% off the processor 
 
 ## The run
 
-It was [served after 865 s](../docs/benchmarks.md#two-replicas-of-the-full-size), where I had estimated 730 from a run at 40M that took 112. Seconds, for the quicker replica:
+It was [served after 865 s](runs/benchmarks.md#two-replicas-of-the-full-size), where I had estimated 730 from a run at 40M that took 112. Seconds, for the quicker replica:
 
 | | Preview | Plan | Loading | Ordering and the full run |
 |---|--:|--:|--:|--:|

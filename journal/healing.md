@@ -77,7 +77,7 @@ had only 100,000 subscribers, so this shows the decisions and not the speed. The
 
 ## At 40M subscribers
 
-[The benchmarks](../docs/benchmarks.md#two-replicas-through-five-harms) have three runs on separate machines. In all, each harm cost one epoch and its end at most one more. The first two missed the aim of 350 ms at p99, and [the third](hiding-placement.md#the-third-run) met it.
+[The benchmarks](runs/benchmarks.md#two-replicas-through-five-harms) have three runs on separate machines. In all, each harm cost one epoch and its end at most one more. The first two missed the aim of 350 ms at p99, and [the third](hiding-placement.md#the-third-run) met it.
 
 **The first run, 657 ms.** Its slow seconds came about every five, while one replica was alone in step or just after. Each matched a migration step of 170 to 320 ms. We first took those for
 routine maintenance, and they were mostly the survey that follows every recovery. The survey now takes a sample and short steps, and a replica that is the last in step puts placement off for up to two minutes.

@@ -147,7 +147,7 @@ the append after six seconds and discards the producer, whose other records go o
 
 Every append is synced, so killing a broker loses nothing, and at first that was the only way in which `tidewater kafka node` stopped one. But the controllers then take three seconds to miss it,
 so each broker of a rolling upgrade cost as much as a failure. The command now passes SIGTERM on and waits, and the broker hands over what it leads before it ends.
-[Measured](../docs/benchmarks.md#kafkas-brokers-brokerssh) with `benchmarks/machine/brokers.sh`, the worst freshness was 0.26 to 0.78 s, against 3.1 to 5.0 s for a kill.
+[Measured](runs/benchmarks.md#kafkas-brokers-brokerssh) with `benchmarks/machine/brokers.sh`, the worst freshness was 0.26 to 0.78 s, against 3.1 to 5.0 s for a kill.
 
 The brokers' time limits were left alone. Three seconds of a loss are the session's, and with a shorter one a new controller has fenced healthy brokers. On an overloaded machine
 the other two seconds could not be told from waiting for a core, so nothing was tuned to them.

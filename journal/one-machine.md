@@ -1,7 +1,7 @@
 # What stood between one machine and its target
 
 10M subscribers, 200,000 updates a second, 32 cores. The first run had a freshness p99 of 1,471 ms, and the latest have 141 to 182.
-[docs/benchmarks.md](../docs/benchmarks.md) lists the runs. Each step changed more than one thing, so the phases' times,
+[docs/benchmarks.md](runs/benchmarks.md) lists the runs. Each step changed more than one thing, so the phases' times,
 which the lead logs, say more about each cause than the totals do.
 
 ## One hash, used twice

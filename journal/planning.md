@@ -70,7 +70,7 @@ also verified. That run says nothing about freshness: the machine's load passed 
 
 ### At 40M subscribers
 
-There were two runs on 42 workers at 200,000 updates a second. [The benchmarks](../docs/benchmarks.md#from-hash-under-the-full-stream) have the second's figures.
+There were two runs on 42 workers at 200,000 updates a second. [The benchmarks](runs/benchmarks.md#from-hash-under-the-full-stream) have the second's figures.
 
 **Communities move together.** In no order, the cut fell as the square of the share that had moved, so supersteps stayed dear until the end. Now the partitioner lays each level's clusters
 end to end within their parents, and vertices move in that order. With 1.5M subscribers on 8 workers, the cut was 57% after 579,000 moves, where it had been 61% after 636,000.

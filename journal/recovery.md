@@ -51,7 +51,7 @@ That run also says that ten seconds is out of reach under hash: it costs 10 s of
 
 On separate machines a loss then took 48 s to be fresh: 2 noticing, 17 fetching, 5 reading, 8 computing, 3 publishing and 13 catching
 up. I took the causes apart on one shared machine (load average 20 to 230), with 2.68M subscribers placed on 4 workers and a spare,
-seed 9101. "Before" is `67ab8bb`. Afterwards, [separate machines](../docs/benchmarks.md#a-tenth-of-the-full-size-at-the-full-rate) took 26 s, with
+seed 9101. "Before" is `67ab8bb`. Afterwards, [separate machines](runs/benchmarks.md#a-tenth-of-the-full-size-at-the-full-rate) took 26 s, with
 half the cores for each worker. Ten is still out of reach there: noticing, computing and publishing alone are 15.
 
 ### Bytes (`7d47629`)

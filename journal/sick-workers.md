@@ -60,7 +60,7 @@ seconds, so processors were being tried throughout. That is ten minutes of evide
 
 ## What is left
 
-The limits, 80 ms and four times, were chosen and not tuned. What the checks cannot find is in [operations](../docs/operations.md#sick-workers).
+The limits, 80 ms and four times, were chosen and not tuned. What the checks cannot find is in [operations](finer-rules/workers.md#sick-workers).
 A coordinator that takes over starts the backing off afresh. A worker under a CPU quota may look well once it is idle, and is then kept out only by that
 backing off. A worker whose store is not the cluster's still falls silent by itself, and the status calls it `foreign_store`.
 

@@ -1,6 +1,6 @@
 # What the simulator found
 
-The engine was written in one go and had never run. [The simulator](../docs/simulation.md) was built to show it right or
+The engine was written in one go and had never run. [The simulator](finer-rules/simulator.md) was built to show it right or
 wrong, and came back with a lopsided answer: **no run has yet shown a wrong, partial or lost result**, in the part that
 looked hardest (incremental rounds, hubs, both ends of an edge moving at once) or anywhere else. The bugs were in deciding
 *who* should work, and in telling an outage from a loss.

@@ -1,6 +1,6 @@
 # A drift in the soak's freshness
 
-[The soak](../docs/checker.md#the-soak) of `e70023d` failed: the worst freshness in a second rose from 58 to 73 ms, or 26%, where 25 is allowed.
+[The soak](runs/checker.md#the-soak) of `e70023d` failed: the worst freshness in a second rose from 58 to 73 ms, or 26%, where 25 is allowed.
 
 ## The first guess
 

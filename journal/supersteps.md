@@ -37,7 +37,7 @@ Differential dataflow would have given exact incremental results ready made. But
 changes to a graph of 1M subscribers, where a plain rerun took 3.6 s. It became [the peer to beat](peers.md).
 
 This weakens the case for placement. With only changes sent, `fraud` makes little traffic even by hash, so placement is always
-measured against *incremental* hash placement, and [does not always pay](../docs/placement.md#where-it-does-not-pay).
+measured against *incremental* hash placement, and [does not always pay](runs/placement.md#where-it-does-not-pay).
 
 ## When a vertex moves
 

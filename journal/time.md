@@ -124,5 +124,5 @@ end, until every worker is back at work. No allowance changed.
 Under `up`, a node's output is copied and truncated at 16 MiB. A library that rotates is a writer, so the supervisor would have to read each node through a
 pipe, and a supervisor that stalled would stall them all. Audit files are the operator's to rotate, since none may be dropped unasked.
 
-Still growing, and listed in [operations](../docs/backups.md#trimming): bulk imports' objects and audit files. Deleting an
+Still growing, and listed in [operations](finer-rules/storage.md#trimming): bulk imports' objects and audit files. Deleting an
 import behind a trim needs a record of which objects those positions named, and a guard against the same object being logged again meanwhile.

@@ -15,7 +15,7 @@ While the graph has no edges, marks and ids have room until they take a fiftieth
 
 ## Test
 
-`workers_that_have_no_edge_to_give_up_still_have_a_little_room_for_marks_and_ids` failed without the fix. [The seed](../../testing/blackbox/README.md#on-one-machine) then ran to its end once, and once had a leader that did not fit in 48 MiB at all.
+`workers_that_have_no_edge_to_give_up_still_have_a_little_room_for_marks_and_ids` failed without the fix. [The seed](../runs/black-box.md#on-one-machine) then ran to its end once, and once had a leader that did not fit in 48 MiB at all.
 
 ## Cost
 

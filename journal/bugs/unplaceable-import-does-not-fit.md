@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[The manual](../../docs/operations.md#memory) admits it, and it was not reproduced on real workers. With a `memory_limit` of 2 GiB or more, a first import is charged as a call graph that will be placed. One without communities that nearly
+[The manual](../finer-rules/workers.md#memory) admits it, and it was not reproduced on real workers. With a `memory_limit` of 2 GiB or more, a first import is charged as a call graph that will be placed. One without communities that nearly
 fills the workers is acknowledged, and they then stop within their limits until there are more of them. Nothing is lost, but P56 says that no graph stops the computation.
 
 ## Cause

@@ -6,6 +6,7 @@ mod console;
 mod install;
 mod licences;
 mod links;
+mod manual;
 mod monitoring;
 mod mutants;
 mod open_bugs;
@@ -104,6 +105,7 @@ fn tidy(shell: &Shell) -> Result<()> {
     cmd!(shell, "cargo fmt --all --check").run()?;
     architecture::check(shell)?;
     links::check(shell)?;
+    manual::check(shell)?;
     licences::check(shell)?;
     mutants::check(shell)?;
     monitoring::check(shell)?;

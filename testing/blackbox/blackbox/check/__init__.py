@@ -1,4 +1,4 @@
-"""Holds a record against the promises. Checks are named as in promises.md."""
+"""Holds a record against the promises. Checks are named as in journal/runs/black-box-checks.md."""
 
 from . import access, alerts, audit_log, durability, ids, moments, protocol, replay, summary
 from .verdict import Verdict

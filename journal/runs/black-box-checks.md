@@ -1,8 +1,8 @@
 # Everything that is promised, and how it is checked
 
 Gathered from the project's original specification and its client contract, the README and `docs/`. A name like `graph` is a line of the checker's
-verdict. *Campaign* means that the faults [in the README](README.md#the-campaign) put the promise to the test, and that the
-named checks would show a breach. *Local* means the same of the faults [on one machine](README.md#on-one-machine). Speeds and sizes are measurements, not promises, and are left to [benchmarks](../../docs/benchmarks.md).
+verdict. *Campaign* means that the faults [in the README](black-box.md#the-campaign) put the promise to the test, and that the
+named checks would show a breach. *Local* means the same of the faults [on one machine](black-box.md#on-one-machine). Speeds and sizes are measurements, not promises, and are left to [benchmarks](benchmarks.md).
 
 ## The five
 
@@ -32,7 +32,7 @@ named checks would show a breach. *Local* means the same of the faults [on one m
 | 17 | `time` defaults to now | Not checked: the expected graph would depend on the gateway's clock |
 | 18 | An import is durable when it exits with 0, and applies each row once if it is repeated or interrupted, with or without `--bulk` | `graph`, `positions`. CSV only. An import is not atomic, so the contents of answers from the middle of one are counted and not judged |
 | 19 | 429 when a batch has waited 30 s, or too much is waiting, or a bulk import is too far ahead | Allowed, but not required |
-| 20 | While inserts are refused for want of memory, stream time may move without them, no faster than real time and never past the present | `graph` and `scores` allow just that. Local, with `--memory-limit`. `progress` requires the window to make room again, and [under the smallest limits it has not always](README.md#on-one-machine) |
+| 20 | While inserts are refused for want of memory, stream time may move without them, no faster than real time and never past the present | `graph` and `scores` allow just that. Local, with `--memory-limit`. `progress` requires the window to make room again, and [under the smallest limits it has not always](black-box.md#on-one-machine) |
 
 ## Reading
 
@@ -77,7 +77,7 @@ named checks would show a breach. *Local* means the same of the faults [on one m
 | 52 | With a full disk under a worker, a node's output, a gateway's audit log or a broker, nothing is lost, and the cluster goes on by itself | Campaign, which also restarts nodes while their disks are full. `audit_log` and `progress`. Kafka as a whole is never full |
 | 53 | While the store refuses checkpoints, writes and reads go on, and `checkpoints_failing` says so | Campaign. `progress` shows that it is lowered again. That it rises is counted and not judged, since no document says how soon |
 | 54 | Everything stored has a version and a checksum, so a damaged checkpoint costs only time | Campaign, for workers' disks: flipped bits, short files and swapped ones. Not for the store's objects |
-| 55 | With a `memory_limit`, a bulk import waits while it could take workers past it, through whichever gateway it comes | Not in the campaign, whose limit is never reached. [A trial by hand](README.md#on-six-machines) went past the limit |
+| 55 | With a `memory_limit`, a bulk import waits while it could take workers past it, through whichever gateway it comes | Not in the campaign, whose limit is never reached. [A trial by hand](black-box.md#on-six-machines) went past the limit |
 | 56 | A store in a folder counts as full with a twentieth of its disk left, and a worker caches nothing in the last tenth of its own | Not checked: the campaign's store is S3, and clients cannot see a cache |
 | 57 | The window ignores the cluster's clock unless memory is full, so history can be replayed | `graph`: stream time is a day behind |
 | 58 | An alert feed ends after five minutes; a 429 has `Retry-After`; a halted cluster says why | `budgets`, for the 429 of a pin. The rest is not checked |

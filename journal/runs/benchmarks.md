@@ -3,23 +3,23 @@
 The number that matters is **freshness**: the time from when an update was due until a read shows it. `tidewater bench`
 fixes every update's and read's time before a run, so a stall counts in full for all that it held up.
 
-Every figure here was measured before writes and supersteps began to [wait for a put in the store](backups.md#logs-that-went-back), which adds to acknowledgements and to freshness.
+Every figure here was measured before writes and supersteps began to [wait for a put in the store](../finer-rules/storage.md#logs-that-went-back), which adds to acknowledgements and to freshness.
 
 Without a window, the stream is half inserts and half `expire` rows. `tidewater bench --window 7d`, or a running cluster that has
 a window, gets only calls. The graph starts as the last eight days of them, and stream time then runs as fast as the rate allows, from
 2001 onwards: a week is about 16 calls a subscriber. The graph stays at about 7.5 edges a subscriber, half of them called on several
 days, and the report gives both figures. Such runs are verified like any other.
 
-[Placement](placement.md) and [the comparison with differential dataflow](../journal/peers.md) have their own pages.
+[Placement](../../docs/placement.md) and [the comparison with differential dataflow](../peers.md) have their own pages.
 `benchmarks/placement/run.py --seed 201 --build-seconds 50` draws this plot from the first:
 
-![Cut over time for hash, frozen, xDGP, Spinner and Tidewater, against KaMinPar](placement-cut.svg)
+![Cut over time for hash, frozen, xDGP, Spinner and Tidewater, against KaMinPar](../../docs/placement-cut.svg)
 
 ## One machine
 
 A virtual machine with 32 AMD EPYC cores and 125 GiB runs everything: the workers, two gateways, five Kafka brokers, three
 controllers and the load. Nothing else ran on it, but its host has other tenants. Build with `cargo build --release`, and run the
-scripts in [benchmarks/machine](../benchmarks/machine); each draws a new seed. Figures are of `db6798e` unless another commit is
+scripts in [benchmarks/machine](../../benchmarks/machine); each draws a new seed. Figures are of `db6798e` unless another commit is
 named or they are marked as earlier, and latencies are in milliseconds.
 
 The first three rows are [four runs of `8c285ae`](#two-replicas-and-the-learned-score). The next two are of `e70023d`: all its runs on three clusters of 24 workers, with up to eight batches in flight for each writer.
@@ -67,8 +67,8 @@ and less work for the leader. Each cell is `67ab8bb` → **`e70023d`**.
 At 200,000 a second, the median p99 of freshness fell from 258 to 174 ms, and that of acknowledgements from 74 to 44. **Some of that is
 the host:** it kept the older commit's cores waiting for 103 to 288 core-seconds a cluster, and the newer one's for 37 to 73. On a quieter day
 `db6798e` had 141 to 182 ms, as below. What is surely gone is the jump to 380 to 500 ms in each older cluster's second run, which was
-[a base being encoded](../journal/one-machine.md#the-jump-at-83-seconds). **Memory is worse,** by 6 bytes an edge, because
-[compaction in the background leaves gaps in the allocator](../journal/memory.md#six-bytes-that-came-back). With `MALLOC_CONF=narenas:1`, two runs
+[a base being encoded](../one-machine.md#the-jump-at-83-seconds). **Memory is worse,** by 6 bytes an edge, because
+[compaction in the background leaves gaps in the allocator](../memory.md#six-bytes-that-came-back). With `MALLOC_CONF=narenas:1`, two runs
 ended at 90 and 91 instead of 99 and 97; they were too few to show what that costs in latency.
 
 One more run, of `f95e556` (seed 9301, 200,000 × 60, 2,785 supersteps, verified by checksum and sample), had a freshness of 47 / **212** / 532, an
@@ -107,9 +107,9 @@ acknowledgement.
 The rate is the stream's mean; with bursts drawn at random, the runs at 600,000 carried 567,000 to 614,000.
 
 - **Acknowledgement.** At 200,000 a second, the misses of `db6798e` and `e70023d` are all a cluster's first run. The graph is loaded in bulk, so
-  Kafka has done no work until then. [Other options for its Java](../journal/one-machine.md#a-cold-kafka) did not help.
+  Kafka has done no work until then. [Other options for its Java](../one-machine.md#a-cold-kafka) did not help.
 - **The highest rate** is limited by computing, and by waiting in each round for whichever worker is slowest, which is a quarter of a
-  superstep. The workers then use 16 of their 24 cores. [The journal](../journal/one-machine.md#where-a-supersteps-time-goes) has the figures.
+  superstep. The workers then use 16 of their 24 cores. [The journal](../one-machine.md#where-a-supersteps-time-goes) has the figures.
 
 Earlier, at 200,000 a second and with one batch in flight:
 
@@ -155,7 +155,7 @@ and then 804, 836, 822, 835, 827 and 865 at every twentieth second and at the en
 ### A greedy reader
 
 `--greedy` sets a reader with a token of its own on the cluster, which asks for all that it can and ignores refusals. `--help` lists its abuses.
-To see what [the budgets](api.md#budgets) leave of them, compare each with `none`:
+To see what [the budgets](../finer-rules/writes.md#budgets) leave of them, compare each with `none`:
 
     for abuse in all reads waits pins exports inquiries queries abandoned unread feeds anonymous; do
       for greedy in none $abuse; do
@@ -163,9 +163,9 @@ To see what [the budgets](api.md#budgets) leave of them, compare each with `none
       done
     done
 
-The aim is that freshness p99 at most doubles. It has not been measured on a quiet machine, and on an overloaded one it was missed ([the runs](../journal/budgets.md)).
+The aim is that freshness p99 at most doubles. It has not been measured on a quiet machine, and on an overloaded one it was missed ([the runs](../budgets.md)).
 
-`benchmarks/queries DIR` times [queries](queries.md) on a loaded cluster. Those too have [been measured](../journal/queries.md#measurements) only on an overloaded machine.
+`benchmarks/queries DIR` times [queries](../../docs/queries.md) on a loaded cluster. Those too have [been measured](../queries.md#measurements) only on an overloaded machine.
 
 ### Recovery: `recovery.sh`
 
@@ -186,7 +186,7 @@ gave 1.6 for a killed worker, 3.1 for the frozen leader, 2.8 for a frozen broker
 ### Two replicas, and the learned score
 
 Single runs of `8c285ae` with Kafka, 200,000 updates and 20,000 reads a second, on a quiet host. Nothing was refused, and each run was verified by checksum and sample.
-The first four are `scores.sh`. The five harms are those of `replicas.sh`: a worker killed, frozen, slowed and wiped, and then a whole replica killed. [The summaries](../benchmarks/results/one-machine-8c285ae.txt) have the commands and the other figures.
+The first four are `scores.sh`. The five harms are those of `replicas.sh`: a worker killed, frozen, slowed and wiped, and then a whole replica killed. [The summaries](../../benchmarks/results/one-machine-8c285ae.txt) have the commands and the other figures.
 
 | | Seed | Freshness p50 / p99 / worst, in ms |
 |---|--:|--:|
@@ -204,14 +204,14 @@ For each update, `suspicion` took 0.96 and 0.98 times `fraud`'s CPU, in 0.96 and
 | 5M | 560 | 325 | 495 | **1,110** | 359 |
 | 10M | 989 | 755 | 821 | **2,090** | 549 |
 
-The aim of a second was missed in one second of the smaller run and two of the larger. Both times the other replica, which had not been harmed, fell out of step just as the wiped one came back into it. [The journal](../journal/hiding-placement.md#on-one-machine) has the likely cause.
+The aim of a second was missed in one second of the smaller run and two of the larger. Both times the other replica, which had not been harmed, fell out of step just as the wiped one came back into it. [The journal](../hiding-placement.md#on-one-machine) has the likely cause.
 
 Earlier, `96a8c84` ran on a host for which up to five cores were waiting. Its worst through the five harms was 1,447 ms at 5M and 5,653 at 10M, where it was late even in calm, and `suspicion` had a p99 of 528 ms against `fraud`'s 212.
 Three of its measurements have not been repeated. At 10M, a killed worker made one replica of 12 late by 10.2 s, and a kill in each of two replicas made them late by 22.1 s. And `brokers.sh` gave a worst freshness of 71 to 185 ms over five planned restarts, and 2.5 to 4.0 s over ten kills and freezes.
 
 ### Against earlier commits
 
-Each line is three alternating pairs of an earlier commit and `8c285ae`, from [the same sitting](../benchmarks/results/one-machine-8c285ae.txt), with the earlier figures first.
+Each line is three alternating pairs of an earlier commit and `8c285ae`, from [the same sitting](../../benchmarks/results/one-machine-8c285ae.txt), with the earlier figures first.
 
 | | Freshness p50 | p99 | Workers' cores | Gateways' cores |
 |---|---|---|---|---|
@@ -249,7 +249,7 @@ route (`ROUTES=auto`), and seed 7441. All were verified in full.
 | Earlier floor, direct | 3.4 | 5.5 | 15.6 | 190 | |
 | Earlier floor, grid | 4.5 | 6.2 | 8.3 | 53 | 830 |
 
-[The journal](../journal/routes.md) compares the routes at other sizes. Beyond 32 the workers share cores, and the floor is the
+[The journal](../routes.md) compares the routes at other sizes. Beyond 32 the workers share cores, and the floor is the
 whole cluster's frames divided among 32 cores; it says little about separate machines.
 
 With 300,000 subscribers and 5,000 updates a second, 600 workers moved 900,106 vertices in 20 s at a freshness p99 of 561 ms,
@@ -278,7 +278,7 @@ and seeds 9921 to 9923, the baseline's freshness p99 was 1,552, 1,217 and 834 ms
 ## Separate machines
 
 Virtual machines on shared hosts, 2 ms apart, whose traffic passes through tunnels that use their own cores. Their processors
-differ by up to a factor of two. Real Kafka, and SeaweedFS as the S3 server. [benchmarks/machines](../benchmarks/machines) has
+differ by up to a factor of two. Real Kafka, and SeaweedFS as the S3 server. [benchmarks/machines](../../benchmarks/machines) has
 the commands. Each line is one run, and latencies are in milliseconds.
 
 ### Two replicas of the full size
@@ -303,12 +303,12 @@ tidewater bench "${run[@]}" --loaded --reads 5000 --verify sampled --fingerprint
 | The quicker replica | 150 | 243 | 332 | 26 | 112 | **865** | 19.1% | 18.8% |
 | The other, whose hosts stole four times as much time | 150 | 307 | 377 | 32 | 123 | 990 | 18.6% | 18.2% |
 
-Planning sent 101 bytes an edge. The first checkpoint was whole about 40 s after the first result. The workers computed for about half of the time, and [otherwise waited for each other](../journal/full-size-import.md#the-run).
+Planning sent 101 bytes an edge. The first checkpoint was whole about 40 s after the first result. The workers computed for about half of the time, and [otherwise waited for each other](../full-size-import.md#the-run).
 Placement then moved half a percent of the vertices, and the stream began when it had finished, 1,109 s after the import had.
 
-**[620 s at 200,000 updates and 5,000 reads a second](../benchmarks/results/replicas-400m-seed-1612.json),** with a checkpoint every 3 s and one base for each replica. The aim was a freshness p99 of 500 ms, so it is **met.** Nothing was refused.
+**[620 s at 200,000 updates and 5,000 reads a second](../../benchmarks/results/replicas-400m-seed-1612.json),** with a checkpoint every 3 s and one base for each replica. The aim was a freshness p99 of 500 ms, so it is **met.** Nothing was refused.
 
-![Each second's worst freshness at the full size](../benchmarks/results/replicas-400m-seed-1612.svg)
+![Each second's worst freshness at the full size](../../benchmarks/results/replicas-400m-seed-1612.svg)
 
 | | |
 |---|--:|
@@ -351,12 +351,12 @@ tidewater bench "${load[@]}" --settle 25 --duration 40 --verify none
 tidewater bench "${load[@]}" --after 200000x40 --settle 0 --duration 620 --verify sampled
 ```
 
-![Each second's worst freshness through five harms](../benchmarks/results/replicas-40m-seed-4303.svg)
+![Each second's worst freshness through five harms](../../benchmarks/results/replicas-40m-seed-4303.svg)
 
-| | [`60d770c`](../benchmarks/results/replicas-40m-seed-4101.svg), with the store on Kafka's machines | [`ac6e3e3`](../benchmarks/results/replicas-40m-seed-4202.svg), with its volumes apart | [**`af3d5b8`**](../benchmarks/results/replicas-40m-seed-4303.json), with all of it apart |
+| | [`60d770c`](../../benchmarks/results/replicas-40m-seed-4101.svg), with the store on Kafka's machines | [`ac6e3e3`](../../benchmarks/results/replicas-40m-seed-4202.svg), with its volumes apart | [**`af3d5b8`**](../../benchmarks/results/replicas-40m-seed-4303.json), with all of it apart |
 |---|--:|--:|--:|
 | Freshness p50 / p99 / worst | 184 / 657 / 2,916 | 173 / 701 / 1,168 | 123 / **291** / 580 |
-| The same in [40 s of calm](../benchmarks/results/replicas-40m-seed-4303-calm.json) beforehand | | | 97 / 167 / 245 |
+| The same in [40 s of calm](../../benchmarks/results/replicas-40m-seed-4303-calm.json) beforehand | | | 97 / 167 / 245 |
 | Acknowledgement p99 / worst | 150 / 1,798 | 367 / 716 | 36 / 316 |
 | Seconds until in step after a delay, a cut, a freeze, a destruction | 36, 22, 29, 30 | 31, 49, 20, 43 | 32, 36, 23, 36 |
 | The import, in seconds | 356 | 239 | 112 |
@@ -367,7 +367,7 @@ tidewater bench "${load[@]}" --after 200000x40 --settle 0 --duration 620 --verif
 In the first run the added machine only stood by. In the last run's calm, a replica sent 379 bytes for each update: 165 of results, 95 of updates, 77 of values, 33 of control and 9 of migration.
 A machine's workers peaked at 1.15 to 1.35 times their later size in a recovery, the most when the replica changed its size, and at about 1.1 times during the import.
 
-**The last run may also have had quieter hosts,** which one run cannot tell apart from the changes. [The journal](../journal/hiding-placement.md#the-third-run) says what it does show, and where the slow seconds were.
+**The last run may also have had quieter hosts,** which one run cannot tell apart from the changes. [The journal](../hiding-placement.md#the-third-run) says what it does show, and where the slow seconds were.
 
 ### From hash under the full stream
 
@@ -387,14 +387,14 @@ tidewater bench --url "$(./machine.sh urls)" --loaded --subscribers 40000000 --s
 | Seconds from resuming until the plan was made, the last vertex had moved, and compaction was over | 136, 335, 365 |
 | The cut at first, after the last move, and at the end | 97.6%, 17.3%, 16.8% |
 | Moves for each vertex, and the worst imbalance | 0.98, 1.048 |
-| [Freshness](../benchmarks/results/from-hash-40m-seed-8202.svg) p50 / p99 / worst | 426 / **1,032** / 1,730 |
+| [Freshness](../../benchmarks/results/from-hash-40m-seed-8202.svg) p50 / p99 / worst | 426 / **1,032** / 1,730 |
 | Bytes an edge in memory by hash, and at most while planning and while moving | 124, 148, 158 |
 | The same afterwards, between bases and during one | 70, 79 |
 | Bytes an update afterwards | 444 |
 
 The aim was 1.15 times the settled cut within 480 s, at a p99 under a second, so **the time is met and the freshness is missed by 3%.** No other method was run on this
 seed's graph. On other seeds, building by passes settled at 16.6%, and imports arrived at 14.2 to 16.7%. So 16.8% is 1.01 times the first figure, and 1.18 times the best of the others.
-An earlier run, before the pacing was changed, was stopped halfway because its p99 was certain to be over a second. [The journal](../journal/planning.md#at-40m-subscribers) has both.
+An earlier run, before the pacing was changed, was stopped halfway because its p99 was certain to be over a second. [The journal](../planning.md#at-40m-subscribers) has both.
 
 ### The full size
 
@@ -417,7 +417,7 @@ The last two runs were each verified by the graph's checksum, which covers all b
 reference. After the fourth, the results' digest also equalled that of a run from scratch.
 
 - **The stall in the second run** came with 600 bases being written at full speed, in what had been an idle spell. They are now always paced, which the last run
-  tried. For the minute after the stall, many seconds' worst was between 1 and 1.5 s. [The journal](../journal/stalls.md) has the story.
+  tried. For the minute after the stall, many seconds' worst was between 1 and 1.5 s. [The journal](../stalls.md) has the story.
 - **Losing a machine** took 32 s to the first result and 35 s to be fresh, against a target of 10: 4 to notice, 7.4 to load, 14 to replay and compute, 5.7 to
   publish and 3 to catch up. Every read was answered. Gateways refuse writes once results are 30 s behind, so 4,175 requests had to be sent again. Afterwards about one
   second in six had a worst between 1 and 1.4 s.
@@ -430,7 +430,7 @@ Earlier, at `0890d4f` with seed 506:
 |---|---|---|
 | By hash, 60 s, beginning 45 s after the load | p50 287; p99 **523**; worst 607 | Checksum, sample, and digest from scratch |
 | Late in building, 30 s | p50 1,186; p99 8,368 | By the next run's checksum |
-| Built, 60 s. It began with a stall of 9.3 s. Then the store filled the workers' disks, and [machines fell silent](../journal/running-out.md#full-disks) | p50 6,279; p99 32,522 | The graph's checksum only |
+| Built, 60 s. It began with a stall of 9.3 s. Then the store filled the workers' disks, and [machines fell silent](../running-out.md#full-disks) | p50 6,279; p99 32,522 | The graph's checksum only |
 
 By hash, acknowledgement p99 was 73 ms and read p99 16, and workers held 188 bytes an edge and were busy 6% of the time. That was on other
 machines, whose acknowledgements were three times as quick, so it does not show that hash is the fresher. Earlier still, on the grid route, 300M
@@ -462,7 +462,7 @@ Seconds, beside an earlier loss at 26.8M subscribers, where each worker had a co
 | 40M, `1cbb0a2` | 3 | 6.4 | 7.8 | 4.2 | 4 | **26** |
 | 26.8M, `0890d4f` | 2 | 22 | 8 | 3 | 13 | 48 |
 
-Every worker computes its whole share again, so even an instant store would miss the target. [The journal](../journal/recovery.md) says what was
+Every worker computes its whole share again, so even an instant store would miss the target. [The journal](../recovery.md) says what was
 tried, and why that was kept.
 
 ### Earlier, with a core for each worker
@@ -491,7 +491,7 @@ By hash, at 330 updates a second for each worker, on machines of 8 cores. One ru
 
 The target is 2.5, and the first pair, which is the fairer, misses it. A superstep there waits twelve times for the slowest of 32
 machines and not of 2, which is the likely cause. Earlier, on the grid and with nine workers to a core, the ratio was 9.4.
-[The journal](../journal/routes.md) compares the routes.
+[The journal](../routes.md) compares the routes.
 
 ### Links of 100 Mbit/s
 
@@ -515,7 +515,7 @@ Kafka, the store, the gateways and the load. Adaptive placement was built first,
 
 Placement halves the bytes. Without checkpoints it holds one second at 150,000 a second, the most that was tried, and hash at 100,000.
 With them it keeps up at 75,000 where hash falls behind, but neither holds one second there:
-[checkpoints cost a slow link dearly](../journal/recovery.md#pacing-bases).
+[checkpoints cost a slow link dearly](../recovery.md#pacing-bases).
 
 A superstep of `pagerank` took 4.9 to 5.6 s with placement, and 25 s by hash (seed 713).
 

@@ -5,7 +5,7 @@ gateway, the storage or the transport. It puts a cluster under load over plain H
 and get, and holds that history against each promise. The graph and the scores are recomputed from what the *clients*
 sent, never from the cluster's log.
 
-It is `testing/checker`, and runs in every fault test. So that it need not be trusted alone, the [black-box test](../testing/blackbox/README.md)
+It is `testing/checker`, and runs in every fault test. So that it need not be trusted alone, the [black-box test](../../testing/blackbox/README.md)
 shares no code with it. That lists every promise, and judges campaigns on separate machines.
 
 ## Running it
@@ -37,8 +37,8 @@ A test that fails keeps its history, and says where. Partitions and full disks n
 
 ## The promises
 
-*Checks* are in [testing/checker/src/judge](../testing/checker/src/judge), and all of them run in every fault test.
-[falsified.rs](../crates/tidewater/tests/faults/falsified.rs) shows that each can fail, with 24 lies told about a true history.
+*Checks* are in [testing/checker/src/judge](../../testing/checker/src/judge), and all of them run in every fault test.
+[falsified.rs](../../crates/tidewater/tests/faults/falsified.rs) shows that each can fail, with 24 lies told about a true history.
 
 | Promise | Check |
 |---|---|
@@ -60,7 +60,7 @@ A test that fails keeps its history, and says where. Partitions and full disks n
 | Trouble gives silence, 503, or 429 with `Retry-After` | `refusals` |
 | A fault costs only time | `progress`: in the end every batch is acknowledged, exported and visible on every gateway |
 
-The faults that the tests cause are in [crates/tidewater/tests/faults](../crates/tidewater/tests/faults). After each, the cluster must carry on with
+The faults that the tests cause are in [crates/tidewater/tests/faults](../../crates/tidewater/tests/faults). After each, the cluster must carry on with
 no operator. Checkpoints are taken without a pause and vertices keep moving, so faults fall during both.
 
 | Promise | Tests |
@@ -94,7 +94,7 @@ no operator. Checkpoints are taken without a pause and vertices keep moving, so 
 - **Speed.** It reports stalls, and sets no limit on them but three minutes.
 
 It lets stream time move without a call only while inserts are refused for want of memory: no faster than real time, never past the
-present, and never back. Its own calls never leap, so one that [waited](api.md#leaps) would count as lost. On a cluster that
+present, and never back. Its own calls never leap, so one that [waited](../finer-rules/writes.md#leaps) would count as lost. On a cluster that
 already holds a graph, it takes that graph on the cluster's word. With a window, it refuses a graph that has edges of several calls, since
 an export says only when the latest will end.
 
@@ -126,8 +126,8 @@ and each led to a mend. The last three were on machines with no other work. The 
 | `6271ca2`, on a slower machine | 8802 | All 10 exact | +2.9% | +0.4% | +0.6% | -1.1% | +9.4%, from 110 to 121 ms | +2.7% |
 | `2a6b085`, before the second mend, likewise | 8802 | All 10 exact | +6.8% | +0.6% | +1.8% | +0.3% | +11%, from 151 to 167 ms | -12% |
 
-The first failure was [a gateway's memory while `verify` read the log](../journal/running-out.md). In the second, `verify` slowed the cluster and
-came to run all the time. It is now eight to ten times as quick. That [explains under half of the drift](../journal/soak.md), since the old
+The first failure was [a gateway's memory while `verify` read the log](../running-out.md). In the second, `verify` slowed the cluster and
+came to run all the time. It is now eight to ten times as quick. That [explains under half of the drift](../soak.md), since the old
 code also passes when left alone; other work on the machine is the likely rest.
 
 ![The third run's memory, disk, cut and freshness](soak.svg)
