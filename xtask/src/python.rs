@@ -1,5 +1,5 @@
-//! The Python client, installed as a user installs it, in an environment of its own under `target`; and the
-//! tests of the black-box test's checks.
+//! The Python client, installed as a user installs it, in an environment of its own under `target`; the
+//! second generator of frauds; and the tests of the black-box test's checks.
 
 use anyhow::Result;
 use xshell::{Shell, cmd};
@@ -17,7 +17,12 @@ pub fn check(shell: &Shell) -> Result<()> {
     cmd!(shell, "{tools}/mypy").run()?;
     cmd!(shell, "{tools}/pytest").run()?;
 
-    let _folder = shell.push_dir("../testing/blackbox");
+    let _generator = shell.push_dir("../benchmarks/frauds");
+    cmd!(shell, "{tools}/ruff format --check").run()?;
+    cmd!(shell, "{tools}/ruff check").run()?;
+    cmd!(shell, "{tools}/mypy").run()?;
+
+    let _folder = shell.push_dir("../../testing/blackbox");
     cmd!(shell, "{tools}/ruff format --check").run()?;
     cmd!(shell, "{tools}/ruff check").run()?;
     Ok(cmd!(shell, "{tools}/python -m unittest").run()?)
