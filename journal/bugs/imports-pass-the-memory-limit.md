@@ -11,7 +11,7 @@ Batches stopped counting against the room once the graph had 50,000 edges, and a
 
 ## Fix
 
-Every write is charged the most that it can take until a superstep has measured it (`writes/room.rs`). A chunk that cannot fit gets 413. Workers also check between the
+Every write is charged the most that it can take until a superstep has measured it (`writes/memory_admission.rs`). A chunk that cannot fit gets 413. Workers also check between the
 steps of their work. See [admission](../admission.md).
 
 ## Test

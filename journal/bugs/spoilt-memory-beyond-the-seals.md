@@ -26,7 +26,7 @@ Between two bases, that left [a changed edge to be served](spoilt-edge-is-served
 
 ## Test
 
-Both scripts exit 0. The three tests in `crates/tidewater/tests/api/spoilt_memory.rs` change bytes in a lone worker, and failed with the checks switched off. So did the unit tests of `publish/table.rs`, `publish/history.rs`
+Both scripts exit 0. The three tests in `crates/tidewater/tests/api/corrupt_memory.rs` change bytes in a lone worker, and failed with the checks switched off. So did the unit tests of `publish/table.rs`, `publish/history.rs`
 and `index/checked.rs` that spoil something, and `a_delta_that_repeats_a_spoilt_edge_is_refused`.
 
 Three tests of `verify` changed a lone replica's score or ring in memory, which now ends the worker. They plant a matching seal with it, as a bug would. `a_wrong_ring_list_is_found_by_a_full_run` stands in for

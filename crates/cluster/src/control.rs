@@ -12,7 +12,7 @@ use tidewater_protocol::control::{
 };
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::record_id::RecordId;
 
 use crate::log::{Prefix, with_whole_log};
 
@@ -47,7 +47,7 @@ pub struct Control {
 struct View {
     state: ControlState,
     /// The last record that was read.
-    last: Landmark,
+    last: RecordId,
     failure: Option<ControlError>,
 }
 
@@ -79,14 +79,14 @@ impl Control {
     pub fn resume(host: &Host, state: ControlState) -> Self {
         let mut reader = host.control.read_after(state.position());
         let revision = Arc::new(Watched::new(state.revision()));
-        let view = Arc::new(Watched::new(View { state, last: Landmark::new(0, b""), failure: None }));
+        let view = Arc::new(Watched::new(View { state, last: RecordId::new(0, b""), failure: None }));
         let (shared, shared_revision) = (Arc::clone(&view), Arc::clone(&revision));
         let follower = Task::spawn(&*host.runtime, async move {
             let failure = loop {
                 match reader
                     .next()
                     .await
-                    .map(|entry| (Landmark::new(entry.position, &entry.payload), ControlRecord::of_entry(&entry)))
+                    .map(|entry| (RecordId::new(entry.position, &entry.payload), ControlRecord::of_entry(&entry)))
                 {
                     Ok((last, Ok(record))) => shared.update(|view| {
                         view.state.apply(last.position, record);
@@ -148,7 +148,7 @@ impl Control {
     /// Logs that the update log holds the record which it has just taken at this position, and reads up to that.
     pub async fn note_acknowledged(&self, position: Position) -> Result<(), ControlError> {
         let entry = self.host.updates.read_after(position.saturating_sub(1)).next().await?;
-        self.propose(&ControlRecord::Acknowledged(Landmark::new(entry.position, &entry.payload))).await
+        self.propose(&ControlRecord::Acknowledged(RecordId::new(entry.position, &entry.payload))).await
     }
 
     /// Whether this epoch has ended, as of the log's true end.
@@ -168,17 +168,17 @@ impl Control {
     }
 
     /// Logs a record by which other nodes can tell whether they have the same log.
-    pub async fn greet(&self) -> Result<Landmark, ControlError> {
+    pub async fn greet(&self) -> Result<RecordId, ControlError> {
         self.log(&ControlRecord::Greeting(self.host.runtime.unix_time().as_nanos() as u64)).await
     }
 
     /// Proposes a record, and returns what witnesses know it by.
-    pub async fn log(&self, record: &ControlRecord) -> Result<Landmark, ControlError> {
-        Ok(Landmark::new(self.place(record).await?, &record.encode()))
+    pub async fn log(&self, record: &ControlRecord) -> Result<RecordId, ControlError> {
+        Ok(RecordId::new(self.place(record).await?, &record.encode()))
     }
 
     /// The last record that has been read. Once that is anchored, so is the state.
-    pub fn last_record(&self) -> Landmark {
+    pub fn last_record(&self) -> RecordId {
         self.view.with(|view| view.last)
     }
 

@@ -14,8 +14,8 @@ use tidewater_model::Position;
 use tidewater_protocol::anchor::{Depth, LogRange, Motion, Objection, Vote};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::rpc::ask;
 
 use crate::control::Control;
@@ -102,7 +102,7 @@ pub async fn await_majority(control: &Control, motion: Motion) -> Result<Majorit
 /// Returns false if they have other logs.
 ///
 /// After a long outage the record may be older than all that a witness remembers. A new greeting then stands for it.
-pub async fn await_anchored(control: &Control, record: Landmark, updates: LogRange) -> Result<bool, ControlError> {
+pub async fn await_anchored(control: &Control, record: RecordId, updates: LogRange) -> Result<bool, ControlError> {
     let mut newest = record;
     loop {
         let ranges = PerLog { updates: Some(updates), control: Some(LogRange::of(newest)) };
@@ -236,7 +236,7 @@ mod tests {
             let logged = control.greet().await.unwrap();
             cluster.serve("coordinator".into(), Arc::new(LateStarter(logged.position)));
             assert!(await_anchored(&control, logged, LogRange::empty(0)).await.unwrap());
-            let lost = Landmark::new(logged.position, b"another record has taken its place");
+            let lost = RecordId::new(logged.position, b"another record has taken its place");
             assert!(!await_anchored(&control, lost, LogRange::empty(0)).await.unwrap());
             cluster.serve("coordinator".into(), Arc::new(LateStarter(logged.position + 100)));
             assert!(!await_anchored(&control, logged, LogRange::empty(0)).await.unwrap(), "this log is an old copy");

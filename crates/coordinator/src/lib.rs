@@ -8,12 +8,12 @@
 mod backoff;
 mod bucket_moves;
 mod chunk_collector;
-mod convener;
 mod diagnosis;
 mod event_times;
 mod failure_detector;
 mod garbage_collector;
 mod halts;
+mod meeting_scheduler;
 mod membership;
 mod outages;
 mod provenance;
@@ -47,8 +47,8 @@ use tidewater_protocol::settings::Settings;
 use tidewater_protocol::term::{Amendment, Term};
 
 use crate::backoff::Backoff;
-use crate::convener::Convener;
 use crate::garbage_collector::GarbageCollector;
+use crate::meeting_scheduler::MeetingScheduler;
 use crate::membership::{Decision, Membership};
 use crate::roster::Target;
 use crate::service::CoordinatorState;
@@ -60,7 +60,7 @@ const TICK: Duration = Duration::from_millis(50);
 /// its waits again. So that must be a few ticks, or no wait would ever end.
 pub const FAILURE_TIMEOUT_MIN: Duration = TICK.saturating_mul(10);
 const TRIAL_PAUSE: Duration = Duration::from_secs(1);
-const CONVENER_TICK: Duration = Duration::from_millis(100);
+const MEETING_TICK: Duration = Duration::from_millis(100);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -226,9 +226,9 @@ impl Coordinator {
         let deciding =
             select_all((0..self.state.replicas()).map(|replica| Box::pin(self.decide_epochs(control, replica))));
         let deciding = race(async { deciding.await.0 }, race(self.notice_own_pauses(), self.try_failed_logs()));
-        let convener = &Mutex::default();
+        let meetings = &Mutex::default();
         let deciding =
-            race(deciding, race(self.call_meetings(control, convener), self.follow_meetings(control, convener)));
+            race(deciding, race(self.call_meetings(control, meetings), self.follow_meetings(control, meetings)));
         let reporting =
             race(self.log_statuses(control), event_times::keep_logging(control, || self.is_active(control)));
         let witnessing = Box::pin(self.state.witness().run(control, store)).err_into();
@@ -387,12 +387,12 @@ impl Coordinator {
     async fn call_meetings(
         &self,
         control: &Control,
-        convener: &Mutex<Convener>,
+        meetings: &Mutex<MeetingScheduler>,
     ) -> Result<Infallible, CoordinatorError> {
         let runtime = &self.host.runtime;
         loop {
-            runtime.sleep(CONVENER_TICK).await;
-            let is_due = |state: &_| convener.lock().is_meeting_due(state, &self.state.stopped(state), runtime.now());
+            runtime.sleep(MEETING_TICK).await;
+            let is_due = |state: &_| meetings.lock().is_meeting_due(state, &self.state.stopped(state), runtime.now());
             if self.config.replicas > 1
                 && self.is_active(control)
                 && self.state.witness().is_sound()
@@ -400,7 +400,7 @@ impl Coordinator {
             {
                 // After a failure the next attempt waits its turn too, since the record may have been logged.
                 let position = control.host().updates.append(Record::Meeting.encode()).await.unwrap_or(0);
-                convener.lock().note_call(position, runtime.now());
+                meetings.lock().note_call(position, runtime.now());
             }
         }
     }
@@ -409,11 +409,11 @@ impl Coordinator {
     async fn follow_meetings(
         &self,
         control: &Control,
-        convener: &Mutex<Convener>,
+        meetings: &Mutex<MeetingScheduler>,
     ) -> Result<Infallible, CoordinatorError> {
         let mut refused = control.read(|state| state.refused_epochs().clone());
         loop {
-            self.host.runtime.sleep(CONVENER_TICK).await;
+            self.host.runtime.sleep(MEETING_TICK).await;
             if self.config.replicas == 1 || !self.is_active(control) {
                 continue;
             }
@@ -421,7 +421,7 @@ impl Coordinator {
                 for epoch in state.refused_epochs().iter().filter(|&&epoch| refused.insert(epoch)) {
                     tracing::error!(epoch, "the replicas' results differ, so readers are refusing this epoch");
                 }
-                let mut records = convener.lock().absences(state, &self.state.stopped(state), self.host.runtime.now());
+                let mut records = meetings.lock().absences(state, &self.state.stopped(state), self.host.runtime.now());
                 if state.served().trial.as_ref().is_some_and(|trial| trial.is_automatic) {
                     records.extend(state.may_promote().map(|epoch| ControlRecord::Promote { epoch }));
                 }

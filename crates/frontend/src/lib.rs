@@ -19,5 +19,5 @@ pub use self::clock::{Present, WrongClock};
 pub use self::connect::Frontend;
 pub use self::health::{Dependency, Health, Monitor, ZoneHarm, ZoneLoss};
 pub use self::read::{Answer, Pages, Pin, ReadError, Reader, Wanted, ensure_on};
-pub use self::subscribe::Feed;
-pub use self::write::{Unvouched, Writer};
+pub use self::subscribe::Subscription;
+pub use self::write::{UnverifiedLogs, Writer};

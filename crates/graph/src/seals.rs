@@ -1,7 +1,7 @@
 //! Checksums by which a small part of a graph can be shown to be as it was written.
 //!
 //! The [counts](Counts) can say that only of a whole partition. So what they sum is also summed by *block*, which is a
-//! run of slots. A change adds the difference that it was meant to make, so a block that has once been spoilt in memory
+//! run of slots. A change adds the difference that it was meant to make, so a block that has once been corrupt in memory
 //! stays unlike its seal whatever is written to it later.
 
 use std::ops::{Deref, Range};

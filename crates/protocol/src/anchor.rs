@@ -9,7 +9,7 @@ use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Position};
 
 use crate::control::ControlState;
-use crate::landmark::Landmark;
+use crate::record_id::RecordId;
 
 const NOTE: Format = Format { name: "witness's anchors", tag: *b"TWan", version: 1 };
 const FOLDER: &str = "anchors";
@@ -37,12 +37,12 @@ impl LogRange {
     }
 
     /// The range that holds only this record.
-    pub fn of(record: Landmark) -> Self {
+    pub fn of(record: RecordId) -> Self {
         Self::empty(record.position.saturating_sub(1)).and(record)
     }
 
     /// This range, with the record that follows it.
-    pub fn and(self, record: Landmark) -> Self {
+    pub fn and(self, record: RecordId) -> Self {
         let sum = self.sum.wrapping_add(mix_all([record.position, record.checksum]));
         Self { until: record.position, after: self.after, sum, last: record.checksum }
     }
@@ -53,8 +53,8 @@ impl LogRange {
     }
 
     /// The range's last record.
-    pub fn last_record(self) -> Landmark {
-        Landmark { position: self.until, checksum: self.last }
+    pub fn last_record(self) -> RecordId {
+        RecordId { position: self.until, checksum: self.last }
     }
 }
 
@@ -137,7 +137,7 @@ impl Motion {
     }
 
     /// A motion on one record of the control log, which may be an old one.
-    pub fn on_control(record: Landmark, depth: Depth) -> Self {
+    pub fn on_control(record: RecordId, depth: Depth) -> Self {
         let ranges = PerLog { updates: None, control: Some(LogRange::of(record)) };
         Self { ranges, depth, may_be_old: false, last_write: None }
     }
@@ -191,7 +191,7 @@ mod tests {
 
     #[test]
     fn an_objects_name_and_a_disks_note_give_the_anchors_back() {
-        let [updates, control] = [30, 40].map(|position| LogRange::of(Landmark::new(position, b"record")));
+        let [updates, control] = [30, 40].map(|position| LogRange::of(RecordId::new(position, b"record")));
         for cluster in [None, Some(ClusterId::from_seed(1))] {
             let anchors = Anchors { cluster, losses_accepted: 2, ranges: PerLog { updates, control } };
             assert_eq!([Anchors::from_key(&anchors.key()), Anchors::of_note(&anchors.note())], [Some(anchors); 2]);

@@ -7,7 +7,7 @@ use tidewater_programs::{ParameterError, plain};
 
 use crate::control::{Halt, SwitchOff};
 use crate::epoch::Epoch;
-use crate::flaw::Flaw;
+use crate::log_mismatch::LogMismatch;
 use crate::results::ProgramSet;
 
 /// How the reason for an epoch shows that the one before it ran out of memory.
@@ -34,7 +34,7 @@ pub enum EpochError {
     #[error("the workers disagree: {0}")]
     Inconsistent(&'static str),
     #[error("its graph has changed in memory; this machine may be faulty")]
-    SpoiltGraph,
+    CorruptGraph,
     #[error(
         "no checkpoint can be read, and the log no longer holds position {0}. The store has lost objects, or has gone \
          back to an older copy: put the newest one back and restart a worker, or restore a backup"
@@ -56,7 +56,7 @@ pub enum EpochError {
     #[error(transparent)]
     Program(#[from] CatalogError),
     #[error("the update log is not what it was: {0}")]
-    LogChanged(String, Flaw),
+    LogChanged(String, LogMismatch),
     #[error("position {0} of the update log cannot be read: {reason}; see `tidewater skip --help`", reason = .1.reason)]
     Unreadable(Position, Omission),
     #[error(transparent)]
@@ -104,7 +104,7 @@ impl From<LogError> for EpochError {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Trimmed(position) => Self::Trimmed(position),
-            LogError::Untrustworthy(reason) => Self::LogChanged(reason, Flaw::Refuses),
+            LogError::Untrustworthy(reason) => Self::LogChanged(reason, LogMismatch::Refuses),
             LogError::Unavailable(_) => Self::Control(error.into()),
         }
     }

@@ -12,8 +12,8 @@ use tidewater_programs::Row;
 use crate::anchor::{Anchors, Motion, Objection, Vote};
 use crate::control::{EpochAssignment, Halt, SwitchOff};
 use crate::epoch::Member;
-use crate::landmark::Landmark;
 use crate::log_fault::LogFault;
+use crate::record_id::RecordId;
 use crate::results::{News, PinId, PinMoment, PinnedQuery, Proof, Stamped, Trigger, VertexResult};
 use crate::rpc::{Request, requests};
 use crate::sickness::CheckResults;
@@ -64,7 +64,7 @@ requests! {
         /// Its id as a witness, and the anchors on its disk. `None` until it has read those.
         Recall -> Option<(u64, Anchors)>;
         /// The record that it has read at a position of the update log, if it remembers one and that log is sound.
-        LookUp { position: Position } -> Option<Landmark>;
+        LookUp { position: Position } -> Option<RecordId>;
     }
 }
 

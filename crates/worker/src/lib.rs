@@ -30,7 +30,7 @@ use std::time::Duration;
 use futures::future::join;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::{Appends, Prefix, with_whole_log};
-use tidewater_cluster::store::{Doubts, SharedStore};
+use tidewater_cluster::store::{MissingObjects, SharedStore};
 use tidewater_compute::Catalog;
 use tidewater_compute::exchange::{Mailbox, Peers};
 use tidewater_compute::migrate::LastPlan;
@@ -206,10 +206,10 @@ impl Worker {
         loop {
             // A newer epoch ends this one, wherever it has got to.
             let (epoch, control) = assigned;
-            let doubts = Doubts::about(&host.store);
-            status.note_store(&epoch, &doubts);
+            let missing = MissingObjects::about(&host.store);
+            status.note_store(&epoch, &missing);
             assigned = race(status.next_assignment(), async {
-                join(self.take_part(Arc::clone(&epoch), control, doubts.clone()), self.watch(&epoch, &doubts)).await;
+                join(self.take_part(Arc::clone(&epoch), control, missing.clone()), self.watch(&epoch, &missing)).await;
                 std::future::pending().await
             })
             .await;
@@ -229,10 +229,10 @@ impl Worker {
     }
 
     /// Tells the coordinators when the store has something that this epoch lacked, so that a halt ends with its cause.
-    async fn watch(&self, epoch: &Epoch, doubts: &Doubts) {
+    async fn watch(&self, epoch: &Epoch, missing: &MissingObjects) {
         let WorkerState { host, status, versions, .. } = &*self.state;
         let is_serving = || versions.has_completed_in(epoch.number) && status.is_at_work().is_ok();
-        doubts.await_better_answer(&*host.runtime, is_serving).await;
+        missing.await_better_answer(&*host.runtime, is_serving).await;
         status.note_regained_object(epoch);
     }
 
@@ -288,9 +288,9 @@ impl Worker {
         // Writes may have been noted since the epoch began, and other replicas have gone on.
         let known = async { connect(&state.host).await.map_or(known, |control| control.read(known_end)) };
         match error {
-            EpochError::LogChanged(_, flaw) => {
+            EpochError::LogChanged(_, mismatch) => {
                 let applied = state.versions.cutoff().filter(|_| state.versions.has_completed_in(epoch.number));
-                log_watch::await_change(&host, applied.unwrap_or(saved), known.await, flaw).await;
+                log_watch::await_change(&host, applied.unwrap_or(saved), known.await, mismatch).await;
             }
             EpochError::Trimmed(position) => log_watch::await_return(&host, position, known.await).await,
             _ => return,

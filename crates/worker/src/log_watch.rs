@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewater_host::{Host, LogError};
 use tidewater_model::{Position, Record};
-use tidewater_protocol::flaw::{Flaw, Stretch};
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
+use tidewater_protocol::record_id::RecordId;
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 const PAUSE_MAX: Duration = Duration::from_secs(16);
@@ -23,10 +23,10 @@ struct Look {
 }
 
 /// Waits until the log, from the last record that was `applied`, reads as far as is `known` to the control log, and either
-/// no longer has the `flaw`, or reads otherwise than it does now. It may have been put back before it is first seen.
+/// no longer has the `mismatch`, or reads otherwise than it does now. It may have been put back before it is first seen.
 ///
 /// Records beyond that count only if one of them is damaged, since a log may grow without being mended.
-pub(crate) async fn await_change(host: &Host, applied: Position, known: Position, flaw: Flaw) {
+pub(crate) async fn await_change(host: &Host, applied: Position, known: Position, mismatch: LogMismatch) {
     let (start, mut until) = (Stretch::empty(applied.saturating_sub(1), 0), applied.max(known));
     let mut first = sure_look(host, start, until).await;
     if first.read.until == until {
@@ -40,7 +40,7 @@ pub(crate) async fn await_change(host: &Host, applied: Position, known: Position
     loop {
         host.runtime.sleep(pause).await;
         let Look { read, .. } = look(host, start, until).await;
-        if read.until == until && (read != first.read || is_gone(host, flaw, start).await) {
+        if read.until == until && (read != first.read || is_gone(host, mismatch, start).await) {
             return tracing::info!("the update log has changed again");
         }
         pause = PAUSE_MAX.min(pause * 2);
@@ -51,27 +51,27 @@ pub(crate) async fn await_change(host: &Host, applied: Position, known: Position
 /// files that have been moved away look just like one.
 pub(crate) async fn await_return(host: &Host, position: Position, known: Position) {
     let first = position.min(known);
-    await_change(host, first, known, Flaw::Lacks(Stretch::empty(first.saturating_sub(1), 0))).await;
+    await_change(host, first, known, LogMismatch::Lacks(Stretch::empty(first.saturating_sub(1), 0))).await;
 }
 
 /// Whether the log passes the test that it failed, and refuses no record from there, or from `start`, to its end.
-async fn is_gone(host: &Host, flaw: Flaw, start: Stretch) -> bool {
-    let (passes, tested) = match flaw {
-        Flaw::Lacks(wanted) => {
+async fn is_gone(host: &Host, mismatch: LogMismatch, start: Stretch) -> bool {
+    let (passes, tested) = match mismatch {
+        LogMismatch::Lacks(wanted) => {
             let Look { read, .. } =
                 look(host, Stretch::empty(wanted.after, wanted.checksum_before), wanted.until).await;
             (read == wanted, wanted.until)
         }
-        Flaw::Has { after, record } => {
+        LogMismatch::Has { after, record } => {
             let Look { read, .. } = look(host, Stretch::empty(after, 0), after + 1).await;
             (read.until == after + 1 && read != Stretch::of(record), after)
         }
-        Flaw::Refuses => (true, start.until),
+        LogMismatch::Refuses => (true, start.until),
     };
     // The leader's own record changes nothing, but even that stays out of a log that is short or damaged.
     passes
         && !sure_look(host, Stretch::empty(tested.min(start.until), 0), Position::MAX).await.is_refused
-        && (!matches!(flaw, Flaw::Refuses) || host.updates.append(Record::Advance(0).encode()).await.is_ok())
+        && (!matches!(mismatch, LogMismatch::Refuses) || host.updates.append(Record::Advance(0).encode()).await.is_ok())
 }
 
 /// A look that was not cut short by a slow log, after which the next would seem to have found a change.
@@ -91,7 +91,7 @@ async fn look(host: &Host, mut read: Stretch, until: Position) -> Look {
     let mut reader = host.updates.read_after(read.until);
     while read.until < until {
         match host.runtime.within(SILENCE, reader.next()).await {
-            Some(Ok(entry)) => read = read.and(Landmark::new(entry.position, &entry.payload)),
+            Some(Ok(entry)) => read = read.and(RecordId::new(entry.position, &entry.payload)),
             Some(Err(LogError::Untrustworthy(_) | LogError::Trimmed(_))) => return Look { read, is_refused: true },
             Some(Err(LogError::Unavailable(_))) | None => break,
         }
@@ -153,7 +153,10 @@ mod tests {
             host.runtime.sleep(LONG / 2).await;
             append(added).await;
         };
-        cluster.block_on(join(host.runtime.within(LONG, await_change(&host, 1, 5, Flaw::Refuses)), adding)).0.is_some()
+        cluster
+            .block_on(join(host.runtime.within(LONG, await_change(&host, 1, 5, LogMismatch::Refuses)), adding))
+            .0
+            .is_some()
     }
 
     #[test]
@@ -163,22 +166,22 @@ mod tests {
     }
 
     #[test]
-    fn a_log_that_never_changes_is_reported_only_if_it_lacks_the_flaw_that_was_found() {
-        let [present, other] = [b"record", b"others"].map(|payload| Landmark::new(3, payload));
-        let beyond = Stretch::of(Landmark::new(6, b"record"));
-        for (flaw, is_gone) in [
-            (Flaw::Lacks(Stretch::of(present)), true),
-            (Flaw::Lacks(Stretch::of(other)), false),
-            (Flaw::Lacks(beyond), false),
-            (Flaw::Has { after: 2, record: other }, true),
-            (Flaw::Has { after: 2, record: present }, false),
-            (Flaw::Has { after: 5, record: Landmark::new(6, b"others") }, false),
+    fn a_log_that_never_changes_is_reported_only_if_it_lacks_the_mismatch_that_was_found() {
+        let [present, other] = [b"record", b"others"].map(|payload| RecordId::new(3, payload));
+        let beyond = Stretch::of(RecordId::new(6, b"record"));
+        for (mismatch, is_gone) in [
+            (LogMismatch::Lacks(Stretch::of(present)), true),
+            (LogMismatch::Lacks(Stretch::of(other)), false),
+            (LogMismatch::Lacks(beyond), false),
+            (LogMismatch::Has { after: 2, record: other }, true),
+            (LogMismatch::Has { after: 2, record: present }, false),
+            (LogMismatch::Has { after: 5, record: RecordId::new(6, b"others") }, false),
         ] {
             let cluster = MemoryCluster::default();
             let host = cluster.host();
             (0..5).for_each(|_| _ = cluster.block_on(host.updates.append("record".into())).unwrap());
-            let outcome = cluster.block_on(host.runtime.within(LONG, await_change(&host, 1, 5, flaw)));
-            assert_eq!(outcome.is_some(), is_gone, "{flaw:?}");
+            let outcome = cluster.block_on(host.runtime.within(LONG, await_change(&host, 1, 5, mismatch)));
+            assert_eq!(outcome.is_some(), is_gone, "{mismatch:?}");
         }
     }
 
@@ -188,7 +191,7 @@ mod tests {
             let cluster = MemoryCluster::default();
             let host = cluster.host();
             (0..present).for_each(|_| _ = cluster.block_on(host.updates.append("record".into())).unwrap());
-            let outcome = cluster.block_on(host.runtime.within(LONG, await_change(&host, 1, 5, Flaw::Refuses)));
+            let outcome = cluster.block_on(host.runtime.within(LONG, await_change(&host, 1, 5, LogMismatch::Refuses)));
             assert_eq!((outcome.is_some(), cluster.block_on(host.updates.end())), (is_gone, Ok(end)));
         }
         assert!(!is_reported(false, 5, 0), "it still refuses");

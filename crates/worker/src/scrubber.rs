@@ -23,13 +23,13 @@ impl Scrubber {
         Self { next: 0, due: runtime.now() + PAUSE }
     }
 
-    /// Goes on where it was last dropped, and ends only if the graph is spoilt. The next epoch loads a sound one.
+    /// Goes on where it was last dropped, and ends only if the graph is corrupt. The next epoch loads a sound one.
     pub(crate) async fn run<T>(&mut self, runtime: &dyn Runtime, partition: &Partition) -> Result<T, EpochError> {
         loop {
             if let Some(rest) = self.due.checked_sub(runtime.now()).filter(|rest| !rest.is_zero()) {
                 runtime.sleep(rest).await;
             }
-            self.next = partition.scrub(self.next, WORK).ok_or(EpochError::SpoiltGraph)?;
+            self.next = partition.scrub(self.next, WORK).ok_or(EpochError::CorruptGraph)?;
             self.due = runtime.now() + PAUSE;
         }
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_cluster::store::Doubts;
+use tidewater_cluster::store::MissingObjects;
 use tidewater_host::{Address, Runtime, Watched};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
@@ -42,7 +42,7 @@ struct State {
     trouble: Option<Trouble>,
     has_regained_object: bool,
     /// The store as this worker reads it in that epoch.
-    store: Option<Arc<Doubts>>,
+    store: Option<Arc<MissingObjects>>,
     pace: Pace,
     /// Whether a coordinator has asked for a trial of the processor since the last one.
     is_trial_wanted: bool,
@@ -135,7 +135,7 @@ impl EpochStatus {
         });
     }
 
-    pub(crate) fn note_store(&self, epoch: &Epoch, store: &Arc<Doubts>) {
+    pub(crate) fn note_store(&self, epoch: &Epoch, store: &Arc<MissingObjects>) {
         self.state.with(|state| {
             if state.epoch_number() == epoch.number {
                 state.store = Some(Arc::clone(store));

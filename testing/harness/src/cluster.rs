@@ -211,11 +211,11 @@ impl Node {
     pub fn wipe(&self) {
         self.freeze();
         wait_for("a disk to be wiped", || fs::remove_dir_all(&self.dir).ok());
-        self.kill_with_spoilt_disk();
+        self.kill_with_corrupt_disk();
     }
 
     /// Kills a node whose disk was changed while it was frozen. The supervisor watches Kafka's disks, and may have been first.
-    pub fn kill_with_spoilt_disk(&self) {
+    pub fn kill_with_corrupt_disk(&self) {
         match kill_process(self.process_id(), Signal::KILL) {
             Err(Errno::SRCH) if matches!(&*self.role, "broker" | "controller") => {}
             outcome => outcome.unwrap_or_else(|error| panic!("cannot kill {}: {error}", self.name)),
@@ -274,7 +274,7 @@ while True:
             pid: i32::MAX,
             dir: PathBuf::new(),
         };
-        let outcome = |role| std::panic::catch_unwind(|| gone(role).kill_with_spoilt_disk()).is_ok();
+        let outcome = |role| std::panic::catch_unwind(|| gone(role).kill_with_corrupt_disk()).is_ok();
         assert_eq!(["broker", "controller", "worker"].map(outcome), [true, true, false]);
     }
 

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tidewater_frontend::{Feed, ReadError};
+use tidewater_frontend::{ReadError, Subscription};
 use tidewater_programs::Meaning;
 use tidewater_protocol::results::{Layout, Threshold};
 
@@ -36,7 +36,7 @@ pub(crate) async fn keep_following(cluster: &Cluster, may_resume: impl Fn() -> b
 }
 
 /// Resumes the client's feed. The first is of a value that some vertex had in the last export, so that it is crossed.
-pub(crate) async fn open(cluster: &Cluster, gateway: usize) -> Option<Feed> {
+pub(crate) async fn open(cluster: &Cluster, gateway: usize) -> Option<Subscription> {
     let reader = cluster.reader(gateway).await;
     let mut followed = cluster.history.feed.lock();
     if followed.is_none() {
@@ -47,7 +47,7 @@ pub(crate) async fn open(cluster: &Cluster, gateway: usize) -> Option<Feed> {
         let program = layout.epoch.settings.programs.iter().position(|spec| spec.to_string() == program);
         Ok(Threshold { program: program.ok_or(ReadError::Unavailable)?, column, value })
     };
-    Some(Feed::new(&reader, followed.as_ref()?.told(), threshold))
+    Some(Subscription::new(&reader, followed.as_ref()?.told(), threshold))
 }
 
 fn choose(cluster: &Cluster) -> Option<Followed> {
@@ -67,7 +67,7 @@ fn choose(cluster: &Cluster) -> Option<Followed> {
     Some(Followed { program, column, value, vacant, start: answer.stamp.superstep, runs: Vec::new() })
 }
 
-pub(crate) async fn advance(cluster: &Cluster, feed: &mut Feed) -> Result<(), ReadError> {
+pub(crate) async fn advance(cluster: &Cluster, feed: &mut Subscription) -> Result<(), ReadError> {
     let (told, replica) = (feed.told(), feed.replica());
     let run = feed.next(WAIT).await?;
     let observer = &cluster.world.observer;

@@ -535,7 +535,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A replica goes on placing while the other is too slow to hide it",
         file: "crates/worker/src/leader/scheduler.rs",
-        find: "is_placement_paused: self.company.is_missed(now) || self.company.is_late(now)",
+        find: "is_placement_paused: self.replica_lag.is_alone(now) || self.replica_lag.is_late(now)",
         replace: "is_placement_paused: false",
     },
     Bug {

@@ -4,8 +4,8 @@
 //! name or marker that the original had. So a node takes its own store's word for neither of the two things on which
 //! data depends: that an object is saved, and that one is gone. Other nodes must find the same in theirs.
 
-mod doubts;
 mod marks;
+mod missing_objects;
 mod voter_source;
 
 use std::time::Duration;
@@ -21,9 +21,9 @@ use tidewater_protocol::messages::{to_coordinator, to_worker};
 use tidewater_protocol::rpc::{ask, ask_all};
 use tidewater_protocol::store::{Finding, Search, Vote, Voters, decide};
 
-pub use self::doubts::{Doubts, Loss, read_again};
 pub use self::marks::mark_key;
 pub(crate) use self::marks::{MARKS, adoption_key};
+pub use self::missing_objects::{Loss, MissingObjects, read_again};
 use self::voter_source::VoterSource;
 use crate::control::Control;
 

@@ -236,7 +236,7 @@ mod tests {
 
     #[test]
     #[should_panic = "has changed in memory"]
-    fn a_change_that_is_spoilt_in_memory_neither_raises_an_alert_nor_hides_one() {
+    fn a_change_that_is_corrupt_in_memory_neither_raises_an_alert_nor_hides_one() {
         let mut history = history(&[1], Limits::default());
         history.programs[0].flip_bit(2, size_of::<VertexId>());
         ask(&history, 0);

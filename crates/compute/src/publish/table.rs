@@ -210,7 +210,7 @@ impl Table {
         self.digest.note_group(program, key, before.as_ref(), (new_rank > 0).then_some(&summary));
         ranking.remove_mut(&old);
         if new_rank > 0 {
-            // A search that a spoilt rank leads astray ends beside that group, which a short list might never reach.
+            // A search that a corrupt rank leads astray ends beside that group, which a short list might never reach.
             let beside = [ranking.range(..new).next_back(), ranking.range(new..).next()];
             beside.into_iter().flatten().for_each(|group| _ = checked_summary(group));
             ranking.insert_mut(new, (summary, group_seal(new, &summary)));
@@ -270,7 +270,7 @@ impl Table {
     fn write(&mut self, id: VertexId, slot: Slot, program: usize, row: &[u8]) {
         let (page, field) = (self.pages.edit(slot as usize / PAGE_RECORDS), self.fields[program].clone());
         let record = &mut page[slot as usize % PAGE_RECORDS * self.record_bytes..][..self.record_bytes];
-        // A spoilt row would otherwise pass into the history, and the rest of the record would get a new seal.
+        // A corrupt row would otherwise pass into the history, and the rest of the record would get a new seal.
         ensure_whole(is_sealed(id, record));
         self.history.note(id, program, &record[field.clone()], row);
         self.digest.note_row(program, id, &record[field.clone()], row);
@@ -350,15 +350,15 @@ mod tests {
     fn assert_noticed(spoil: impl Fn(&mut Table), uses: &[fn(&mut Table)]) {
         for (number, use_it) in uses.iter().enumerate() {
             use_it(&mut table());
-            let mut spoilt = table();
-            spoil(&mut spoilt);
-            let panic = catch_unwind(AssertUnwindSafe(|| use_it(&mut spoilt))).expect_err(&format!("use {number}"));
+            let mut corrupt = table();
+            spoil(&mut corrupt);
+            let panic = catch_unwind(AssertUnwindSafe(|| use_it(&mut corrupt))).expect_err(&format!("use {number}"));
             assert!(panic.downcast_ref::<&str>().is_some_and(|message| message.contains("has changed in memory")));
         }
     }
 
     #[test]
-    fn a_row_that_is_spoilt_in_memory_is_neither_read_nor_replaced() {
+    fn a_row_that_is_corrupt_in_memory_is_neither_read_nor_replaced() {
         let uses: [fn(&mut Table); 7] = [
             |table| _ = table.slots_from(0).count(),
             |table| table.hold(7, 1),
@@ -375,7 +375,7 @@ mod tests {
     }
 
     #[test]
-    fn a_group_that_is_spoilt_in_memory_is_neither_read_nor_replaced() {
+    fn a_group_that_is_corrupt_in_memory_is_neither_read_nor_replaced() {
         let uses: [fn(&mut Table); 3] = [
             |table| _ = table.ranking(1, 1),
             |table| _ = table.ranked_group(1, 9),
@@ -385,7 +385,7 @@ mod tests {
     }
 
     #[test]
-    fn a_group_whose_rank_or_key_is_spoilt_is_not_denied_and_misplaces_no_other() {
+    fn a_group_whose_rank_or_key_is_corrupt_is_not_denied_and_misplaces_no_other() {
         for (rank, key) in [(5 | 1 << 40, 9), (1, 9), (5, 8)] {
             let spoil = |table: &mut Table| {
                 let group = table.rankings[1][&(Reverse(5), 9)];
@@ -396,10 +396,10 @@ mod tests {
                 |table| _ = table.rank(1, RankChange { key: 3, old_rank: 0, new_rank: 4, summary: row([3, 4]) }),
             ];
             assert_noticed(spoil, &uses);
-            let mut spoilt = table();
-            spoil(&mut spoilt);
+            let mut corrupt = table();
+            spoil(&mut corrupt);
             let leaving = RankChange { key: 9, old_rank: 5, new_rank: 0, summary: Row::default() };
-            assert!(spoilt.rank(1, leaving).is_err(), "it would have stayed in the ranking");
+            assert!(corrupt.rank(1, leaving).is_err(), "it would have stayed in the ranking");
         }
     }
 

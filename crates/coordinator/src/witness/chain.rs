@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidewater_host::Anchor;
 use tidewater_model::Position;
 use tidewater_protocol::anchor::{LogRange, Objection};
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::record_id::RecordId;
 
 /// How many records a witness remembers. Room for them is taken at once, so that it does not grow with age.
 pub(super) const RECORDS_MAX: usize = 1 << 16;
@@ -42,7 +42,7 @@ impl Chain {
     }
 
     /// Takes a record beyond the end, and returns the running checksum there.
-    pub(super) fn push(&mut self, record: Landmark) -> Anchor {
+    pub(super) fn push(&mut self, record: RecordId) -> Anchor {
         self.skip_to(record.position - 1);
         let sum = self.sum_at(self.end()).wrapping_add(LogRange::of(record).sum);
         self.push_link(Link { sum, checksum: record.checksum });
@@ -62,9 +62,9 @@ impl Chain {
     }
 
     /// The record that it has read at a position, if it remembers one.
-    pub(super) fn record(&self, position: Position) -> Option<Landmark> {
+    pub(super) fn record(&self, position: Position) -> Option<RecordId> {
         let link = self.link(position).filter(|link| link.checksum != 0)?;
-        Some(Landmark { position, checksum: link.checksum })
+        Some(RecordId { position, checksum: link.checksum })
     }
 
     /// The records after `position`, or as many of the last as it can vouch for.
@@ -123,7 +123,7 @@ mod tests {
         for (payload, position) in payloads.bytes().zip(after + 1..) {
             match payload {
                 b'?' => chain.skip_to(position),
-                _ => _ = chain.push(Landmark::new(position, &[payload])),
+                _ => _ = chain.push(RecordId::new(position, &[payload])),
             }
         }
         chain

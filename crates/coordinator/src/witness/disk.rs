@@ -8,7 +8,7 @@ use tidewater_host::{Anchor, Host, LogError, LogName, PerLog, WitnessedRecord};
 use tidewater_model::Position;
 use tidewater_protocol::anchor::{Anchors, LogRange};
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
 use super::{Known, Witness, anchored_after};
@@ -101,7 +101,7 @@ pub(super) async fn load_chain(host: &Host, log: LogName, anchor: LogRange) -> C
             return empty();
         }
         for WitnessedRecord { anchor: Anchor { position, checksum }, payload } in records {
-            let record = Landmark::new(position, &payload);
+            let record = RecordId::new(position, &payload);
             if chain.end() == chain.start() {
                 let before = checksum.wrapping_sub(LogRange::of(record).sum);
                 chain = Chain::after(Anchor { position: position - 1, checksum: before });

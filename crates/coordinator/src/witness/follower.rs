@@ -9,7 +9,7 @@ use tidewater_model::Position;
 use tidewater_protocol::anchor::{LogRange, Objection};
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
 use super::{Followed, Trust, Witness, anchored_after, log_of};
@@ -27,7 +27,7 @@ const THIS_WITNESS: &str = "this coordinator";
 
 /// A record that was anchored, and that the log lacks.
 struct Loss {
-    record: Landmark,
+    record: RecordId,
     /// Who had anchored it.
     holder: String,
 }
@@ -71,7 +71,7 @@ impl Follower<'_> {
         };
         self.update(|followed| {
             (followed.chain, followed.unsynced, followed.unsynced_bytes) = (chain, Vec::new(), 0);
-            let served = declared.landmark.filter(|landmark| landmark.position > restored).map(LogRange::of);
+            let served = declared.record_id.filter(|record_id| record_id.position > restored).map(LogRange::of);
             let served = served.into_iter().chain([LogRange::empty(declared.cutoff)]);
             for range in served.filter(|_| self.log == LogName::Updates).chain([own]) {
                 followed.required.retain(|(other, _)| *other != range);
@@ -110,7 +110,7 @@ impl Follower<'_> {
     }
 
     fn take(self, Entry { position, payload }: Entry) {
-        let record = Landmark::new(position, &payload);
+        let record = RecordId::new(position, &payload);
         self.update(|followed| {
             // It may have to read far before it may sync. Other witnesses have these records, so its copy may have a gap.
             if followed.unsynced_bytes >= UNSYNCED_BYTES_MAX {
@@ -200,7 +200,7 @@ impl Follower<'_> {
             let reading = async {
                 loop {
                     match reader.next().await {
-                        Ok(entry) => return Some(Ok(Landmark::new(entry.position, &entry.payload))),
+                        Ok(entry) => return Some(Ok(RecordId::new(entry.position, &entry.payload))),
                         // A log that has trimmed a position has reached it, though the end that it gives may be stale.
                         Err(error @ LogError::Trimmed(_)) => return Some(Err(error)),
                         Err(error) if self.log().end().await.is_ok_and(|end| end >= next) => return Some(Err(error)),
@@ -246,13 +246,13 @@ impl Follower<'_> {
 
     /// Halts every replica. If the log lacks what has been served too, leaders halt by themselves, and no operator's word
     /// would let them go on.
-    async fn log_loss(self, record: Landmark) -> Result<(), ControlError> {
+    async fn log_loss(self, record: RecordId) -> Result<(), ControlError> {
         let (served, is_halted) = self.control.read(|state| (state.declared(), state.lost_writes().halt().is_some()));
         if is_halted || !self.log().end().await.is_ok_and(|end| end >= served.cutoff) {
             return Ok(());
         }
-        if let Some(landmark) = served.landmark
-            && matches!(self.look_up(landmark).await, None | Some(Ok(false)))
+        if let Some(record_id) = served.record_id
+            && matches!(self.look_up(record_id).await, None | Some(Ok(false)))
         {
             return Ok(());
         }
@@ -270,7 +270,7 @@ impl Follower<'_> {
         }
     }
 
-    async fn look_up(self, record: Landmark) -> Option<Result<bool, LogError>> {
+    async fn look_up(self, record: RecordId) -> Option<Result<bool, LogError>> {
         self.control.host().runtime.within(LOOK_LIMIT, record.is_in(self.log())).await
     }
 

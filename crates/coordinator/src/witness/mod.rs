@@ -25,7 +25,7 @@ use tidewater_model::Position;
 use tidewater_protocol::anchor::{Anchors, Depth, LogRange, Motion, Objection, Vote};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::record_id::RecordId;
 
 use self::chain::Chain;
 use self::follower::Follower;
@@ -149,7 +149,7 @@ impl Witness {
     }
 
     /// The record that it has read at a position of the update log, if it remembers one and that log is sound.
-    pub(crate) fn look_up(&self, position: Position) -> Option<Landmark> {
+    pub(crate) fn look_up(&self, position: Position) -> Option<RecordId> {
         self.known.with(|known| known.logs.updates.chain.record(position).filter(|_| known.is_sound()))
     }
 
@@ -224,7 +224,7 @@ impl Witness {
 /// declaration, and a snapshot stands for the earlier control records.
 fn anchored_after(state: &ControlState, log: LogName, end: Position) -> Position {
     let checked = match log {
-        LogName::Updates => state.declared().landmark.map_or(0, |landmark| landmark.position.saturating_sub(1)),
+        LogName::Updates => state.declared().record_id.map_or(0, |record_id| record_id.position.saturating_sub(1)),
         LogName::Control => state.snapshot_position(),
     };
     checked.min(end.saturating_sub(ANCHORED_RECORDS_MIN)).max(end.saturating_sub(chain::RECORDS_MAX as Position / 2))
@@ -250,7 +250,7 @@ mod tests {
             known.logs[log].chain = Chain::after(Anchor { position: 100, checksum: 0 });
             known.logs[log].trust = Trust::Sound;
         }
-        let old = Landmark::new(7, b"logged in a copy that the cluster has left");
+        let old = RecordId::new(7, b"logged in a copy that the cluster has left");
         assert_eq!(known.judge(Motion::on_control(old, Depth::Read)), Some(Err(Objection::TooOld)));
         assert_eq!(known.judge(Motion::on_updates(LogRange::of(old), Depth::Read)), Some(Ok(())));
     }

@@ -8,7 +8,7 @@ use tidewater_host::StoreError;
 use tidewater_model::ClusterId;
 use tidewater_protocol::anchor::LogRange;
 use tidewater_protocol::control::ControlState;
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::record_id::RecordId;
 
 use super::follower::ADVICE;
 
@@ -34,7 +34,7 @@ impl Notes {
             match key.split('-').collect::<Vec<_>>()[..] {
                 [_, position, checksum] => {
                     let parsed = position.parse().ok().zip(u64::from_str_radix(checksum, 16).ok());
-                    writes.extend(parsed.map(|(position, checksum)| Landmark { position, checksum }));
+                    writes.extend(parsed.map(|(position, checksum)| RecordId { position, checksum }));
                 }
                 [_, epoch, _, superstep, _] => {
                     let exceeds = |number: &str, logged: u64| number.parse().is_ok_and(|number: u64| number > logged);
@@ -89,7 +89,7 @@ mod tests {
         for (logged, is_sound) in [("write", true), ("rival", false)] {
             let (cluster, epoch) = (MemoryCluster::default(), Epoch { number: 1, ..Epoch::on_machines(["m"]) });
             let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
-            let receipt = format!("receipts/{}-1-{:016x}", epoch.cluster, Landmark::new(1, b"write").checksum);
+            let receipt = format!("receipts/{}-1-{:016x}", epoch.cluster, RecordId::new(1, b"write").checksum);
             cluster.block_on(async {
                 let control = Control::connect(&host).await.unwrap();
                 control.propose(&ControlRecord::Claim(Arc::new(epoch))).await.unwrap();
@@ -111,7 +111,7 @@ mod tests {
         let declaration = Declaration { superstep: 7, ..Declaration::default() };
         state.apply(2, ControlRecord::Declare { epoch: 1, term: 0, declaration });
         let compare = |key: &str| Notes(Some(vec![key.into()])).compare(&state);
-        let write = LogRange::of(Landmark { position: 12, checksum: 0xab });
+        let write = LogRange::of(RecordId { position: 12, checksum: 0xab });
         assert_eq!(compare("receipts/c-12-00000000000000ab"), Ok(vec![write]));
         assert_eq!(compare("milestones/c-1-00000000000000ff-7-0"), Ok(Vec::new()));
         assert!(compare("milestones/c-1-00000000000000ff-8-0").is_err());

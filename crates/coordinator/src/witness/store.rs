@@ -95,12 +95,12 @@ impl Witness {
 mod tests {
     use tidewater_host::PerLog;
     use tidewater_protocol::anchor::LogRange;
-    use tidewater_protocol::landmark::Landmark;
+    use tidewater_protocol::record_id::RecordId;
 
     use super::*;
 
     fn anchors(losses_accepted: usize, updates: u64, control: u64) -> Anchors {
-        let range = |position| LogRange::of(Landmark::new(position, b"record"));
+        let range = |position| LogRange::of(RecordId::new(position, b"record"));
         Anchors { cluster: None, losses_accepted, ranges: PerLog { updates: range(updates), control: range(control) } }
     }
 

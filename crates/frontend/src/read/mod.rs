@@ -39,7 +39,7 @@ pub(crate) use self::selector::LAG_MAX;
 use self::selector::ReplicaSelector;
 pub(crate) use self::view::{ReplicaView, View};
 use crate::clock::{ClusterClock, Present, WrongClock};
-use crate::write::{LogHandle, Unvouched};
+use crate::write::{LogHandle, UnverifiedLogs};
 
 const READ_LIMIT: Duration = Duration::from_secs(1);
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -88,7 +88,7 @@ pub enum ReadError {
     Unconfirmed,
     /// The end of a control log that is not the cluster's says nothing of what other gateways have shown.
     #[error("{0}. This read brought no min_superstep (0 takes whatever this gateway has)")]
-    Unvouched(#[from] Unvouched),
+    UnverifiedLogs(#[from] UnverifiedLogs),
     /// The workers that have the answer did not give it.
     #[error("the workers that hold these results cannot be reached, or are recovering")]
     Unavailable,

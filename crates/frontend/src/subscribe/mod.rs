@@ -22,7 +22,7 @@ const SEARCH_LIMIT: Duration = Duration::from_secs(5);
 const GAP_DELAY: Duration = Duration::from_secs(2);
 
 /// The crossings of one threshold or rule, each once and in order, or else a gap that covers it.
-pub struct Feed {
+pub struct Subscription {
     reader: Reader,
     trigger: Box<FindTrigger>,
     /// The client has been told all that there is to tell up to here.
@@ -37,7 +37,7 @@ pub struct Feed {
 
 type FindTrigger = dyn Fn(&Layout) -> Result<Trigger, ReadError> + Send + Sync;
 
-impl Feed {
+impl Subscription {
     /// A feed of what comes after this superstep. The trigger is found by layout, since a program's number can change
     /// with the epoch.
     pub fn new<T: Into<Trigger>>(

@@ -45,12 +45,12 @@ impl LastWrite {
 mod tests {
     use tidewater_model::Position;
     use tidewater_protocol::anchor::Depth;
-    use tidewater_protocol::landmark::Landmark;
+    use tidewater_protocol::record_id::RecordId;
 
     use super::*;
 
     fn motion(last: &LastWrite, position: Position) -> Motion {
-        let range = LogRange::of(Landmark::new(position, b"write"));
+        let range = LogRange::of(RecordId::new(position, b"write"));
         Motion { last_write: last.anchors, ..Motion::on_updates(range, Depth::Disk) }
     }
 

@@ -20,9 +20,9 @@ use tidewater_host::{Log, LogError, Store, StoreError, Task};
 use tidewater_model::{BulkChunk, Position, Record, Time};
 use tidewater_protocol::anchor::{Depth, Motion};
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::record_id::RecordId;
 
-pub use self::witnessed_log::Unvouched;
+pub use self::witnessed_log::UnverifiedLogs;
 use self::witnessed_log::WitnessedLog;
 
 /// One gateway's way of writing. What it acknowledges outlasts the loss of any one machine.
@@ -30,7 +30,7 @@ use self::witnessed_log::WitnessedLog;
 /// ```
 /// use tidewater_frontend::Frontend;
 /// use tidewater_model::{Batch, Change, Edge, Record, Source};
-/// use tidewater_protocol::landmark::Landmark;
+/// use tidewater_protocol::record_id::RecordId;
 /// use tidewater_testkit::example_cluster;
 ///
 /// let cluster = example_cluster(3);
@@ -38,8 +38,8 @@ use self::witnessed_log::WitnessedLog;
 /// let insert = Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: 0 });
 /// let record = Record::Batch(Batch::numbered(Source::new("example")?, 0, [insert])).encode();
 /// let position = cluster.block_on(writer.append(record.clone()))?;
-/// assert!(cluster.block_on(writer.has_record(Landmark::new(position, &record)))?);
-/// assert!(!cluster.block_on(writer.has_record(Landmark::new(position, b"another record")))?);
+/// assert!(cluster.block_on(writer.has_record(RecordId::new(position, &record)))?);
+/// assert!(!cluster.block_on(writer.has_record(RecordId::new(position, b"another record")))?);
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 #[derive(Clone)]
@@ -94,7 +94,7 @@ impl Writer {
     }
 
     /// Whether the update log has this very record, at a position that some superstep has reached.
-    pub async fn has_record(&self, record: Landmark) -> Result<bool, LogError> {
+    pub async fn has_record(&self, record: RecordId) -> Result<bool, LogError> {
         self.0.updates.log.contains(record).await
     }
 

@@ -14,8 +14,8 @@ use tidewater_model::Position;
 use tidewater_protocol::anchor::{Depth, LogRange, Motion, Objection};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::rpc::ask;
 
 use super::last_write::LastWrite;
@@ -35,7 +35,7 @@ const NO_MAJORITY: &str =
 /// Why a gateway does not rely on its logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
-pub enum Unvouched {
+pub enum UnverifiedLogs {
     #[error("too few coordinators have confirmed that this gateway's logs are the cluster's")]
     Unknown,
     #[error("this gateway's logs are not the cluster's: they are an old copy, or have gone back. Correct its `log`")]
@@ -55,7 +55,7 @@ struct Known {
     /// What came of the last vote on the update log.
     last_vote: Option<Result<(), Objection>>,
     /// A record that got no majority in time. Appends wait until it has one, or retries would fill the log.
-    unanchored: Option<Landmark>,
+    unanchored: Option<RecordId>,
     last_write: LastWrite,
 }
 
@@ -74,13 +74,13 @@ impl WitnessedLog {
     }
 
     /// Fails unless the logs are known to be the cluster's, or are found to be within `wait`.
-    pub(crate) async fn ensure_own(&self, wait: Duration) -> Result<(), Unvouched> {
+    pub(crate) async fn ensure_own(&self, wait: Duration) -> Result<(), UnverifiedLogs> {
         let is_own = self.control.host().runtime.within(wait, self.known.until(|known| known.is_own)).await;
-        if is_own.ok_or(Unvouched::Unknown)? { Ok(()) } else { Err(Unvouched::Foreign) }
+        if is_own.ok_or(UnverifiedLogs::Unknown)? { Ok(()) } else { Err(UnverifiedLogs::Foreign) }
     }
 
     /// Whether the log has this very record, which it must have reached. Witnesses remember the recent ones.
-    pub(crate) async fn contains(&self, record: Landmark) -> Result<bool, LogError> {
+    pub(crate) async fn contains(&self, record: RecordId) -> Result<bool, LogError> {
         let (host, request) = (self.control.host(), to_coordinator::LookUp { position: record.position });
         for witness in self.control.read(ControlState::witnesses) {
             if let Some(Some(known)) = ask(host, &witness, &request, MEMORY_LIMIT).await {
@@ -117,7 +117,7 @@ impl WitnessedLog {
                     }
                 }
                 Err(Objection::Differs) if was_own != Some(false) => {
-                    tracing::error!("{}", Unvouched::Foreign);
+                    tracing::error!("{}", UnverifiedLogs::Foreign);
                     self.known.update(|known| known.is_own = Some(false));
                     // The first greeting may be in both logs.
                     greeting = control.greet().await?;
@@ -159,7 +159,7 @@ impl WitnessedLog {
     }
 
     /// Waits until a majority has anchored a record that has just been appended, in a log that has the earlier writes.
-    async fn anchor(&self, record: Landmark) -> Result<(), Objection> {
+    async fn anchor(&self, record: RecordId) -> Result<(), Objection> {
         loop {
             let motion = Motion { may_be_old: false, ..self.motion_on(LogRange::of(record)) };
             let majority = await_majority(&self.control, motion).await?;
@@ -174,7 +174,7 @@ impl WitnessedLog {
     async fn await_witnesses(&self) -> Result<(), LogError> {
         let verdict = |known: &mut Known| match (known.is_own, &known.last_vote) {
             (_, Some(Err(Objection::Halted(reason)))) => Some(Err(LogError::Untrustworthy(reason.clone()))),
-            (Some(false), _) => Some(Err(LogError::Untrustworthy(Unvouched::Foreign.to_string()))),
+            (Some(false), _) => Some(Err(LogError::Untrustworthy(UnverifiedLogs::Foreign.to_string()))),
             (Some(true), Some(Ok(()))) if known.unanchored.is_none() => Some(Ok(())),
             _ => None,
         };
@@ -188,7 +188,7 @@ impl Log for WitnessedLog {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         self.await_witnesses().await?;
         let host = self.control.host();
-        let record = Landmark::new(host.updates.append(payload.clone()).await?, &payload);
+        let record = RecordId::new(host.updates.append(payload.clone()).await?, &payload);
         let outcome = host.runtime.within(WAIT, self.anchor(record)).await;
         if outcome != Some(Ok(())) {
             self.known.update(|known| known.unanchored = Some(record));
@@ -266,7 +266,8 @@ mod tests {
             control.propose(&ControlRecord::Move(site)).await.unwrap();
             let log = WitnessedLog::new(&control);
             let checking = async {
-                for (is_far_ahead, outcome) in [(false, Ok(())), (true, Err(Unvouched::Unknown)), (false, Ok(()))] {
+                for (is_far_ahead, outcome) in [(false, Ok(())), (true, Err(UnverifiedLogs::Unknown)), (false, Ok(()))]
+                {
                     witness.is_far_ahead.store(is_far_ahead, Ordering::Relaxed);
                     control.host().runtime.sleep(WAIT).await;
                     assert_eq!(log.ensure_own(WAIT).await, outcome);

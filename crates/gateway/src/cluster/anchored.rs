@@ -8,30 +8,30 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tidewater_api::{WRITE_HEADER, Wanted};
 use tidewater_host::LogError;
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::record_id::RecordId;
 
 use super::Cluster;
 use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
 
 /// The header by which an acknowledgement names its record.
-pub fn header_of(record: Landmark) -> [(HeaderName, String); 1] {
+pub fn header_of(record: RecordId) -> [(HeaderName, String); 1] {
     [(HeaderName::from_static(WRITE_HEADER), format!("{}-{:016x}", record.position, record.checksum))]
 }
 
 /// The write that a read has named in that header, if it has.
-pub fn named_write(headers: &HeaderMap) -> Result<Option<Landmark>, Refusal> {
+pub fn named_write(headers: &HeaderMap) -> Result<Option<RecordId>, Refusal> {
     let parse = |text: &str| {
         let (position, checksum) = text.split_once('-')?;
         let position = position.parse().ok().filter(|&position| position > 0)?;
-        Some(Landmark { position, checksum: u64::from_str_radix(checksum, 16).ok()? })
+        Some(RecordId { position, checksum: u64::from_str_radix(checksum, 16).ok()? })
     };
     let wrong = || Refusal::malformed("the header Tidewater-Write must be as an acknowledgement gave it");
     headers.get(WRITE_HEADER).map(|value| value.to_str().ok().and_then(parse).ok_or_else(wrong)).transpose()
 }
 
 /// Waits for a superstep that has reached this write, and refuses the read if the log has another record in its place.
-pub async fn ensure_logged(cluster: &Cluster, write: Landmark, wanted: Wanted) -> Result<Wanted, Refusal> {
+pub async fn ensure_logged(cluster: &Cluster, write: RecordId, wanted: Wanted) -> Result<Wanted, Refusal> {
     let wanted = Wanted { min_cutoff: wanted.min_cutoff.max(write.position), ..wanted };
     cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
     match cluster.writer(wanted.wait()).await?.has_record(write).await {

@@ -146,7 +146,7 @@ pub async fn alerts(
     let watched = watch.clone();
     let feed = Feed {
         _lease: lease,
-        source: tidewater_frontend::Feed::new(reader, after.unwrap_or(newest.stamp.superstep), move |it| {
+        source: tidewater_frontend::Subscription::new(reader, after.unwrap_or(newest.stamp.superstep), move |it| {
             watched.trigger(it)
         }),
         cluster: Arc::clone(&cluster),
@@ -175,7 +175,7 @@ fn can_follow(health: &Health) -> bool {
 
 struct Feed {
     cluster: Arc<Cluster>,
-    source: tidewater_frontend::Feed,
+    source: tidewater_frontend::Subscription,
     watch: Watch,
     opened: Instant,
     account: Arc<Account>,
@@ -205,7 +205,7 @@ impl Feed {
                 Err(
                     ReadError::NotYet
                     | ReadError::Unconfirmed
-                    | ReadError::Unvouched(_)
+                    | ReadError::UnverifiedLogs(_)
                     | ReadError::Unavailable
                     | ReadError::PinLost,
                 ) => Vec::new(),

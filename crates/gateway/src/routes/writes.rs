@@ -17,8 +17,8 @@ use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::{BulkChunk, ClusterId, Inserts, Record, Source};
 use tidewater_protocol::graph_sketch::GraphSketch;
-use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::memory::EndCounts;
+use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::Intent;
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
@@ -89,7 +89,7 @@ pub async fn updates(
         security.audit().record(&caller, marks.actions()).await?;
     }
     security.audit().count_expiries(&caller, demand.expiries);
-    let record @ Landmark { position, .. } = admitted.append_named().await?;
+    let record @ RecordId { position, .. } = admitted.append_named().await?;
     if let Some(marks) = marks {
         security.audit().await_outcome(caller, position, marks);
     }

@@ -10,10 +10,10 @@ mod declared;
 mod grants;
 mod handovers;
 pub mod indexes;
+mod memory_admission;
 #[cfg(test)]
 mod open_bug;
 mod reserved;
-mod room;
 mod unlogged;
 
 use std::num::NonZero;
@@ -33,8 +33,8 @@ use tidewater_model::{
 };
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::graph_sketch::GraphSketch;
-use tidewater_protocol::landmark::Landmark;
 use tidewater_protocol::memory::{Demand, EndCounts, are_ids_over_share};
+use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::Intent;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -45,9 +45,9 @@ use self::declared::Declarations;
 pub use self::grants::LEADER_LIMIT;
 use self::grants::SourceGrants;
 pub use self::handovers::announce as announce_handover;
+use self::memory_admission::{MemoryAdmission, Reservation};
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
-use self::room::{Reservation, Room};
 pub use self::unlogged::UnloggedChunks;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
@@ -122,9 +122,9 @@ impl Admitted<'_> {
     }
 
     /// The same as [`append`](Self::append), for a writer that is told what its record is known by.
-    pub async fn append_named(self) -> Result<Landmark, Refusal> {
+    pub async fn append_named(self) -> Result<RecordId, Refusal> {
         let record = self.record.clone();
-        Ok(Landmark::new(self.append().await?, &record))
+        Ok(RecordId::new(self.append().await?, &record))
     }
 
     /// Logs it. It is durable when this returns, and neither a handover nor a feed has shut its writer out before it.
@@ -161,7 +161,7 @@ pub struct Writes {
     admission: Mutex<Admission>,
     grants: SourceGrants,
     declarations: Declarations,
-    room: Room,
+    room: MemoryAdmission,
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
     /// Whether the store has refused the last chunk's marker.
@@ -179,7 +179,7 @@ impl Writes {
             admission: Mutex::default(),
             grants: SourceGrants::default(),
             declarations: Declarations::default(),
-            room: Room::default(),
+            room: MemoryAdmission::default(),
             taken_unheard: AtomicU64::new(0),
             is_marker_refused: AtomicBool::new(false),
         }

@@ -8,7 +8,7 @@ use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::{Demand, first_import_bytes_each};
 use tidewater_protocol::results::{Summary, WorkerReport};
 
-use super::room::Room;
+use super::memory_admission::MemoryAdmission;
 
 const WORKERS: u64 = 56;
 const LIMIT_MEBIBYTES: u64 = 2048;
@@ -35,7 +35,7 @@ async fn expected_failure_a_first_import_without_communities_is_taken_whole_thou
     let worker =
         WorkerReport { resident_mebibytes: 25, limit_mebibytes: Some(LIMIT_MEBIBYTES), ..WorkerReport::default() };
     let summary = Summary { workers: vec![worker; WORKERS as usize], ..Summary::default() };
-    let (log, room, record) = (MemoryCluster::default().host().updates, Room::default(), chunk());
+    let (log, room, record) = (MemoryCluster::default().host().updates, MemoryAdmission::default(), chunk());
     let sketch = GraphSketch::of_record(&record, 0).unwrap();
 
     // Small workers are charged for a graph that does not divide. This one would not fit even at two thirds of that.

@@ -15,7 +15,7 @@ use crate::column::Column;
 
 /// A miss reads about so many ids, and the sums take a bit for each bucket.
 const BLOCK_BUCKETS: usize = 32;
-const SPOILT: &str = "an index of ids has changed in memory; this machine may be faulty";
+const CORRUPT: &str = "an index of ids has changed in memory; this machine may be faulty";
 
 /// An [`IdIndex`] that panics, rather than deny an id that it has lost to faulty memory.
 ///
@@ -50,7 +50,7 @@ impl CheckedIndex {
     /// [`IdIndex::slot`], for when a miss will be believed.
     pub fn find(&self, id: VertexId) -> Option<Slot> {
         let slot = self.index.slot(id);
-        assert!(slot.is_some() || self.surely_lacks(id), "{SPOILT}");
+        assert!(slot.is_some() || self.surely_lacks(id), "{CORRUPT}");
         slot
     }
 
@@ -108,7 +108,7 @@ impl CheckedIndex {
         sum == Some(self.sums[block])
     }
 
-    /// The buckets have been made anew from the ids. The total must stand, or a spoilt id would now pass for sound.
+    /// The buckets have been made anew from the ids. The total must stand, or a corrupt id would now pass for sound.
     fn sum_anew(&mut self, old_bucket_count: usize) {
         let total = |sums: &Column<u32>, blocks| (0..blocks).map(|block| sums[block]).fold(0, u32::wrapping_add);
         let (index, before) = (&self.index, total(&self.sums, old_bucket_count.div_ceil(BLOCK_BUCKETS)));
@@ -118,7 +118,7 @@ impl CheckedIndex {
                 *sum = sum.wrapping_add(share(id));
             }
         });
-        assert!(total(&self.sums, block_count(index)) == before, "{SPOILT}");
+        assert!(total(&self.sums, block_count(index)) == before, "{CORRUPT}");
     }
 }
 

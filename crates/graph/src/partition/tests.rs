@@ -42,7 +42,7 @@ fn a_base_has_the_partitions_seal_only_if_no_weight_time_or_mark_has_changed() {
 }
 
 #[test]
-fn a_delta_that_repeats_a_spoilt_edge_is_refused() {
+fn a_delta_that_repeats_a_corrupt_edge_is_refused() {
     let replayed = |spoil: fn(&mut Graph)| {
         let mut partition = partition();
         let mut base = partition.graph.clone();
@@ -69,7 +69,7 @@ const HARMS: [fn(&mut Graph); 6] = [
 ];
 
 #[test]
-fn a_scrub_finds_a_spoilt_graph_whatever_has_been_done_to_it_since() {
+fn a_scrub_finds_a_corrupt_graph_whatever_has_been_done_to_it_since() {
     let sequels: [fn(&mut Partition); 5] = [
         |_| {},
         |partition| [8, 9].into_iter().for_each(|dst| call(partition, 7, dst)),
@@ -102,13 +102,13 @@ fn a_view_checks_what_is_read_of_it_and_a_scan_misses_nothing_wherever_its_pages
         (100..140).for_each(|dst| call(&mut partition, 8, dst));
         let sound = partition.sealed_view();
         harm(&mut partition.graph);
-        let spoilt = partition.sealed_view();
+        let corrupt = partition.sealed_view();
         assert!(sound.are_whole(0..43) && sound.are_marks_whole());
-        assert!(!spoilt.are_whole(0..1) && spoilt.are_whole(16..43));
-        assert_eq!(spoilt.are_marks_whole(), number < 4);
+        assert!(!corrupt.are_whole(0..1) && corrupt.are_whole(16..43));
+        assert_eq!(corrupt.are_marks_whole(), number < 4);
         for end in 0..43 {
             let scan = |view: &crate::SealedGraph| view.is_stretch_whole(0..end) && view.is_stretch_whole(end..43);
-            assert!(scan(&sound) && !scan(&spoilt));
+            assert!(scan(&sound) && !scan(&corrupt));
         }
     }
 }

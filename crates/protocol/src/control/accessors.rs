@@ -20,12 +20,12 @@ use super::shadows::Served;
 use super::state::{ControlState, Orders};
 use super::time_note::TimeNote;
 use super::worker_status::WorkerStatuses;
-use crate::landmark::Landmark;
+use crate::record_id::RecordId;
 use crate::site::Site;
 
 impl ControlState {
     /// The last record of the update log that a gateway has noted as acknowledged.
-    pub fn acknowledged_record(&self) -> Option<Landmark> {
+    pub fn acknowledged_record(&self) -> Option<RecordId> {
         self.acknowledged
     }
 

@@ -10,22 +10,22 @@ use tidewater_model::Position;
 
 use super::replica::{Dismissal, Halt};
 use super::state::ControlState;
-use crate::landmark::Landmark;
+use crate::record_id::RecordId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostWrites {
     /// Those that stop the cluster, each with what to say of it.
-    open: BTreeMap<Landmark, Halt>,
+    open: BTreeMap<RecordId, Halt>,
     /// Kept for good, since a witness may bring one up again at any time.
-    accepted: BTreeSet<Landmark>,
+    accepted: BTreeSet<RecordId>,
 }
 
 impl LostWrites {
-    pub fn open(&self) -> impl Iterator<Item = Landmark> {
+    pub fn open(&self) -> impl Iterator<Item = RecordId> {
         self.open.keys().copied()
     }
 
-    pub fn accepted(&self) -> impl DoubleEndedIterator<Item = Landmark> {
+    pub fn accepted(&self) -> impl DoubleEndedIterator<Item = RecordId> {
         self.accepted.iter().copied()
     }
 
@@ -33,7 +33,7 @@ impl LostWrites {
         self.accepted.len()
     }
 
-    pub fn is_accepted(&self, write: Landmark) -> bool {
+    pub fn is_accepted(&self, write: RecordId) -> bool {
         self.accepted.contains(&write)
     }
 
@@ -48,7 +48,7 @@ impl LostWrites {
 }
 
 impl ControlState {
-    pub(super) fn note_lost(&mut self, write: Landmark) {
+    pub(super) fn note_lost(&mut self, write: RecordId) {
         if self.lost_writes.is_accepted(write) {
             return;
         }
@@ -65,7 +65,7 @@ impl ControlState {
         self.revision += 1;
     }
 
-    pub(super) fn note_found(&mut self, write: Landmark) {
+    pub(super) fn note_found(&mut self, write: RecordId) {
         if self.lost_writes.open.remove(&write).is_some() {
             self.look_at_the_log_again();
         }
@@ -102,7 +102,7 @@ mod tests {
     fn a_loss_stops_every_epoch_until_the_write_is_found_or_just_that_loss_is_accepted() {
         let claim = |number| ControlRecord::Claim(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
         let skip = |position, accepts_loss| ControlRecord::Skip { position, accepts_loss, log_end: 9 };
-        let [write, rival] = [&b"write"[..], b"rival"].map(|payload| Landmark::new(7, payload));
+        let [write, rival] = [&b"write"[..], b"rival"].map(|payload| RecordId::new(7, payload));
         let halt = Halt { reason: String::new(), unreadable: None, is_shared: true };
         let mut state = ControlState::default();
         for (record, is_halted, epoch) in [

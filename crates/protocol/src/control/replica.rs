@@ -10,7 +10,7 @@ use super::disputes::Dispute;
 use super::shadows::Promotion;
 use super::terms::Transition;
 use crate::epoch::{Epoch, Member};
-use crate::landmark::Landmark;
+use crate::record_id::RecordId;
 
 /// Checkpoints that share a base share its fate, so only the newest of each base is kept, for this many bases.
 const CHECKPOINTS_KEPT: usize = 3;
@@ -67,7 +67,7 @@ pub struct Declaration {
     /// A running checksum of the update log up to there, by which a changed log is noticed.
     pub log_checksum: u64,
     /// The last record up to there that has updates, by which one is noticed without reading all of it.
-    pub landmark: Option<Landmark>,
+    pub record_id: Option<RecordId>,
 }
 
 /// A graph in the store: for each worker of an epoch, a base and the deltas after it.
@@ -116,7 +116,7 @@ impl ReplicaState {
     /// That of a replica which has had no epoch.
     pub(super) const UNSTARTED: &Self = &Self {
         epoch: None,
-        declared: Declaration { superstep: 0, cutoff: 0, log_checksum: 0, landmark: None },
+        declared: Declaration { superstep: 0, cutoff: 0, log_checksum: 0, record_id: None },
         declarations: 0,
         earlier_declarations: 0,
         checkpoints: Vec::new(),

@@ -36,7 +36,7 @@ use super::witnesses::Handover;
 use super::worker_status::{WorkerStatus, WorkerStatuses};
 use crate::control::{compression, version_14};
 use crate::epoch::{Epoch, Member};
-use crate::landmark::Landmark;
+use crate::record_id::RecordId;
 use crate::settings::ClusterSettings;
 use crate::site::Site;
 use crate::term::Amendment;
@@ -115,7 +115,7 @@ pub enum ControlRecord {
     /// A new name, from whoever has the logs to itself.
     Rename(String),
     /// A gateway has acknowledged this record of the update log, which hands a source over.
-    Acknowledged(Landmark),
+    Acknowledged(RecordId),
     /// Where the cluster's coordinators and store are. The first wins.
     Settle(Site),
     /// The same, from a node that has shown itself to be the cluster's.
@@ -123,9 +123,9 @@ pub enum ControlRecord {
     /// A gateway counts on no later handover shutting anyone out up to this position of the update log.
     Lease(Position),
     /// The update log lacks this acknowledged write. No epoch runs until it is found, or a `Skip` accepts its loss.
-    Lost(Landmark),
+    Lost(RecordId),
     /// It has that write again.
-    Found(Landmark),
+    Found(RecordId),
     /// When the active coordinator saw something happen to an epoch. It is for operators.
     Dated { term: u64, event: EpochEvent, unix_ms: u64 },
     /// The coordinator at this address has anchors on its disk.
@@ -235,7 +235,7 @@ pub struct ControlState {
     /// The highest superstep that any serving replica has completed.
     pub(super) completed: Option<Completion>,
     /// The last record that a gateway has noted as acknowledged.
-    pub(super) acknowledged: Option<Landmark>,
+    pub(super) acknowledged: Option<RecordId>,
     /// The coordinators that have served as witnesses, latest last.
     pub(super) enrolled_witnesses: Vec<Address>,
     /// The coordinators that the workers list, where their own settings list none.

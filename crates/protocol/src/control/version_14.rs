@@ -28,7 +28,7 @@ use super::state::Orders;
 use super::switches::SwitchOff;
 use super::time_note::TimeNote;
 use super::worker_status::WorkerStatuses;
-use crate::landmark::Landmark;
+use crate::record_id::RecordId;
 use crate::site::Site;
 
 pub(super) const VERSION: u8 = 14;
@@ -64,12 +64,12 @@ pub(super) enum ControlRecord {
     Complete { epoch: u64, superstep: Superstep },
     Greeting(u64),
     Rename(String),
-    Acknowledged(Landmark),
+    Acknowledged(RecordId),
     Settle(Site),
     Move(Site),
     Lease(Position),
-    Lost(Landmark),
-    Found(Landmark),
+    Lost(RecordId),
+    Found(RecordId),
 }
 
 #[derive(Debug, Deserialize)]
@@ -109,7 +109,7 @@ pub(super) struct ControlState {
 }
 
 #[derive(Debug, Deserialize)]
-struct WaitingWrites(BTreeSet<Landmark>);
+struct WaitingWrites(BTreeSet<RecordId>);
 
 #[derive(Debug, Deserialize)]
 #[allow(dead_code, reason = "the conversion drops some fields")]

@@ -4,9 +4,9 @@
 //! acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
 
 mod feeds;
-mod heirs;
 mod imports;
 mod name;
+mod owner_history;
 mod seen;
 mod skipped_marks;
 #[cfg(test)]
@@ -21,9 +21,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Record, Source, SourceChange, reserved_ids};
 
 use self::feeds::{AnnouncedFeeds, signs_of_a_feed, topic_of_sign};
-use self::heirs::Heirs;
 pub use self::imports::{Imports, OpenImport};
 use self::name::Name;
+use self::owner_history::OwnerHistory;
 use self::seen::Seen;
 pub use self::skipped_marks::SkippedMarks;
 pub use self::verdict::{Intent, Verdict};
@@ -117,7 +117,7 @@ pub struct Sources {
     #[serde(skip)]
     skipped_marks: SkippedMarks,
     imports: Imports,
-    heirs: Heirs,
+    owner_history: OwnerHistory,
     feeds: AnnouncedFeeds,
 }
 
@@ -146,12 +146,12 @@ impl Sources {
     /// The handovers that still decide whose records count: the source, the position, the token, and whether the earlier
     /// owners have been shut out.
     pub fn handovers(&self) -> impl Iterator<Item = (&Source, Position, &str, bool)> {
-        self.heirs.handovers()
+        self.owner_history.handovers()
     }
 
     /// Whether a record of this token's would have no effect if it came next.
     pub fn is_shut_out(&self, token: &str, record: &Record) -> bool {
-        self.heirs.is_shut_out(token, record)
+        self.owner_history.is_shut_out(token, record)
     }
 
     /// Likewise for a record that yields to feeds.
@@ -214,9 +214,9 @@ impl Sources {
             SourceChange::HandOver { source, token } => {
                 self.give(&source, Some(&token));
                 self.handovers += 1;
-                self.heirs.hand_over(source, position, token);
+                self.owner_history.hand_over(source, position, token);
             }
-            SourceChange::ShutOut { source, handed_over } => self.heirs.shut_out(&source, handed_over),
+            SourceChange::ShutOut { source, handed_over } => self.owner_history.shut_out(&source, handed_over),
             SourceChange::BeginImport(import) => {
                 // Every source that is remembered in any way must count against its token's budget.
                 import.sources.iter().for_each(|source| self.give(source, None));

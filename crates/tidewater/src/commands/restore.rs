@@ -154,7 +154,7 @@ pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
             superstep: superstep_to_pass(manifest.superstep, control.host().runtime.unix_time()),
             cutoff: manifest.cutoff,
             log_checksum: backup.log.checksum,
-            landmark: None,
+            record_id: None,
         },
         skipped: manifest.skipped.clone(),
         switched_off: manifest.switched_off.iter().map(Into::into).collect(),

@@ -112,7 +112,7 @@ async fn a_wrong_score_is_found_in_either_replica() {
 }
 
 #[tokio::test]
-async fn among_replicas_a_score_that_is_spoilt_in_memory_is_never_served() {
+async fn among_replicas_a_score_that_is_corrupt_in_memory_is_never_served() {
     let cluster = start_with_a_flag(&["--workers", "1", "--replicas", "2"]).await;
     let workers = ["worker-0", "worker-1"];
     // Both, since a read may go to either. A slow machine may cause a recovery first, and then it is done again.

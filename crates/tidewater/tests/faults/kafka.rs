@@ -40,7 +40,7 @@ fn brokers_and_a_controller_come_back_with_empty_or_old_disks() {
 
     restored.freeze();
     copy_folder(old_disk.path(), &restored.dir);
-    restored.kill_with_spoilt_disk();
+    restored.kill_with_corrupt_disk();
     fixture.carry_on("restoring a broker");
     fixture.endure(1500);
 

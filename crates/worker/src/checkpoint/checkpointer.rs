@@ -113,7 +113,7 @@ impl Checkpointer {
 
     /// Fails if saving a base has shown that the graph is not what was written to it. The next epoch loads a sound one.
     pub fn check(&self) -> Result<(), EpochError> {
-        if self.base.as_ref().is_some_and(Upload::is_spoilt) { Err(EpochError::SpoiltGraph) } else { Ok(()) }
+        if self.base.as_ref().is_some_and(Upload::is_corrupt) { Err(EpochError::CorruptGraph) } else { Ok(()) }
     }
 
     /// Adds this worker's share of the [`SaveProgress`].
@@ -198,11 +198,11 @@ mod tests {
 
     #[test]
     fn a_base_that_lacks_its_seal_is_never_finished_and_ends_the_epoch() {
-        for is_spoilt in [false, true] {
+        for is_corrupt in [false, true] {
             let outcome = in_memory(1, Settings::default(), async move |mut peers| {
                 let (shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
                 let barrier = Barrier { number: 1, base: Some(Urgency::Urgent) };
-                let (host, seal) = (peers.host(), shard.partition().counts().seal() ^ u64::from(is_spoilt));
+                let (host, seal) = (peers.host(), shard.partition().counts().seal() ^ u64::from(is_corrupt));
                 let writer = Writer::new(host, peers.epoch(), barrier);
                 checkpointer.base = Some(Upload::of_base(writer, Graph::clone(shard.partition()), seal));
                 host.runtime.sleep(Duration::from_secs(60)).await;
@@ -213,7 +213,7 @@ mod tests {
                 );
                 Ok((checkpointer.check().is_ok(), host.store.contains(&first_part).await?))
             });
-            assert_eq!(outcome.unwrap(), [(!is_spoilt, !is_spoilt)]);
+            assert_eq!(outcome.unwrap(), [(!is_corrupt, !is_corrupt)]);
         }
     }
 

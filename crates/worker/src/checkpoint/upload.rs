@@ -43,7 +43,7 @@ struct Progress {
     bytes: AtomicUsize,
     is_done: AtomicBool,
     is_failing: AtomicBool,
-    is_spoilt: AtomicBool,
+    is_corrupt: AtomicBool,
 }
 
 impl Upload {
@@ -72,8 +72,8 @@ impl Upload {
     }
 
     /// Whether the graph was found to have changed in memory.
-    pub(super) fn is_spoilt(&self) -> bool {
-        self.progress.is_spoilt.load(Ordering::Relaxed)
+    pub(super) fn is_corrupt(&self) -> bool {
+        self.progress.is_corrupt.load(Ordering::Relaxed)
     }
 
     /// The size of a base's parts, or 0 until that is known.
@@ -166,7 +166,7 @@ impl Writer {
             parts.unbounded_send(part).expect("parts are taken until the last");
         }
         if encoder.seal() != seal {
-            self.progress.is_spoilt.store(true, Ordering::Relaxed);
+            self.progress.is_corrupt.store(true, Ordering::Relaxed);
             // While more parts may come, the first is not stored.
             std::future::pending::<()>().await;
         }

@@ -12,8 +12,8 @@ use tidewater_protocol::anchor::LogRange;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::flaw::{Flaw, Stretch};
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
+use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::sources::SourceFigures;
 
@@ -40,7 +40,7 @@ pub(super) struct LogApplier {
     /// The records from the checkpoint to the last superstep that an earlier epoch declared. The first of this epoch must
     /// reach as far.
     inherited: Stretch,
-    inherited_landmark: Option<Landmark>,
+    inherited_record_id: Option<RecordId>,
     /// The last records that are known to be in the log, and that the next superstep must reach.
     awaited: Stretch,
     /// Set while the superstep must go on to the log's end.
@@ -85,7 +85,7 @@ enum Phase {
 pub(super) struct Applied {
     pub cutoff: Position,
     pub log_checksum: u64,
-    pub landmark: Option<Landmark>,
+    pub record_id: Option<RecordId>,
     pub sources: SourceFigures,
     pub stream_time: StreamTime,
     pub is_full_run: bool,
@@ -120,7 +120,7 @@ impl LogApplier {
             host: host.clone(),
             epoch: Arc::clone(epoch),
             inherited,
-            inherited_landmark: control.declared().landmark,
+            inherited_record_id: control.declared().record_id,
             awaited: inherited,
             log_end: None,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
@@ -163,7 +163,7 @@ impl LogApplier {
             }
         };
         if position > self.awaited.until {
-            self.awaited = Stretch::of(Landmark::new(position, &payload));
+            self.awaited = Stretch::of(RecordId::new(position, &payload));
         }
         Ok(())
     }
@@ -200,7 +200,7 @@ impl LogApplier {
                 if self.host.updates.end().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
             if short_checks > SHORT_LOG_CHECKS_MAX {
                 let how = format!("it ends before position {cutoff}, which has been served");
-                return Err(EpochError::LogChanged(how, Flaw::Lacks(self.awaited)));
+                return Err(EpochError::LogChanged(how, LogMismatch::Lacks(self.awaited)));
             }
         }
     }
@@ -296,12 +296,12 @@ impl LogApplier {
         };
         while let Some(mut logged) = self.backlog.pop_front_if(|logged| fits(logged, chunks.len(), &self.sequencer)) {
             if logged.position > self.taken.until {
-                self.taken = self.taken.and(Landmark { position: logged.position, checksum: logged.checksum });
+                self.taken = self.taken.and(RecordId { position: logged.position, checksum: logged.checksum });
             }
             self.sequencer.enter(&mut logged);
             if logged.position == self.inherited.until && self.sequencer.log_checksum() != self.inherited.checksum {
                 let how = format!("the records up to position {} differ", logged.position);
-                return Err(EpochError::LogChanged(how, Flaw::Lacks(self.inherited)));
+                return Err(EpochError::LogChanged(how, LogMismatch::Lacks(self.inherited)));
             }
             if let Some(full_run) = &mut self.full_run {
                 let effective = self.sequencer.count_effective(&logged.record, self.epoch.settings.window);
@@ -399,7 +399,7 @@ impl LogApplier {
         Applied {
             cutoff: sequencer.position(),
             log_checksum: sequencer.log_checksum(),
-            landmark: sequencer.landmark().or(self.inherited_landmark),
+            record_id: sequencer.record_id().or(self.inherited_record_id),
             sources: sequencer.sources().figures(self.epoch.settings.source_budgets),
             stream_time: sequencer.describe_time(self.epoch.settings.window),
             is_full_run: full_run.is_some(),
@@ -588,15 +588,18 @@ mod tests {
         cluster.block_on(applier.move_cutoff()).unwrap();
         applier.host = host;
         let (outcome, own) = (cluster.block_on(applier.await_declared_records()), Record::Advance(0).encode());
-        let wanted = Stretch::of(Landmark::new(1, &own));
-        assert!(matches!(outcome, Err(EpochError::LogChanged(_, Flaw::Lacks(it))) if it == wanted), "{outcome:?}");
+        let wanted = Stretch::of(RecordId::new(1, &own));
+        assert!(
+            matches!(outcome, Err(EpochError::LogChanged(_, LogMismatch::Lacks(it))) if it == wanted),
+            "{outcome:?}"
+        );
     }
 
     #[test]
     fn the_log_must_still_hold_what_an_earlier_epoch_declared() {
         let Applied { cutoff, log_checksum, .. } =
             first_superstep(&[0, 1].map(chunk), Declaration::default()).unwrap().1;
-        let declared = Declaration { superstep: 1, cutoff, log_checksum, landmark: None };
+        let declared = Declaration { superstep: 1, cutoff, log_checksum, record_id: None };
         assert_eq!(first_superstep(&[0, 1, 2].map(chunk), declared).unwrap().1.cutoff, 3);
         for changed in [&[chunk(0)][..], &[chunk(7), chunk(1)]] {
             assert!(matches!(first_superstep(changed, declared), Err(EpochError::LogChanged(..))));

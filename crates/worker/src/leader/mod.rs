@@ -6,7 +6,6 @@
 mod applier;
 mod cadence;
 mod catch_up;
-mod company;
 mod declaring;
 mod full_run;
 mod import_wait;
@@ -16,6 +15,7 @@ mod pacing;
 mod plan;
 mod preview;
 mod read_ahead;
+mod replica_lag;
 mod requests;
 mod scheduler;
 mod sequencer;

@@ -10,13 +10,13 @@ use tidewater_model::hash::checksum;
 use tidewater_model::{Attributed, BulkChunk, Dating, Omission, Position, Record, Update};
 use tidewater_protocol::control::{ControlState, Skips};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::flaw::{Flaw, Stretch};
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
+use tidewater_protocol::record_id::RecordId;
 
 use super::sequencer::Sequencer;
 
 pub(super) const UPDATE_BYTES: u64 = size_of::<Update>() as u64;
-const LANDMARK_LIMIT: Duration = Duration::from_secs(10);
+const RECORD_ID_LIMIT: Duration = Duration::from_secs(10);
 
 pub(super) struct Logged {
     pub position: Position,
@@ -54,8 +54,8 @@ impl ReadAhead {
         let last_checksum = (sequencer.position() > control.restored_cutoff()).then(|| sequencer.last_checksum());
         let resume = (sequencer.position(), last_checksum);
         let reader = host.updates.read_after(sequencer.position() - u64::from(last_checksum.is_some()));
-        let is_earlier = |it: &Landmark| it.position > control.restored_cutoff() && it.position < sequencer.position();
-        let checking = check_landmark(host.clone(), control.declared().landmark.filter(is_earlier));
+        let is_earlier = |it: &RecordId| it.position > control.restored_cutoff() && it.position < sequencer.position();
+        let checking = check_record_id(host.clone(), control.declared().record_id.filter(is_earlier));
         let log = Arc::clone(&host.updates);
         let reader = Task::spawn(&*host.runtime, async move {
             let Err(failure) = checking.and_then(|()| fill(&shared, &*log, reader, &decoder, resume, bytes_max)).await;
@@ -140,29 +140,29 @@ impl Decoder {
     }
 }
 
-/// The last applied record may be one that any log could have there, such as a meeting. Nothing needs a landmark
+/// The last applied record may be one that any log could have there, such as a meeting. Nothing needs a record id
 /// from before it, so one that is trimmed or cannot be read stops nothing.
-async fn check_landmark(host: Host, landmark: Option<Landmark>) -> Result<(), EpochError> {
-    let Some(landmark) = landmark else { return Ok(()) };
-    match host.runtime.within(LANDMARK_LIMIT, landmark.is_in(&*host.updates)).await {
-        Some(Ok(false)) => Err(not_checkpointed(landmark)),
+async fn check_record_id(host: Host, record_id: Option<RecordId>) -> Result<(), EpochError> {
+    let Some(record_id) = record_id else { return Ok(()) };
+    match host.runtime.within(RECORD_ID_LIMIT, record_id.is_in(&*host.updates)).await {
+        Some(Ok(false)) => Err(not_checkpointed(record_id)),
         _ => Ok(()),
     }
 }
 
-fn not_checkpointed(record: Landmark) -> EpochError {
+fn not_checkpointed(record: RecordId) -> EpochError {
     let how = format!("position {} is not the record that was checkpointed", record.position);
-    EpochError::LogChanged(how, Flaw::Lacks(Stretch::of(record)))
+    EpochError::LogChanged(how, LogMismatch::Lacks(Stretch::of(record)))
 }
 
-fn unwanted(after: Position, entry: &Entry) -> Flaw {
-    Flaw::Has { after, record: Landmark::new(entry.position, &entry.payload) }
+fn unwanted(after: Position, entry: &Entry) -> LogMismatch {
+    LogMismatch::Has { after, record: RecordId::new(entry.position, &entry.payload) }
 }
 
 /// A log that refuses to go on has not been put back until it has the records that were `seen` just before.
 async fn next(reader: &mut dyn LogReader, seen: Stretch) -> Result<Entry, EpochError> {
     reader.next().await.map_err(|error| match error {
-        LogError::Untrustworthy(how) => EpochError::LogChanged(how, Flaw::Lacks(seen)),
+        LogError::Untrustworthy(how) => EpochError::LogChanged(how, LogMismatch::Lacks(seen)),
         error => error.into(),
     })
 }
@@ -176,7 +176,7 @@ async fn fill(
     (mut position, last_checksum): (Position, Option<u64>),
     bytes_max: u64,
 ) -> Result<std::convert::Infallible, EpochError> {
-    let last = last_checksum.map(|checksum| Landmark { position, checksum });
+    let last = last_checksum.map(|checksum| RecordId { position, checksum });
     // From the last record with updates, since any log could have the others.
     let mut seen = last.map_or(Stretch::empty(position, 0), Stretch::of);
     if let Some(last) = last {
@@ -203,9 +203,9 @@ async fn fill(
         }
         let Attributed { record, token, yields_to_feeds, dating } = decoder.decode(&entry)?;
         let bytes = decoded_bytes(&record, entry.payload.len()) + token.as_ref().map_or(0, String::len) as u64;
-        let landmark = Landmark::new(position, &entry.payload);
-        seen = if record.updates() > 0 { Stretch::of(landmark) } else { seen.and(landmark) };
-        let logged = Logged { position, checksum: landmark.checksum, record, token, yields_to_feeds, dating, bytes };
+        let record_id = RecordId::new(position, &entry.payload);
+        seen = if record.updates() > 0 { Stretch::of(record_id) } else { seen.and(record_id) };
+        let logged = Logged { position, checksum: record_id.checksum, record, token, yields_to_feeds, dating, bytes };
         queue.update(|queue| {
             queue.records.push_back(logged);
             queue.bytes += bytes;
@@ -230,7 +230,7 @@ mod tests {
             sequencer.reach(position, checksum(0, &record.encode()));
             sequencer.admit(record, None, &tidewater_protocol::settings::Settings::default(), |_, _| ());
         }
-        let declared = Declaration { landmark: sequencer.landmark(), ..Declaration::default() };
+        let declared = Declaration { record_id: sequencer.record_id(), ..Declaration::default() };
         let control = ControlState::default().assuming_declared(declared);
         for (first, is_same) in [(flag(1), true), (flag(2), false)] {
             let cluster = MemoryCluster::default();

@@ -11,9 +11,9 @@ use tidewater_protocol::term::Amendment;
 
 use super::applier::Applied;
 use super::catch_up::CatchUp;
-use super::company::Company;
 use super::pacing::{Pacing, Placing};
 use super::plan::SuperstepPlan;
+use super::replica_lag::ReplicaLag;
 use super::requests::PinRequest;
 use crate::checkpoint::{Planner, SaveProgress};
 
@@ -40,7 +40,7 @@ pub(super) struct Scheduler {
     pins_granted: u64,
     checkpoints: Planner,
     pacing: Pacing,
-    company: Company,
+    replica_lag: ReplicaLag,
     catch_up: CatchUp,
 }
 
@@ -61,7 +61,7 @@ impl Scheduler {
             pins_granted: 0,
             checkpoints: Planner::new(epoch),
             pacing: Pacing::new(now),
-            company: Company::default(),
+            replica_lag: ReplicaLag::default(),
             catch_up: CatchUp::default(),
         }
     }
@@ -95,7 +95,7 @@ impl Scheduler {
     /// promoted shadow past its boundary, below which readers are not shown it.
     pub(super) fn is_due(&self, control: &ControlState, now: Duration) -> bool {
         let boundary = control.replica(self.replica).promotion.map(|promotion| promotion.boundary);
-        let is_hidden = !self.company.is_missed(now) && !self.company.is_late(now);
+        let is_hidden = !self.replica_lag.is_alone(now) && !self.replica_lag.is_late(now);
         self.is_term_new
             || self.amendment(control).is_some()
             || boundary.is_some_and(|it| it == self.declared.superstep || self.is_due_to_pass(it, control))
@@ -139,7 +139,7 @@ impl Scheduler {
         let Applied {
             cutoff,
             log_checksum,
-            landmark,
+            record_id,
             sources,
             stream_time,
             is_full_run,
@@ -154,14 +154,14 @@ impl Scheduler {
         let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
         let floors = [self.leap.max(control.declared().superstep), control.declared().superstep, 0];
         let superstep = floors.into_iter().find_map(above).expect("a used-up cutoff is moved on");
-        self.declared = Declaration { superstep, cutoff, log_checksum, landmark };
+        self.declared = Declaration { superstep, cutoff, log_checksum, record_id };
         self.is_term_new = false;
         if has_news {
             self.pacing.note_news(now);
         }
-        self.company.note_standing(control.is_last_in_step(self.replica), now);
+        self.replica_lag.note_standing(control.is_last_in_step(self.replica), now);
         if let Some(others) = control.cutoff_of_others(self.replica) {
-            self.company.note_cutoffs(cutoff, others, self.last_duration(), now);
+            self.replica_lag.note_cutoffs(cutoff, others, self.last_duration(), now);
         }
         if is_full_run {
             self.catch_up = CatchUp::BEGUN;
@@ -196,7 +196,7 @@ impl Scheduler {
                 self.pacing.load_allowance(control.orders().migration_bytes_per_s, now)
             },
             effort: self.pacing.effort(self.last_duration(), now),
-            is_placement_paused: self.company.is_missed(now) || self.company.is_late(now),
+            is_placement_paused: self.replica_lag.is_alone(now) || self.replica_lag.is_late(now),
             overdue_after: self.pacing.overdue_after(),
             amendment: self.amendment(control).cloned(),
         }

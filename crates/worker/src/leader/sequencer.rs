@@ -10,8 +10,8 @@ use tidewater_model::leap::LeapState;
 use tidewater_model::{
     Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Source, SourceChange, Time, Window,
 };
-use tidewater_protocol::flaw::running_checksum;
-use tidewater_protocol::landmark::Landmark;
+use tidewater_protocol::log_mismatch::running_checksum;
+use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::settings::Settings;
 use tidewater_protocol::sources::{OpenImport, Sources};
@@ -85,7 +85,7 @@ pub struct Sequencer {
     log_checksum: u64,
     /// The last record that had updates, since the checkpoint. The control log has the one before.
     #[serde(skip)]
-    landmark: Option<Landmark>,
+    record_id: Option<RecordId>,
     /// The greatest time of any insert that has been applied.
     stream_time: CrossChecked,
     /// Where a logged advance last took it.
@@ -112,8 +112,8 @@ impl Sequencer {
         self.last_checksum
     }
 
-    pub(super) fn landmark(&self) -> Option<Landmark> {
-        self.landmark
+    pub(super) fn record_id(&self) -> Option<RecordId> {
+        self.record_id
     }
 
     /// A running checksum of every record so far.
@@ -243,7 +243,7 @@ impl Sequencer {
         mut apply: impl FnMut(Change, Option<Fields>),
     ) -> Option<AdmittedChunk> {
         if record.updates() > 0 {
-            self.landmark = Some(Landmark { position: self.position(), checksum: self.last_checksum });
+            self.record_id = Some(RecordId { position: self.position(), checksum: self.last_checksum });
         }
         if let Some(window) = settings.window.filter(|_| dating.is_some() && self.leap_guard.is_none()) {
             self.leap_guard = Some(LeapGuard::new(window, self.stream_time()));

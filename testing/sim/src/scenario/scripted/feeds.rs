@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select;
-use tidewater_frontend::{Feed, Wanted};
+use tidewater_frontend::{Subscription, Wanted};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Change, Position, Superstep, VertexId};
 use tidewater_protocol::control::ControlState;
@@ -228,7 +228,7 @@ pub(crate) async fn false_crossing(load: &Load) -> Verdict {
     let id = (1 << 40..).find(|&id| echo(id) % 2 == 0).expect("half of them are even");
     let threshold = move |_: &Layout| Ok(Threshold { program: 0, column: 0, value: echo(id) + 1 });
     let start = progress(load, GATEWAY).await?.stamp.superstep;
-    let mut feed = Feed::new(&cluster.reader(GATEWAY).await, start, threshold);
+    let mut feed = Subscription::new(&cluster.reader(GATEWAY).await, start, threshold);
     world.sleep(A_WHILE / 4).await;
 
     // Nobody reads until the next meeting, since nothing is promised of this replica's answers before it.
@@ -261,7 +261,7 @@ pub(crate) async fn false_crossing(load: &Load) -> Verdict {
     let cut = Fault::between(Parties::nodes([GATEWAY]), Parties::CONTROL, Effect::Hold);
     let is_owed = !has_gap(&cut.during(cluster, unaware).await?) && is_owed;
     world.observer.take_warnings("results differ");
-    let resumed = Feed::new(&cluster.reader(GATEWAYS[1]).await, feed.told(), threshold);
+    let resumed = Subscription::new(&cluster.reader(GATEWAYS[1]).await, feed.told(), threshold);
     progress(load, GATEWAYS[1]).await?;
     for (mut feed, kind) in [(feed, "open"), (resumed, "resumed")] {
         let runs = runs_within(cluster, &mut feed, A_WHILE / 2).await;
@@ -356,7 +356,7 @@ pub(crate) async fn unread_promotion(load: &Load) -> Verdict {
     world.sleep(A_WHILE).await;
     let reader = cluster.reader(GATEWAY).await;
     let start = reader.latest().expect("it has just answered").stamp.superstep;
-    let mut feed = Feed::new(&reader, start, |_: &Layout| Ok(Threshold { program: 0, column: 0, value: 1 }));
+    let mut feed = Subscription::new(&reader, start, |_: &Layout| Ok(Threshold { program: 0, column: 0, value: 1 }));
     let unaware = async {
         let promotion = operator::promote(cluster).await;
         require!("progress", promotion.is_ok(), "the promotion came to {promotion:?}");
@@ -373,7 +373,7 @@ pub(crate) async fn unread_promotion(load: &Load) -> Verdict {
 }
 
 /// What a feed that is not on record tells in so long, each run with the place that it followed.
-async fn runs_within(cluster: &Cluster, feed: &mut Feed, time: Duration) -> Vec<(Superstep, Crossings)> {
+async fn runs_within(cluster: &Cluster, feed: &mut Subscription, time: Duration) -> Vec<(Superstep, Crossings)> {
     let (end, mut runs) = (cluster.world.now() + time, Vec::new());
     while cluster.world.now() < end {
         let told = feed.told();
@@ -384,7 +384,7 @@ async fn runs_within(cluster: &Cluster, feed: &mut Feed, time: Duration) -> Vec<
 }
 
 /// A feed that has caught up with a cluster at rest, and its replica.
-async fn open_at_the_present(load: &Load) -> Result<(Feed, usize), Violation> {
+async fn open_at_the_present(load: &Load) -> Result<(Subscription, usize), Violation> {
     let cluster = &load.cluster;
     load.stream.lock().has_imports = false;
     warm_up(load).await?;

@@ -14,7 +14,7 @@ const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 /// The clocks of meetings. The control log's rules have none, so this turns time into records.
 #[derive(Debug, Default)]
-pub(crate) struct Convener {
+pub(crate) struct MeetingScheduler {
     /// Where and when this coordinator last called a meeting.
     called: Option<(Position, Duration)>,
     /// The meeting whose latecomers are awaited, and when the first arrival was seen.
@@ -23,7 +23,7 @@ pub(crate) struct Convener {
     closed: Position,
 }
 
-impl Convener {
+impl MeetingScheduler {
     /// Whether to call a meeting now. An idle cluster whose replicas are in step, or down, has none, so its log stays as
     /// it is.
     pub(crate) fn is_meeting_due(&self, state: &ControlState, has_stopped: &[bool], now: Duration) -> bool {
@@ -85,7 +85,7 @@ mod tests {
     /// Two replicas. Each reaches a meeting as soon as it is called, unless it is late.
     #[derive(Default)]
     struct Scene {
-        convener: Convener,
+        meetings: MeetingScheduler,
         state: ControlState,
         now: Duration,
         log_end: Position,
@@ -117,10 +117,10 @@ mod tests {
         fn tick(&mut self, has_writes: bool) -> bool {
             self.now += TICK;
             self.log_end += u64::from(has_writes);
-            let is_due = self.convener.is_meeting_due(&self.state, &self.has_stopped, self.now);
+            let is_due = self.meetings.is_meeting_due(&self.state, &self.has_stopped, self.now);
             if is_due {
                 self.log_end += 1;
-                self.convener.note_call(self.log_end, self.now);
+                self.meetings.note_call(self.log_end, self.now);
                 for replica in (0..2).filter(|&replica| !self.is_late[replica] && !self.has_stopped[replica]) {
                     let arrival = Arrival { replica, epoch: replica as u64 + 1, superstep: 0, digest: 0 };
                     self.state.apply(0, ControlRecord::Met { cutoff: self.log_end, arrival });
@@ -128,7 +128,7 @@ mod tests {
             }
             let declared = Declaration { cutoff: self.log_end, ..Declaration::default() };
             self.state = std::mem::take(&mut self.state).assuming_declared(declared);
-            for record in self.convener.absences(&self.state, &self.has_stopped, self.now) {
+            for record in self.meetings.absences(&self.state, &self.has_stopped, self.now) {
                 self.state.apply(0, record);
             }
             is_due

@@ -8,14 +8,14 @@ use tidewater_model::hash::checksum;
 /// A record that no other log is likely to have in the same place. A meeting would not do, since all are alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct Landmark {
+pub struct RecordId {
     /// Where the record is.
     pub position: Position,
     /// The checksum of its bytes.
     pub checksum: u64,
 }
 
-impl Landmark {
+impl RecordId {
     /// The record that an append of `payload` has put at `position`.
     pub fn new(position: Position, payload: &[u8]) -> Self {
         Self { position, checksum: checksum(0, payload) }

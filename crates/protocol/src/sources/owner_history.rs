@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Record, Source};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Heirs(BTreeMap<Source, Succession>);
+pub(super) struct OwnerHistory(BTreeMap<Source, Succession>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Succession {
@@ -18,7 +18,7 @@ struct Succession {
     are_others_shut_out: bool,
 }
 
-impl Heirs {
+impl OwnerHistory {
     pub(super) fn hand_over(&mut self, source: Source, position: Position, token: String) {
         self.0.entry(source).or_default().handovers.push((position, token));
     }

@@ -19,7 +19,7 @@ const WAIT_MAX: Duration = Duration::from_secs(120);
 
 /// What one leader has seen of the other replicas that serve readers.
 #[derive(Debug, Default)]
-pub(super) struct Company {
+pub(super) struct ReplicaLag {
     /// Since when this has been the last of several replicas that is in step.
     alone_since: Option<Duration>,
     /// A cutoff that no other replica had when this one declared it, and when that was.
@@ -28,7 +28,7 @@ pub(super) struct Company {
     late_spell: Range<Duration>,
 }
 
-impl Company {
+impl ReplicaLag {
     pub(super) fn note_standing(&mut self, is_last_in_step: bool, now: Duration) {
         self.alone_since = is_last_in_step.then(|| self.alone_since.unwrap_or(now));
     }
@@ -47,7 +47,7 @@ impl Company {
     }
 
     /// Whether placement should wait for another replica to recover, which takes long.
-    pub(super) fn is_missed(&self, now: Duration) -> bool {
+    pub(super) fn is_alone(&self, now: Duration) -> bool {
         self.alone_since.is_some_and(|since| now < since + WAIT_MAX)
     }
 
@@ -63,39 +63,39 @@ mod tests {
 
     /// Declares a cutoff every `own` milliseconds of a span, while another replica declares one every `other`. A cutoff
     /// is the time of its declaration. Returns the times at which placement was to wait.
-    fn waits(company: &mut Company, span: Range<u64>, own: u64, other: u64) -> Vec<u64> {
+    fn waits(replica_lag: &mut ReplicaLag, span: Range<u64>, own: u64, other: u64) -> Vec<u64> {
         let has_to_wait = |&at: &u64| {
             let now = Duration::from_millis(at);
-            company.note_cutoffs(at, (at - 1) / other * other, Duration::from_millis(own / 2), now);
-            company.is_late(now)
+            replica_lag.note_cutoffs(at, (at - 1) / other * other, Duration::from_millis(own / 2), now);
+            replica_lag.is_late(now)
         };
         span.step_by(own as usize).filter(has_to_wait).collect()
     }
 
     #[test]
     fn placement_waits_from_the_second_superstep_that_another_replica_misses_until_that_is_punctual_again() {
-        let company = &mut Company::default();
-        assert_eq!(waits(company, 400..12_000, 400, 80), [0; 0]);
-        assert_eq!(waits(company, 12_400..24_000, 400, 1200), Vec::from_iter((12_800..24_000).step_by(400)));
-        assert_eq!(waits(company, 24_000..36_000, 400, 80).last(), Some(&26_400));
+        let replica_lag = &mut ReplicaLag::default();
+        assert_eq!(waits(replica_lag, 400..12_000, 400, 80), [0; 0]);
+        assert_eq!(waits(replica_lag, 12_400..24_000, 400, 1200), Vec::from_iter((12_800..24_000).step_by(400)));
+        assert_eq!(waits(replica_lag, 24_000..36_000, 400, 80).last(), Some(&26_400));
     }
 
     #[test]
     fn replicas_that_are_equally_slow_do_not_wait_for_each_other() {
-        assert_eq!(waits(&mut Company::default(), 300..60_000, 1000, 1000), [0; 0]);
+        assert_eq!(waits(&mut ReplicaLag::default(), 300..60_000, 1000, 1000), [0; 0]);
     }
 
     #[test]
     fn placement_goes_on_beside_a_replica_that_stays_slow() {
-        assert_eq!(waits(&mut Company::default(), 12_400..300_000, 400, 1200).last(), Some(&132_400));
+        assert_eq!(waits(&mut ReplicaLag::default(), 12_400..300_000, 400, 1200).last(), Some(&132_400));
     }
 
     #[test]
-    fn the_last_replica_in_step_moves_nothing_until_it_has_company_or_has_waited_long() {
-        let mut company = Company::default();
+    fn the_last_replica_in_step_moves_nothing_until_it_has_a_peer_or_has_waited_long() {
+        let mut replica_lag = ReplicaLag::default();
         let mut may_move = |is_last_in_step, seconds| {
-            company.note_standing(is_last_in_step, Duration::from_secs(seconds));
-            !company.is_missed(Duration::from_secs(seconds))
+            replica_lag.note_standing(is_last_in_step, Duration::from_secs(seconds));
+            !replica_lag.is_alone(Duration::from_secs(seconds))
         };
         assert!(!may_move(true, 10) && may_move(false, 40));
         assert!(!may_move(true, 50) && !may_move(true, 169) && may_move(true, 170));

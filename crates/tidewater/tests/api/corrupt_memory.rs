@@ -19,14 +19,14 @@ async fn assert_always_answered_rightly(cluster: &Cluster, mut harm: impl FnMut(
 }
 
 #[tokio::test]
-async fn a_spoilt_score_is_never_served() {
+async fn a_corrupt_score_is_never_served() {
     let cluster = start_with_a_flag(&["--workers", "1"]).await;
     let harm = || spoil(&cluster, "worker-0", &sealed_row(0, 1000, 1000), &sealed_row(0, 1000 ^ 512, 1000));
     assert_always_answered_rightly(&cluster, harm).await;
 }
 
 #[tokio::test]
-async fn a_subscriber_whose_id_is_spoilt_is_never_denied() {
+async fn a_subscriber_whose_id_is_corrupt_is_never_denied() {
     const OTHER: u64 = FLAGGED + 333;
     let cluster = start_with_a_flag(&["--workers", "1"]).await;
     apply(&cluster, "b", &[Change::Flag(OTHER)]).await;
@@ -141,7 +141,7 @@ async fn assert_never_computed_with(changed: u64) {
 }
 
 /// On a slow machine the scrub may find it before the read does.
-async fn assert_reading_finds_the_edge_spoilt(mut weight: impl AsyncFnMut(&Cluster) -> Option<u64>) {
+async fn assert_reading_finds_the_edge_corrupt(mut weight: impl AsyncFnMut(&Cluster) -> Option<u64>) {
     let cluster = start_with_an_edge("1h").await;
     eventually("the worker to notice", async || {
         spoil_edge(&cluster);
@@ -153,15 +153,15 @@ async fn assert_reading_finds_the_edge_spoilt(mut weight: impl AsyncFnMut(&Clust
 }
 
 #[tokio::test]
-async fn a_spoilt_edge_is_neither_exported_nor_shown_as_a_contact() {
-    assert_reading_finds_the_edge_spoilt(async |cluster| {
+async fn a_corrupt_edge_is_neither_exported_nor_shown_as_a_contact() {
+    assert_reading_finds_the_edge_corrupt(async |cluster| {
         let (options, mut weight) = (ExportOptions::default(), None);
         let download = cluster.client().export(Export::Edges, &options, Wanted::LATEST).await.ok()?;
         download.for_each_row(|row| weight = Some(row[2])).await.ok()?;
         weight
     })
     .await;
-    assert_reading_finds_the_edge_spoilt(async |cluster| {
+    assert_reading_finds_the_edge_corrupt(async |cluster| {
         let contacts = cluster.client().contacts(1, 0, 1, Wanted::LATEST).await.ok()?.value.unwrap();
         Some(contacts.contacts[0].calls_made.into())
     })
@@ -169,7 +169,7 @@ async fn a_spoilt_edge_is_neither_exported_nor_shown_as_a_contact() {
 }
 
 #[tokio::test]
-async fn an_idle_worker_finds_a_spoilt_edge_that_nobody_reads() {
+async fn an_idle_worker_finds_a_corrupt_edge_that_nobody_reads() {
     let cluster = start_with_an_edge("1h").await;
     let mut harmed_epoch = 0;
     eventually("the worker to notice", async || {
@@ -186,7 +186,7 @@ async fn an_idle_worker_finds_a_spoilt_edge_that_nobody_reads() {
 }
 
 #[tokio::test]
-async fn a_spoilt_edge_is_not_saved_and_comes_back_as_it_was() {
+async fn a_corrupt_edge_is_not_saved_and_comes_back_as_it_was() {
     let cluster = start_with_an_edge("100ms").await;
     let (mut seqs, mut harmed_epoch) = (0.., 0);
     // Bases are saved only while something changes.

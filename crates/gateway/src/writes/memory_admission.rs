@@ -27,7 +27,7 @@ use crate::refusal::Refusal;
 
 /// One gateway's account of the workers' memory.
 #[derive(Default)]
-pub struct Room {
+pub struct MemoryAdmission {
     ledger: Mutex<Ledger>,
     /// Kept while records wait, since more are sure to follow. It is at the position that has been counted.
     reader: tokio::sync::Mutex<Option<(Position, Box<dyn LogReader>)>>,
@@ -62,12 +62,12 @@ struct Charge {
 
 /// Room that is set aside for a write, until it is logged or this is dropped.
 pub struct Reservation<'a> {
-    room: &'a Room,
+    room: &'a MemoryAdmission,
     charge: Charge,
     sketch: Option<GraphSketch>,
 }
 
-impl Room {
+impl MemoryAdmission {
     /// Sets room aside, if the workers of `summary` have it beside all that was logged after it. There is no
     /// reservation if the write takes nothing that is bounded. `is_placed` says that it is part of an import
     /// which the workers will place as a whole.
@@ -327,13 +327,13 @@ mod tests {
         Record::Bulk(BulkChunk { rows, latest: Some(0), sketch: sketch.unwrap_or_default(), ..empty })
     }
 
-    async fn write(room: &Room, record: &Record, summary: &Summary, log: &dyn Log) -> Result<(), Refusal> {
+    async fn write(room: &MemoryAdmission, record: &Record, summary: &Summary, log: &dyn Log) -> Result<(), Refusal> {
         write_as(false, room, record, summary, log).await
     }
 
     async fn write_as(
         is_placed: bool,
-        room: &Room,
+        room: &MemoryAdmission,
         record: &Record,
         summary: &Summary,
         log: &dyn Log,
@@ -347,7 +347,7 @@ mod tests {
 
     #[tokio::test]
     async fn gateways_share_the_room_and_get_it_back_with_each_superstep() {
-        let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 4]>::default());
+        let (log, rooms) = (MemoryCluster::default().host().updates, <[MemoryAdmission; 4]>::default());
         let (record, mut taken) = (inserts(), 0);
         let fitting = (340 << 20) / Demand::of(&record, 0).bytes_each(1);
         for _ in 0..2 {
@@ -367,7 +367,7 @@ mod tests {
         {
             let (log, mut summary) = (MemoryCluster::default().host().updates, summary(1, 1000, 0));
             (summary.workers[0].share.edges, summary.workers[0].marks, summary.sources.count) = (edges, marks, sources);
-            assert_eq!(write(&Room::default(), &flags, &summary, &*log).await.is_ok(), is_taken);
+            assert_eq!(write(&MemoryAdmission::default(), &flags, &summary, &*log).await.is_ok(), is_taken);
         }
     }
 
@@ -376,7 +376,7 @@ mod tests {
         let record = inserts();
         for (workers, writes_in_a_row) in [(1, 1), (20, 1), (20, 50)] {
             let (log, summary) = (MemoryCluster::default().host().updates, summary(workers, 500, 0));
-            let rooms = Vec::from_iter((0..40).map(|_| Room::default()));
+            let rooms = Vec::from_iter((0..40).map(|_| MemoryAdmission::default()));
             let fitting = (340 << 20) / Demand::of(&record, 0).bytes_each(workers as u64);
             let mut taken = 0;
             for number in 0..4 * fitting as usize {
@@ -394,7 +394,7 @@ mod tests {
     async fn a_first_import_that_fits_is_taken_whole_and_one_with_as_many_rows_of_strangers_is_not() {
         const ROWS: u64 = 100_000;
         for (subscribers, fits) in [(4_000_000, true), (u64::MAX, false)] {
-            let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 2]>::default());
+            let (log, rooms) = (MemoryCluster::default().host().updates, <[MemoryAdmission; 2]>::default());
             let (summary, mut taken) = (summary(11, 25, 0), 0);
             while taken < 300 {
                 let record = chunk(taken * ROWS, ROWS, Some(subscribers));
@@ -420,7 +420,7 @@ mod tests {
             Vec::from_iter(ranks.chain(8_000_000_u64.to_le_bytes()).chain([0; 128 * size_of::<u64>()]))
         };
         let chunks_taken = async |scale: u64, pairs: u64, is_placed: bool| {
-            let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 2]>::default());
+            let (log, rooms) = (MemoryCluster::default().host().updates, <[MemoryAdmission; 2]>::default());
             let mut summary = summary(56, 25, 0);
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(4096 / scale));
             let Record::Bulk(chunk) = chunk(0, 1 << 20, None) else { unreachable!() };
@@ -441,7 +441,7 @@ mod tests {
     async fn repeated_rows_do_not_hide_a_first_imports_hub() {
         const LEAVES: u64 = 2_500;
         let chunks_taken = async |callee: fn(u64) -> u64| {
-            let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 2]>::default());
+            let (log, rooms) = (MemoryCluster::default().host().updates, <[MemoryAdmission; 2]>::default());
             let mut summary = summary(16, 25, 0);
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(128));
             for taken in 0..600 {
@@ -471,7 +471,7 @@ mod tests {
         let record = chunk(0, ROWS, None);
         let demand = Demand::of(&record, 0).with_ends(&ends);
         for (workers, limit_mebibytes, mirrors) in [(2, None, 0), (100, None, 90_000_000), (100, Some(1 << 20), 0)] {
-            let (log, room) = (MemoryCluster::default().host().updates, Room::default());
+            let (log, room) = (MemoryCluster::default().host().updates, MemoryAdmission::default());
             let mut summary = summary(workers, 25, 0);
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = limit_mebibytes);
             summary.workers[1].share.mirrors = mirrors;
@@ -503,7 +503,7 @@ mod tests {
             Record::Bulk(BulkChunk { sketch: ranks.chain(counts).collect(), ..chunk.clone() })
         }));
         for (gateways, is_placed) in [(1, true), (4, true), (4, false)] {
-            let (log, rooms) = (MemoryCluster::default().host().updates, <[Room; 4]>::default());
+            let (log, rooms) = (MemoryCluster::default().host().updates, <[MemoryAdmission; 4]>::default());
             let (mut summary, mut taken) = (summary(100, 25, 0), 0);
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(1 << 20));
             for (record, room) in records.iter().zip(rooms[..gateways].iter().cycle()) {
@@ -520,7 +520,7 @@ mod tests {
 
     #[tokio::test]
     async fn full_workers_take_expiries_and_marks_within_their_budget_but_no_inserts() {
-        let (log, room) = (MemoryCluster::default().host().updates, Room::default());
+        let (log, room) = (MemoryCluster::default().host().updates, MemoryAdmission::default());
         let mut full = summary(1, 800, 0);
         let refusal = async |record, summary: &Summary| write(&room, &record, summary, &*log).await.err();
         assert!(refusal(inserts(), &full).await.unwrap().detail.contains("memory is full"));
@@ -540,7 +540,7 @@ mod tests {
             let record = Record::Batch(Batch::numbered(Source::new("a").unwrap(), 0, calls));
             let demand = Demand::of(&record, 0).with_window(Some(700), &full);
             let log = MemoryCluster::default().host().updates;
-            Room::default().reserve(demand, None, false, &full, &*log, KEY).await.is_ok()
+            MemoryAdmission::default().reserve(demand, None, false, &full, &*log, KEY).await.is_ok()
         };
         assert!(is_taken(850, [71, 71]).await && !is_taken(850, [70, 9000]).await);
         assert!(is_taken(950, [800, 800]).await && !is_taken(950, [799, 9000]).await);

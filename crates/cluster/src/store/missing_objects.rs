@@ -43,14 +43,14 @@ pub async fn read_again<T, Damage>(
 }
 
 /// The store as one epoch reads it. It remembers what it failed to get, since a halt may come of that.
-pub struct Doubts {
+pub struct MissingObjects {
     store: Arc<dyn Store>,
     /// By key, the checksum of an object that was asked for to the last attempt, or `None` if it did not come.
     answers: Mutex<BTreeMap<String, Option<u64>>>,
     has_been_read: AtomicBool,
 }
 
-impl Doubts {
+impl MissingObjects {
     /// Wraps a store, to remember what it could not deliver.
     pub fn about(store: &Arc<dyn Store>) -> Arc<Self> {
         Arc::new(Self { store: Arc::clone(store), answers: Mutex::default(), has_been_read: false.into() })
@@ -95,7 +95,7 @@ impl Doubts {
 }
 
 #[async_trait]
-impl Store for Doubts {
+impl Store for MissingObjects {
     async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
         self.store.put(key, object).await
     }

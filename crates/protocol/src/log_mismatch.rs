@@ -3,11 +3,11 @@
 use tidewater_model::Position;
 use tidewater_model::hash::mix_all;
 
-use crate::landmark::Landmark;
+use crate::record_id::RecordId;
 
 /// The very test that the log failed. A log that passes it has therefore changed since, however soon that was.
 #[derive(Clone, Copy, Debug)]
-pub enum Flaw {
+pub enum LogMismatch {
     /// It did not give these records.
     Lacks(Stretch),
     /// It gave this record, which will not do.
@@ -15,7 +15,7 @@ pub enum Flaw {
         /// The position of the record before.
         after: Position,
         /// What came next.
-        record: Landmark,
+        record: RecordId,
     },
     /// It refused an append.
     Refuses,
@@ -38,12 +38,12 @@ impl Stretch {
     }
 
     /// The stretch that holds only this record.
-    pub fn of(record: Landmark) -> Self {
+    pub fn of(record: RecordId) -> Self {
         Self::empty(record.position.saturating_sub(1), 0).and(record)
     }
 
     /// The same with the next record.
-    pub fn and(self, Landmark { position, checksum }: Landmark) -> Self {
+    pub fn and(self, RecordId { position, checksum }: RecordId) -> Self {
         Self { until: position, checksum: running_checksum(self.checksum, position, checksum), ..self }
     }
 }
