@@ -159,7 +159,7 @@ fn replay(mut substream: History) -> Effect {
 #[cfg(test)]
 pub(crate) mod tests {
     use tidewater_reference::{Graph, Snapshot};
-    use tidewater_workload::{Model, Share, Traffic};
+    use tidewater_workload::{CallFields, Model, Share, Traffic};
 
     use super::*;
     use crate::plan::tests::plan;
@@ -191,6 +191,21 @@ pub(crate) mod tests {
             if plan.world.model().window.is_some() {
                 assert_eq!(Expected::after(&plan, Some(expected.graph)).unwrap().flags, expected.flags);
             }
+            let mut flags = full.vertices().iter().zip(full.flagged());
+            assert!(flags.all(|(id, is_flagged)| expected.flags.get(id).unwrap_or(&false) == is_flagged));
+        }
+    }
+
+    #[test]
+    fn it_is_the_graph_that_calls_with_fields_make() {
+        let fields = Some(CallFields { camouflage: None, time_zones: 24 });
+        for (window, rate, seconds) in [(7 * 86_400, 2.0, 1), (7 * 86_400, 20_000.0, 10), (10, 20_000.0, 2)] {
+            let mut plan = plan(Model { window: Some(window), fields, ..Model::new(10_000, 2) }, rate, seconds);
+            plan.traffic.flash_crowd = "0.1@1+1".parse().ok();
+            plan.traffic.relocation = "0.1@1+4".parse().ok();
+            let expected = Expected::after(&plan, None).unwrap();
+            let full = held_in_full(&plan);
+            assert_eq!(expected.graph, Fingerprint::of(full.edges().iter().copied()));
             let mut flags = full.vertices().iter().zip(full.flagged());
             assert!(flags.all(|(id, is_flagged)| expected.flags.get(id).unwrap_or(&false) == is_flagged));
         }

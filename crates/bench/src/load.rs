@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidewater_client::{CHUNK_ROWS_MAX, Client, Importer};
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Change, Edge, Import, Position, Source};
+use tidewater_client::{CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, Client, Importer};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Change, Import, Inserts, Position, Source};
 use tidewater_workload::{Share, World};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -46,27 +46,30 @@ async fn load_part(
     chunk_turns: Option<&Semaphore>,
 ) -> Result<Position, Error> {
     let source = |kind| source(world, part, kind);
-    let (sender, mut blocks) = tokio::sync::mpsc::channel::<Vec<Edge>>(1);
-    let (world, rows) = (world.clone(), if chunk_turns.is_some() { CHUNK_ROWS_MAX } else { BATCH_UPDATES_MAX });
+    let (sender, mut blocks) = tokio::sync::mpsc::channel::<Inserts>(1);
+    let chunk_rows = if world.model().fields.is_some() { CHUNK_ROWS_WITH_FIELDS_MAX } else { CHUNK_ROWS_MAX };
+    let rows = if chunk_turns.is_some() { chunk_rows } else { BATCH_UPDATES_MAX };
+    let world = world.clone();
     let generator = spawn_blocking(move || {
-        let mut edges = world.base(part);
+        let mut inserts = world.base_inserts(part);
         loop {
-            let block: Vec<_> = edges.by_ref().take(rows).collect();
-            if block.is_empty() || sender.blocking_send(block).is_err() {
+            let block: Inserts = inserts.by_ref().take(rows).collect();
+            if block.edges.is_empty() || sender.blocking_send(block).is_err() {
                 return world.flags(part);
             }
         }
     });
 
     let (mut position, mut first_row) = (0, 0);
-    while let Some(edges) = blocks.recv().await {
+    while let Some(block) = blocks.recv().await {
         position = if let Some(turns) = chunk_turns {
             let source = source("edges");
-            let (chunk, object) = joined(spawn_blocking(move || BulkChunk::pack(source, first_row, &edges))).await;
+            let pack = move || BulkChunk::pack_with_fields(source, first_row, &block.edges, &block.fields);
+            let (chunk, object) = joined(spawn_blocking(pack)).await;
             let _turn = turns.acquire().await;
             importer.log_chunk(&client.store_chunk(&chunk, object).await?, chunk.rows).await?
         } else {
-            importer.write(&Batch::numbered(source("edges"), first_row, edges.into_iter().map(Change::Insert))).await?
+            importer.write(&Batch::of_calls(source("edges"), first_row, block.iter())).await?
         };
         first_row += rows as u64;
     }

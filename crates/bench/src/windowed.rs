@@ -75,14 +75,15 @@ fn add(first: Sums, second: Sums) -> Sums {
     (first.0 + second.0, first.1 + second.1)
 }
 
-/// Every call of the stream is later than all of the base graph's.
+/// The base graph decides it only if the stream is empty, or so short that it has none but late records.
 fn stream_time(plan: &Plan) -> Result<Time, Error> {
     let latest = plan.substreams()?.into_par_iter().flatten_iter().filter_map(|sent| match sent.change {
         Change::Insert(edge) => Some(edge.time),
         _ => None,
     });
     let of_base = || slices().flat_map_iter(|slice| plan.world.base(slice)).map(|edge| edge.time).max();
-    Ok(latest.max().or_else(of_base).unwrap_or(0))
+    let latest = latest.max();
+    Ok(if latest >= plan.world.base_end() { latest } else { latest.max(of_base()) }.unwrap_or(0))
 }
 
 /// One substream's calls that count. No other substream touches the same edges.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tidewater_model::hash::TableKey;
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, Source, Update, VertexId};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, FieldColumn, Source, Update, VertexId};
 use tidewater_workload::{Sent, Share};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -81,10 +81,12 @@ impl Writer {
             state.sleep_until(earliest.max(start + first.at)).await;
             let now = state.now();
             let (mut updates, mut due_times) = (Vec::new(), DueTimes::new());
+            let mut fields = FieldColumn::default();
             while updates.len() < BATCH_UPDATES_MAX
                 && let Some(sent) = self.peek(state, start).await.filter(|sent| start + sent.at <= now)
             {
                 self.ready.pop_front();
+                fields.add(updates.len(), sent.fields);
                 updates.push(Update { source: 0, seq: sent.seq, change: sent.change });
                 if !sent.is_retry {
                     self.taken += 1;
@@ -97,9 +99,7 @@ impl Writer {
                 }
             }
             earliest = if updates.len() == BATCH_UPDATES_MAX { now } else { now + BATCH_INTERVAL };
-            under_way
-                .send(state, Batch { sources: vec![self.source.clone()], updates, ..Batch::default() }, due_times)
-                .await?;
+            under_way.send(state, Batch { sources: vec![self.source.clone()], updates, fields }, due_times).await?;
         }
         under_way.await_fewer_than(1).await
     }

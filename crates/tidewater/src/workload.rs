@@ -1,7 +1,9 @@
 //! The options that describe a synthetic workload, for every command that makes one.
 
 use anyhow::Result;
-use tidewater_workload::{Background, Drift, Episode, Model, Society, Traffic, World};
+use tidewater_workload::{
+    Background, CallFields, Camouflage, Drift, Episode, Model, Records, Society, Survey, Traffic, World,
+};
 
 const MODEL: Model = Model::new(100_000, 1);
 const TRAFFIC: Traffic = Traffic::new(2_000.0);
@@ -25,6 +27,13 @@ pub struct Options {
     /// Let the seed draw people's habits, several styles of fraud, and honest groups that look like it
     #[arg(long)]
     varied: bool,
+    /// Give calls a duration, a kind, an answer, a handset and a cell, and add Wangiri, SIM boxes, IRSF, subscription
+    /// rings, scam centres and honest callers that resemble them. A cluster needs a window for this
+    #[arg(long)]
+    pub fields: bool,
+    /// How well every fraud hides: none, some or careful [default: a mix]
+    #[arg(long, value_name = "LEVEL", requires = "fields")]
+    camouflage: Option<Camouflage>,
     /// The share of updates that are calls on live edges; 0.9 is the repeat-heavy mix
     #[arg(long, value_name = "SHARE", default_value_t = MODEL.repeats)]
     repeats: f64,
@@ -67,8 +76,17 @@ pub struct Options {
 }
 
 impl Options {
-    /// With a window, edges leave by that and not by expiries.
+    /// With a window, edges leave by that and not by expiries. People live in every time zone, so the load is level.
     pub fn world(&self, window: Option<u32>) -> Result<World> {
+        self.world_in_zones(window, 24)
+    }
+
+    /// The window to assume where no cluster has one: a week if calls have fields, which need one.
+    pub fn assumed_window(&self) -> Option<u32> {
+        self.fields.then_some(7 * 86_400)
+    }
+
+    pub fn world_in_zones(&self, window: Option<u32>, time_zones: u32) -> Result<World> {
         let Self { subscribers, seed, sparse, varied, repeats, movers, joiners, ring_life, .. } = *self;
         let drift = Drift { districts: self.districts, mergers: self.mergers, growth: self.growth };
         Ok(World::new(Model {
@@ -82,11 +100,17 @@ impl Options {
             joiners,
             ring_weeks: ring_life,
             window,
+            fields: self.fields.then_some(CallFields { camouflage: self.camouflage, time_zones }),
         })?)
     }
 
     pub fn society(&self, background: Option<Background>) -> Result<Society> {
         Ok(Society::new(self.subscribers, self.seed, background)?)
+    }
+
+    pub fn records(&self, background: Option<Background>, week: u32) -> Result<Records> {
+        let survey = Survey::new(self.subscribers, self.seed);
+        Ok(Records::new(Survey { background, camouflage: self.camouflage, period: week, ..survey })?)
     }
 
     pub fn traffic(&self) -> Result<Traffic> {

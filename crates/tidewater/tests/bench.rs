@@ -84,6 +84,22 @@ fn a_sample_checks_the_learned_score_and_says_what_it_leaves_out() {
 }
 
 #[test]
+fn calls_with_fields_reach_the_activities_of_a_cluster_with_a_window() {
+    let cluster = Cluster::start(BINARY, &["--workers", "2", "--window", "7d", "--programs", "suspicion,activity"]);
+    let url = cluster.gateways().join(",");
+    let on_it =
+        |arguments: &str| bench(&format!("--url {url} --fields --duration 2 --rate 10000 {arguments}")).unwrap();
+    on_it("--load-only 0/2 --bulk");
+    on_it("--load-only 1/2");
+    assert_eq!(on_it("--loaded")["verified"].as_array().unwrap().len(), 2);
+    let total = |sql: &str| {
+        let answer = tidewater(&format!("query --json --url {url}")).arg(sql).output().unwrap().stdout;
+        serde_json::from_slice::<Value>(&answer).unwrap()["rows"][0][0].as_u64().unwrap()
+    };
+    assert_eq!(total("SELECT sum(voice_calls + texts) FROM subscribers"), total("SELECT sum(weight) FROM edges"));
+}
+
+#[test]
 fn weeks_of_calls_pass_through_a_window_and_a_fault() {
     let ports = Ports::reserve();
     let options = "--workers 3 --window 7d --rate 50000 --duration 4 --faults kill:worker@2";

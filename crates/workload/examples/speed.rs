@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tidewater_workload::{InvalidWorkload, Model, Share, Traffic, World};
+use tidewater_workload::{CallFields, InvalidWorkload, Model, Share, Traffic, World};
 
 fn main() -> Result<(), InvalidWorkload> {
     let model = Model::new(400_000_000, 1);
@@ -11,6 +11,11 @@ fn main() -> Result<(), InvalidWorkload> {
     measure("updates", stream(model)?);
     measure("updates, repeat-heavy", stream(Model { repeats: 0.9, ..model })?);
     measure("updates, sparse", stream(Model { sparse: true, ..model })?);
+    let windowed = Model { window: Some(7 * 86_400), ..model };
+    measure("calls", stream(windowed)?);
+    let with_fields = Model { fields: Some(CallFields { camouflage: None, time_zones: 24 }), ..windowed };
+    measure("base calls with fields", World::new(with_fields)?.base_calls(Share::WHOLE));
+    measure("calls with fields", stream(with_fields)?);
     Ok(())
 }
 

@@ -1,15 +1,22 @@
 //! A workload as files: `base.csv`, `flags.csv`, `stream.csv` and the planted truth, `rings.csv` and
-//! `outcomes.csv`.
+//! `outcomes.csv`. With fields, the calls have five more columns, and `roles.csv` says what each planted number does.
 
 use std::collections::BTreeMap;
+use std::fmt::{self, Display};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_model::{Change, Edge, VertexId};
+use tidewater_model::{Change, Edge, Fields, Time, VertexId};
 
-use crate::{Sent, Share, Society, Stream, World};
+use crate::rng::{Purpose, Rng};
+use crate::{Call, Records, Role, Sent, Share, Society, Stream, World};
+
+const FIELD_NAMES: &str = ",duration,kind,answered,imei,cell";
+/// The share of a society's records that are held up on their way.
+const LATE_SHARE: f64 = 0.1;
+const LATE_SECONDS_MAX: Time = 7_200;
 
 /// How much [`write_folder`] wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,44 +31,45 @@ pub struct Written {
 
 /// Writes the base graph and the first `duration` of some substreams, which should together be the whole stream.
 pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, duration: Duration) -> io::Result<Written> {
-    let create = |name, header| create(folder, name, header);
+    let create = |name, header: &str| create(folder, name, header);
     let (mut written, mut members) = (Written::default(), Members { world, spans: BTreeMap::new() });
 
-    let mut base = create("base.csv", "src,dst,weight,time")?;
-    for Edge { src, dst, weight, time } in world.base(Share::WHOLE) {
-        writeln!(base, "{src},{dst},{weight},{time}")?;
-        members.note([src, dst], 0, false);
-        written.edges += 1;
+    let has_fields = world.model().fields.is_some();
+    if has_fields {
+        let roles = world.base_roles();
+        written.edges = write_calls(folder, world.base_calls(Share::WHOLE), &roles)?;
+        roles.keys().for_each(|&id| members.note([id, id], 0, false));
+    } else {
+        let mut base = create("base.csv", "src,dst,weight,time")?;
+        for Edge { src, dst, weight, time } in world.base(Share::WHOLE) {
+            writeln!(base, "{src},{dst},{weight},{time}")?;
+            members.note([src, dst], 0, false);
+            written.edges += 1;
+        }
+        base.flush()?;
     }
-    base.flush()?;
+    write_rows(folder, "outcomes.csv", "subscriber", members.spans.keys().map(|(_, subscriber)| subscriber))?;
 
-    let mut outcomes = create("outcomes.csv", "subscriber")?;
-    for (_, subscriber) in members.spans.keys() {
-        writeln!(outcomes, "{subscriber}")?;
-    }
-    outcomes.flush()?;
+    let flags = world.flags(Share::WHOLE);
+    written.flags = flags.len() as u64;
+    write_rows(folder, "flags.csv", "subscriber", flags)?;
 
-    let mut flags = create("flags.csv", "subscriber")?;
-    for subscriber in world.flags(Share::WHOLE) {
-        writeln!(flags, "{subscriber}")?;
-        written.flags += 1;
-    }
-    flags.flush()?;
-
-    let mut stream = create("stream.csv", "at_ms,source,seq,op,src,dst,weight,time")?;
-    for (substream, Sent { at, seq, change, time, is_retry }) in
+    let header = format!("at_ms,source,seq,op,src,dst,weight,time{}", if has_fields { FIELD_NAMES } else { "" });
+    let mut stream = create("stream.csv", &header)?;
+    for (substream, Sent { at, seq, change, fields, time, is_retry }) in
         merge(substreams).take_while(|(_, sent)| sent.at < duration)
     {
         let at_ms = at.as_millis() as u64;
         write!(stream, "{at_ms},switch-{substream},{seq},")?;
         match change {
-            Change::Insert(Edge { src, dst, weight, .. }) => writeln!(stream, "insert,{src},{dst},{weight},{time}"),
-            Change::Expire { src, dst } => writeln!(stream, "expire,{src},{dst},,{time}"),
-            Change::Flag(src) => writeln!(stream, "flag,{src},,,{time}"),
-            Change::Clear(src) => writeln!(stream, "clear,{src},,,{time}"),
-            Change::Unflag(src) => writeln!(stream, "unflag,{src},,,{time}"),
+            Change::Insert(Edge { src, dst, weight, .. }) => write!(stream, "insert,{src},{dst},{weight},{time}"),
+            Change::Expire { src, dst } => write!(stream, "expire,{src},{dst},,{time}"),
+            Change::Flag(src) => write!(stream, "flag,{src},,,{time}"),
+            Change::Clear(src) => write!(stream, "clear,{src},,,{time}"),
+            Change::Unflag(src) => write!(stream, "unflag,{src},,,{time}"),
             Change::MarkIf { .. } => unreachable!("no stream has conditional marks"),
         }?;
+        if has_fields { writeln!(stream, "{}", Columns(fields)) } else { writeln!(stream) }?;
         if let (Change::Insert(Edge { src, dst, .. }) | Change::Expire { src, dst }, false) = (change, is_retry) {
             members.note([src, dst], at_ms, matches!(change, Change::Expire { .. }));
         }
@@ -80,24 +88,80 @@ pub fn write_folder(folder: &Path, world: &World, substreams: Vec<Stream>, durat
 impl Society {
     /// Writes the same files as [`write_folder`], except for the stream.
     pub fn write_folder(&self, folder: &Path) -> io::Result<()> {
-        let write = |name, header, rows: &mut dyn Iterator<Item = String>| {
-            let mut file = create(folder, name, header)?;
-            for row in rows {
-                writeln!(file, "{row}")?;
-            }
-            file.flush()
-        };
         let call = |Edge { src, dst, weight, time }: &Edge| format!("{src},{dst},{weight},{time}");
-        let members = (0..).zip(&self.rings).flat_map(|(ring, members)| members.iter().map(move |id| (ring, id)));
-        write("base.csv", "src,dst,weight,time", &mut self.edges.iter().map(call))?;
-        write("flags.csv", "subscriber", &mut self.flags.iter().map(VertexId::to_string))?;
-        write("outcomes.csv", "subscriber", &mut members.clone().map(|(_, id)| id.to_string()))?;
-        write(
-            "rings.csv",
-            "ring,subscriber,from_ms,until_ms",
-            &mut members.map(|(ring, id)| format!("{ring},{id},0,0")),
-        )
+        write_rows(folder, "base.csv", "src,dst,weight,time", self.edges.iter().map(call))?;
+        let members = (0..).zip(&self.rings).flat_map(|(ring, members)| members.iter().map(move |&id| (ring, id)));
+        write_truth(folder, &self.flags, members)
     }
+}
+
+impl Records {
+    /// Writes the same files as [`write_folder`], except for the stream. The calls are in the order in which switches
+    /// would hand them over: most as they end, and none over two hours after it began.
+    pub fn write_folder(mut self, folder: &Path) -> io::Result<()> {
+        self.calls.sort_by_cached_key(|call| {
+            let mut rng = Rng::new(call.src, Purpose::Delays).of(call.time.into());
+            let lag = if rng.chance(LATE_SHARE) { rng.below(LATE_SECONDS_MAX) } else { 0 };
+            call.time + (Time::from(call.fields.duration) + lag).min(LATE_SECONDS_MAX)
+        });
+        write_calls(folder, self.calls.into_iter(), &self.roles)?;
+        let fraud = self.roles.iter().filter(|(_, role)| role.trade.is_fraud());
+        write_truth(folder, &self.flags, fraud.map(|(&id, role)| (role.group, id)))
+    }
+}
+
+/// The flags, and the members of rings that never change.
+fn write_truth(
+    folder: &Path,
+    flags: &[VertexId],
+    members: impl Iterator<Item = (u64, VertexId)> + Clone,
+) -> io::Result<()> {
+    write_rows(folder, "flags.csv", "subscriber", flags)?;
+    write_rows(folder, "outcomes.csv", "subscriber", members.clone().map(|(_, id)| id))?;
+    let spans = members.map(|(ring, id)| format!("{ring},{id},0,0"));
+    write_rows(folder, "rings.csv", "ring,subscriber,from_ms,until_ms", spans)
+}
+
+/// Writes `base.csv` and `roles.csv`, and says how many calls there were.
+fn write_calls(folder: &Path, calls: impl Iterator<Item = Call>, roles: &BTreeMap<VertexId, Role>) -> io::Result<u64> {
+    let mut base = create(folder, "base.csv", &format!("src,dst,weight,time{FIELD_NAMES}"))?;
+    let mut starts = BTreeMap::<VertexId, Time>::new();
+    let mut count = 0;
+    for Call { src, dst, time, fields, is_in_role } in calls {
+        writeln!(base, "{src},{dst},1,{time}{}", Columns(Some(fields)))?;
+        if is_in_role {
+            starts.entry(src).and_modify(|start| *start = time.min(*start)).or_insert(time);
+        }
+        count += 1;
+    }
+    base.flush()?;
+    let row = |(id, Role { trade, camouflage, group }): (&VertexId, &Role)| {
+        let start = starts.get(id).map(Time::to_string).unwrap_or_default();
+        format!("{id},{},{},{},{group},{start}", trade.name(), trade.is_fraud(), camouflage.name())
+    };
+    write_rows(folder, "roles.csv", "subscriber,role,fraud,camouflage,group,start", roles.iter().map(row))?;
+    Ok(count)
+}
+
+/// The columns of [`FIELD_NAMES`], each after its comma. What is unknown is empty.
+struct Columns(Option<Fields>);
+
+impl Display for Columns {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(Fields { duration, kind, is_answered, imei, cell }) = self.0 else {
+            return write!(formatter, ",,,,,");
+        };
+        write!(formatter, ",{duration},{},{is_answered}", kind.name())?;
+        [imei, cell]
+            .into_iter()
+            .try_for_each(|key| if key == 0 { write!(formatter, ",") } else { write!(formatter, ",{key}") })
+    }
+}
+
+fn write_rows(folder: &Path, name: &str, header: &str, rows: impl IntoIterator<Item: Display>) -> io::Result<()> {
+    let mut file = create(folder, name, header)?;
+    rows.into_iter().try_for_each(|row| writeln!(file, "{row}"))?;
+    file.flush()
 }
 
 fn create(folder: &Path, name: &str, header: &str) -> io::Result<BufWriter<File>> {

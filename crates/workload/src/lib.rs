@@ -8,6 +8,7 @@
 //!
 //! A day is a unit of churn and not of time: it lasts as long as the stream takes to visit every cell.
 //! For a cluster with a [window](Model::window), the stream has each day's calls instead, and no expiries.
+//! With [fields](Model::fields) too, those are whole records, among which are the frauds that only such records show.
 //!
 //! ```
 //! use tidewater_workload::{Model, Share, World};
@@ -21,6 +22,7 @@
 //! # Ok::<(), tidewater_workload::InvalidWorkload>(())
 //! ```
 
+mod calls;
 mod cell;
 mod changes;
 mod contacts;
@@ -33,16 +35,19 @@ mod model;
 mod people;
 mod rings;
 mod rng;
+mod series;
 mod shuffle;
 mod society;
 mod stream;
+mod switches;
 mod timetable;
 mod world;
 
+pub use calls::{Call, Camouflage, Role, Trade};
 pub use changes::Changes;
 pub use drift::Drift;
 pub use folder::{Written, write_folder};
-pub use model::{InvalidWorkload, Model, START_TIME, Share};
-pub use society::{Background, Society};
+pub use model::{CallFields, InvalidWorkload, Model, START_TIME, Share};
+pub use society::{Background, Records, Society, Survey};
 pub use stream::{Episode, Sent, Stream, Traffic};
 pub use world::World;

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use tidewater_model::Time;
 
-use crate::Drift;
+use crate::{Camouflage, Drift};
 
 /// When every stream starts: the beginning of 2025. It is fixed so that a seed always gives the same bytes, and past
 /// so that no cluster takes it for a bad clock.
@@ -36,6 +36,19 @@ pub struct Model {
     /// The seconds of the cluster's window, if edges are to leave by that. Then a week of churn takes one window of
     /// stream time, every insert is one call, and `repeats` multiplies the calls by 1 / (1 - `repeats`).
     pub window: Option<Time>,
+    /// Whether calls have fields, which needs a window. Crews of every [trade](crate::Trade) then add about 2% to the
+    /// numbers.
+    pub fields: Option<CallFields>,
+}
+
+/// What a user chooses about calls with fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallFields {
+    /// That of every fraud. Without it, each style of fraud has its own.
+    pub camouflage: Option<Camouflage>,
+    /// Over how many time zones people are spread. A stream has a steady rate, so with few of them its nights pass
+    /// quickly, and calls then leave the window many times as fast as they come. With 24 the load is level.
+    pub time_zones: u32,
 }
 
 impl Model {
@@ -52,6 +65,7 @@ impl Model {
             joiners: 0.035,
             ring_weeks: 1.0,
             window: None,
+            fields: None,
         }
     }
 
@@ -64,6 +78,10 @@ impl Model {
         within("the share of growth", self.drift.growth, 0.0..=0.5)?;
         within("the share of joiners", self.joiners, 0.0..=1.0)?;
         within("the window's seconds", self.window.unwrap_or(1).into(), 1.0..=1e8)?;
+        if let Some(fields) = self.fields {
+            within("the number of time zones", fields.time_zones.into(), 1.0..=24.0)?;
+            self.window.ok_or(InvalidWorkload::FieldsWithoutWindow)?;
+        }
         within("a ring's lifetime in weeks", self.ring_weeks, 0.1..=1e6)
     }
 }
@@ -126,6 +144,10 @@ pub enum InvalidWorkload {
     Episode,
     #[error("the backgrounds are {0}")]
     Background(String),
+    #[error("the levels of camouflage are none, some and careful")]
+    Camouflage,
+    #[error("calls with fields need a cluster with a window, such as --window 7d")]
+    FieldsWithoutWindow,
 }
 
 pub(crate) fn within(what: &'static str, value: f64, allowed: RangeInclusive<f64>) -> Result<(), InvalidWorkload> {

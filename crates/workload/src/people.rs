@@ -6,6 +6,7 @@
 use tidewater_model::VertexId;
 
 use crate::Model;
+use crate::calls::first_domestic;
 use crate::geography::Location;
 use crate::rng::{Purpose, Rng};
 use crate::shuffle::Shuffle;
@@ -37,16 +38,19 @@ pub(crate) enum Special {
     Hub = 0,
     Robocaller = 1,
     Fraudster = 2,
-    Celebrity = 3,
+    /// The number that a flash crowd calls, and the members of crews.
+    Other = 3,
 }
 
-/// Numbers have twelve digits. Before shuffling, the lower half are people's and each kind of special has an eighth.
+/// Numbers have twelve digits, unless calls have fields, for which all need the same country code.
+/// Before shuffling, the lower half are people's and each kind of special has an eighth.
 const NUMBER_FIRST: u64 = 440_000_000_000;
 const NUMBERS: u64 = 1 << 36;
 const SPECIALS_OF_A_KIND: u64 = NUMBERS / 8;
 
 pub(crate) struct People {
     count: u32,
+    first_number: VertexId,
     locations: Shuffle,
     numbers: Shuffle,
     numbers_reused_after: u64,
@@ -60,6 +64,7 @@ impl People {
         let rng = |purpose| Rng::new(model.seed, purpose);
         Self {
             count: model.subscribers,
+            first_number: model.fields.map_or(NUMBER_FIRST, |_| first_domestic(model.seed, model.varied)),
             locations: Shuffle::new(model.subscribers.into(), rng(Purpose::Locations)),
             numbers: Shuffle::new(NUMBERS, rng(Purpose::Numbers)),
             numbers_reused_after: NUMBERS / 2 / u64::from(model.subscribers) * u64::from(model.subscribers),
@@ -87,16 +92,17 @@ impl People {
         let index = u64::from(self.joins.count(person, day)) * u64::from(self.count) + u64::from(person);
         // Dividing is slow, and hardly ever needed.
         let index = if index < self.numbers_reused_after { index } else { index % self.numbers_reused_after };
-        NUMBER_FIRST + self.numbers.forward(index)
+        self.first_number + self.numbers.forward(index)
     }
 
     pub fn special_number(&self, kind: Special, index: u64) -> VertexId {
-        NUMBER_FIRST + self.numbers.forward(NUMBERS / 2 + kind as u64 * SPECIALS_OF_A_KIND + index % SPECIALS_OF_A_KIND)
+        self.first_number
+            + self.numbers.forward(NUMBERS / 2 + kind as u64 * SPECIALS_OF_A_KIND + index % SPECIALS_OF_A_KIND)
     }
 
     /// The inverse of [`People::special_number`].
     pub fn special_index(&self, kind: Special, number: VertexId) -> Option<u64> {
-        let shuffled = number.checked_sub(NUMBER_FIRST).filter(|&shuffled| shuffled < NUMBERS)?;
+        let shuffled = number.checked_sub(self.first_number).filter(|&shuffled| shuffled < NUMBERS)?;
         let index = self.numbers.back(shuffled).checked_sub(NUMBERS / 2)?;
         (index / SPECIALS_OF_A_KIND == kind as u64).then_some(index % SPECIALS_OF_A_KIND)
     }

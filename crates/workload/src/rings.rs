@@ -1,7 +1,6 @@
 //! Fraud rings: fresh numbers in different towns that call each other densely, and a few honest people as cover.
 //!
-//! There is a fixed number of *series* of rings. When a ring dissolves, the next of its series forms, with new numbers.
-//! A varied network has more series, which hold the rings and honest look-alikes of [`crate::groups`].
+//! A varied network has more [`Series`], which hold the rings and honest look-alikes of [`crate::groups`].
 
 use tidewater_model::VertexId;
 
@@ -10,8 +9,9 @@ use crate::cell::{Contents, edge};
 use crate::contacts::{Contacts, Kind};
 use crate::groups::{self, Group, Style};
 use crate::habits::Habits;
-use crate::people::{Day, FIRST_DAY, Moment, Person, Recurring, Special, WEEK};
+use crate::people::{Day, FIRST_DAY, Moment, Person, Special, WEEK};
 use crate::rng::{Purpose, Rng};
+use crate::series::Series;
 
 const SUBSCRIBERS_PER_RING: u32 = 5_000;
 const SUBSCRIBERS_PER_GROUP: u32 = 2_000;
@@ -23,9 +23,7 @@ const COVER_CONTACTS_MAX: u32 = 6;
 
 pub(crate) struct Rings {
     subscribers: u32,
-    series_count: u32,
-    lifetime_days: f64,
-    turnover: Recurring,
+    series: Series,
     rng: Rng,
     variety: Option<Variety>,
 }
@@ -61,22 +59,14 @@ impl Rings {
         Self {
             variety: model.varied.then(|| Variety::new(&Habits::new(model), rng.of(u64::MAX - 1).of(0))),
             subscribers: model.subscribers,
-            series_count: (model.subscribers / spacing).max(1),
-            lifetime_days: model.ring_weeks * f64::from(WEEK),
-            turnover: Recurring::new(1.0 / model.ring_weeks, rng.of(u64::MAX)),
+            series: Series::new(model, spacing, rng),
             rng,
         }
     }
 
-    /// The ring that a person's cell holds on some day, if it holds a series. Series are spread over days and
-    /// substreams.
+    /// The ring that a person's cell holds on some day, if it holds a series.
     pub fn in_cell(&self, person: Person, day: Day) -> Option<u64> {
-        let spacing = self.subscribers / self.series_count;
-        let series = person / spacing;
-        let holds_series =
-            series < self.series_count && person % spacing == self.rng.of(!u64::from(series)).below(spacing);
-        holds_series
-            .then(|| u64::from(self.turnover.count(series, day)) * u64::from(self.series_count) + u64::from(series))
+        self.series.in_cell(person, day)
     }
 
     pub fn of_member(&self, contacts: &Contacts, number: VertexId) -> Option<u64> {
@@ -96,8 +86,7 @@ impl Rings {
     /// Adds a ring's edges and flags, which never change while it lasts.
     pub fn fill(&self, ring: u64, contacts: &Contacts, contents: &mut Contents) {
         let mut rng = self.rng.of(ring);
-        let formed = ((ring / u64::from(self.series_count)) as f64 * self.lifetime_days) as Day;
-        let formed = Moment { day: formed, ..Moment::BASE };
+        let formed = self.series.formed(ring);
         let mistakes = match &self.variety {
             None => self.fill_dense(ring, contacts, formed, &mut rng, contents),
             Some(variety) => {
@@ -114,9 +103,10 @@ impl Rings {
             }
         };
         // Each series wrongs different people, so that one ring's end never clears another's flag.
-        let (series, candidates) = ((ring % u64::from(self.series_count)) as u32, self.subscribers / self.series_count);
+        let series = (ring % u64::from(self.series.count)) as u32;
+        let candidates = self.series.spacing;
         let first = rng.below(candidates);
-        let wronged = (first..first + mistakes).map(|candidate| candidate % candidates * self.series_count + series);
+        let wronged = (first..first + mistakes).map(|candidate| candidate % candidates * self.series.count + series);
         contents.flags.extend(wronged.map(|person| contacts.people.number(person, formed.day)));
     }
 

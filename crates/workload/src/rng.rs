@@ -29,6 +29,9 @@ pub(crate) enum Purpose {
     Habits,
     Drift,
     Society,
+    Country,
+    Market,
+    Crews,
 }
 
 /// A SplitMix64 sequence.

@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
-use tidewater_model::{Change, Edge, Time};
+use tidewater_model::{Change, Edge, Fields, Time};
 
 use crate::model::within;
 use crate::people::{FIRST_DAY, Person, Special};
 use crate::rng::{Purpose, Rng};
+use crate::switches::Polls;
 use crate::{Changes, InvalidWorkload, START_TIME, Share, World};
 
 /// Ordinary bursts last this long and run at twice the mean rate.
@@ -98,6 +99,8 @@ pub struct Sent {
     pub seq: u64,
     /// What it does.
     pub change: Change,
+    /// An insert's fields, if the model has them.
+    pub fields: Option<Fields>,
     /// When it happened. An insert's edge has the same time.
     pub time: Time,
     /// Whether it was sent before.
@@ -120,7 +123,7 @@ pub struct Stream {
     world: World,
     traffic: Traffic,
     substreams: f64,
-    changes: Changes,
+    origin: Origin,
     /// When the next change is due.
     now_s: f64,
     next_seq: u64,
@@ -136,6 +139,12 @@ pub struct Stream {
     rng: Rng,
 }
 
+/// Where a stream's updates come from, without fields and with them.
+enum Origin {
+    Changes(Changes),
+    Polls(Polls),
+}
+
 impl Stream {
     pub(crate) fn new(world: &World, traffic: Traffic, substream: Share) -> Result<Self, InvalidWorkload> {
         traffic.check()?;
@@ -145,7 +154,10 @@ impl Stream {
             world: world.clone(),
             traffic,
             substreams: substream.count().into(),
-            changes: world.changes(substream),
+            origin: match &world.switches {
+                Some(switches) => Origin::Polls(Polls::new(world.clone(), switches.clone(), substream)),
+                None => Origin::Changes(world.changes(substream)),
+            },
             now_s: 0.0,
             next_seq: 0,
             has_relocated: false,
@@ -164,15 +176,17 @@ impl Stream {
     }
 
     /// A part of the base graph that has every edge which this substream can have changed so far.
-    /// It grows with the stream, and not with the graph.
+    /// It grows with the stream, and not with the graph. It is not for a model with fields.
     pub fn base_visited(&self) -> impl Iterator<Item = Edge> + use<> {
-        self.changes.base_visited()
+        let Origin::Changes(changes) = &self.origin else { panic!("polls visit every cell within the hour") };
+        changes.base_visited()
     }
 
     /// Updates a second in all substreams, just now.
     fn rate(&self) -> f64 {
         let Traffic { rate, bursts, surge, relocation, .. } = self.traffic;
-        if let Some(relocation) = relocation.filter(|_| self.changes.is_relocating()) {
+        let is_relocating = matches!(&self.origin, Origin::Changes(changes) if changes.is_relocating());
+        if let Some(relocation) = relocation.filter(|_| is_relocating) {
             // An edge is replaced if either end leaves.
             let replaced = 1.0 - (1.0 - relocation.size).powi(2);
             return rate + 2.0 * replaced * self.world.edges_estimate() as f64 / relocation.length_s;
@@ -189,24 +203,39 @@ impl Stream {
         Some(crowd.start_s + crowd.length_s * f64::from(person) / callers)
     }
 
-    fn next_in_crowd(&mut self) -> Option<Change> {
+    fn next_in_crowd(&mut self) -> Option<(Change, Option<Fields>)> {
         let people = &self.world.contacts.people;
-        let (src, dst) = (people.number(self.crowd.next()?, FIRST_DAY), people.special_number(Special::Celebrity, 0));
-        Some(Change::Insert(Edge { src, dst, weight: 1, time: START_TIME }))
+        let (src, dst) = (people.number(self.crowd.next()?, FIRST_DAY), people.special_number(Special::Other, 0));
+        if let Origin::Polls(polls) = &mut self.origin {
+            let call = polls.call_now(src, dst);
+            return Some((Change::Insert(call.edge()), Some(call.fields)));
+        }
+        Some((Change::Insert(Edge { src, dst, weight: 1, time: START_TIME }), None))
     }
 
-    fn next_change(&mut self) -> Option<Change> {
+    fn next_change(&mut self) -> Option<(Change, Option<Fields>)> {
         if let Some(relocation) = self.traffic.relocation.filter(|it| !self.has_relocated && it.start_s <= self.now_s) {
-            self.changes.relocate(relocation.size);
+            match &mut self.origin {
+                Origin::Changes(changes) => changes.relocate(relocation.size),
+                Origin::Polls(polls) => polls.relocate(relocation.size),
+            }
             self.has_relocated = true;
         }
         self.now_s += self.rng.exponential(self.substreams / self.rate());
-        self.changes.next()
+        match &mut self.origin {
+            Origin::Changes(changes) => Some((changes.next()?, None)),
+            Origin::Polls(polls) => polls.next(),
+        }
     }
 
     /// The number and time of the record that is sent next. Lateness changes only these, so expiries stay true.
     fn stamp(&mut self, at: Duration) -> (u64, Time) {
-        let time = self.changes.stream_time().unwrap_or(START_TIME.saturating_add(at.as_secs() as Time));
+        let time = match &self.origin {
+            Origin::Changes(changes) => {
+                changes.stream_time().unwrap_or(START_TIME.saturating_add(at.as_secs() as Time))
+            }
+            Origin::Polls(polls) => polls.now(),
+        };
         if self.rng.chance(self.traffic.late) {
             let free = at + Duration::from_secs_f64(self.rng.exponential(LATE_SECONDS_MEAN));
             self.stuck.insert((free, self.next_seq), time);
@@ -229,12 +258,15 @@ impl Iterator for Stream {
         if let Some(retry) = self.retries.first_entry().filter(|retry| retry.key().0 <= at) {
             return Some(retry.remove());
         }
-        let mut change = if crowd_s.is_some() { self.next_in_crowd() } else { self.next_change() }?;
-        let (seq, time) = self.stamp(at);
-        if let Change::Insert(edge) = &mut change {
-            edge.time = time;
+        let (mut change, fields) = if crowd_s.is_some() { self.next_in_crowd() } else { self.next_change() }?;
+        let (seq, mut time) = self.stamp(at);
+        match &mut change {
+            // A whole record has a time of its own, and is late already.
+            Change::Insert(edge) if fields.is_some() => time = edge.time,
+            Change::Insert(edge) => edge.time = time,
+            _ => {}
         }
-        let sent = Sent { at, seq, change, time, is_retry: false };
+        let sent = Sent { at, seq, change, fields, time, is_retry: false };
         if self.rng.chance(self.traffic.retries) {
             let at = at + Duration::from_secs_f64(self.rng.exponential(RETRY_SECONDS_MEAN));
             self.retries.insert((at, seq), Sent { at, is_retry: true, ..sent });

@@ -14,11 +14,14 @@ use crate::rng::{Purpose, Rng};
 pub(crate) const BASE_DAYS: std::ops::Range<Day> = FIRST_DAY..FIRST_DAY + Window::TICKS as Day;
 /// When those begin: in 2001, so that a small graph can go through decades before its times reach the present.
 const BEGINNING: Time = 1_000_000_000;
+/// Half past midnight, since a record is on average half an hour old when it is handed over.
+const BEGINNING_WITH_FIELDS: Time = BEGINNING.next_multiple_of(86_400) + 1_800;
 /// An edge outlasts its contact by up to a window. With fewer calls than its weight, the graph is no larger for that.
 const WEEKLY_CALLS_PER_WEIGHT: f64 = 0.65;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Timetable {
+    beginning: Time,
     step: f64,
     calls_per_weight: f64,
     rng: Rng,
@@ -27,6 +30,7 @@ pub(crate) struct Timetable {
 impl Timetable {
     pub fn new(model: &Model) -> Option<Self> {
         Some(Self {
+            beginning: if model.fields.is_some() { BEGINNING_WITH_FIELDS } else { BEGINNING },
             step: Window::new(model.window?).step().into(),
             calls_per_weight: WEEKLY_CALLS_PER_WEIGHT / (f64::from(WEEK) * (1.0 - model.repeats)),
             rng: Rng::new(model.seed, Purpose::Calls),
@@ -44,6 +48,6 @@ impl Timetable {
 
     /// The time when this share of the cells has been visited on some day.
     pub fn time(&self, day: Day, share: f64) -> Time {
-        BEGINNING.saturating_add(((f64::from(day - BASE_DAYS.start) + share) * self.step) as Time)
+        (f64::from(self.beginning) + ((f64::from(day - BASE_DAYS.start) + share) * self.step).floor()) as Time
     }
 }

@@ -129,7 +129,7 @@ struct Outcome {
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     // Made before any cluster is started, to refuse bad options early.
-    let plan = arguments.plan(None)?;
+    let plan = arguments.plan(arguments.workload.assumed_window())?;
     if arguments.fingerprint_only {
         return print_fingerprint(&arguments, &plan).await;
     }
@@ -176,6 +176,7 @@ async fn print_fingerprint(arguments: &Arguments, plan: &Plan) -> Result<()> {
         eprintln!("The stream will leave {expected}.");
         println!("{}", expected.fingerprint());
     } else {
+        ensure!(!arguments.workload.fields, "with --fields, give the --url of a cluster that has a window");
         println!("{}", Fingerprint::of_base(&plan.world));
     }
     Ok(())

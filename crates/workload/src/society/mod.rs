@@ -9,6 +9,7 @@ mod background;
 mod flags;
 mod groups;
 mod people;
+mod records;
 mod shapes;
 
 use tidewater_model::{Edge, VertexId};
@@ -16,6 +17,7 @@ use tidewater_model::{Edge, VertexId};
 pub use self::background::Background;
 use self::groups::Style;
 use self::people::People;
+pub use self::records::{Records, Survey};
 use crate::InvalidWorkload;
 use crate::model::within;
 use crate::rng::{Purpose, Rng};
@@ -44,6 +46,17 @@ pub struct Society {
 impl Society {
     /// The seed chooses the background too, unless one is given.
     pub fn new(subscribers: u32, seed: u64, background: Option<Background>) -> Result<Self, InvalidWorkload> {
+        let (society, people) = Self::without_edges(subscribers, seed, background, true)?;
+        Ok(Self { edges: people.into_edges(), ..society })
+    }
+
+    /// The people still have the edges.
+    fn without_edges(
+        subscribers: u32,
+        seed: u64,
+        background: Option<Background>,
+        has_rings: bool,
+    ) -> Result<(Self, People), InvalidWorkload> {
         within("the number of subscribers in a society", subscribers.into(), 2_000.0..=5e6)?;
         let root = Rng::new(seed, Purpose::Society);
         let background = background.unwrap_or_else(|| root.of(0).pick(&Background::ALL));
@@ -55,7 +68,7 @@ impl Society {
         let look_alike_members = fraud_members * rng.log_between(0.3, 8.0);
         let fraud = Vec::from_iter((0..=rng.below(6)).map(|_| Style::of_fraud(&people.habits, &mut rng)));
         let honest = Vec::from_iter((0..=rng.below(6)).map(|_| Style::of_look_alike(&people.habits, &mut rng)));
-        let rings = groups::form(&fraud, fraud_members, &mut people, root.of(4));
+        let rings = if has_rings { groups::form(&fraud, fraud_members, &mut people, root.of(4)) } else { Vec::new() };
         let look_alikes = groups::form(&honest, look_alike_members, &mut people, root.of(5));
 
         let flags = flags::choose(&rings, &look_alikes, &people, root.of(6));
@@ -63,6 +76,6 @@ impl Society {
         flags.sort_unstable();
         flags.dedup();
         let numbers = |ring: &groups::Group| ring.members.iter().map(|&member| people.number(member)).collect();
-        Ok(Self { background, flags, rings: rings.iter().map(numbers).collect(), edges: people.into_edges() })
+        Ok((Self { background, flags, rings: rings.iter().map(numbers).collect(), edges: Vec::new() }, people))
     }
 }

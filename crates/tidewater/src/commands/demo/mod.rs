@@ -46,7 +46,7 @@ struct Scene {
 
 pub async fn run(Arguments { workload, cluster }: Arguments) -> Result<()> {
     let plan = Plan {
-        world: workload.world(None)?,
+        world: workload.world(workload.assumed_window())?,
         traffic: workload.traffic()?,
         duration: LONGEST_RUN,
         earlier: Vec::new(),
