@@ -119,6 +119,23 @@ impl<'a> Activity<'a> {
         self.bytes
     }
 
+    /// Whose it is.
+    #[inline]
+    pub fn caller(self) -> VertexId {
+        self.caller
+    }
+
+    /// The same without the recent calls.
+    #[inline]
+    pub fn without_recent(self) -> Self {
+        Self { bytes: &self.bytes[..self.bytes.len() - size_of_val(self.sections().recent)], ..self }
+    }
+
+    /// How many buckets there are from the first in use to the last, both included.
+    pub fn span(self) -> u8 {
+        self.sections().buckets.iter().rposition(|bytes| !bytes.is_empty()).map_or(0, |last| last as u8 + 1)
+    }
+
     /// Whether no call with fields counts.
     #[inline]
     pub fn is_empty(self) -> bool {

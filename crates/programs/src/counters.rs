@@ -147,7 +147,7 @@ impl Counters for RecentActivity {
 /// assert!("0088216".parse::<tidewater_programs::Prefixes>().is_err());
 /// # Ok::<(), String>(())
 /// ```
-#[derive(Clone, Debug, Default, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Prefixes(Vec<u64>);
 
 impl Prefixes {

@@ -5,7 +5,7 @@ use std::hash::Hasher;
 use bytemuck::Pod;
 use tidewater_model::{Activity, VertexId, Weights};
 
-use crate::{Margin, NeighbourChange, Row, Schema, Vote, Winner};
+use crate::{Margin, NeighbourChange, Row, Schema, UserCounts, Vote, Winner};
 
 /// Only a vertex with more neighbours than this is ever treated as a hub. It tunes the engine, and no program's
 /// results depend on it.
@@ -56,6 +56,15 @@ impl Hubs {
     }
 }
 
+/// The parts of an activity that a program reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum ActivityParts {
+    Nothing,
+    BucketsAndLinks,
+    Everything,
+}
+
 /// What a vertex knows about itself.
 pub trait Vertex {
     /// Its number.
@@ -86,6 +95,10 @@ pub trait VertexContext<Value>: Vertex {
     /// The same, each with the number of neighbours that it has in common with this vertex, in either direction, or 255
     /// if there are more. See [`TRIANGLE_DEGREE_MAX`]. The program must declare [`Program::READS_COMMON_NEIGHBOURS`].
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, Value, u8)>;
+    /// For each of its handsets that other vertices have in their activities too, [what it sees](UserCounts::seen_by) of
+    /// those. Suspects are counted only in the last round. The program must say that it
+    /// [reads them](Program::reads_shared_handsets).
+    fn shared_handsets(&self) -> impl Iterator<Item = UserCounts>;
     /// The neighbours' [votes](Program::vote). Those for one key may come one by one or added up, in any order, and
     /// neither must matter.
     fn votes(&self) -> impl Iterator<Item = Vote>;
@@ -165,8 +178,8 @@ pub trait Program: Send + Sync + 'static {
     /// Counts of common neighbours from this one up all look the same to the program, which saves work in dense groups.
     const COMMON_MAX: u8 = u8::MAX;
 
-    /// Whether the program calls [`Vertex::activity`]. A vertex is then computed again, in every round, whenever its
-    /// activity changes.
+    /// Whether the program calls [`Vertex::activity`]. A change to a vertex's activity then
+    /// [uses up its margins](Program::update_margin_for_activity).
     const READS_ACTIVITY: bool = false;
 
     /// Whether the first round calls [`VertexContext::neighbours_with_ids`]. It only has the ids fetched ahead.
@@ -204,6 +217,21 @@ pub trait Program: Send + Sync + 'static {
     /// Whether a [tallied](Hubs::Tallied) hub reads its votes at all. Saying no saves sending them.
     fn reads_votes(&self) -> bool {
         true
+    }
+
+    /// Which parts a program that [reads activities](Program::READS_ACTIVITY) needs. Changes to others cost it nothing.
+    fn activity_parts(&self) -> ActivityParts {
+        ActivityParts::Everything
+    }
+
+    /// Whether the program calls [`VertexContext::shared_handsets`]. Only then does the engine list each handset's users.
+    fn reads_shared_handsets(&self) -> bool {
+        false
+    }
+
+    /// Whether a vertex that goes into the last round with this value is a suspect to the other users of its handsets.
+    fn is_suspect(&self, _value: Self::Value) -> bool {
+        false
     }
 
     /// Whether two values of a vertex differ only in what no neighbour reads. Neighbours are not told of such a change,
@@ -254,6 +282,11 @@ pub trait Program: Send + Sync + 'static {
     /// What is left of any round's margin once some of a vertex's counts of common neighbours have changed. That
     /// includes a neighbour that comes or goes with a count above 0.
     fn update_margin_for_counts(&self, _margin: Margin) -> Margin {
+        0
+    }
+
+    /// What is left of any round's margin once a vertex's activity has changed.
+    fn update_margin_for_activity(&self, _margin: Margin) -> Margin {
         0
     }
 

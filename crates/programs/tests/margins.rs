@@ -70,6 +70,10 @@ impl<P: Program> VertexContext<P::Value> for Star<'_, P> {
         self.neighbours().map(|(weights, value)| (weights, value, 0))
     }
 
+    fn shared_handsets(&self) -> impl Iterator<Item = tidewater_programs::UserCounts> {
+        std::iter::empty()
+    }
+
     fn votes(&self) -> impl Iterator<Item = Vote> {
         self.neighbours().map(|(weights, value)| self.program.vote(weights, value))
     }

@@ -1,23 +1,30 @@
 //! The learned score, straight from `docs/scoring.md` and a model's file.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
-use tidewater_model::VertexId;
 use tidewater_model::hash::mix;
+use tidewater_model::{ActivityContents, Time, VertexId};
 
+use crate::field_features::{self, Caller, HANDSET_USERS_MAX, OtherUser};
 use crate::{Snapshot, common_neighbours};
 
 /// The trees of each round, as a model's file has them. Nothing here checks that the file is within bounds.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Trees {
     version: u32,
+    #[serde(default)]
+    costly: String,
     rounds: Vec<Vec<Tree>>,
+    /// The features of a subscriber's own activity that any tree asks about, in order.
+    #[serde(skip)]
+    of_activity: Vec<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 struct Tree {
+    fields: Option<bool>,
     splits: Vec<(String, u64)>,
     leaves: Vec<i64>,
 }
@@ -25,7 +32,9 @@ struct Tree {
 impl Trees {
     /// Reads a model's file.
     pub fn parse(file: &str) -> Result<Self, serde_json::Error> {
-        serde_json::from_str(file)
+        let trees: Self = serde_json::from_str(file)?;
+        let of_activity = trees.names().into_iter().filter(|name| field_features::is_of_activity(name));
+        Ok(Self { of_activity: of_activity.cloned().collect(), ..trees })
     }
 
     /// Those of the model that ships.
@@ -43,9 +52,42 @@ impl Trees {
         self.version >= 4
     }
 
-    pub(crate) fn each_round(&self) -> impl Iterator<Item = Round<'_>> {
-        self.rounds.iter().enumerate().map(|(index, trees)| Round::new(self.version, index == 0, trees))
+    /// Whether any score depends on the fields of calls.
+    pub fn reads_fields(&self) -> bool {
+        let has_audience = self.rounds.iter().flatten().any(|tree| tree.fields.is_some());
+        has_audience || !self.of_activity.is_empty() || self.reads_shared_handsets()
     }
+
+    pub(crate) fn reads_shared_handsets(&self) -> bool {
+        self.names().iter().any(|name| field_features::of_handsets(name, &[]).is_some())
+    }
+
+    /// What the trees see of an activity that is not empty, for [`SeenFields::own`].
+    pub(crate) fn see_activity(&self, id: VertexId, activity: &ActivityContents, window: Time) -> Vec<u8> {
+        let caller = Caller { id, activity, window, costly: &self.costly };
+        self.of_activity.iter().filter_map(|name| caller.feature(name)).map(|value| value as u8).collect()
+    }
+
+    pub(crate) fn each_round(&self) -> impl Iterator<Item = Round<'_>> {
+        self.rounds.iter().enumerate().map(|(index, trees)| Round {
+            version: self.version,
+            is_first: index == 0,
+            forests: [false, true].map(|has_fields| Forest::new(trees, has_fields, &self.of_activity)),
+        })
+    }
+
+    fn names(&self) -> BTreeSet<&String> {
+        self.rounds.iter().flatten().flat_map(|tree| &tree.splits).map(|(name, _)| name).collect()
+    }
+}
+
+/// What a round sees of one subscriber's fields.
+#[derive(Default)]
+pub(crate) struct SeenFields<'a> {
+    /// `None` without an activity.
+    pub own: Option<&'a [u8]>,
+    /// The other users of each handset that it shares.
+    pub handsets: Vec<Vec<OtherUser>>,
 }
 
 /// What the score says of one subscriber.
@@ -121,28 +163,66 @@ impl Seen {
     }
 }
 
-/// One round's trees, with each feature that they ask about named once.
-pub(crate) struct Round<'a> {
-    version: u32,
-    is_first: bool,
-    trees: &'a [Tree],
-    names: Vec<&'a String>,
+/// Where a feature comes from.
+#[derive(Clone, Copy)]
+enum Source {
+    Contacts,
+    /// With its place in [`SeenFields::own`].
+    Activity(usize),
+    Handsets,
+}
+
+/// The trees of one round that one subscriber is put through, with each feature that they ask about named once.
+struct Forest<'a> {
+    trees: Vec<&'a Tree>,
+    names: Vec<(&'a String, Source)>,
     /// For each split of each tree, where its feature is among the names.
     places: Vec<Vec<usize>>,
 }
 
-impl<'a> Round<'a> {
-    fn new(version: u32, is_first: bool, trees: &'a [Tree]) -> Self {
+impl<'a> Forest<'a> {
+    fn new(trees: &'a [Tree], has_fields: bool, of_activity: &[String]) -> Self {
+        let trees = Vec::from_iter(trees.iter().filter(|tree| tree.fields.is_none_or(|needed| needed == has_fields)));
         let mut names: Vec<_> = trees.iter().flat_map(|tree| &tree.splits).map(|(name, _)| name).collect();
         names.sort_unstable();
         names.dedup();
         let place = |(name, _): &(String, u64)| names.partition_point(|other| *other < name);
         let places = trees.iter().map(|tree| tree.splits.iter().map(place).collect()).collect();
-        Self { version, is_first, trees, names, places }
+        let source = |name: &String| match of_activity.binary_search(name) {
+            Ok(place) => Source::Activity(place),
+            Err(_) if field_features::of_handsets(name, &[]).is_some() => Source::Handsets,
+            Err(_) => Source::Contacts,
+        };
+        Self { trees, names: names.into_iter().map(|name| (name, source(name))).collect(), places }
     }
 
+    fn points(&self, value: impl Fn(&str, Source) -> u64) -> i64 {
+        let values: Vec<_> = self.names.iter().map(|&(name, source)| value(name, source)).collect();
+        let points = self.trees.iter().zip(&self.places).map(|(tree, places)| {
+            let answers = tree.splits.iter().zip(places).map(|((_, limit), &place)| values[place] > *limit);
+            tree.leaves[answers.fold(0, |leaf, answer| 2 * leaf + usize::from(answer))]
+        });
+        points.sum()
+    }
+}
+
+pub(crate) struct Round<'a> {
+    version: u32,
+    is_first: bool,
+    /// For subscribers without an activity, and for those with one.
+    forests: [Forest<'a>; 2],
+}
+
+impl Round<'_> {
     /// The result of a subscriber that is not cleared, given its own result in the round before and all its contacts.
-    pub(crate) fn step(&self, id: VertexId, flagged: bool, last: Suspect, mut seen: Vec<Seen>) -> Suspect {
+    pub(crate) fn step(
+        &self,
+        id: VertexId,
+        flagged: bool,
+        last: Suspect,
+        mut seen: Vec<Seen>,
+        fields: &SeenFields,
+    ) -> Suspect {
         let is_hub = seen.len() > 1024;
         if is_hub {
             seen = stand_in(last.level(), &seen);
@@ -154,14 +234,13 @@ impl<'a> Round<'a> {
         }
         let mut next = Suspect::unscored(id, last.level());
         let is_due = self.is_first || last.level() > 0 || seen.iter().any(|it| it.level >= 5 && it.calls >= 2);
-        if is_due {
-            let value = |name: &str| byte(feature(name, flagged, last.level(), &seen)).min(limit(self.version, name));
-            let values: Vec<_> = self.names.iter().map(|name| value(name)).collect();
-            let points = self.trees.iter().zip(&self.places).map(|(tree, places)| {
-                let answers = tree.splits.iter().zip(places).map(|((_, limit), &place)| values[place] > *limit);
-                tree.leaves[answers.fold(0, |leaf, answer| 2 * leaf + usize::from(answer))]
+        if is_due || fields.handsets.iter().flatten().any(|user| user.suspect) {
+            let points = self.forests[usize::from(fields.own.is_some())].points(|name, source| match source {
+                Source::Contacts => byte(feature(name, flagged, last.level(), &seen)).min(limit(self.version, name)),
+                Source::Activity(place) => fields.own.map_or(0, |own| own[place].into()),
+                Source::Handsets => field_features::of_handsets(name, &fields.handsets).unwrap_or(0),
             });
-            let sum = 500 + points.sum::<i64>();
+            let sum = 500 + points;
             next.score = if sum > 800 { 800 + (sum - 800) / 4 } else { sum }.clamp(0, 1000) as u64;
         }
         if next.level() >= 6 && !is_hub {
@@ -197,7 +276,15 @@ fn stand_in(level: u64, seen: &[Seen]) -> Vec<Seen> {
 pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
     let common = common_neighbours(graph);
     let mut last = graph.for_each_vertex(|v| Suspect::unscored(graph.vertices()[v], 0));
-    for round in trees.each_round() {
+    let activity = |v: usize| graph.activities().get(&graph.vertices()[v]);
+    let own = graph.for_each_vertex(|v| Some(trees.see_activity(graph.vertices()[v], activity(v)?, graph.window()?)));
+    let handsets = |v: usize| activity(v).into_iter().flat_map(|it| &it.handsets).map(|link| link.value);
+    let mut users = BTreeMap::<u64, Vec<usize>>::new();
+    if trees.reads_shared_handsets() {
+        (0..own.len()).for_each(|v| handsets(v).for_each(|handset| users.entry(handset).or_default().push(v)));
+        users.retain(|_, users| (2..=HANDSET_USERS_MAX).contains(&users.len()));
+    }
+    for (round, number) in trees.each_round().zip(1..) {
         last = graph.for_each_vertex(|v| {
             if graph.cleared()[v] || graph.contacts(v).len() > 1024 && !trees.scores_hubs() {
                 return Suspect::unscored(graph.vertices()[v], 0);
@@ -207,7 +294,14 @@ pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
                 Seen::new(calls, common.into(), graph.contacts(other).len(), graph.flagged()[other], last[other])
             };
             let seen = graph.contacts(v).iter().zip(common.of(v)).map(see).collect();
-            round.step(graph.vertices()[v], graph.flagged()[v], last[v], seen)
+            let see_user = |&user: &usize| OtherUser {
+                flagged: graph.flagged()[user],
+                suspect: number == trees.rounds() && last[user].level() >= 6,
+            };
+            let others = |users: &Vec<usize>| users.iter().filter(|&&user| user != v).map(see_user).collect();
+            let handsets = handsets(v).filter_map(|handset| users.get(&handset)).map(others).collect();
+            let fields = SeenFields { own: own[v].as_deref(), handsets };
+            round.step(graph.vertices()[v], graph.flagged()[v], last[v], seen, &fields)
         });
     }
     last

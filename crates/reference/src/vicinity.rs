@@ -1,9 +1,10 @@
 //! One subscriber's `suspicion`, from no more of the graph than it depends on.
 
-use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
+use tidewater_model::{ActivityContents, Time, VertexId};
 
-use crate::suspicion::{Round, Seen};
+use crate::field_features::OtherUser;
+use crate::suspicion::{Round, Seen, SeenFields};
 use crate::{Suspect, Trees};
 
 const SMALL_CONTACTS_MAX: usize = 64;
@@ -25,6 +26,15 @@ pub struct Unknowns {
     pub degrees: Vec<VertexId>,
     /// Subscribers whose contacts are needed. The only hubs among them are those whose own scores were asked for.
     pub contacts: Vec<VertexId>,
+    /// Subscribers whose activities are needed. There are none unless [`Vicinity::with_fields`] was called.
+    pub activities: Vec<VertexId>,
+}
+
+/// What has been learned of one subscriber's fields.
+#[derive(Clone, Default)]
+struct Fields {
+    own: Option<Vec<u8>>,
+    other_users: Vec<Vec<VertexId>>,
 }
 
 /// The part of a graph that has been learned so far, and the results that follow from it. Nobody in it is cleared.
@@ -46,8 +56,12 @@ pub struct Unknowns {
 /// assert_eq!(vicinity.contacts_learned(), 2);
 /// ```
 pub struct Vicinity<'a, Flags> {
+    trees: &'a Trees,
     rounds: Vec<Round<'a>>,
-    scores_hubs: bool,
+    reads_shared_handsets: bool,
+    /// The window's length, if calls have fields and the trees read those.
+    window: Option<Time>,
+    fields: Map<VertexId, Fields>,
     is_flagged: Flags,
     degrees: Map<VertexId, usize>,
     /// Each list is in order of id.
@@ -63,7 +77,10 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
     pub fn new(trees: &'a Trees, is_flagged: Flags) -> Self {
         Self {
             rounds: trees.each_round().collect(),
-            scores_hubs: trees.scores_hubs(),
+            trees,
+            reads_shared_handsets: trees.reads_shared_handsets(),
+            window: None,
+            fields: Map::default(),
             is_flagged,
             degrees: Map::default(),
             contacts: Map::default(),
@@ -71,6 +88,19 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
             results: Map::default(),
             unknowns: Unknowns::default(),
         }
+    }
+
+    /// The same for a graph with a window of this length, whose calls may have fields.
+    pub fn with_fields(self, window: Time) -> Self {
+        Self { window: self.trees.reads_fields().then_some(window), ..self }
+    }
+
+    /// This is a subscriber's activity, and these are the other users of each handset that it shares.
+    pub fn learn_activity(&mut self, id: VertexId, activity: &ActivityContents, other_users: Vec<Vec<VertexId>>) {
+        let window = self.window.filter(|_| !activity.buckets.is_empty());
+        let own = window.map(|window| self.trees.see_activity(id, activity, window));
+        let other_users = if self.reads_shared_handsets { other_users } else { Vec::new() };
+        self.fields.insert(id, Fields { own, other_users });
     }
 
     /// A subscriber has so many contacts.
@@ -108,7 +138,7 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
         self.results.retain(|_, result| result.is_some());
         results.ok_or_else(|| {
             let mut unknowns = std::mem::take(&mut self.unknowns);
-            for list in [&mut unknowns.degrees, &mut unknowns.contacts] {
+            for list in [&mut unknowns.degrees, &mut unknowns.contacts, &mut unknowns.activities] {
                 list.sort_unstable();
                 list.dedup();
             }
@@ -139,18 +169,39 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
 
     fn work_out(&mut self, id: VertexId, round: usize) -> Option<Suspect> {
         let degree = self.degree(id)?;
-        if degree > HUB_CONTACTS && !self.scores_hubs {
+        if degree > HUB_CONTACTS && !self.trees.scores_hubs() {
             return Some(Suspect::unscored(id, 0));
         }
+        let fields = self.fields_of(id);
         let (contacts, own) = (self.contacts_of(id)?.to_vec(), self.result(id, round - 1));
+        let fields = fields?;
+        let see_users = |users: &Vec<VertexId>| all(users.iter().map(|&user| self.see_user(user, round)));
+        let handsets = all(fields.other_users.iter().map(see_users));
         let repeated = contacts.iter().filter(|it| it.made + it.received >= 2);
         let repeated = all(repeated.map(|it| self.shown(it.other, round - 1)))?;
         let own = own?;
-        if round > 1 && own.level() == 0 && repeated.iter().all(|it| it.level() < 5) {
+        let fields = SeenFields { own: fields.own.as_deref(), handsets: handsets? };
+        let is_near =
+            repeated.iter().any(|it| it.level() >= 5) || fields.handsets.iter().flatten().any(|it| it.suspect);
+        if round > 1 && own.level() == 0 && !is_near {
             return Some(Suspect::unscored(id, 0));
         }
         let seen = all(contacts.iter().map(|contact| self.see(contact, &contacts, round - 1)))?;
-        Some(self.rounds[round - 1].step(id, (self.is_flagged)(id), own, seen))
+        Some(self.rounds[round - 1].step(id, (self.is_flagged)(id), own, seen, &fields))
+    }
+
+    /// What a round sees of another user of a handset.
+    fn see_user(&mut self, id: VertexId, round: usize) -> Option<OtherUser> {
+        let suspect = round == self.rounds.len() && self.result(id, round - 1)?.level() >= 6;
+        Some(OtherUser { flagged: (self.is_flagged)(id), suspect })
+    }
+
+    fn fields_of(&mut self, id: VertexId) -> Option<Fields> {
+        let fields = if self.window.is_some() { self.fields.get(&id).cloned() } else { Some(Fields::default()) };
+        if fields.is_none() {
+            self.unknowns.activities.push(id);
+        }
+        fields
     }
 
     /// What a subscriber with these `contacts` sees of one of them, after a round.

@@ -4,9 +4,12 @@ use std::sync::LazyLock;
 
 use tidewater_model::Weights;
 
+use crate::fields::{self, FIELD_FEATURES, FieldFeatures};
 use crate::standing::{LEVELS, SUSPECT_LEVEL, Standing};
 
-pub(crate) const FEATURES: usize = 80;
+/// The features of contacts come first, and then those of [fields].
+pub(crate) const CONTACT_FEATURES: usize = 80;
+pub(crate) const FEATURES: usize = CONTACT_FEATURES + FIELD_FEATURES;
 pub(crate) const COMMON_MAX: u32 = 31;
 /// More calls than this look the same.
 pub(crate) const CALLS_MAX: u64 = 128;
@@ -21,7 +24,7 @@ pub(crate) type Features = [u8; FEATURES];
 const KINDS: [&str; 8] = ["all", "warm", "knit", "tight", "heavy", "open", "cold_out", "cold_in"];
 /// What is counted for each kind.
 const COUNTS: [&str; 5] = ["contacts", "flagged", "suspects", "mean_level", "top_level"];
-const OTHERS: [&str; FEATURES - KINDS.len() * COUNTS.len()] = [
+const OTHERS: [&str; CONTACT_FEATURES - KINDS.len() * COUNTS.len()] = [
     "flagged",
     "level",
     "out_share",
@@ -67,7 +70,21 @@ const OTHERS: [&str; FEATURES - KINDS.len() * COUNTS.len()] = [
 /// What model files call the features.
 pub(crate) fn names() -> Vec<String> {
     let by_kind = COUNTS.iter().flat_map(|count| KINDS.map(|kind| format!("{kind}.{count}")));
-    by_kind.chain(OTHERS.map(String::from)).collect()
+    let of_fields = fields::NAMES.iter().flat_map(|(_, names)| names.iter().copied());
+    by_kind.chain(OTHERS.into_iter().chain(of_fields).map(String::from)).collect()
+}
+
+/// The features of some contacts, together with those of their subscriber's fields.
+#[inline]
+pub(crate) fn with_fields(mut features: Features, fields: &FieldFeatures) -> Features {
+    features[CONTACT_FEATURES..].copy_from_slice(&fields.0);
+    features
+}
+
+/// Whether these are the features of a subscriber that has an activity.
+#[inline]
+pub(crate) fn has_fields<const COUNT: usize>(features: &[u8; COUNT]) -> bool {
+    features[CONTACT_FEATURES] > 0
 }
 
 /// The counts that a subscriber can raise without limit by calling more numbers.
@@ -343,7 +360,7 @@ fn features(own: Standing, sums: &Ties, company: &Company, [common, top_common, 
         count(company.flagged_top_common),
     ];
     let mut features = [0; FEATURES];
-    let (first, last) = features.split_at_mut(FEATURES - others.len());
+    let (first, last) = features.split_at_mut(CONTACT_FEATURES - others.len());
     first.iter_mut().zip(by_kind.as_flattened()).for_each(|(feature, &value)| *feature = byte(value));
     let others = quotients(others.map(|(part, _)| part), others.map(|(_, whole)| whole));
     last.iter_mut().zip(others).for_each(|(feature, value)| *feature = byte(value));

@@ -6,7 +6,7 @@
 #[cfg(target_arch = "x86_64")]
 mod lanes;
 
-use crate::features::Features;
+use crate::features::{self, Features};
 use crate::standing::{ALERT_SCORE, SCORE_MAX};
 
 pub(crate) const DEPTH: usize = 5;
@@ -29,8 +29,24 @@ impl Split {
     }
 }
 
+/// The subscribers to whom a tree gives points. A cluster whose calls have no fields never asks a tree that needs some.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Audience {
+    Everyone,
+    WithFields,
+    WithoutFields,
+}
+
+impl Audience {
+    #[inline]
+    pub fn includes(self, has_fields: bool) -> bool {
+        self != if has_fields { Self::WithoutFields } else { Self::WithFields }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Tree {
+    pub audience: Audience,
     /// The first gives the highest bit.
     pub splits: [Split; DEPTH],
     pub leaves: [i16; LEAVES],
@@ -39,6 +55,9 @@ pub(crate) struct Tree {
 impl Tree {
     #[inline]
     pub fn points<const COUNT: usize>(&self, features: &[u8; COUNT]) -> i32 {
+        if !self.audience.includes(features::has_fields(features)) {
+            return 0;
+        }
         self.leaves[self.splits.iter().fold(0, |leaf, split| 2 * leaf + usize::from(split.is_above(features)))].into()
     }
 }
@@ -95,6 +114,7 @@ mod tests {
 
     use super::*;
     use crate::features::FEATURES;
+    use crate::fields::FieldFeatures;
 
     #[test]
     fn a_forest_gives_the_points_of_its_trees_one_by_one() {
@@ -106,14 +126,19 @@ mod tests {
         for count in [0, 1, 31, 32, 33, 256] {
             let trees = Vec::from_iter((0..count).map(|_| {
                 Tree {
+                    audience: [Audience::Everyone, Audience::WithFields, Audience::WithoutFields]
+                        [random() as usize % 3],
                     splits: [(); DEPTH]
                         .map(|()| Split { feature: (random() % FEATURES as u64) as u8, threshold: random() as u8 }),
                     leaves: [(); LEAVES].map(|()| random() as i16),
                 }
             }));
             let forest = Forest::new(trees.clone());
-            for _ in 0..200 {
-                let features = [(); FEATURES].map(|()| random() as u8);
+            for nth in 0..200 {
+                let mut features = [(); FEATURES].map(|()| random() as u8);
+                if nth % 2 == 0 || !features::has_fields(&features) {
+                    features = features::with_fields(features, &FieldFeatures::NONE);
+                }
                 assert_eq!(forest.points(&features), trees.iter().map(|tree| tree.points(&features)).sum::<i32>());
             }
         }

@@ -23,6 +23,7 @@
 
 mod facts;
 mod features;
+mod fields;
 mod forest;
 mod model;
 mod network;

@@ -6,9 +6,11 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tidewater_programs::Prefixes;
 
-use crate::features::{self, Features};
-use crate::forest::{self, DEPTH, Forest, LEAVES, Split, Tree};
+use crate::features::{self, CONTACT_FEATURES, FEATURES, Features};
+use crate::fields::SHARED_FEATURES;
+use crate::forest::{self, Audience, DEPTH, Forest, LEAVES, Split, Tree};
 
 /// The size of the largest file that can be a model.
 pub const MODEL_BYTES_MAX: usize = 1 << 20;
@@ -20,7 +22,8 @@ const TREES_MAX: usize = 256;
 pub(crate) enum Version {
     /// Hubs are not scored.
     Three = 3,
-    /// Hubs are scored by their [stand-ins](crate::stand_in), and counts of those called are capped.
+    /// Hubs are scored by their [stand-ins](crate::stand_in), counts of those called are capped, and trees may ask
+    /// about [fields](crate::fields).
     Four = 4,
 }
 
@@ -55,7 +58,11 @@ impl Version {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Model {
     version: Version,
+    /// The ranges of numbers that are costly to call.
+    costly: Prefixes,
     rounds: Vec<Forest>,
+    reads_fields: bool,
+    reads_shared_handsets: bool,
 }
 
 /// Why a file is not a model.
@@ -70,10 +77,14 @@ pub enum ModelError {
     Version(u32),
     #[error("it has {0} rounds, and a model has from 1 to {ROUNDS_MAX}")]
     Rounds(usize),
-    #[error("a round has {0} trees, and may have at most {TREES_MAX}")]
+    #[error("a round has {0} trees for one subscriber, and may have at most {TREES_MAX}")]
     Trees(usize),
     #[error("there is no feature {0:?}")]
     Feature(String),
+    #[error("its trees depend on the fields of calls, which needs version 4")]
+    Fields,
+    #[error("its `costly` cannot be read: {0}")]
+    Costly(String),
 }
 
 #[derive(Deserialize)]
@@ -83,12 +94,17 @@ struct Header {
 
 #[derive(Deserialize)]
 struct Body {
+    #[serde(default)]
+    costly: String,
     rounds: Vec<Vec<WrittenTree>>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct WrittenTree {
+    /// Whether it is only for the subscribers with an activity, or only for those without.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fields: Option<bool>,
     splits: [(String, u8); DEPTH],
     leaves: [i16; LEAVES],
 }
@@ -106,10 +122,43 @@ impl Model {
         if !(1..=ROUNDS_MAX).contains(&rounds.len()) {
             return Err(ModelError::Rounds(rounds.len()));
         }
-        match rounds.iter().map(Vec::len).find(|&trees| trees > TREES_MAX) {
-            Some(trees) => Err(ModelError::Trees(trees)),
-            None => Ok(Self { version, rounds: rounds.into_iter().map(Forest::new).collect() }),
+        let asked =
+            |trees: &Vec<Tree>| [false, true].map(|has| trees.iter().filter(|it| it.audience.includes(has)).count());
+        if let Some(trees) = rounds.iter().flat_map(asked).find(|&trees| trees > TREES_MAX) {
+            return Err(ModelError::Trees(trees));
         }
+        let trees = || rounds.iter().flatten();
+        let asks_from = |first: usize| trees().flat_map(|tree| tree.splits).any(|it| usize::from(it.feature) >= first);
+        Ok(Self {
+            version,
+            costly: Prefixes::default(),
+            reads_fields: asks_from(CONTACT_FEATURES) || trees().any(|tree| tree.audience != Audience::Everyone),
+            reads_shared_handsets: asks_from(FEATURES - SHARED_FEATURES),
+            rounds: rounds.into_iter().map(Forest::new).collect(),
+        })
+    }
+
+    /// The same trees, for which these ranges of numbers are the costly ones.
+    pub fn with_costly(self, costly: Prefixes) -> Self {
+        Self { costly, ..self }
+    }
+
+    /// The ranges of numbers that it takes to be costly to call.
+    #[inline]
+    pub fn costly(&self) -> &Prefixes {
+        &self.costly
+    }
+
+    /// Whether any score depends on the fields of calls.
+    #[inline]
+    pub fn reads_fields(&self) -> bool {
+        self.reads_fields
+    }
+
+    /// Whether any tree asks about shared handsets.
+    #[inline]
+    pub fn reads_shared_handsets(&self) -> bool {
+        self.reads_shared_handsets
     }
 
     /// Reads a file's bytes.
@@ -123,7 +172,7 @@ impl Model {
             4 => Version::Four,
             other => return Err(ModelError::Version(other)),
         };
-        let Body { rounds } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;
+        let Body { costly, rounds } = serde_json::from_slice(bytes).map_err(ModelError::Malformed)?;
         let names = features::names();
         let tree = |written: WrittenTree| {
             let mut splits = [Split::default(); DEPTH];
@@ -131,10 +180,19 @@ impl Model {
                 let feature = names.iter().position(|known| *known == name).ok_or(ModelError::Feature(name))?;
                 *split = Split { feature: feature as u8, threshold };
             }
-            Ok(Tree { splits, leaves: written.leaves })
+            let audience = match written.fields {
+                None => Audience::Everyone,
+                Some(true) => Audience::WithFields,
+                Some(false) => Audience::WithoutFields,
+            };
+            Ok(Tree { audience, splits, leaves: written.leaves })
         };
         let rounds = rounds.into_iter().map(|trees| trees.into_iter().map(tree).collect());
-        Self::new(version, rounds.collect::<Result<_, _>>()?)
+        let model = Self::new(version, rounds.collect::<Result<_, _>>()?)?;
+        if model.reads_fields && version == Version::Three {
+            return Err(ModelError::Fields);
+        }
+        Ok(model.with_costly(costly.parse().map_err(ModelError::Costly)?))
     }
 
     /// The file: JSON, with a line for each tree.
@@ -142,11 +200,14 @@ impl Model {
         let names = features::names();
         let line = |tree: &Tree| {
             let splits = tree.splits.map(|split| (names[usize::from(split.feature)].clone(), split.threshold));
-            serde_json::to_string(&WrittenTree { splits, leaves: tree.leaves }).expect("a tree is plain data")
+            let fields = (tree.audience != Audience::Everyone).then_some(tree.audience == Audience::WithFields);
+            serde_json::to_string(&WrittenTree { fields, splits, leaves: tree.leaves }).expect("a tree is plain data")
         };
         let round = |trees: &[Tree]| format!("[\n{}\n]", trees.iter().map(line).collect::<Vec<_>>().join(",\n"));
         let rounds: Vec<_> = self.rounds.iter().map(Forest::trees).map(round).collect();
-        format!("{{\"version\":{},\"rounds\":[{}]}}\n", self.version as u32, rounds.join(","))
+        let costly =
+            if self.costly == Prefixes::default() { String::new() } else { format!("\"costly\":\"{}\",", self.costly) };
+        format!("{{\"version\":{},{costly}\"rounds\":[{}]}}\n", self.version as u32, rounds.join(","))
     }
 
     /// The SHA-256 of [`Model::encode`], in hexadecimal. It does not depend on how a file was laid out.
@@ -214,9 +275,10 @@ mod tests {
     #[test]
     fn a_file_that_is_no_model_is_refused_with_the_reason() {
         let refusal = |text: String| Model::decode(text.as_bytes()).unwrap_err();
-        let tree = Tree { splits: Default::default(), leaves: [7; LEAVES] };
+        let tree = Tree { audience: Audience::Everyone, splits: Default::default(), leaves: [7; LEAVES] };
         let file = |rounds, trees| {
-            Model { version: Version::Four, rounds: vec![Forest::new(vec![tree.clone(); trees]); rounds] }.encode()
+            let sound = Model::new(Version::Four, vec![Vec::new()]).unwrap();
+            Model { rounds: vec![Forest::new(vec![tree.clone(); trees]); rounds], ..sound }.encode()
         };
         assert!(Model::decode(file(ROUNDS_MAX, TREES_MAX).as_bytes()).is_ok());
 
@@ -225,6 +287,11 @@ mod tests {
         assert!(matches!(refusal(file(1, 1) + &" ".repeat(MODEL_BYTES_MAX)), ModelError::Bytes));
         assert!(matches!(refusal(r#"{"version": 1, "rounds": 3}"#.into()), ModelError::Version(1)));
         assert!(matches!(refusal(file(1, 1).replace("all.contacts", "age")), ModelError::Feature(_)));
+        assert!(matches!(
+            refusal(file(1, 1).replace("all.contacts", "texts").replace(":4,", ":3,")),
+            ModelError::Fields
+        ));
+        assert!(matches!(refusal(file(1, 1).replace(":4,", r#":4,"costly":"00881","#)), ModelError::Costly(_)));
         assert!(matches!(refusal(file(1, 1).replacen("7,", "", 1)), ModelError::Malformed(_)));
         assert!(matches!(refusal(file(1, 1).replacen("7,", "40000,", 1)), ModelError::Malformed(_)));
     }

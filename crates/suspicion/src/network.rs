@@ -2,10 +2,11 @@
 
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
-use tidewater_model::{Edge, VertexId, Weights};
-use tidewater_programs::TRIANGLE_DEGREE_MAX;
+use tidewater_model::{Activity, Edge, VertexId, Weights};
+use tidewater_programs::{Prefixes, TRIANGLE_DEGREE_MAX};
 
 use crate::features::{self, CALLS_MAX, Contact, Features};
+use crate::fields::NetworkFields;
 use crate::forest::{self, Forest, Tree};
 use crate::model::Version;
 use crate::standing::{NOTABLE_LEVEL, Standing};
@@ -23,6 +24,7 @@ pub struct Network {
     /// Those of subscriber `s` are at `starts[s]..starts[s + 1]`.
     links: Vec<Link>,
     starts: Vec<usize>,
+    fields: NetworkFields,
 }
 
 /// Whom a round scores, and by which features.
@@ -31,6 +33,8 @@ pub(crate) struct Rule {
     /// A repeated contact at this level has a subscriber at level 0 scored again.
     pub notable: u8,
     pub version: Version,
+    /// The round that sees the suspects among the other users of a handset: the last, if the model may ask about them.
+    pub suspects_round: Option<usize>,
 }
 
 /// One end of a contact. The definition cannot tell apart any calls that a byte cannot.
@@ -88,10 +92,27 @@ impl Network {
             Standing::new(starts[s + 1] - starts[s], !is_cleared && flagged.binary_search(id).is_ok(), is_cleared)
         };
         let first_standings = ids.iter().enumerate().map(standing).collect();
-        let mut network = Self { ids, first_standings, links: ends.iter().map(|&(_, link)| link).collect(), starts };
+        let mut network = Self {
+            ids,
+            first_standings,
+            links: ends.iter().map(|&(_, link)| link).collect(),
+            starts,
+            fields: NetworkFields::default(),
+        };
         let common: Vec<_> = ends.par_iter().map(|&(own, link)| network.common(own as usize, link.other())).collect();
         network.links.iter_mut().zip(common).for_each(|(link, common)| link.common = common);
         network
+    }
+
+    /// The same network, in which each subscriber has the activity that `activity_of` gives. Only models with these
+    /// [costly ranges](Model::costly) may score it or be fitted to it. That takes 48 bytes more for each subscriber.
+    pub fn with_activities<'a>(self, costly: &Prefixes, activity_of: impl Fn(VertexId) -> Activity<'a> + Sync) -> Self {
+        Self { fields: NetworkFields::new(&self.ids, costly, activity_of), ..self }
+    }
+
+    /// How many of its subscribers have an activity.
+    pub fn activities(&self) -> usize {
+        (0..self.ids.len()).filter(|&subscriber| self.fields.has_activity(subscriber)).count()
     }
 
     /// Those with many contacts have none in common with anyone, and are nobody's.
@@ -125,7 +146,8 @@ impl Network {
 
     /// The same, had the marks been those of `standings`.
     pub(crate) fn scores_from(&self, model: &Model, mut standings: Vec<Standing>) -> Vec<u16> {
-        let rule = Rule { notable: NOTABLE_LEVEL, version: model.version() };
+        let suspects_round = model.reads_shared_handsets().then_some(model.rounds());
+        let rule = Rule { notable: NOTABLE_LEVEL, version: model.version(), suspects_round };
         let mut scores = Vec::new();
         for round in 1..=model.rounds() {
             scores = self.advance(round, rule, model.trees(round), &mut standings);
@@ -157,10 +179,12 @@ impl Network {
         standings: &[Standing],
     ) -> Option<Features> {
         let (own, links) = (standings[subscriber], self.links(subscriber));
+        let fields = self.fields.features(subscriber, standings, rule.suspects_round == Some(round));
         if own.is_hub() && rule.version.scores_hubs() {
             let votes = links.iter().map(|link| stand_in::vote(link.weights(), standings[link.other()]));
             let subject = Subject::stand_in(own, votes);
-            return subject.is_scored_near(rule.notable, round).then(|| subject.features(round, rule.version));
+            let is_scored = subject.is_scored_near(rule.notable, round, &fields);
+            return is_scored.then(|| subject.features(round, rule.version, &fields));
         }
         let is_crowded = own.is_crowded(links.iter().map(|link| standings[link.other()]));
         let contacts = links.iter().map(|link| Contact {
@@ -169,8 +193,9 @@ impl Network {
             standing: standings[link.other()].shown().seen(is_crowded),
         });
         let is_scored =
-            own.is_scored_near(rule.notable, round, contacts.clone().map(|it| (it.standing, it.weights.total())));
-        is_scored.then(|| rule.version.seen(features::count(own, contacts)))
+            own.is_scored_near(rule.notable, round, contacts.clone().map(|it| (it.standing, it.weights.total())))
+                || !own.is_exempt() && fields.shares_with_suspect();
+        is_scored.then(|| features::with_fields(rule.version.seen(features::count(own, contacts)), &fields))
     }
 
     /// Runs one round, and gives its scores.

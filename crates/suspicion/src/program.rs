@@ -5,9 +5,12 @@ use std::hash::{Hash, Hasher};
 use bytemuck::{Pod, Zeroable};
 use tidewater_model::hash::{mix, unmix};
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{Hubs, Margin, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote};
+use tidewater_programs::{
+    ActivityParts, Hubs, Margin, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote,
+};
 
 use crate::features::{self, Contact};
+use crate::fields::{Calling, FieldFeatures};
 use crate::rows::{RingRow, SubscriberRow};
 use crate::standing::Standing;
 use crate::subject::Subject;
@@ -96,7 +99,23 @@ impl Suspicion {
     /// A hub has no margin.
     #[cold]
     fn score_of_hub(&self, round: usize, vertex: &impl VertexContext<Value>) -> u16 {
-        Subject::stand_in(vertex.value().own_standing(), vertex.votes()).score(round, &self.model)
+        Subject::stand_in(vertex.value().own_standing(), vertex.votes()).score(round, &self.model, &self.fields(vertex))
+    }
+
+    #[inline]
+    fn fields(&self, vertex: &impl VertexContext<Value>) -> FieldFeatures {
+        let calling = self.model.reads_fields().then(|| Calling::of(vertex.activity(), self.model.costly()));
+        match calling.flatten().as_ref().map(FieldFeatures::of) {
+            Some(own) if self.model.reads_shared_handsets() => own.sharing(vertex.shared_handsets()),
+            Some(own) => own,
+            None => FieldFeatures::NONE,
+        }
+    }
+
+    #[inline]
+    fn shares_with_suspect(&self, round: usize, vertex: &impl VertexContext<Value>) -> bool {
+        let sees_suspects = round == self.model.rounds() && self.model.reads_shared_handsets();
+        sees_suspects && vertex.shared_handsets().any(|others| others.suspects > 0)
     }
 
     /// The score, and a suspect's label: the one with the smallest hash among it and the suspects that it is close to.
@@ -112,7 +131,7 @@ impl Suspicion {
         }
         let is_crowded = own.is_crowded(vertex.neighbours().map(|(_, neighbour)| neighbour.standing()));
         let seen = vertex.neighbours().map(|(weights, it)| (it.standing().seen(is_crowded), weights.total()));
-        let is_scored = own.is_scored(round, seen);
+        let is_scored = own.is_scored(round, seen) || self.shares_with_suspect(round, vertex);
         if is_crowded || !is_scored {
             vertex.set_margin(if is_crowded { CROWDED } else { UNSCORED });
         }
@@ -130,7 +149,7 @@ impl Suspicion {
             Contact { weights, common: common.into(), standing }
         });
         let features = self.model.version().seen(features::count(own, contacts));
-        let score = self.model.score(round, &features);
+        let score = self.model.score(round, &features::with_fields(features, &self.fields(vertex)));
         let own_hash = || mix(vertex.value().label().unwrap_or_else(|| vertex.id()));
         (score, own.after(score).is_suspect().then(|| unmix(least_hash.min(own_hash()))))
     }
@@ -154,6 +173,7 @@ impl Program for Suspicion {
     const HUBS: Hubs = Hubs::Tallied;
     const READS_COMMON_NEIGHBOURS: bool = true;
     const COMMON_MAX: u8 = features::COMMON_MAX as u8;
+    const READS_ACTIVITY: bool = true;
     const HAS_FEW_VALUES: bool = true;
 
     fn hash_settings(&self, state: &mut impl Hasher) {
@@ -198,6 +218,19 @@ impl Program for Suspicion {
         self.model.scores_hubs()
     }
 
+    fn activity_parts(&self) -> ActivityParts {
+        if self.model.reads_fields() { ActivityParts::BucketsAndLinks } else { ActivityParts::Nothing }
+    }
+
+    fn reads_shared_handsets(&self) -> bool {
+        self.model.reads_shared_handsets()
+    }
+
+    #[inline]
+    fn is_suspect(&self, value: Value) -> bool {
+        value.own_standing().is_suspect()
+    }
+
     #[inline]
     fn looks_alike(&self, one: Value, other: Value) -> bool {
         one.standing().is_hub() && one.standing() == other.standing()
@@ -234,6 +267,12 @@ impl Program for Suspicion {
     #[inline]
     fn update_margin_for_counts(&self, margin: Margin) -> Margin {
         margin
+    }
+
+    /// Whether a round scores a subscriber does not depend on its activity.
+    #[inline]
+    fn update_margin_for_activity(&self, margin: Margin) -> Margin {
+        if margin == UNSCORED { margin } else { 0 }
     }
 
     #[inline]

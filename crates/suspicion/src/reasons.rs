@@ -13,6 +13,7 @@ use tidewater_model::{VertexId, Weights};
 
 use crate::facts::{Facts, Theme};
 use crate::features::{self, Contact, FEATURES, Features};
+use crate::fields::{self, Calling, FieldFacts, FieldFeatures, FieldTheme};
 use crate::forest::{DEPTH, Tree};
 use crate::standing::{NOTABLE_LEVEL, Standing};
 use crate::subject::Subject;
@@ -36,53 +37,63 @@ const THEMES: [(Theme, &[&str]); 10] = [
     (Theme::Reach, &[""]),
 ];
 
+/// What a reason is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Topic {
+    Contacts(Theme),
+    Fields(FieldTheme),
+}
+
 /// A subscriber that a model scores, with all its contacts as they were before the last round.
 pub(crate) struct Case<'a> {
     model: &'a Model,
     own: Standing,
     contacts: Vec<(VertexId, Contact)>,
     subject: Subject,
+    fields: Option<FieldFacts>,
 }
 
 impl<'a> Case<'a> {
-    pub fn new(model: &'a Model, own: Standing, contacts: Vec<(VertexId, Contact)>) -> Self {
+    pub fn new(
+        model: &'a Model,
+        own: Standing,
+        contacts: Vec<(VertexId, Contact)>,
+        fields: Option<FieldFacts>,
+    ) -> Self {
         let subject = if own.is_hub() {
             Subject::stand_in(own, contacts.iter().map(|(_, it)| stand_in::vote(it.weights, it.standing)))
         } else {
             Subject::new(own, contacts.iter().map(|&(_, contact)| contact).collect())
         };
-        Self { model, own, contacts, subject }
+        Self { model, own, contacts, subject, fields }
     }
 
     /// The score that the last round gives.
     pub fn score(&self) -> u16 {
-        self.subject.score(self.model.rounds(), self.model)
+        self.subject.score(self.model.rounds(), self.model, &self.fields(self.model.rounds()))
     }
 
     /// What counted most, for or against, each with at most `limit` of the contacts that it came through. A last
     /// reason has whatever is needed for the points to add up to the score.
     pub fn reasons(&self, limit: usize) -> Vec<Reason> {
         let mut themes = Vec::from_iter(self.points_by_theme());
-        themes.retain(|&(theme, points)| {
-            points.abs() >= POINTS_MIN && (theme == Theme::OwnFlag || !self.contacts.is_empty())
+        themes.retain(|&(topic, points)| {
+            let needs_contacts = matches!(topic, Topic::Contacts(theme) if theme != Theme::OwnFlag);
+            points.abs() >= POINTS_MIN && !(needs_contacts && self.contacts.is_empty())
         });
         themes.sort_by_key(|(_, points)| Reverse(points.abs()));
-        let facts = Facts { contacts: &self.contacts, is_crowded: self.subject.is_crowded() };
-        let reason = |&(theme, points): &(Theme, i32)| {
-            let (mut text, mut contacts) = facts.describe(theme);
-            if theme == Theme::SuspectContacts && self.subject.has_suspect_peers() {
-                let (more, peers) = facts.describe_peers();
-                text = format!("{text} {more}");
-                contacts.retain(|id| !peers.contains(id));
-                contacts.splice(..0, peers);
-            }
+        let reason = |&(topic, points): &(Topic, i32)| {
+            let (text, mut contacts) = match topic {
+                Topic::Contacts(theme) => self.describe_contacts(theme),
+                Topic::Fields(theme) => self.fields.as_ref()?.describe(theme),
+            };
             contacts.truncate(limit);
-            Reason { text, points: points.into(), contacts }
+            Some(Reason { text, points: points.into(), contacts })
         };
-        let reasons = Vec::from_iter(themes.iter().take(REASONS_MAX).map(reason));
+        let reasons = Vec::from_iter(themes.iter().filter_map(reason).take(REASONS_MAX));
         let rest = if self.contacts.is_empty() {
             "It has no calls in the graph, so there is little to score.".into()
-        } else if !self.subject.is_scored(self.model.rounds()) {
+        } else if !self.is_scored(self.model.rounds()) {
             format!(
                 "It scores 0, since the earlier rounds left it at level 0, and it has had no repeated calls with \
                  anyone at level {NOTABLE_LEVEL} or more{}.",
@@ -98,11 +109,38 @@ impl<'a> Case<'a> {
         balance(reasons, self.score().into(), rest)
     }
 
-    fn points_by_theme(&self) -> BTreeMap<Theme, i32> {
-        let (model, subject) = (self.model, &self.subject);
+    fn describe_contacts(&self, theme: Theme) -> (String, Vec<VertexId>) {
+        let facts = Facts { contacts: &self.contacts, is_crowded: self.subject.is_crowded() };
+        let (mut text, mut contacts) = facts.describe(theme);
+        if theme == Theme::SuspectContacts && self.subject.has_suspect_peers() {
+            let (more, peers) = facts.describe_peers();
+            text = format!("{text} {more}");
+            contacts.retain(|id| !peers.contains(id));
+            contacts.splice(..0, peers);
+        }
+        (text, contacts)
+    }
+
+    fn fields(&self, round: usize) -> FieldFeatures {
+        self.fields.as_ref().map_or(FieldFeatures::NONE, |facts| facts.features(round == self.model.rounds()))
+    }
+
+    fn is_scored(&self, round: usize) -> bool {
+        self.subject.is_scored(round, &self.fields(round))
+    }
+
+    /// The features of an ordinary subscriber, which has an activity if this one has, and this one's.
+    fn compared(&self, round: usize) -> [Features; 2] {
+        let usual = if self.fields.is_some() { FieldFeatures::of(&Calling::ordinary()) } else { FieldFeatures::NONE };
+        let both = [(&ordinary(), usual), (&self.subject, self.fields(round))];
+        both.map(|(subject, fields)| subject.features(round, self.model.version(), &fields))
+    }
+
+    fn points_by_theme(&self) -> BTreeMap<Topic, i32> {
+        let model = self.model;
         let mut by_feature = [0; FEATURES];
-        for round in (1..=model.rounds()).filter(|&it| it == 1 || it == model.rounds() && subject.is_scored(it)) {
-            let [ordinary, own] = [&ordinary(), subject].map(|it| it.features(round, model.version()));
+        for round in (1..=model.rounds()).filter(|&it| it == 1 || it == model.rounds() && self.is_scored(it)) {
+            let [ordinary, own] = self.compared(round);
             model.trees(round).iter().for_each(|tree| share_out(tree, &ordinary, &own, &mut by_feature));
         }
         let mut themes = BTreeMap::new();
@@ -112,12 +150,15 @@ impl<'a> Case<'a> {
         themes
     }
 
-    fn theme_of(&self, feature: &str) -> Theme {
+    fn theme_of(&self, feature: &str) -> Topic {
+        if let Some(&(theme, _)) = fields::NAMES.iter().find(|(_, names)| names.contains(&feature)) {
+            return Topic::Fields(theme);
+        }
         let matching = THEMES.iter().find(|(_, words)| words.iter().any(|word| feature.contains(word)));
         match matching.expect("the last theme takes every name").0 {
             // Nobody counts the contacts that a large subscriber shares, so such features only reflect its size.
-            Theme::ClosedGroup if self.own.is_large() => Theme::Reach,
-            theme => theme,
+            Theme::ClosedGroup if self.own.is_large() => Topic::Contacts(Theme::Reach),
+            theme => Topic::Contacts(theme),
         }
     }
 }
@@ -155,7 +196,7 @@ mod tests {
             |made, received, common, standing| Contact { weights: Weights { made, received }, common, standing };
         let strangers = std::iter::repeat_n(contact(1, 0, 0, Standing::new(9, false, false)), 200);
         let contacts = accomplices.map(|standing| contact(9, 9, 5, standing)).chain(strangers);
-        Case::new(model, Standing::new(206, false, false).after(700), (1..).zip(contacts).collect())
+        Case::new(model, Standing::new(206, false, false).after(700), (1..).zip(contacts).collect(), None)
     }
 
     #[test]
@@ -163,7 +204,7 @@ mod tests {
         let model = Model::built_in();
         let case = caller(&model, [Standing::new(99, true, false).after(900); 6].into_iter());
         let (trees, mut by_feature) = (model.trees(model.rounds()), [0; FEATURES]);
-        let [ordinary, own] = [&ordinary(), &case.subject].map(|it| it.features(model.rounds(), model.version()));
+        let [ordinary, own] = case.compared(model.rounds());
         trees.iter().for_each(|tree| share_out(tree, &ordinary, &own, &mut by_feature));
         let difference = forest::points(trees, &own) - forest::points(trees, &ordinary);
         assert!(difference > 0);
@@ -177,9 +218,9 @@ mod tests {
         let member = |size: usize| {
             let standing = Standing::new(size, true, false).after(900);
             let contact = Contact { weights: Weights { made: 9, received: 9 }, common: 0, standing };
-            Case::new(&model, standing, (1..).zip(vec![contact; size]).collect())
+            Case::new(&model, standing, (1..).zip(vec![contact; size]).collect(), None)
         };
-        assert!(!member(100).points_by_theme().contains_key(&Theme::ClosedGroup));
+        assert!(!member(100).points_by_theme().contains_key(&Topic::Contacts(Theme::ClosedGroup)));
         let crowded = member(200);
         let facts = Facts { contacts: &crowded.contacts, is_crowded: crowded.subject.is_crowded() };
         for theme in [Theme::FlaggedContacts, Theme::SuspectContacts] {
@@ -193,7 +234,10 @@ mod tests {
         let model = Model::built_in();
         let about = |theme, is_flagged, score| {
             let case = caller(&model, (0..6).map(|it| Standing::new(99, is_flagged && it < 3, false).after(score)));
-            (case.points_by_theme()[&theme], Facts { contacts: &case.contacts, is_crowded: false }.describe(theme).1)
+            (
+                case.points_by_theme()[&Topic::Contacts(theme)],
+                Facts { contacts: &case.contacts, is_crowded: false }.describe(theme).1,
+            )
         };
         let (points, contacts) = about(Theme::FlaggedContacts, true, 900);
         assert!(points > 0 && contacts == [1, 2, 3], "{points} points through {contacts:?}");

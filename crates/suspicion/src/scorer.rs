@@ -4,10 +4,11 @@ use async_trait::async_trait;
 use serde::Serialize;
 use tidewater_api::Reason;
 use tidewater_inquiry::{EXPLAINED_CONTACTS_MAX, Inquiry, InquiryError, Json, ScoreSchema, Scorer};
-use tidewater_model::VertexId;
+use tidewater_model::{Activity, VertexId, Window};
 use tidewater_programs::Row;
 
 use crate::features::Contact;
+use crate::fields::{FieldFacts, OtherUser};
 use crate::reasons::Case;
 use crate::rows::{RingRow, SubscriberRow};
 use crate::standing::{HUB_DEGREE, SCORE_MAX, Standing};
@@ -77,7 +78,12 @@ impl Scorer for SuspicionScorer {
                 (neighbour.id, Contact { weights: neighbour.calls, common: neighbour.common.into(), standing })
             });
             let model = model_of(inquiry)?;
-            let case = Case::new(&model, standing(row, degree), contacts.collect());
+            let mut fields = None;
+            if model.reads_fields() {
+                let activity = inquiry.pin().whole_activities(&[&result]).await?.remove(0);
+                fields = field_facts(inquiry, &model, id, &activity).await?;
+            }
+            let case = Case::new(&model, standing(row, degree), contacts.collect(), fields);
             if u64::from(case.score()) != row.score {
                 return Err(InquiryError::Inconsistent("the last round does not give the score again"));
             }
@@ -87,6 +93,29 @@ impl Scorer for SuspicionScorer {
         let ring = inquiry.ring(row.community).await?.filter(|_| is_member).map(RingRow::from_row);
         Ok(Box::new(Explanation { id, row, degree, ring, reasons }))
     }
+}
+
+/// `None` if the subscriber's packed activity is empty.
+async fn field_facts(
+    inquiry: &Inquiry,
+    model: &Model,
+    id: VertexId,
+    activity: &[u8],
+) -> Result<Option<FieldFacts>, InquiryError> {
+    let Some(window) = inquiry.pin().layout().epoch.settings.window.map(Window::new) else { return Ok(None) };
+    let activity = Activity::new(id, window, activity);
+    let handsets = activity.handsets().filter(|_| model.reads_shared_handsets()).map(|link| link.value).collect();
+    let mut shared = Vec::<Vec<OtherUser>>::new();
+    for mut users in inquiry.pin().handset_users(handsets).await?.into_values() {
+        users.retain(|&user| user != id);
+        if !users.is_empty() {
+            let results = inquiry.results_of(users).await?;
+            shared.push(
+                results.iter().map(|it| (it.id, standing(SubscriberRow::from_row(inquiry.row(it)), 0))).collect(),
+            );
+        }
+    }
+    Ok(FieldFacts::new(activity, window, model.costly(), shared))
 }
 
 /// What a subscriber showed in the last round.

@@ -3,6 +3,7 @@
 use tidewater_programs::Vote;
 
 use crate::features::{self, Contact, Features};
+use crate::fields::FieldFeatures;
 use crate::model::Version;
 use crate::standing::{NOTABLE_LEVEL, Standing};
 use crate::{Model, stand_in};
@@ -38,26 +39,31 @@ impl Subject {
         self.is_crowded
     }
 
-    pub fn score(&self, round: usize, model: &Model) -> u16 {
-        if self.is_scored(round) { model.score(round, &self.features(round, model.version())) } else { 0 }
+    pub fn score(&self, round: usize, model: &Model, fields: &FieldFeatures) -> u16 {
+        if self.is_scored(round, fields) {
+            model.score(round, &self.features(round, model.version(), fields))
+        } else {
+            0
+        }
     }
 
-    pub fn is_scored(&self, round: usize) -> bool {
-        self.is_scored_near(NOTABLE_LEVEL, round)
+    pub fn is_scored(&self, round: usize, fields: &FieldFeatures) -> bool {
+        self.is_scored_near(NOTABLE_LEVEL, round, fields)
     }
 
-    pub fn is_scored_near(&self, notable: u8, round: usize) -> bool {
+    pub fn is_scored_near(&self, notable: u8, round: usize, fields: &FieldFeatures) -> bool {
         self.own.is_scored_near(notable, round, self.contacts.iter().map(|(it, _)| (it.standing, it.weights.total())))
+            || !self.own.is_exempt() && fields.shares_with_suspect()
     }
 
     /// The first round sees no levels.
-    pub fn features(&self, round: usize, version: Version) -> Features {
+    pub fn features(&self, round: usize, version: Version, fields: &FieldFeatures) -> Features {
         let seen = |standing: Standing| if round == 1 { standing.at_level(0) } else { standing };
         let contacts = self.contacts.iter().map(|&(it, count)| {
             let standing = if self.is_peer(&it) { it.standing.at_level(self.own.level()) } else { it.standing };
             (Contact { standing: seen(standing), ..it }, count)
         });
-        version.seen(features::count_classes(seen(self.own), contacts))
+        features::with_fields(version.seen(features::count_classes(seen(self.own), contacts)), fields)
     }
 
     /// Whether it takes some of its contacts to be at its own level, and that is above 0.

@@ -260,7 +260,7 @@ impl<'a> Driver<'a> {
     ) -> Result<(), EpochError> {
         let staged = self.publisher.stage(summary, &inbox)?;
         let replaced = if is_full_run && !plan.pins.is_empty() { self.publisher.check_replaced(&staged) } else { None };
-        self.worker.pins.update(&plan.pins, &staged, self.shard.partition(), replaced);
+        self.worker.pins.update(&plan.pins, &staged, self.shard.partition(), self.programs.handset_users(), replaced);
         if let Some(leader) = &mut self.leader {
             leader.confirm().await?;
         }

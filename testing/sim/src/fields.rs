@@ -2,6 +2,8 @@
 
 use fastrand::Rng;
 use tidewater_model::{BulkChunk, CallKind, Change, Edge, Fields, GivenFields, Inserts, Record};
+use tidewater_programs::{ModelFile, ProgramSpec};
+use tidewater_reference::model_of_every_field;
 
 use crate::setup::{Setup, pick};
 use crate::stream::Write;
@@ -14,6 +16,14 @@ pub(crate) fn setup(mut setup: Setup, rng: &mut Rng) -> Setup {
     setup.settings.programs.truncate(rng.usize(..=1));
     setup.settings.programs.extend(["degrees", "activity", "recent:prefixes=1+42949673"].map(Into::into));
     rng.shuffle(&mut setup.settings.programs);
+    setup
+}
+
+/// The same cluster with a window, and with `suspicion` alone, under a model that asks about every feature of fields.
+pub(crate) fn scored_setup(plain: Setup, rng: &mut Rng) -> Setup {
+    let mut setup = setup(plain, rng);
+    let model = ModelFile::new(&model_of_every_field(rng.u64(1..=3), rng.u64(..)));
+    setup.settings.programs = vec![ProgramSpec { model: Some(model), .."suspicion".into() }];
     setup
 }
 

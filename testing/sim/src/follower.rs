@@ -44,7 +44,7 @@ pub(crate) async fn open(cluster: &Cluster, gateway: usize) -> Option<Subscripti
     }
     let Followed { program, column, value, .. } = followed.clone()?;
     let threshold = move |layout: &Layout| {
-        let program = layout.epoch.settings.programs.iter().position(|spec| spec.to_string() == program);
+        let program = layout.epoch.settings.programs.iter().position(|spec| spec.to_string() == program.to_string());
         Ok(Threshold { program: program.ok_or(ReadError::Unavailable)?, column, value })
     };
     Some(Subscription::new(&reader, followed.as_ref()?.told(), threshold))
@@ -63,7 +63,7 @@ fn choose(cluster: &Cluster) -> Option<Followed> {
     let (program, column) = rng.choice(Vec::from_iter(levels))?;
     let value = rng.choice(&export.results).map_or(0, |result| result.rows[program][column]).max(1);
     let vacant = answer.layout.schemas[program].vacant_row();
-    let program = answer.layout.epoch.settings.programs[program].to_string();
+    let program = answer.layout.epoch.settings.programs[program].clone();
     Some(Followed { program, column, value, vacant, start: answer.stamp.superstep, runs: Vec::new() })
 }
 

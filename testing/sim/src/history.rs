@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_frontend::{Answer, Wanted};
 use tidewater_model::{Edge, Position, Rank, Superstep, VertexId};
-use tidewater_programs::Row;
+use tidewater_programs::{ProgramSpec, Row};
 use tidewater_protocol::results::{Crossings, Summary, VertexResult};
 
 #[derive(Default)]
@@ -33,7 +33,7 @@ pub(crate) struct Acknowledgement {
 /// A threshold, and everything that its feed has told.
 #[derive(Clone)]
 pub(crate) struct Followed {
-    pub program: String,
+    pub program: ProgramSpec,
     pub column: usize,
     pub value: u64,
     /// The program's row for a number that is not in the graph.

@@ -41,6 +41,13 @@ fn activities_and_their_programs_equal_the_reference_with_faults_and_without() {
 }
 
 #[test]
+fn a_score_that_reads_fields_and_shared_handsets_equals_the_reference_with_faults_and_without() {
+    passes(Scenario::CalmScoredFields, 40, &["activities checked", "moves", "hubs promoted", "compactions"]);
+    passes(Scenario::StormScoredFields, 30, &["activities checked", "moves", "reads from a further replica"]);
+    passes(Scenario::ResizedScoredFields, 10, &["activities checked", "moves", "reads from a later term"]);
+}
+
+#[test]
 fn margins_hold_while_hubs_come_and_go() {
     passes(Scenario::Hubs, 100, &["hubs promoted", "hubs demoted"]);
 }

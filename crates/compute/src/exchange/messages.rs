@@ -89,6 +89,10 @@ pub enum Channel {
     History,
     /// The fields of calls, on their way to their callers' owners.
     CallRecords,
+    /// Vertices' uses of handsets, for the handsets' homes.
+    HandsetUses(u8),
+    /// Counts of the other users of vertices' handsets, for the vertices' owners.
+    OtherUsers(u8),
     /// A leading piece of a message that is too long for one frame. No inbox has these.
     Pieces,
 }
@@ -100,6 +104,7 @@ impl Channel {
             Self::CallRecords => Traffic::Updates,
             Self::Backfill(_) | Self::Values(_) | Self::Repeats(_) | Self::Votes(_) => Traffic::Values,
             Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
+            Self::HandsetUses(_) | Self::OtherUsers(_) => Traffic::Values,
             Self::Sizes(_) | Self::Lists(_) | Self::Credits(_) => Traffic::Values,
             Self::Members(_) | Self::Leavers(_) | Self::Owners | Self::Rows(_) | Self::Ranks(_) => Traffic::Results,
             Self::Offers

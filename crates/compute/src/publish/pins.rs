@@ -25,6 +25,7 @@ use tidewater_protocol::results::{
 pub use self::scanner::Scanner;
 use super::digest::share_of_digests;
 use super::versions::Published;
+use crate::rounds::HandsetUsers;
 
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Enough for the budgets of several gateways. What pins cost is bounded by eviction, not by this.
@@ -33,11 +34,14 @@ pub const PINS_MAX: usize = 256;
 const GROWTH_BYTES_MIN: u64 = 16 << 20;
 /// A pin also keeps what expiry would free, so while memory is full it is evicted at this age.
 const FULL_AGE_MAX: Duration = Duration::from_secs(30);
+/// So many activities are a few MiB at most.
+const WHOLE_ACTIVITIES_MAX: usize = 256;
 
 /// One worker's part of a pinned superstep.
 pub struct Pinned {
     published: Arc<Published>,
     graph: SealedGraph,
+    handset_users: HandsetUsers,
     replaced: Option<Digests>,
 }
 
@@ -78,7 +82,14 @@ impl Pins {
     }
 
     /// Lets go of the pins that memory is too short for, and pins this superstep under each of `ids`.
-    pub fn update(&self, ids: &[PinId], published: &Arc<Published>, graph: &Partition, replaced: Option<Digests>) {
+    pub fn update(
+        &self,
+        ids: &[PinId],
+        published: &Arc<Published>,
+        graph: &Partition,
+        handset_users: Option<&HandsetUsers>,
+        replaced: Option<Digests>,
+    ) {
         let summary = &published.summary;
         let resident_bytes =
             summary.workers[published.table.layout().epoch.position(graph.rank())].resident_mebibytes << 20;
@@ -90,7 +101,12 @@ impl Pins {
             }
         }
         if !ids.is_empty() {
-            let pinned = Arc::new(Pinned { published: Arc::clone(published), graph: graph.sealed_view(), replaced });
+            let pinned = Arc::new(Pinned {
+                published: Arc::clone(published),
+                graph: graph.sealed_view(),
+                handset_users: handset_users.cloned().unwrap_or_default(),
+                replaced,
+            });
             let held = || Held { pinned: Arc::clone(&pinned), made: now, lapses_at: now.at + PIN_LEASE };
             self.held.lock().extend(ids.iter().map(|&id| (id, held())));
         }
@@ -172,6 +188,13 @@ impl Pinned {
                 let active = graph.index().slots_from(first).filter(|&slot| !graph.activity(slot).is_empty());
                 let row = |slot| (Cursor(slot, 0), (graph.id(slot), graph.activity(slot).totals()));
                 reply.with(Some(self.page(active.filter(|&slot| graph.exists(slot)).map(row))))
+            }
+            PinnedQuery::WholeActivities { ids, reply } => {
+                let bytes = |&id| Some(graph.activity_bytes(graph.index().slot(id)?).to_vec());
+                reply.with(Some(ids.iter().take(WHOLE_ACTIVITIES_MAX).map(bytes).collect()))
+            }
+            PinnedQuery::HandsetUsers { handsets, reply } => {
+                reply.with(Some(handsets.into_iter().map(|handset| self.handset_users.ids(handset)).collect()))
             }
             PinnedQuery::Lookup { ids, reply } => reply.with(Some(ids.iter().map(|&id| table.get(id)).collect())),
             PinnedQuery::Select { selection, reply } => reply.with(Some(self.select(&selection).unwrap_or_default())),

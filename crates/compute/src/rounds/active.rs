@@ -23,6 +23,11 @@ impl ActiveSet {
         self.always.retain(|&slot| partition.exists(slot));
     }
 
+    /// Makes a vertex active in every round that is left of this superstep.
+    pub(super) fn insert_for_superstep(&mut self, slot: Slot) {
+        self.always.push(slot);
+    }
+
     /// Keeps only the bitmap, which is as large as the partition.
     pub(super) fn end_superstep(&mut self) {
         self.always = Vec::new();

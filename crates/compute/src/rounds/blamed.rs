@@ -4,8 +4,8 @@ use std::hash::Hasher;
 
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{
-    ConvergingContext, ConvergingProgram, Hubs, Margin, NeighbourChange, Program, Row, Schema, Totals, TriangleProgram,
-    Vertex, VertexContext, Vote,
+    ActivityParts, ConvergingContext, ConvergingProgram, Hubs, Margin, NeighbourChange, Program, Row, Schema, Totals,
+    TriangleProgram, Vertex, VertexContext, Vote,
 };
 use tidewater_protocol::containment::blame;
 
@@ -46,6 +46,9 @@ impl<P: Program> Program for Blamed<P> {
         fn row(&self, outcome: P::Outcome, summary: &Row) -> Row;
         fn vote(&self, weights: Weights, neighbour: P::Value) -> Vote;
         fn reads_votes(&self) -> bool;
+        fn activity_parts(&self) -> ActivityParts;
+        fn reads_shared_handsets(&self) -> bool;
+        fn is_suspect(&self, value: P::Value) -> bool;
         fn looks_alike(&self, one: P::Value, other: P::Value) -> bool;
         fn totals(&self, value: P::Value) -> Totals;
         fn group(&self, outcome: P::Outcome) -> Option<u64>;
@@ -53,6 +56,7 @@ impl<P: Program> Program for Blamed<P> {
         fn rank(&self, summary: &Row) -> u64;
         fn distinguishes(&self, before: Weights, after: Weights) -> bool;
         fn update_margin_for_counts(&self, margin: Margin) -> Margin;
+        fn update_margin_for_activity(&self, margin: Margin) -> Margin;
         fn update_margin(&self, round: usize, value: P::Value, margin: Margin, change: NeighbourChange<P::Value>) -> Margin;
         fn update_outcome(&self, outcome: &mut P::Outcome, margin: Margin, change: NeighbourChange<P::Value>) -> Margin;
     }

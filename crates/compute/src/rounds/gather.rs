@@ -6,10 +6,11 @@ use itertools::Either;
 use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot};
 use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{
-    HUB_DEGREE, Hubs, Margin, Program, Totals, Vertex, VertexContext, Vote, Winner, Word, plurality,
+    HUB_DEGREE, Hubs, Margin, Program, Totals, UserCounts, Vertex, VertexContext, Vote, Winner, Word, plurality,
 };
 use tidewater_protocol::containment::broken_rule;
 
+use super::handsets::Handsets;
 use super::hubs::reads_neighbours;
 use super::round_table::RoundView;
 use super::tally::{Tallies, Tally};
@@ -43,6 +44,8 @@ pub(super) struct Gather<'a, P: Program> {
     values: RoundView<'a, P::Value>,
     totals: Totals,
     tallies: &'a Tallies,
+    handsets: Option<&'a Handsets>,
+    is_last_round: bool,
 }
 
 impl<'a, P: Program> Gather<'a, P> {
@@ -54,7 +57,12 @@ impl<'a, P: Program> Gather<'a, P> {
         tallies: &'a Tallies,
         partition: &'a Partition,
     ) -> Self {
-        Self { program, partition, round, values, totals, tallies }
+        Self { program, partition, round, values, totals, tallies, handsets: None, is_last_round: false }
+    }
+
+    /// Lets vertices see the other users of their handsets, if the program reads those.
+    pub(super) fn with_handsets(self, handsets: Option<&'a Handsets>, is_last_round: bool) -> Self {
+        Self { handsets, is_last_round, ..self }
     }
 
     /// Computes starting values, and returns where they differ from this round's.
@@ -224,6 +232,16 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P> {
             #[inline(always)]
             move |(other, weights, common)| (weights, values.known(P::HAS_FEW_VALUES).get(other), common),
         )
+    }
+
+    #[inline]
+    fn shared_handsets(&self) -> impl Iterator<Item = UserCounts> {
+        let Gather { handsets: Some(handsets), is_last_round, .. } = self.inputs else {
+            broken_rule("a program that reads shared handsets must say so in `reads_shared_handsets`");
+        };
+        handsets
+            .others(self.id())
+            .map(move |others| if is_last_round { others } else { UserCounts { suspects: 0, ..others } })
     }
 
     fn votes(&self) -> impl Iterator<Item = Vote> {

@@ -8,13 +8,14 @@ use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, Partition, Renumbering, Slot};
 use tidewater_model::hash::Map;
 use tidewater_model::{Rank, VertexId};
-use tidewater_programs::{Program, Schema, Totals};
+use tidewater_programs::{ActivityParts, Program, Schema, Totals};
 use tidewater_protocol::epoch::{Epoch, Homes};
 use tidewater_protocol::error::EpochError;
 
 use super::active::ActiveSet;
 use super::gather::{Changed, Gather};
 use super::groups::Groups;
+use super::handsets::{HandsetUsers, Handsets, uses_of};
 use super::margins::Margins;
 use super::neighbour_changes::NeighbourChanges;
 use super::outcomes::Outcomes;
@@ -43,6 +44,8 @@ pub(super) struct Incremental<P: Program> {
     margins: Margins,
     outcomes: Outcomes<P>,
     groups: Groups<P>,
+    /// Only if the program reads shared handsets.
+    handsets: Option<Handsets>,
 
     // What is empty between supersteps.
     visible: VisibleChanges,
@@ -63,6 +66,7 @@ struct MigratedState {
 impl<P: Program> Incremental<P> {
     pub(super) fn new(program: P, number: u8, homes: Homes) -> Self {
         let schema = program.schema();
+        let handsets = program.reads_shared_handsets().then(|| Handsets::new(number, homes.clone()));
         Self {
             program,
             number,
@@ -74,6 +78,7 @@ impl<P: Program> Incremental<P> {
             margins: Margins::new(schema.rounds, P::HAS_FEW_VALUES),
             outcomes: Outcomes::new(homes.clone()),
             groups: Groups::new(),
+            handsets,
             visible: VisibleChanges::default(),
             active: ActiveSet::default(),
             neighbour_changes: NeighbourChanges::new(),
@@ -90,8 +95,17 @@ impl<P: Program> Incremental<P> {
         outbox.post(Channel::Backfill(self.number), self.values.write_all_rounds(new_mirrors, partition.index()));
 
         if P::READS_ACTIVITY {
-            self.active.extend(partition.changes().activities.as_slice().iter().copied());
+            let changed = match self.program.activity_parts() {
+                ActivityParts::Nothing => &[],
+                ActivityParts::BucketsAndLinks => partition.changes().buckets_or_links.as_slice(),
+                ActivityParts::Everything => partition.changes().activities.as_slice(),
+            };
+            self.visible.activities = changed.iter().copied().filter(|&slot| partition.exists(slot)).collect();
         }
+        let changes = partition.changes();
+        let users = changes.created.as_slice().iter().chain(&changes.reflagged).chain(&self.visible.vanished);
+        let uses = users.flat_map(|&slot| uses_of(slot, partition)).chain(changes.handsets.iter().copied());
+        self.report_uses(uses, partition, outbox);
         self.active.begin_superstep(partition);
         self.active.extend(self.visible.slots());
         let active = self.active.take(partition);
@@ -100,7 +114,7 @@ impl<P: Program> Incremental<P> {
 
     /// A round in the middle: computes the vertices whose margins the last round's changes have used up.
     fn step(&mut self, round: usize, partition: &Partition) -> Vec<Changed<P::Value>> {
-        self.note_recounts(round, partition);
+        self.note_own_changes(round, partition);
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.values.round(round));
         let Self { margins, visible, active, neighbour_changes, .. } = self;
         neighbour_changes.drain((margins, round), visible, previous, current, active, |_, value, margin, change| {
@@ -111,8 +125,34 @@ impl<P: Program> Incremental<P> {
         self.step_all(round, &active, partition)
     }
 
-    /// Lets the counts of common neighbours that have changed use up a round's margins.
-    fn note_recounts(&mut self, round: usize, partition: &Partition) {
+    /// Reports uses of handsets in round 0. A user is a suspect as it was in the last superstep, until that changes.
+    fn report_uses(&self, uses: impl Iterator<Item = (Slot, u64)>, partition: &Partition, outbox: &mut Outbox) {
+        if let Some(handsets) = &self.handsets {
+            let was_suspect = |slot| !partition.changes().created.contains(slot) && self.is_suspect(slot);
+            handsets.report(uses, was_suspect, partition, outbox);
+        }
+    }
+
+    /// Reports the uses of those who have become or ceased to be suspects, once their values have been stored.
+    fn report_suspects(&self, changed: &[Changed<P::Value>], partition: &Partition, outbox: &mut Outbox) {
+        if let Some(handsets) = &self.handsets {
+            let is_suspect = |value| self.program.is_suspect(value);
+            let turned = changed.iter().filter(|change| change.old.is_some_and(is_suspect) != is_suspect(change.new));
+            let uses = turned.flat_map(|change| uses_of(change.slot, partition));
+            handsets.report(uses, |slot| self.is_suspect(slot), partition, outbox);
+        }
+    }
+
+    fn is_suspect(&self, slot: Slot) -> bool {
+        self.program.is_suspect(self.values.round(self.rounds - 1).get(slot))
+    }
+
+    /// Lets the activities and the counts of common neighbours that have changed use up a round's margins.
+    fn note_own_changes(&mut self, round: usize, partition: &Partition) {
+        if P::READS_ACTIVITY {
+            let update = |margin| self.program.update_margin_for_activity(margin);
+            self.margins.update_own(round, &self.visible.activities, &mut self.active, update);
+        }
         if P::READS_COMMON_NEIGHBOURS {
             if round == 1 {
                 let seen = partition.changes().recounts.iter().filter(|recount| recount.lowest < P::COMMON_MAX);
@@ -134,7 +174,7 @@ impl<P: Program> Incremental<P> {
     /// The last round: the same for outcomes, except that the program may amend those without a recomputation.
     fn finish(&mut self, partition: &Partition) -> Vec<Changed<P::Outcome>> {
         let (round, mut amended) = (self.rounds, Map::default());
-        self.note_recounts(round, partition);
+        self.note_own_changes(round, partition);
         let (program, previous, current) = (&self.program, self.values.round(round - 1), self.outcomes.view());
         let Self { margins, visible, active, neighbour_changes, .. } = self;
         neighbour_changes.drain(
@@ -188,6 +228,7 @@ impl<P: Program> Incremental<P> {
 
     fn gather<'a>(&'a self, round: usize, partition: &'a Partition) -> Gather<'a, P> {
         Gather::new(&self.program, round, self.values.round(round), self.totals[round].get(), &self.tallies, partition)
+            .with_handsets(self.handsets.as_ref(), round + 1 == self.rounds)
     }
 
     /// Stores a round's changed values and passes them on. Their number decides whether the next round is dense.
@@ -201,6 +242,9 @@ impl<P: Program> Incremental<P> {
             scatter.sparse(changed, Router::new(self.workers), &mut self.neighbour_changes, &mut self.active);
         }
         scatter.post(self.number, outbox);
+        if round + 1 == self.rounds {
+            self.report_suspects(changed, partition, outbox);
+        }
     }
 
     /// Takes in what every worker scattered: the change in the totals, mirrors' values, and votes for hubs.
@@ -269,6 +313,25 @@ impl<P: Program> Computation for Incremental<P> {
         Ok(())
     }
 
+    fn answer_uses(&mut self, inbox: &Inbox, outbox: &mut Outbox) -> Result<(), EpochError> {
+        self.handsets.iter_mut().try_for_each(|handsets| handsets.answer(inbox, outbox))
+    }
+
+    fn absorb_other_users(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
+        let Some(handsets) = &mut self.handsets else { return Ok(()) };
+        for id in handsets.absorb_answers(inbox)? {
+            let slot = known_slot(partition.index(), id)?;
+            if partition.exists(slot) && !partition.changes().is_everything() {
+                self.active.insert_for_superstep(slot);
+            }
+        }
+        Ok(())
+    }
+
+    fn handset_users(&self) -> Option<&HandsetUsers> {
+        self.handsets.as_ref().map(Handsets::users)
+    }
+
     fn growth_bytes(&self, inbox: &Inbox) -> u64 {
         self.groups.growth_bytes(self.number, inbox)
     }
@@ -278,6 +341,9 @@ impl<P: Program> Computation for Incremental<P> {
         if round < self.rounds {
             if is_first && assumes_repeats(round, partition) {
                 self.values.repeat_previous(round);
+            }
+            if round == 0 {
+                self.report_uses(slots.iter().flat_map(|&slot| uses_of(slot, partition)), partition, outbox);
             }
             let changed = match round {
                 0 => self.gather(0, partition).start(slots),
@@ -349,6 +415,10 @@ impl<P: Program> Computation for Incremental<P> {
             states.write(partition.place(slot).owner(), &state);
         }
         outbox.post(Channel::MigratedState(self.number), states);
+        if let Some(handsets) = &mut self.handsets {
+            let values = self.values.round(self.rounds - 1);
+            handsets.pack(departing, |slot| self.program.is_suspect(values.get(slot)), partition, outbox);
+        }
     }
 
     fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
@@ -360,7 +430,7 @@ impl<P: Program> Computation for Incremental<P> {
             self.margins.forget(slot);
             self.tallies.unpack(slot, &tallies);
         }
-        Ok(())
+        self.handsets.iter_mut().try_for_each(|handsets| handsets.absorb_moved(inbox))
     }
 
     fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
@@ -368,6 +438,7 @@ impl<P: Program> Computation for Incremental<P> {
         self.outcomes.set_homes(homes);
         self.writer.set_homes(homes);
         outbox.post(Channel::Members(self.number), self.groups.hand_over(homes, rank));
+        self.handsets.iter_mut().for_each(|handsets| handsets.hand_over(homes, rank, outbox));
         if rank == Epoch::LEADER {
             self.totals.iter().for_each(|totals| outbox.broadcast(Channel::Totals(self.number), &totals.get()));
         }
@@ -377,6 +448,7 @@ impl<P: Program> Computation for Incremental<P> {
         for (totals, item) in self.totals.iter_mut().zip(inbox.items(Channel::Totals(self.number))) {
             *totals = Checked::new(item?.1);
         }
+        self.handsets.iter_mut().try_for_each(|handsets| handsets.absorb_moved(inbox))?;
         self.groups.absorb(&self.program, self.number, inbox, None)
     }
 

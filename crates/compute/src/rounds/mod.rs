@@ -12,6 +12,7 @@
 //! 4. After the exchange, mirrors and tallies take in what other workers scattered.
 //!
 //! If any program reads counts of common neighbours, `common/` brings those up to date beside round 0.
+//! `handsets/` does the same for the other users of each vertex's handsets.
 //!
 //! That is for programs with a fixed number of rounds. `converging/` runs those that go on until nothing changes, and
 //! `triangles/` those that count triangles. Both share the others' exchanges, and then ask for as many more as they need.
@@ -33,6 +34,7 @@ mod converging;
 mod fixture;
 mod gather;
 mod groups;
+mod handsets;
 pub(crate) mod hubs;
 mod incremental;
 mod margins;
@@ -64,6 +66,7 @@ use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
 pub use self::catalog::Catalog;
+pub use self::handsets::HandsetUsers;
 pub use self::programs::Programs;
 pub(crate) use self::programs::slice_vertices;
 pub use self::publication::{Publication, RankChange};
@@ -118,6 +121,21 @@ trait Computation: Send {
 
     /// Takes in what the others computed in that round.
     fn absorb(&mut self, round: usize, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
+
+    /// Takes in the uses of handsets that came with a round's values, and tells the users' owners what they change.
+    fn answer_uses(&mut self, _inbox: &Inbox, _outbox: &mut Outbox) -> Result<(), EpochError> {
+        Ok(())
+    }
+
+    /// Takes in what [`Computation::answer_uses`] sent.
+    fn absorb_other_users(&mut self, _partition: &Partition, _inbox: &Inbox) -> Result<(), EpochError> {
+        Ok(())
+    }
+
+    /// `None` unless the program reads shared handsets.
+    fn handset_users(&self) -> Option<&HandsetUsers> {
+        None
+    }
 
     /// What taking in this inbox may allocate all at once, besides what it takes for each vertex.
     fn growth_bytes(&self, inbox: &Inbox) -> u64;

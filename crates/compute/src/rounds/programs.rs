@@ -18,6 +18,7 @@ use tidewater_protocol::settings::Limits;
 
 use super::catalog::Catalog;
 use super::common::CommonNeighbours;
+use super::handsets::{HandsetUsers, ReportedUses};
 use super::hubs::Demotions;
 use super::publication::Publication;
 use super::{Computation, Slice};
@@ -125,6 +126,11 @@ impl Programs {
     pub fn unconverged(&self) -> ProgramSet {
         let numbers = (0..).filter(|number| !self.switched_off.contains(number));
         numbers.zip(&self.computations).filter(|(_, it)| !it.has_converged()).map(|(number, _)| number).collect()
+    }
+
+    /// The users of the handsets whose home this worker is. There are none unless some program reads shared handsets.
+    pub fn handset_users(&self) -> Option<&HandsetUsers> {
+        self.computations.iter().find_map(|computation| computation.handset_users())
     }
 
     /// Sends what departing vertices will need at their new places.
@@ -254,6 +260,7 @@ impl Programs {
             peers.memory().ensure_room_unless_small(computation.growth_bytes(&inbox))?;
             computation.absorb_slice(slice.round, partition, &inbox)?;
         }
+        self.count_other_users(&inbox, peers, partition).await?;
         Ok(inbox.sum::<Waiting>().0)
     }
 
@@ -282,7 +289,24 @@ impl Programs {
             peers.memory().ensure_room_unless_small(computation.growth_bytes(&inbox))?;
             computation.absorb(round, partition, &inbox)?;
         }
+        self.count_other_users(&inbox, peers, partition).await?;
         Ok((inbox, reclassified))
+    }
+
+    /// Makes one more exchange if any use of a handset came with a round's values.
+    async fn count_other_users(
+        &mut self,
+        round: &Inbox,
+        peers: &mut Peers,
+        partition: &Partition,
+    ) -> Result<(), EpochError> {
+        if round.sum::<ReportedUses>().0 == 0 {
+            return Ok(());
+        }
+        let mut outbox = Outbox::default();
+        self.computations.iter_mut().try_for_each(|computation| computation.answer_uses(round, &mut outbox))?;
+        let inbox = peers.exchange(outbox).await?;
+        self.computations.iter_mut().try_for_each(|computation| computation.absorb_other_users(partition, &inbox))
     }
 
     /// Sends former hubs the values of their neighbours, which they have not been getting.

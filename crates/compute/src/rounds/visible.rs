@@ -15,6 +15,8 @@ pub(super) struct VisibleChanges {
     pub vanished: Vec<Slot>,
     /// Vertices whose counts of common neighbours have changed. They are known from round 1 on.
     pub recounted: Vec<Slot>,
+    /// Vertices whose activities have changed in a part that the program reads.
+    pub activities: Vec<Slot>,
 }
 
 impl VisibleChanges {
@@ -56,7 +58,7 @@ impl VisibleChanges {
         vanished.retain(|&slot| !partition.changes().created.contains(slot));
         vanished.sort_unstable();
         vanished.dedup();
-        Self { weights, vanished, recounted: Vec::new() }
+        Self { weights, vanished, ..Self::default() }
     }
 }
 

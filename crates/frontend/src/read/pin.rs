@@ -32,6 +32,8 @@ const QUERY_LIMIT: Duration = Duration::from_secs(10);
 const WORKERS_AT_ONCE_MIN: usize = 4;
 /// In a large cluster it asks one in this many.
 const WORKERS_PER_ASKED: usize = 16;
+/// The users of so many handsets are a few MiB at most.
+const HANDSETS_AT_ONCE: usize = 256;
 
 /// Items in pages, in no particular order. After an error the rest are missing.
 pub type Pages<T> = BoxStream<'static, Result<Vec<T>, ReadError>>;
@@ -247,6 +249,26 @@ impl Pin {
     /// For each of these vertices in turn, the time of its edge to `callee`, which it must have.
     pub async fn last_calls(&self, callers: &[&VertexResult], callee: VertexId) -> Result<Vec<Time>, ReadError> {
         self.ask_owners(callers, |callers| pinned_query::LastCalls { callers, callee }).await
+    }
+
+    /// The packed [activity](tidewater_model::Activity) of each of these vertices in turn.
+    pub async fn whole_activities(&self, vertices: &[&VertexResult]) -> Result<Vec<Vec<u8>>, ReadError> {
+        self.ask_owners(vertices, |ids| pinned_query::WholeActivities { ids }).await
+    }
+
+    /// The vertices that use each of these handsets. A junk handset has none, and so have all unless some program reads
+    /// shared handsets.
+    pub async fn handset_users(&self, handsets: BTreeSet<u64>) -> Result<BTreeMap<u64, Vec<VertexId>>, ReadError> {
+        let mut by_home = BTreeMap::<Rank, Vec<u64>>::new();
+        handsets.into_iter().for_each(|it| by_home.entry(self.layout().epoch.homes().of(it)).or_default().push(it));
+        let asking = by_home.into_iter().map(async |(home, handsets)| {
+            let mut users = Vec::new();
+            for some in handsets.chunks(HANDSETS_AT_ONCE) {
+                users.extend(self.handle.ask(home, pinned_query::HandsetUsers { handsets: some.to_vec() }).await?);
+            }
+            Ok::<_, ReadError>(handsets.into_iter().zip(users))
+        });
+        Ok(try_join_all(asking).await?.into_iter().flatten().collect())
     }
 
     /// Asks each vertex's owner about it, and gives the answers in the order of the vertices.

@@ -143,7 +143,9 @@ impl Partition {
             return;
         }
         let new = StoredActivity::of(edited.bytes);
-        let [old_end, new_end] = [old, new].map(|it| Activity::new(vertex.id, window, it.bytes).next_recent_end());
+        let [before, after] = [old, new].map(|it| Activity::new(vertex.id, window, it.bytes));
+        self.changes.note_activity(slot, before, after);
+        let [old_end, new_end] = [before, after].map(Activity::next_recent_end);
         if new_end != old_end {
             self.recent_ends.add(slot, new_end);
         }
@@ -155,7 +157,6 @@ impl Partition {
         self.note_for_copy(|_| MissedChange::Activity((vertex, slot), patch.clone()));
         self.journal.record(|| Entry::Activity(vertex, patch));
         self.graph.activities_mut().set(slot, new);
-        self.changes.note_activity(slot);
         // A slot that only its activity kept is freed as a vertex that came and went, so that its home hears of it.
         if new.bytes.is_empty() && !self.is_remembered(slot) && !self.changes.touched.contains(slot) {
             self.create(slot);

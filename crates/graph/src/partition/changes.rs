@@ -1,6 +1,6 @@
 //! What a superstep's updates did to a partition, which is all that programs need to look at.
 
-use tidewater_model::Weights;
+use tidewater_model::{Activity, Weights};
 
 use crate::{Graph, Partition, Place, Slot, SlotSet};
 
@@ -35,6 +35,10 @@ pub struct Changes {
     pub reflagged: Vec<Slot>,
     /// Those whose activity changed, unless everything counts as created.
     pub activities: SlotSet,
+    /// Those of them whose buckets or links changed.
+    pub buckets_or_links: SlotSet,
+    /// The handsets that entered or left those activities, each after its slot.
+    pub handsets: Vec<(Slot, u64)>,
     /// Every change of weights, in order, unless everything counts as created.
     pub weights: Vec<WeightChange>,
     /// The same for counts of common neighbours, including those that went with their edge pairs.
@@ -95,9 +99,20 @@ impl Changes {
     }
 
     #[inline]
-    pub(super) fn note_activity(&mut self, slot: Slot) {
-        if !self.is_everything {
-            self.activities.insert(slot);
+    pub(super) fn note_activity(&mut self, slot: Slot, old: Activity<'_>, new: Activity<'_>) {
+        if self.is_everything {
+            return;
+        }
+        self.activities.insert(slot);
+        if old.without_recent().bytes() == new.without_recent().bytes() {
+            return;
+        }
+        self.buckets_or_links.insert(slot);
+        if old.handsets().map(|link| link.value).ne(new.handsets().map(|link| link.value)) {
+            for (one, other) in [(old, new), (new, old)] {
+                let only_here = one.handsets().filter(|link| other.handsets().all(|it| it.value != link.value));
+                self.handsets.extend(only_here.map(|link| (slot, link.value)));
+            }
         }
     }
 
@@ -123,6 +138,8 @@ impl Changes {
         self.large.clear();
         self.with_hubs = Vec::new();
         self.activities.clear();
+        self.buckets_or_links.clear();
+        self.handsets = Vec::new();
         (self.reflagged, self.weights, self.recounts, self.dropped_common, self.is_everything) = Default::default();
         self.touched.clear();
     }

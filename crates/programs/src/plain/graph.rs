@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_model::{Activity, Change, Edge, Mark, VertexId, Weights, Window};
 
-use crate::{TRIANGLE_DEGREE_MAX, Vertex};
+use crate::{HANDSET_USERS_MAX, TRIANGLE_DEGREE_MAX, Vertex};
 
 /// One state of the graph.
 #[derive(Clone, Debug)]
 pub struct Graph {
     /// In the order of their ids.
     nodes: Vec<Node>,
+    /// The positions of each handset's users.
+    handset_users: BTreeMap<u64, Vec<usize>>,
     is_reversed: bool,
 }
 
@@ -58,12 +60,18 @@ impl Graph {
             }
         }
         nodes.iter_mut().for_each(|node| node.neighbours.sort_unstable_by_key(|&(other, _)| other));
-        Self { nodes, is_reversed: false }
+        Self { nodes, handset_users: BTreeMap::new(), is_reversed: false }
     }
 
     /// The same graph, in which each vertex has the packed activity that `bytes_of` gives.
     pub fn with_activities(mut self, window: Window, bytes_of: impl Fn(VertexId) -> Option<Vec<u8>>) -> Self {
         self.nodes.iter_mut().for_each(|node| node.activity = bytes_of(node.id).map(|bytes| (window, bytes.into())));
+        self.handset_users.clear();
+        for (position, node) in self.nodes.iter().enumerate() {
+            node.activity()
+                .handsets()
+                .for_each(|link| self.handset_users.entry(link.value).or_default().push(position));
+        }
         self
     }
 
@@ -89,6 +97,12 @@ impl Graph {
         }
         let count = shared(node, other).filter(|&(third, _)| is_small(&self.nodes[third])).count();
         count.try_into().unwrap_or(u8::MAX)
+    }
+
+    /// The positions of the users of each handset that a vertex shares, its own among them.
+    pub(super) fn shared_handsets(&self, node: &Node) -> impl Iterator<Item = &[usize]> {
+        let users = node.activity().handsets().map(|link| &self.handset_users[&link.value][..]);
+        users.filter(|users| (2..=HANDSET_USERS_MAX).contains(&users.len()))
     }
 
     /// The directed edges that have a neighbour of this vertex at both ends.

@@ -24,8 +24,8 @@ use tidewater_model::{Activity, VertexId, Weights};
 pub use self::graph::Graph;
 use self::graph::Node;
 use crate::{
-    ConvergingContext, ConvergingProgram, Margin, Misfit, Program, Row, Schema, Totals, TriangleProgram, Vertex,
-    VertexContext, Vote, Winner, plurality,
+    ConvergingContext, ConvergingProgram, Margin, Misfit, Program, Row, Schema, Totals, TriangleProgram, UserCounts,
+    Vertex, VertexContext, Vote, Winner, plurality,
 };
 
 /// All that a program publishes.
@@ -54,20 +54,21 @@ pub fn run<P: Program>(program: &P, graph: &Graph) -> Result<Results, RunError> 
     fn compute<P: Program, T>(
         (program, graph): (&P, &Graph),
         values: &[P::Value],
+        is_last_round: bool,
         result: impl Fn(&Context<P::Value, Fixed<P>>) -> T,
     ) -> Vec<T> {
         let add = |sums: Totals, more: Totals| [sums[0].wrapping_add(more[0]), sums[1].wrapping_add(more[1])];
         let totals = values.iter().map(|&value| program.totals(value)).fold([0; 2], add);
-        let context = |index| Context { graph, index, values, given: Fixed { program, totals } };
+        let context = |index| Context { graph, index, values, given: Fixed { program, totals, is_last_round } };
         (0..values.len()).map(|index| result(&context(index))).collect()
     }
 
     let schema = program.schema();
     let mut values = Vec::from_iter(graph.nodes().iter().map(|node| program.start(node)));
     for round in 1..schema.rounds {
-        values = compute((program, graph), &values, |vertex| program.step(round, vertex));
+        values = compute((program, graph), &values, false, |vertex| program.step(round, vertex));
     }
-    let outcomes = compute((program, graph), &values, |vertex| program.finish(vertex));
+    let outcomes = compute((program, graph), &values, true, |vertex| program.finish(vertex));
 
     let mut groups = BTreeMap::<u64, Vec<P::Outcome>>::new();
     for &outcome in &outcomes {
@@ -139,6 +140,7 @@ struct Context<'a, Value, Given> {
 struct Fixed<'a, P> {
     program: &'a P,
     totals: Totals,
+    is_last_round: bool,
 }
 
 struct Awake(bool);
@@ -200,6 +202,15 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P::Value, Fixed<'_, P>>
 
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, P::Value, u8)> {
         self.around().map(|(weights, value, other)| (weights, value, self.graph.common_neighbours(self.node(), other)))
+    }
+
+    fn shared_handsets(&self) -> impl Iterator<Item = UserCounts> {
+        let counts = |user: usize| {
+            let is_suspect = self.given.is_last_round && self.given.program.is_suspect(self.values[user]);
+            UserCounts::one(self.graph.nodes()[user].is_flagged(), is_suspect)
+        };
+        let all = self.graph.shared_handsets(self.node()).map(move |users| users.iter().copied().map(counts).sum());
+        all.map(move |all: UserCounts| all.seen_by(counts(self.index)))
     }
 
     fn votes(&self) -> impl Iterator<Item = Vote> {

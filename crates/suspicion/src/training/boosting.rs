@@ -8,7 +8,7 @@ use tidewater_model::hash::mix_all;
 
 use super::monotone;
 use crate::features::{FEATURES, Features};
-use crate::forest::{DEPTH, LEAVES, Split, Tree};
+use crate::forest::{Audience, DEPTH, LEAVES, Split, Tree};
 use crate::network::TASK_MIN;
 use crate::standing::POINTS_PER_LOG_ODDS;
 
@@ -136,7 +136,7 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
     let leaves = monotone_steps(&chosen, sums).map(|step| (pace.rate * POINTS_PER_LOG_ODDS * step).round() as i16);
     let mut splits = [NO_SPLIT; DEPTH];
     splits[DEPTH - pace.depth..].copy_from_slice(&chosen);
-    (Tree { splits, leaves }, leaf_of)
+    (Tree { audience: Audience::Everyone, splits, leaves }, leaf_of)
 }
 
 /// Each leaf's step, such that none of [`monotone::moves`] loses points. Leaves whose own steps would break that rule

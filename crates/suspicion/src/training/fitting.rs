@@ -40,7 +40,8 @@ pub(super) fn fit(
     recipe: Recipe,
     progress: &dyn Fn(),
 ) -> Result<Model, ModelError> {
-    let rule = Rule { notable: NOTABLE_LEVEL_IN_TRAINING, version: base.version() };
+    let rule =
+        Rule { notable: NOTABLE_LEVEL_IN_TRAINING, version: base.version(), suspects_round: Some(base.rounds()) };
     let mut rounds = Vec::new();
     for round in 1..=base.rounds() {
         let mut trees = base.trees(round).to_vec();
@@ -57,7 +58,7 @@ pub(super) fn fit(
         rounds.push(trees);
         progress();
     }
-    Model::new(base.version(), rounds)
+    Ok(Model::new(base.version(), rounds)?.with_costly(base.costly().clone()))
 }
 
 /// A sample of those whom a round scores. The more that the trees so far get one wrong, the likelier it is to be drawn.

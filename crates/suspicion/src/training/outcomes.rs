@@ -7,7 +7,7 @@ use super::boosting::{Label, Pace};
 use super::fitting::{Recipe, View, fit};
 use super::quality::{Quality, Tally};
 use super::{Evidence, FOLDS};
-use crate::forest::{DEPTH, LEAVES, Split, Tree};
+use crate::forest::{Audience, DEPTH, LEAVES, Split, Tree};
 use crate::model::Version;
 use crate::{Model, ModelError};
 
@@ -115,7 +115,11 @@ impl Labelled {
 ///
 /// The model scores hubs but does not learn from them, since the few in synthetic networks are all honest.
 pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: &dyn Fn()) -> Result<Model, ModelError> {
-    let prior = |round: usize| Tree { splits: [Split::default(); DEPTH], leaves: [PRIOR_POINTS[round.min(1)]; LEAVES] };
+    let prior = |round: usize| Tree {
+        audience: Audience::Everyone,
+        splits: [Split::default(); DEPTH],
+        leaves: [PRIOR_POINTS[round.min(1)]; LEAVES],
+    };
     let base = Model::new(Version::Three, (0..trees.len()).map(|round| vec![prior(round)]).collect())?;
     let trees = Vec::from_iter(trees.iter().map(|count| count.saturating_sub(1)));
     let pace = Pace { rate: 0.5, depth: DEPTH };

@@ -175,7 +175,7 @@ mod tests {
         let standings = [part, &whole].map(|network| network.standings(|_| false));
 
         let subjects = Vec::from_iter((0..part.ids().len()).filter(|&it| sample.weight(it).is_some()));
-        let rule = Rule { notable: 0, version: Version::Three };
+        let rule = Rule { notable: 0, version: Version::Three, suspects_round: None };
         for &subject in &subjects {
             let in_whole = whole.ids().binary_search(&part.ids()[subject]).unwrap();
             assert_eq!(

@@ -85,7 +85,7 @@ impl Client<'_> {
         let Followed { program, column, .. } = self.followed;
         let truth = self.oracle.as_of(cutoff);
         let ids = truth.graph.vertices().to_vec();
-        let rows = ids.into_iter().zip(&truth.results(program).rows);
+        let rows = ids.into_iter().zip(&truth.results_of(program).rows);
         Ok(rows.filter(|(_, row)| self.followed.is_across(row[*column])).map(|(id, _)| id).collect())
     }
 
@@ -93,7 +93,7 @@ impl Client<'_> {
         let Followed { program, column, vacant, .. } = self.followed;
         let truth = self.oracle.as_of(self.cutoff);
         let number = truth.graph.vertices().binary_search(&crossing.id);
-        let row = number.map_or(*vacant, |number| truth.results(program).rows[number]);
+        let row = number.map_or(*vacant, |number| truth.results_of(program).rows[number]);
         require!("told", (crossing.stamp.cutoff, crossing.after) == (self.cutoff, row), "{crossing:?} is not {row:?}");
         let is_across = self.followed.is_across(row[*column]);
         let is_news = if is_across { self.across.insert(crossing.id) } else { self.across.remove(&crossing.id) };

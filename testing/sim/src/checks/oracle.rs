@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidewater_model::{Attributed, Inserts, Omission, Position, Record};
-use tidewater_programs::{Row, row};
-use tidewater_reference::{Graph, Program, Snapshot};
+use tidewater_programs::{ProgramSpec, Row, row};
+use tidewater_reference::{Graph, Program, Snapshot, Trees};
 
 use crate::brittle::Brittle;
 use crate::cluster::Cluster;
@@ -73,16 +73,27 @@ impl Truth {
         Self { graph: graph.snapshot(), repeats: graph.repeats(), results: BTreeMap::new() }
     }
 
+    /// Only `suspicion` takes a model.
+    pub(super) fn results_of(&mut self, spec: &ProgramSpec) -> &Results {
+        let Some(model) = &spec.model else { return self.results(&spec.to_string()) };
+        let trees = || Trees::parse(&model.text().expect("the model is whole")).expect("the model is well formed");
+        self.computed(&model.digest().to_string(), || Some(Program::Suspicion(trees())))
+    }
+
     pub(super) fn results(&mut self, program: &str) -> &Results {
         let program = if program == Brittle::NAME { "fraud" } else { program };
-        self.results.entry(program.into()).or_insert_with(|| match program.parse::<Program>() {
-            Ok(program) => {
+        self.computed(program, || program.parse().ok())
+    }
+
+    fn computed(&mut self, program: &str, reference: impl FnOnce() -> Option<Program>) -> &Results {
+        self.results.entry(program.into()).or_insert_with(|| match reference() {
+            Some(program) => {
                 let results = program.run(&self.graph);
                 let padded = |values: &[u64]| std::array::from_fn(|column| values.get(column).copied().unwrap_or(0));
                 let rows = results.rows().map(|(_, values)| padded(values)).collect();
                 Results { rows, ranking: results.ranking().collect(), has_converged: results.has_converged() }
             }
-            Err(_) => {
+            None => {
                 let reference = if program == Poll::NAME { Poll::reference } else { Echo::reference };
                 let rows = reference(&self.graph).into_iter().map(|value| row([value])).collect();
                 Results { rows, ranking: Vec::new(), has_converged: true }

@@ -172,7 +172,7 @@ pub(super) fn exact(answer: &Answer<Seen>, truth: &mut Truth) -> Verdict {
         let number = truth.graph.vertices().partition_point(|&id| id < result.id);
         for (index, program) in answer.layout.epoch.settings.programs.iter().enumerate() {
             let got = result.rows[index];
-            let due = if program.is_off { Row::default() } else { truth.results(&program.to_string()).rows[number] };
+            let due = if program.is_off { Row::default() } else { truth.results_of(program).rows[number] };
             require!("exact", got == due, "{program} of {} is {got:?}, not {due:?}", result.id);
         }
     }

@@ -293,6 +293,12 @@ pub enum Scenario {
     StormFields,
     /// `wrong-dates` with the same, so that calls wait with their fields.
     WaitingFields,
+    /// `calm-fields` with a score that reads the fields and shared handsets.
+    CalmScoredFields,
+    /// `storm-fields` with the same.
+    StormScoredFields,
+    /// `live-resize` with the same, so that handsets change their homes.
+    ResizedScoredFields,
 }
 
 impl Scenario {
@@ -312,8 +318,8 @@ impl Scenario {
         let load = &Load::new(&cluster);
         let outcome = match self {
             Self::Calm | Self::CalmSuspicion | Self::CalmConverging => calm::run(load, Vec::new()).await,
-            Self::CalmFields => calm::run(load, Vec::new()).await,
-            Self::StormFields => storm::with_imports(load).await,
+            Self::CalmFields | Self::CalmScoredFields => calm::run(load, Vec::new()).await,
+            Self::StormFields | Self::StormScoredFields => storm::with_imports(load).await,
             Self::WaitingFields => leaps::wrong_dates(load).await,
             Self::Hubs => calm::run(load, Stream::life_of_a_hub()).await,
             Self::Storm | Self::ReplicatedStorm | Self::StormSuspicion | Self::StormConverging => {
@@ -433,7 +439,7 @@ impl Scenario {
             Self::EmptyGraph => time::empty_graph(load).await,
             Self::TrimClock => time::trim_clock(load).await,
             Self::ReadOnlyStore => sickness::read_only_store(load).await,
-            Self::LiveResize => terms::live_resize(load).await,
+            Self::LiveResize | Self::ResizedScoredFields => terms::live_resize(load).await,
             Self::BrokenHandover => terms::broken_handover(load).await,
             Self::DrainedHistory => terms::drained_history(load).await,
             Self::ReleasedSpare => terms::released_spare(load).await,
@@ -448,6 +454,9 @@ impl Scenario {
         match self {
             Self::CalmFields => return fields::setup(Self::Calm.setup(rng), rng),
             Self::StormFields => return fields::setup(Self::ImportStorm.setup(rng), rng),
+            Self::CalmScoredFields => return fields::scored_setup(Self::Calm.setup(rng), rng),
+            Self::StormScoredFields => return fields::scored_setup(Self::ImportStorm.setup(rng), rng),
+            Self::ResizedScoredFields => return fields::scored_setup(Self::LiveResize.setup(rng), rng),
             Self::WaitingFields => return fields::setup(Self::WrongDates.setup(rng), rng),
             _ => {}
         }

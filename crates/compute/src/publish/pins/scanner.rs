@@ -205,7 +205,12 @@ mod tests {
             let inbox = peers.exchange(publisher.send(shard.partition(), &[], Vec::new())).await?;
             shard.commit();
             let published = publisher.stage(&Arc::new(Summary::default()), &inbox)?;
-            Ok(Pinned { published, graph: shard.partition().sealed_view(), replaced: None })
+            Ok(Pinned {
+                published,
+                graph: shard.partition().sealed_view(),
+                handset_users: Default::default(),
+                replaced: None,
+            })
         });
         outcome.unwrap()
     }

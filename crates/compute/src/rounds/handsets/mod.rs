@@ -1,0 +1,242 @@
+//! Counting the other users of each vertex's handsets, for a program that reads them.
+//!
+//! A handset has a home, as a vertex has, and the home lists its users. Owners report the *uses* that have changed, beside
+//! a round's values: after round 0 those that began, ended or changed their flag, and before the last round those that
+//! became or ceased to be suspects. The homes then tell the owners which counts have changed, in an exchange that is made
+//! only if some use was reported.
+//!
+//! All of this is derived from the activities. It is in no checkpoint, and a full run starts from nothing.
+
+mod pair_table;
+#[cfg(test)]
+mod tests;
+
+use bytemuck::{Pod, Zeroable};
+use itertools::{EitherOrBoth, Itertools};
+use tidewater_graph::{Partition, Slot};
+use tidewater_model::{Rank, VertexId};
+use tidewater_programs::{HANDSET_USERS_MAX, UserCounts};
+use tidewater_protocol::epoch::Homes;
+use tidewater_protocol::error::EpochError;
+
+use self::pair_table::PairTable;
+use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
+
+/// How many uses were reported in one exchange.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct ReportedUses(pub u64);
+
+impl Aggregate for ReportedUses {
+    const TAG: [u8; 4] = *b"imei";
+}
+
+/// What a handset's home knows of one user: its owner, and above that whether it is flagged and is a suspect.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(transparent)]
+struct User(u16);
+
+impl User {
+    const FLAGGED: u16 = 1 << 14;
+    const SUSPECT: u16 = 1 << 15;
+
+    fn of(slot: Slot, is_suspect: bool, partition: &Partition) -> Self {
+        let owner = partition.place(slot).owner();
+        assert!(owner < Self::FLAGGED.into(), "there are fewer workers than buckets");
+        Self(
+            owner as u16
+                + Self::FLAGGED * u16::from(partition.is_flagged(slot))
+                + Self::SUSPECT * u16::from(is_suspect),
+        )
+    }
+
+    fn owner(self) -> Rank {
+        (self.0 % Self::FLAGGED).into()
+    }
+
+    fn counts(self) -> UserCounts {
+        UserCounts::one(self.0 & Self::FLAGGED != 0, self.0 & Self::SUSPECT != 0)
+    }
+}
+
+/// A vertex's use of a handset as it is now, on its way to the handset's home.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Use {
+    handset: u64,
+    id: VertexId,
+    user: User,
+    has_ended: u8,
+}
+
+/// What a vertex now sees of one handset's other users, on its way to the vertex's owner.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Notice {
+    id: VertexId,
+    handset: u64,
+    others: UserCounts,
+}
+
+/// The users of the handsets whose home is one worker. A clone shares whatever has not changed since.
+#[derive(Clone, Default)]
+pub struct HandsetUsers(PairTable<User>);
+
+impl HandsetUsers {
+    /// A handset's users, ascending. A junk handset has none.
+    pub fn ids(&self, handset: u64) -> Vec<VertexId> {
+        self.of(handset).into_iter().map(|(id, _)| id).collect()
+    }
+
+    fn of(&self, handset: u64) -> Vec<(VertexId, User)> {
+        let users = Vec::from_iter(self.0.with_first(handset).take(HANDSET_USERS_MAX + 1));
+        if users.len() > HANDSET_USERS_MAX { Vec::new() } else { users }
+    }
+}
+
+/// One worker's side of counting, for one program.
+pub(super) struct Handsets {
+    /// The program's position in the settings.
+    number: u8,
+    homes: Homes,
+    users: HandsetUsers,
+    /// By owned vertex and handset, for the handsets that are shared.
+    others: PairTable<UserCounts>,
+}
+
+impl Handsets {
+    pub(super) fn new(number: u8, homes: Homes) -> Self {
+        Self { number, homes, users: HandsetUsers::default(), others: PairTable::default() }
+    }
+
+    pub(super) fn users(&self) -> &HandsetUsers {
+        &self.users
+    }
+
+    /// What an owned vertex sees of each handset that it shares.
+    #[inline]
+    pub(super) fn others(&self, id: VertexId) -> impl Iterator<Item = UserCounts> {
+        self.others.with_first(id).map(|(_, others)| others)
+    }
+
+    /// Tells the homes how these uses stand now. One may have ended, and may be given more than once.
+    pub(super) fn report(
+        &self,
+        uses: impl Iterator<Item = (Slot, u64)>,
+        is_suspect: impl Fn(Slot) -> bool,
+        partition: &Partition,
+        outbox: &mut Outbox,
+    ) {
+        let mut buffers = SendBuffers::default();
+        let mut count = 0;
+        for (slot, handset) in uses {
+            let lasts = partition.exists(slot) && uses_of(slot, partition).contains(&(slot, handset));
+            let user = User::of(slot, lasts && is_suspect(slot), partition);
+            let reported = Use { handset, id: partition.id(slot), user, has_ended: (!lasts).into() };
+            buffers.write_plain(self.homes.of(handset), &reported);
+            count += 1;
+        }
+        outbox.post(Channel::HandsetUses(self.number), buffers);
+        outbox.add(ReportedUses(count));
+    }
+
+    /// Takes in what was [reported](Self::report), and tells the owners of the users whose counts that changes.
+    pub(super) fn answer(&mut self, inbox: &Inbox, outbox: &mut Outbox) -> Result<(), EpochError> {
+        let mut uses: Vec<Use> = items(inbox, Channel::HandsetUses(self.number))?;
+        // A stable sort leaves the last report of each use last.
+        uses.sort_by_key(|it| it.handset);
+        let mut notices = SendBuffers::default();
+        for uses in uses.chunk_by(|one, next| { one.handset } == { next.handset }) {
+            let handset = uses[0].handset;
+            let before = with_others(self.users.of(handset));
+            uses.iter().for_each(|&it| self.store_use(it));
+            let after = with_others(self.users.of(handset));
+            for change in before.merge_join_by(after, |old, new| old.0.cmp(&new.0)) {
+                let (id, owner, others) = match change {
+                    EitherOrBoth::Both(old, new) if old != new => new,
+                    EitherOrBoth::Left((id, owner, old)) if old.sims > 0 => (id, owner, UserCounts::default()),
+                    EitherOrBoth::Right(new) if new.2.sims > 0 => new,
+                    _ => continue,
+                };
+                notices.write_plain(owner, &Notice { id, handset, others });
+            }
+        }
+        outbox.post(Channel::OtherUsers(self.number), notices);
+        Ok(())
+    }
+
+    /// Takes in the homes' [answers](Self::answer). Returns the vertices whose counts have changed.
+    pub(super) fn absorb_answers(&mut self, inbox: &Inbox) -> Result<Vec<VertexId>, EpochError> {
+        let notices: Vec<Notice> = items(inbox, Channel::OtherUsers(self.number))?;
+        Ok(notices.into_iter().filter(|&notice| self.store_notice(notice)).map(|notice| notice.id).collect())
+    }
+
+    /// Sends departing vertices' counts with them, and tells their handsets' homes where they go.
+    pub(super) fn pack(
+        &mut self,
+        departing: &[Slot],
+        is_suspect: impl Fn(Slot) -> bool,
+        partition: &Partition,
+        outbox: &mut Outbox,
+    ) {
+        let mut uses = SendBuffers::default();
+        let mut notices = SendBuffers::default();
+        // A number that is only remembered moves too, and is no user.
+        for &slot in departing.iter().filter(|&&slot| partition.exists(slot)) {
+            let id = partition.id(slot);
+            let user = User::of(slot, is_suspect(slot), partition);
+            for (_, handset) in uses_of(slot, partition) {
+                uses.write_plain(self.homes.of(handset), &Use { handset, id, user, has_ended: 0 });
+            }
+            for (handset, others) in Vec::from_iter(self.others.with_first(id)) {
+                notices.write_plain(user.owner(), &Notice { id, handset, others });
+                self.store_notice(Notice { id, handset, others: UserCounts::default() });
+            }
+        }
+        outbox.post(Channel::HandsetUses(self.number), uses);
+        outbox.post(Channel::OtherUsers(self.number), notices);
+    }
+
+    /// Goes by a new term's homes from now on, and gives up the handsets that have another home.
+    pub(super) fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
+        self.homes = homes.clone();
+        let mut buffers = SendBuffers::default();
+        let leaving = Vec::from_iter(self.users.0.iter().filter(|&((handset, _), _)| homes.of(handset) != rank));
+        for ((handset, id), user) in leaving {
+            buffers.write_plain(homes.of(handset), &Use { handset, id, user, has_ended: 0 });
+            self.store_use(Use { handset, id, user, has_ended: 1 });
+        }
+        outbox.post(Channel::HandsetUses(self.number), buffers);
+    }
+
+    /// Takes in what [`Handsets::pack`] or [`Handsets::hand_over`] sent. Neither changes any count.
+    pub(super) fn absorb_moved(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        items(inbox, Channel::HandsetUses(self.number))?.into_iter().for_each(|it| self.store_use(it));
+        self.absorb_answers(inbox).map(drop)
+    }
+
+    fn store_use(&mut self, Use { handset, id, user, has_ended }: Use) {
+        self.users.0.replace((handset, id), (has_ended == 0).then_some(user));
+    }
+
+    /// Returns whether the counts are new.
+    fn store_notice(&mut self, Notice { id, handset, others }: Notice) -> bool {
+        let others = (others.sims > 0).then_some(others);
+        self.others.replace((id, handset), others) != others
+    }
+}
+
+/// A slot with each handset in its activity.
+pub(super) fn uses_of(slot: Slot, partition: &Partition) -> impl Iterator<Item = (Slot, u64)> {
+    partition.activity(slot).handsets().map(move |link| (slot, link.value))
+}
+
+/// Each of a handset's users, with its owner and what it sees of the others.
+fn with_others(users: Vec<(VertexId, User)>) -> impl Iterator<Item = (VertexId, Rank, UserCounts)> {
+    let all: UserCounts = users.iter().map(|(_, user)| user.counts()).sum();
+    users.into_iter().map(move |(id, user)| (id, user.owner(), all.seen_by(user.counts())))
+}
+
+fn items<T: Pod>(inbox: &Inbox, channel: Channel) -> Result<Vec<T>, EpochError> {
+    Ok(inbox.plain_items::<T>(channel).flatten_ok().map_ok(|&item| item).try_collect()?)
+}
