@@ -34,6 +34,7 @@ use crate::{Checked, Error, Fingerprint, Plan};
 ///     writers: 2,
 ///     in_flight: NonZero::<usize>::MIN,
 ///     reads: 0.0,
+///     read_mix: Default::default(),
 ///     export_at: None,
 ///     faults: Vec::new(),
 /// };

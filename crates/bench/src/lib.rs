@@ -32,6 +32,7 @@ pub use fingerprint::Fingerprint;
 pub use greed::{Abuse, Greed, Statuses};
 pub use latency::Latency;
 pub use plan::{EarlierRun, Fault, Harm, Plan, Start};
+pub use readers::ReadMix;
 pub use recorder::Second;
 pub use report::{Exported, OutOfStep, Recovery, Report, Usage};
 pub use sampled::{Checked, can_sample};
@@ -47,6 +48,8 @@ pub enum Error {
     Workload(#[from] tidewater_workload::InvalidWorkload),
     #[error("the cluster has no {0} to disturb")]
     NoSuchNode(String),
+    #[error("cannot start the readers: {0}")]
+    NoReaders(std::io::Error),
     #[error("cannot wipe {0}: {1}")]
     NotWiped(String, std::io::Error),
     #[error("replica {0} has not been compared with another since the stream ended, so it is not verified")]

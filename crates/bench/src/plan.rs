@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use tidewater_workload::{Episode, InvalidWorkload, Sent, Share, Stream, Traffic, World};
 
+use crate::ReadMix;
+
 /// One run of the stream.
 #[derive(Clone)]
 pub struct Plan {
@@ -23,6 +25,8 @@ pub struct Plan {
     pub in_flight: NonZero<usize>,
     /// Reads a second.
     pub reads: f64,
+    /// Which kinds they are of.
+    pub read_mix: ReadMix,
     /// When to start downloading every edge.
     pub export_at: Option<Duration>,
     /// What to do to the cluster's processes.
@@ -181,6 +185,7 @@ pub(crate) mod tests {
             writers: 3,
             in_flight: NonZero::<usize>::MIN,
             reads: 0.0,
+            read_mix: ReadMix::default(),
             export_at: None,
             faults: Vec::new(),
         }

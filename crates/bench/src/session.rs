@@ -87,8 +87,9 @@ impl Session {
         let start = Duration::from_secs(state.now().as_secs() + 1);
 
         let measured = async {
-            let (writers, ()) =
+            let (writers, reads) =
                 tokio::join!(self.write(writers, start, plan.duration), readers::read(state.clone(), plan, start));
+            reads?;
             Ok::<_, Error>((writers?, state.now() - start, state.reading().await?))
         };
         let faults = disturb::inject(state, plan, start, &before.status.value);

@@ -3,6 +3,7 @@
 //! Sending a write twice does what sending it once does. The `limit` of an analyst's read is from 1 to 1,024, and an
 //! unknown subscriber or label gives `None`.
 
+mod endpoints;
 mod queries;
 
 use std::ops::RangeInclusive;

@@ -57,6 +57,10 @@ impl Session {
         Self { patience: self.patience, is_feed: self.is_feed, ..Self::new(self.gateways.for_cluster(cluster)) }
     }
 
+    pub fn gateways(&self) -> &[Arc<Gateway>] {
+        self.gateways.all()
+    }
+
     pub fn cluster(&self) -> Option<ClusterId> {
         self.gateways.cluster()
     }

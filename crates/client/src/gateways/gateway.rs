@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{CLUSTER_HEADER, Problem};
 use tidewater_model::ClusterId;
 
-use crate::Error;
+use crate::{Credentials, Error};
 
 /// How often a request that is overdue considers leaving its gateway.
 const INTERVAL: Duration = Duration::from_millis(300);
@@ -58,19 +58,25 @@ impl From<Error> for Failure {
 pub struct Gateway {
     url: String,
     http: reqwest::Client,
+    credentials: Credentials,
     /// The first cluster that any of the client's gateways named. Every later request is for that one alone.
     cluster: Arc<OnceLock<ClusterId>>,
     probe: Probe,
 }
 
 impl Gateway {
-    pub fn new(url: String, http: reqwest::Client, cluster: Arc<OnceLock<ClusterId>>) -> Self {
-        Self { url, http, cluster, probe: Probe::default() }
+    pub fn new(
+        url: String,
+        http: reqwest::Client,
+        credentials: Credentials,
+        cluster: Arc<OnceLock<ClusterId>>,
+    ) -> Self {
+        Self { url, http, credentials, cluster, probe: Probe::default() }
     }
 
     /// The same gateway and connections, for a client with another idea of its cluster.
     pub fn for_cluster(&self, cluster: Arc<OnceLock<ClusterId>>) -> Self {
-        Self::new(self.url.clone(), self.http.clone(), cluster)
+        Self::new(self.url.clone(), self.http.clone(), self.credentials.clone(), cluster)
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -79,6 +85,10 @@ impl Gateway {
 
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {

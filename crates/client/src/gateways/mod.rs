@@ -36,7 +36,9 @@ impl Gateways {
         }
         let http = http_client(credentials, urls.iter().any(|url| url.starts_with("https:")))?;
         let cluster = Arc::default();
-        let all = urls.into_iter().map(|url| Arc::new(Gateway::new(url, http.clone(), Arc::clone(&cluster))));
+        let all = urls
+            .into_iter()
+            .map(|url| Arc::new(Gateway::new(url, http.clone(), credentials.clone(), Arc::clone(&cluster))));
         Ok(Self { all: all.collect(), next: AtomicUsize::new(0) })
     }
 

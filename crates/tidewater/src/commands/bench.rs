@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidewater_bench::{
-    Abuse, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, Report, Session, Start, can_sample, check_agreement,
+    Abuse, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, ReadMix, Report, Session, Start, can_sample,
+    check_agreement,
 };
 use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Wanted};
 use tidewater_compute::Catalog;
@@ -42,6 +43,8 @@ pub struct Arguments {
     /// Reads a second, of subscribers chosen by Zipf's law
     #[arg(long, default_value_t = 1_000)]
     reads: u32,
+    #[command(flatten)]
+    read_mix: ReadMix,
     /// How many substreams the stream has. Each has a thread
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=256))]
     writers: u32,
@@ -193,6 +196,7 @@ impl Arguments {
             writers: self.writers,
             in_flight: self.in_flight,
             reads: self.reads.into(),
+            read_mix: self.read_mix,
             export_at: self.export_at.map(seconds),
             faults: self.faults.clone(),
         };

@@ -53,6 +53,7 @@ pub async fn run(Arguments { workload, cluster }: Arguments) -> Result<()> {
         writers: 1,
         in_flight: NonZero::<usize>::MIN,
         reads: READS_PER_SECOND,
+        read_mix: Default::default(),
         export_at: None,
         faults: Vec::new(),
     };

@@ -1,0 +1,74 @@
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use tidewater_workload::Model;
+
+use super::*;
+use crate::Latency;
+use crate::plan::tests::plan;
+use crate::processes::Processes;
+
+/// A gateway that answers from the superstep which `superstep_for` gives for a request's first line.
+fn gateway(superstep_for: impl Fn(&str) -> u64 + Clone + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = url_of(&listener);
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let superstep_for = superstep_for.clone();
+            std::thread::spawn(move || {
+                for line in BufReader::new(&stream).lines().map_while(Result::ok).filter(|it| it.starts_with("GET")) {
+                    let stamp = format!("Tidewater-Superstep: {}\r\nTidewater-Cutoff: 1", superstep_for(&line));
+                    drop(
+                        (&stream)
+                            .write_all(format!("HTTP/1.1 200 OK\r\n{stamp}\r\nContent-Length: 0\r\n\r\n").as_bytes()),
+                    );
+                }
+            });
+        }
+    });
+    url
+}
+
+fn url_of(listener: &TcpListener) -> String {
+    format!("http://{}", listener.local_addr().unwrap())
+}
+
+fn session(urls: &[String]) -> Arc<SessionState> {
+    Arc::new(SessionState::new(Client::new(urls).unwrap(), Processes::new(None)))
+}
+
+#[tokio::test]
+async fn reads_of_every_kind_are_answered_beside_a_frozen_gateway_and_a_dead_one() {
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let noted = requests.clone();
+    let running = gateway(move |line| {
+        noted.lock().push(line.to_owned());
+        1
+    });
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let dead = url_of(&TcpListener::bind("127.0.0.1:0").unwrap());
+    let read_mix = ReadMix { floorless: 0.25, unknown: 0.5 };
+    for other in [url_of(&frozen), dead] {
+        let state = session(&[other, running.clone()]);
+        let plan = Plan { reads: 400.0, read_mix, ..plan(Model::new(5_000, 1), 1.0, 1) };
+        read(state.clone(), &plan, state.now()).await.unwrap();
+        let Latency { count, misses, .. } = state.recorder().reads.summary();
+        assert_eq!((count, misses), (400, 0));
+        let requests = std::mem::take(&mut *requests.lock());
+        let count_with = |part: &str| requests.iter().filter(|line| line.contains(part)).count();
+        assert_eq!(requests.len(), 400);
+        assert!((270..330).contains(&count_with("min_superstep")) && (170..230).contains(&count_with("subscribers/9")));
+    }
+}
+
+#[tokio::test]
+async fn an_answer_that_is_older_than_an_earlier_one_is_noticed() {
+    let url = gateway(|line| if line.contains("subscribers/4 ") { 4 } else { 5 });
+    let balancer = Balancer::new(vec![Endpoint::new(&url, &Default::default()).unwrap()], 1);
+    let seen = Mutex::new(Stamp { superstep: 0, cutoff: 0 });
+    let readers = Readers { state: session(&[url]), seen, went_back: OnceLock::new() };
+    for (id, has_gone_back) in [(4, false), (5, false), (5, false), (4, true)] {
+        readers.make(ScheduledRead { due: readers.state.now(), id, has_floor: false }, &balancer).await;
+        assert_eq!(readers.went_back.get().is_some(), has_gone_back);
+    }
+}
