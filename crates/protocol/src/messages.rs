@@ -178,8 +178,8 @@ requests! {
         Resend { asker: Address, asker_rank: usize, hop: Hop } -> ();
         /// News of a superstep after this one, or `None` after a while.
         Watch { after: Superstep, proof: Option<Proof> } -> Option<News>;
-        /// A vertex's results. `None` if it has nothing from that epoch which is recent enough.
-        Vertex { proof: Proof, id: VertexId } -> Option<Stamped<Option<VertexResult>>>;
+        /// Each vertex's results. `None` if it has nothing from that epoch which is recent enough.
+        Vertices { proof: Proof, ids: Vec<VertexId> } -> Option<Stamped<Vec<Option<VertexResult>>>>;
         /// The head of a program's ranking, or likewise `None`.
         Ranking { proof: Proof, program: usize, limit: usize } -> Option<Stamped<Vec<Row>>>;
         /// The crossings up to the proof's superstep, or likewise `None`.

@@ -81,8 +81,9 @@ impl WorkerService {
             ToWorker::Completed { proof, reply } => {
                 reply.with(versions.at_least_in_any_term(proof).map(|published| published.news(None)))
             }
-            ToWorker::Vertex { proof, id, reply } => {
-                reply.with(versions.at_least(proof).map(|published| (published.summary.stamp, published.get(id))))
+            ToWorker::Vertices { proof, ids, reply } => {
+                let published = versions.at_least(proof);
+                reply.with(published.map(|it| (it.summary.stamp, ids.into_iter().map(|id| it.get(id)).collect())))
             }
             ToWorker::Ranking { proof, program, limit, reply } => {
                 let permit = if limit > INLINE_RANKING_MAX { Some(self.scans.acquire().await) } else { None };

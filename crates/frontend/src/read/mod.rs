@@ -8,6 +8,7 @@
 
 mod common_floor;
 mod comparison;
+mod lookups;
 mod pin;
 mod replica;
 mod selector;
@@ -27,13 +28,14 @@ use tidewater_programs::Row;
 use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{REPLICAS_MAX, SwitchOff};
 use tidewater_protocol::error::ControlError;
-use tidewater_protocol::homes::{Bucket, RANKING_BUCKET};
+use tidewater_protocol::homes::RANKING_BUCKET;
 use tidewater_protocol::messages::to_worker;
-use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Stamped, Summary, VertexResult};
+use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Summary, VertexResult};
 use tidewater_protocol::rpc::Request;
 use tidewater_protocol::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
 
 use self::common_floor::{CommonFloor, keep_up_with_completions};
+use self::lookups::Lookups;
 pub use self::pin::{Pages, Pin};
 pub(crate) use self::selector::LAG_MAX;
 use self::selector::ReplicaSelector;
@@ -138,6 +140,7 @@ pub(crate) struct ReaderState {
     pub(crate) control: Control,
     pub(crate) selector: Arc<ReplicaSelector>,
     clock: Arc<ClusterClock>,
+    lookups: Lookups,
     pin_requests: [Semaphore; REPLICAS_MAX],
     /// Reads take no floor from a control log that the witnesses have not confirmed as the cluster's.
     updates: LogHandle,
@@ -177,7 +180,18 @@ impl Reader {
         let Followers { selector, clock, common_floor, tasks: _tasks } = followers;
         let host = control.host().clone();
         let pin_requests = std::array::from_fn(|_| Semaphore::new(PIN_REQUESTS_MAX));
-        Self(Arc::new(ReaderState { host, control, selector, clock, pin_requests, updates, common_floor, _tasks }))
+        let lookups = Lookups::new(&host);
+        Self(Arc::new(ReaderState {
+            host,
+            control,
+            selector,
+            clock,
+            lookups,
+            pin_requests,
+            updates,
+            common_floor,
+            _tasks,
+        }))
     }
 
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.
@@ -235,20 +249,24 @@ impl Reader {
 
     /// One vertex's results; `None` if it is not in the graph. This works through the loss of any one machine.
     pub async fn vertex(&self, id: VertexId, wanted: Wanted) -> Result<Answer<Option<VertexResult>>, ReadError> {
-        let question = |replica: &ReplicaView| {
-            Ok((replica.layout().epoch.homes().bucket(id), to_worker::Vertex { proof: replica.proof(), id }))
+        let ask = |replica: &ReplicaView| {
+            let epoch = Arc::clone(&replica.layout().epoch);
+            let proof = replica.proof();
+            Ok(async move { self.0.lookups.find(&epoch, proof, id).await })
         };
-        self.read(wanted, question).await
+        self.0.selector.read(wanted, ask).await
     }
 
     /// The summaries of a program's highest-ranked groups. This too works through the loss of any one machine.
     pub async fn ranking(&self, program: &str, limit: usize, wanted: Wanted) -> Result<Answer<Vec<Row>>, ReadError> {
-        let question = |replica: &ReplicaView| {
+        let ask = |replica: &ReplicaView| {
             let program = replica.layout().program(program).ok_or_else(|| ReadError::UnknownProgram(program.into()))?;
             ensure_on(&self.0.control, replica.layout(), program)?;
-            Ok((RANKING_BUCKET, to_worker::Ranking { proof: replica.proof(), program, limit }))
+            let request = to_worker::Ranking { proof: replica.proof(), program, limit };
+            let epoch = Arc::clone(&replica.layout().epoch);
+            Ok(async move { replica::ask_home(&self.0.host, &epoch, RANKING_BUCKET, &request).await })
         };
-        self.read(wanted, question).await
+        self.0.selector.read(wanted, ask).await
     }
 
     /// Has the workers run a superstep, and keep it.
@@ -348,20 +366,6 @@ impl Reader {
     pub(crate) fn next_stream_time(&self) -> Option<Time> {
         let latest = self.latest()?;
         self.0.clock.next_stream_time(latest.value.stream_time.time, latest.layout.epoch.settings.window?)
-    }
-
-    /// Puts a question to a home or its backup, until one of them answers.
-    async fn read<T: Send, R: Request<Response = Option<Stamped<T>>>>(
-        &self,
-        wanted: Wanted,
-        question: impl Fn(&ReplicaView) -> Result<(Bucket, R), ReadError>,
-    ) -> Result<Answer<T>, ReadError> {
-        let ask = |replica: &ReplicaView| {
-            let (bucket, request) = question(replica)?;
-            let epoch = Arc::clone(&replica.layout().epoch);
-            Ok(async move { replica::ask_home(&self.0.host, &epoch, bucket, &request).await })
-        };
-        self.0.selector.read(wanted, ask).await
     }
 
     /// The pins that come later than the first are released.
