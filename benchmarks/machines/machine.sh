@@ -2,48 +2,81 @@
 # Runs one machine's share of a benchmark cluster: Kafka, SeaweedFS and Tidewater, without TLS.
 # Run the same step on every machine, by whatever means you reach them. README.md has the order.
 #
-#   machine.sh start      start whatever belongs here; run it again after a crash
-#   machine.sh add R      on a machine that is not in HOSTS: start more workers for replica R, or spares if R is `spare`
-#   machine.sh load ...   load this machine's slice of a graph, given `tidewater bench`'s workload options. LOADERS names those that do, if not the workers' machines
-#   machine.sh store      with STORE_ON=apart, keep a share of the store on a machine that is not in HOSTS
-#   machine.sh watch      on any machine: note every second how busy it is, in watch.csv among the logs
+#   machine.sh start      start whatever belongs here; run it again after a crash, or on a replacement of the same name
+#   machine.sh watch      note every second how busy this machine is, in watch.csv among the logs
+#   machine.sh ready      succeed if every replica is in step and placed, and any one zone could be lost
+#   machine.sh load ...   load this machine's slice of a graph, given `tidewater bench`'s workload options
+#   machine.sh send ...   on a machine with the role `load`: send its share of a run, given `tidewater bench`'s options
 #   machine.sh urls       print the gateways, for --url
+#   machine.sh add R      on a machine that is not listed: start more workers for replica R, or spares if R is `spare`
+#   machine.sh store      on a machine that is not listed: keep a share of the store
 set -euo pipefail
 
-read -ra hosts <<<"${HOSTS:?name every machine, the service machines first}"
-[[ ${1:-} != @(add|store|watch) && (${1:-} != load || -z ${LOADERS:-}) ]] || { ME=${#hosts[@]} && hosts+=("${HOST:-$(hostname)}"); }
-me=${ME:?give the position of this machine in HOSTS, from 0}
+here=$(dirname "$0")
 dir=${DIR:?give a folder for the data}
+bulk=${BULK_DIR:-$dir}   # for the workers' caches and the store's volumes, which are the largest
 logs=${LOGS:-$dir/logs}
 tidewater=${TIDEWATER:-tidewater}
 weed=${WEED:-weed}
-services=${SERVICES:-4}   # machines with a broker each; they also run the controllers, coordinators and gateways
-each=${WORKERS_EACH:-8}   # workers on each of the other machines
-spares=${SPARES_EACH:-0}  # spares on each service machine
-replicas=${REPLICAS:-1}   # the other machines are dealt out among the replicas in turn,
-idle=${SPARE_MACHINES:-0} # except for so many at the end of HOSTS, whose workers are all spares
-store_on=${STORE_ON:-workers} # or `services`, or `apart` for machines of its own, where it slows neither workers nor Kafka
-read -ra keepers <<<"${STORE_HOSTS:-}" # those machines, so that no part of the store need run beside Kafka
+each=${WORKERS_EACH:-8}  # processes on a machine of workers
 copies=${STORE_COPIES:-3}
-name=${CLUSTER:-bench}    # a new name starts a new Tidewater cluster on the same Kafka and store
+name=${CLUSTER:-bench}   # a new name starts a new Tidewater cluster on the same Kafka and store
+host=${HOST:-$(hostname)}
 
-host=${hosts[me]}
-working=$((${#hosts[@]} - services - idle))
-master=${keepers[0]:-${hosts[services - 1]}}
-address=$(getent ahostsv4 "$host" | awk '{ print $1; exit }')
-controllers=1@${hosts[0]}:9093,2@${hosts[1]}:9093,3@${hosts[2]}:9093
-brokers=$(printf '%s:9092,' "${hosts[@]:0:services}")
+# A layout without zones, in which the first few of HOSTS have all the services.
+plain_layout() {
+    local services=${SERVICES:-4} store_on=${STORE_ON:-workers} listed apart index roles
+    local beside_broker=(+controller+coordinator +controller+gateway +controller+gateway +coordinator)
+    read -ra listed <<<"$HOSTS"
+    read -ra apart <<<"${STORE_HOSTS:-}"
+    ((${#apart[@]})) || beside_broker[services - 1]+=+filer
+    for index in "${!listed[@]}"; do
+        if ((index < services)); then
+            roles=broker${beside_broker[index]:-}
+            ((${SPARES_EACH:-0} == 0)) || roles+=+spare
+            [ "$store_on" != services ] || roles+=+store
+        else
+            ((index < ${#listed[@]} - ${SPARE_MACHINES:-0})) && roles=worker || roles=spare
+            [ "$store_on" != workers ] || roles+=+store
+        fi
+        echo "${listed[index]} - $roles $((index < services ? 0 : (index - services) % ${REPLICAS:-1}))"
+    done
+    for index in "${!apart[@]}"; do
+        echo "${apart[index]} - store$( ((index)) || echo +filer)"
+    done
+}
+
+if [ -n "${LAYOUT:-}" ]; then
+    layout=$(grep -v '^#' "$LAYOUT")
+else
+    read -ra listed <<<"${HOSTS:?give a LAYOUT, or name every machine in HOSTS}"
+    [[ ${1:-} == @(add|store) || (${1:-} == load && -n ${LOADERS:-}) || -z ${ME:-} ]] || host=${listed[ME]:-$host}
+    layout=$(plain_layout)
+    export TIDEWATER_PROGRAMS=${TIDEWATER_PROGRAMS:-fraud} # the results for this layout are of this program
+fi
+
+# having ROLE: the machines that have it, one on each line.
+having() { awk -v role="+$1+" 'index("+" $3 "+", role) { print $1 }' <<<"$layout"; }
+# number ROLE: this machine's place among them, from 1. It fails if this machine lacks the role.
+number() { having "$1" | grep -nxF "$host" | cut -d: -f1; }
+has() { number "$1" >/dev/null; }
+# addresses ROLE PATTERN: those machines with commas between, each in the place of the pattern's &.
+addresses() { having "$1" | sed "s|.*|$2|" | paste -sd,; }
+
+read -r _ zone roles replica <<<"$(awk -v host="$host" '$1 == host' <<<"$layout")"
+zone=${zone#-}
+[ -z "$zone" ] || export TIDEWATER_ZONE=$zone
+address=$(getent ahostsv4 "$host" | awk 'NR == 1 { print $1 }')
+masters=$(addresses filer '&:9333.9334')
 export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1
-export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG=kafka://${brokers%,}/$name
-export TIDEWATER_PROGRAMS=${TIDEWATER_PROGRAMS:-fraud} # most targets are for this one
-export TIDEWATER_COORDINATORS=${hosts[0]}:7402,${hosts[3]}:7402
-# Its own S3 gateway, and the next eleven. While a volume server is dead, a read that hangs at one may succeed at another.
-stores=("${hosts[@]:me}" "${hosts[@]:0:me}")
-[ "$store_on" = workers ] || stores=("$host" "${hosts[@]:0:services}")
-((${#keepers[@]} == 0)) || stores=("$host" "${keepers[@]:0:4}")
-endpoints=$(printf 'http://%s:8333,' "${stores[@]:0:12}")
-export TIDEWATER_STORE="s3://tidewater/$name?endpoints=${endpoints%,}"
-mkdir -p "$dir" "$logs"
+export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG TIDEWATER_COORDINATORS
+TIDEWATER_LOG=kafka://$(addresses broker '&:9092')/$name
+TIDEWATER_COORDINATORS=$(addresses coordinator '&:7402')
+# Its own S3 gateway, and some others. While a volume server is dead, a read that hangs at one may succeed at another.
+endpoints=$({ echo "$host" && having filer && { [ -n "$zone" ] || having store; }; } |
+    awk '!seen[$0]++ && ++count <= 12 { print "http://" $0 ":8333" }' | paste -sd,)
+export TIDEWATER_STORE="s3://tidewater/$name?endpoints=$endpoints"
+mkdir -p "$dir" "$bulk" "$logs"
 
 # Keeps a program running in the background, unless it is running already. Status 78 asks for an operator.
 keep() {
@@ -53,64 +86,73 @@ keep() {
         </dev/null >>"$logs/$label.log" 2>&1 &
 }
 
-# A disk is formatted once.
+# kafka ID PORT REPLACED_ID. A disk is formatted once. A controller's node also watches the brokers, and fences them.
 kafka() {
-    local options=(--id "$1" --port "$2" --host "$host" --controllers "$controllers" --dir "$dir/kafka-$1")
+    local options=(--id "$1" --port "$2" --host "$host" --dir "$dir/kafka-$1")
+    options+=(--controllers "$(having controller | awk '{ print NR "@" $0 ":9093" }' | paste -sd,)")
     [ -z "${KAFKA_JARS:-}" ] || options+=(--jars "$KAFKA_JARS")
     [ -z "${REPLACES:-}" ] || options+=(--replaces "$3")
     keep "kafka-$1" bash -c '[ -e "$0" ] || set -- "$@" --new; exec "$@"' "$dir/kafka-$1" \
         "$tidewater" kafka node "${options[@]}"
 }
 
-store() {
+# A master, which places the volumes, and a filer, which knows the objects' names. Filers copy each other's changes.
+filer() {
     mkdir -p "$dir"/{master,filer}
-    local at=(-ip="$host" -ip.bind="$address")
-    if [ "$host" = "$master" ]; then
-        keep master "$weed" master "${at[@]}" -mdir="$dir/master" -port.grpc=9334 -peers=none -telemetry=false \
-            -defaultReplication="00$((copies - 1))" -volumeSizeLimitMB=512
-        keep filer "$weed" filer "${at[@]}" -master="$master:9333.9334" -port.grpc=8889 -defaultStoreDir="$dir/filer"
-        keep bucket bash -c "printf 's3.bucket.create -name tidewater\nfs.configure -locationPrefix=/buckets/tidewater/ \
-            -fsync -volumeGrowthCount $((${#hosts[@]} * 2)) -apply\n' | $weed shell -master=$master:9333.9334 | grep fsync"
-    fi
-    if [ "$store_on" = "$( ((me < services)) && echo services || echo workers)" ]; then
-        volumes
-    fi
-    store_gateway
+    local at=(-ip="$host" -ip.bind="$address") peers=none placement=00$((copies - 1))
+    [[ $masters != *,* ]] || peers=$masters
+    # One copy goes to a second zone. With one in each of three, nothing could be written while a zone is away.
+    [ -z "$zone" ] || placement=10$((copies - 2))
+    keep master "$weed" master "${at[@]}" -mdir="$dir/master" -port.grpc=9334 -peers="$peers" -telemetry=false \
+        -defaultReplication="$placement" -volumeSizeLimitMB=512 -electionTimeout=2s -vacuumIntervalSeconds=60
+    keep filer "$weed" filer "${at[@]}" -master="$masters" -dataCenter="$zone" -port.grpc=8889 \
+        -defaultStoreDir="$dir/filer" -localSocket="$dir/filer.socket"
+    (($(number filer) > 1)) || keep bucket bash -c "printf 's3.bucket.create -name tidewater\nfs.configure \
+        -locationPrefix=/buckets/tidewater/ -fsync -volumeGrowthCount $(($(wc -l <<<"$layout") * 2)) -apply\n' |
+        $weed shell -master=$masters | grep fsync"
 }
 
 volumes() {
-    mkdir -p "$dir/volumes"
-    keep volume "$weed" volume -ip="$host" -ip.bind="$address" -master="$master:9333.9334" -port.grpc=8081 \
-        -dir="$dir/volumes" -max=200
+    mkdir -p "$bulk/volumes"
+    keep volume "$weed" volume -ip="$host" -ip.bind="$address" -master="$masters" -dataCenter="${TIDEWATER_ZONE:-}" \
+        -port.grpc=8081 -dir="$bulk/volumes" -max=200
 }
 
+# It asks its own zone's filer first.
 store_gateway() {
-    keep s3 "$weed" s3 -ip.bind="$address" -filer="$master:8888.8889" -port.grpc=8334 -port.iceberg=0 -port.lance=0
+    local filers
+    filers=$(awk -v zone="$zone" '$3 ~ /filer/ { print $2 != zone, $1 ":8888.8889" }' <<<"$layout" | sort | cut -c3-)
+    keep s3 "$weed" s3 -ip.bind="$address" -filer="${filers//$'\n'/,}" -dataCenter="$zone" -port.grpc=8334 \
+        -port.iceberg=0 -port.lance=0 -localSocket="$dir/s3.socket"
 }
 
 workers() {
-    keep "workers-$name" "$tidewater" worker --listen "$address:7500" --machine "$host" --dir "$dir/$name" "$@"
+    keep "workers-$name" "$tidewater" worker --listen "$address:7500" --machine "$host" --dir "$bulk/$name" "$@"
+}
+
+coordinator() {
+    local machines replicas
+    machines=$(having worker | wc -l)
+    replicas=$(awk '$3 ~ /worker/ { print $4 + 0 }' <<<"$layout" | sort -u | wc -l)
+    ((machines > 0 && machines % replicas == 0)) || { echo "$machines machines cannot be $replicas equal replicas" >&2 && exit 2; }
+    keep "coordinator-$name" "$tidewater" coordinator --listen "$address:7402" --advertise "$host" \
+        --dir "$dir/coordinator-$name" --replicas "$replicas" --workers $((machines / replicas * each))
 }
 
 case ${1:-} in
 start)
-    ((working > 0 && working % replicas == 0)) || { echo "$working machines cannot be $replicas equal replicas" >&2 && exit 2; }
-    store
-    ((me >= 3)) || kafka $((me + 1)) 9093 $((me + 1))
-    ((me >= services)) || kafka "${BROKER_ID:-$((me + 11))}" 9092 $((me + 11))
-    if ((me == 0 || me == 3)); then
-        keep "coordinator-$name" "$tidewater" coordinator --listen "$address:7402" --advertise "$host" \
-            --replicas "$replicas" --workers $((working / replicas * each))
-    elif ((me == 1 || me == 2)); then
-        keep "gateway-$name" "$tidewater" gateway --listen "$address:7400" --audit "$logs/gateway.audit"
+    [ -n "$roles" ] || { echo "$host is not in the layout; give HOST, or with HOSTS give ME" >&2 && exit 2; }
+    if has filer; then filer; fi
+    if has store; then volumes; fi
+    if [[ $roles =~ filer|coordinator|gateway|worker|spare || -z $zone ]]; then store_gateway; fi
+    if id=$(number controller); then kafka "$id" 9093 "$id"; fi
+    if id=$(number broker); then kafka "${BROKER_ID:-$((id + 10))}" 9092 $((id + 10)); fi
+    if has coordinator; then coordinator; fi
+    if has gateway; then
+        keep "gateway-$name" "$tidewater" gateway --listen "$address:7400" --audit "${AUDIT:-$logs/gateway.audit}"
     fi
-    if ((me >= services + working)); then
-        workers --processes "$each" --spare
-    elif ((me >= services)); then
-        workers --processes "$each" --replica $(((me - services) % replicas))
-    elif ((spares > 0)); then
-        workers --processes "$spares" --spare
-    fi
+    if has worker; then workers --processes "$each" --replica "${replica:-0}"; fi
+    if has spare; then workers --processes "$(has broker && echo "${SPARES_EACH:-$each}" || echo "$each")" --spare; fi
     ;;
 add)
     store_gateway
@@ -121,27 +163,41 @@ add)
     fi
     ;;
 store)
-    ((${#keepers[@]} == 0)) || store
+    if has filer; then filer; fi
     volumes
+    store_gateway
     ;;
 watch)
-    keep watch python3 "$(dirname "$0")/watch.py" "$logs/watch.csv" "http://$address:7400/metrics"
+    keep watch python3 "$here/watch.py" "$logs/watch.csv" "http://$address:7400/metrics" "$host" "${roles:-other}" "$dir" "$bulk"
+    ;;
+ready)
+    "$tidewater" status --json --url "$("$0" urls)" | python3 -c '
+import json, sys
+status = json.load(sys.stdin)
+unready = [it["out_of_step"] or "placing" for it in status["replicas"] if it["placing"] or not it["in_step"]]
+sys.exit("; ".join(unready + [harm for zone in status["zones"] for harm in zone["harms"]]) or None)'
     ;;
 load)
-    read -ra loaders <<<"${LOADERS:-${hosts[*]:services}}"
+    read -ra loaders <<<"${LOADERS:-$({ having load | grep . || having worker; } | xargs)}"
     slice=$(printf '%s\n' "${loaders[@]}" | grep -nxF "$host" | cut -d: -f1) || exit 0
     store_gateway
-    # A gateway of its own for the while, so that the graph does not all pass through two.
+    # A gateway of its own for the while, so that the graph does not all pass through a few.
     "$tidewater" gateway --listen "$address:7410" --audit "$logs/loading.audit" >>"$logs/loading.log" 2>&1 &
     trap 'kill $!' EXIT
     until "$tidewater" status --url "http://$host:7410" >/dev/null 2>&1; do sleep 1; done
     "$tidewater" bench --url "http://$host:7410" --bulk --load-only $((slice - 1))/${#loaders[@]} "${@:2}"
     ;;
+send)
+    share=$(number load) || exit 0
+    ulimit -n "$(ulimit -Hn)"
+    exec "$tidewater" bench --url "$("$0" urls)" --loaded --share $((share - 1))/"$(having load | wc -l)" \
+        --out "$logs/report.json" "${@:2}"
+    ;;
 urls)
-    echo "http://${hosts[1]}:7400,http://${hosts[2]}:7400"
+    addresses gateway 'http://&:7400'
     ;;
 *)
-    sed -n '2,10p' "$0" >&2
+    sed -n '2,12p' "$0" >&2
     exit 2
     ;;
 esac

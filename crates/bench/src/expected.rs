@@ -37,6 +37,7 @@ use crate::{Checked, Error, Fingerprint, Plan};
 ///     read_mix: Default::default(),
 ///     export_at: None,
 ///     faults: Vec::new(),
+///     sender: Default::default(),
 /// };
 /// // A run of no length leaves the base graph.
 /// assert_eq!(Expected::after(&plan, None)?.to_string(), format!("{edges} edges"));

@@ -1,12 +1,13 @@
 //! Percentiles in which a miss counts as slower than any answer.
 
+use std::iter::Sum;
 use std::time::Duration;
 
-use hdrhistogram::Histogram;
-use serde::Serialize;
+use hdrhistogram::{Histogram, RecordError};
+use serde::{Deserialize, Serialize};
 
 /// A summary of some latencies. A percentile is absent if it falls among the misses, or if nothing was measured.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Latency {
     pub p50_ms: Option<f64>,
@@ -17,6 +18,8 @@ pub struct Latency {
     pub misses: u64,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "Buckets", try_from = "Buckets")]
 pub(crate) struct Latencies {
     microseconds: Histogram<u64>,
     misses: u64,
@@ -37,14 +40,57 @@ impl Latencies {
         self.misses += count;
     }
 
+    pub fn answered(&self) -> u64 {
+        self.microseconds.len()
+    }
+
+    pub fn count(&self) -> u64 {
+        self.answered() + self.misses
+    }
+
+    /// It is absent if it falls among the misses, or if nothing was measured.
+    pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
+        let among_answered = quantile * self.count() as f64 / self.answered() as f64;
+        (among_answered <= 1.0).then(|| self.microseconds.value_at_quantile(among_answered) as f64 / 1e3)
+    }
+
     pub fn summary(&self) -> Latency {
-        let answered = self.microseconds.len();
-        let count = answered + self.misses;
-        let at = |quantile: f64| {
-            let among_answered = quantile * count as f64 / answered as f64;
-            (among_answered <= 1.0).then(|| self.microseconds.value_at_quantile(among_answered) as f64 / 1e3)
-        };
-        Latency { p50_ms: at(0.5), p99_ms: at(0.99), max_ms: at(1.0), count, misses: self.misses }
+        let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| self.quantile_ms(quantile));
+        Latency { p50_ms, p99_ms, max_ms, count: self.count(), misses: self.misses }
+    }
+}
+
+impl<'a> Sum<&'a Self> for Latencies {
+    fn sum<Parts: Iterator<Item = &'a Self>>(parts: Parts) -> Self {
+        parts.fold(Self::default(), |total, part| Self {
+            microseconds: total.microseconds + &part.microseconds,
+            misses: total.misses + part.misses,
+        })
+    }
+}
+
+/// Latencies as a report has them.
+#[derive(Serialize, Deserialize)]
+struct Buckets {
+    /// Each bucket's highest latency, and its count.
+    microseconds: Vec<(u64, u64)>,
+    misses: u64,
+}
+
+impl From<Latencies> for Buckets {
+    fn from(Latencies { microseconds, misses }: Latencies) -> Self {
+        let buckets = microseconds.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        Self { microseconds: buckets.collect(), misses }
+    }
+}
+
+impl TryFrom<Buckets> for Latencies {
+    type Error = RecordError;
+
+    fn try_from(Buckets { microseconds, misses }: Buckets) -> Result<Self, RecordError> {
+        let mut latencies = Self { misses, ..Self::default() };
+        microseconds.into_iter().try_for_each(|(value, count)| latencies.microseconds.record_n(value, count))?;
+        Ok(latencies)
     }
 }
 

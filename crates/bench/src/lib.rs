@@ -6,14 +6,17 @@
 //!
 //! A [`Session`] watches a cluster second by second while it is loaded, left to settle, and then run to a [`Plan`].
 //! Afterwards, [`Expected`] checks the cluster's graph and a sample of its answers against the generator.
+//! A [`Verdict`] holds the reports of a run through faults against the targets of a drill.
 
 mod agreement;
 mod disturb;
 mod expected;
 mod fingerprint;
 mod greed;
+mod judge;
 mod latency;
 mod load;
+mod periods;
 mod plan;
 mod processes;
 mod readers;
@@ -30,13 +33,15 @@ pub use agreement::check_agreement;
 pub use expected::Expected;
 pub use fingerprint::Fingerprint;
 pub use greed::{Abuse, Greed, Statuses};
+pub use judge::{Cost, FaultEffect, LoggedFault, Loss, Mismatch, Record, Redundancy, Row, UsageSample, Verdict};
 pub use latency::Latency;
-pub use plan::{EarlierRun, Fault, Harm, Plan, Start};
+pub use periods::Periods;
+pub use plan::{EarlierRun, Fault, Harm, Plan, Sender, Start};
 pub use readers::ReadMix;
 pub use recorder::Second;
-pub use report::{Exported, OutOfStep, Recovery, Report, Usage};
+pub use report::{Check, Exported, OutOfStep, Recovery, Report, Setup, Usage};
 pub use sampled::{Checked, can_sample};
-pub use session::Session;
+pub use session::{Session, await_quiet};
 
 /// Why a benchmark could not be carried out, or its answers were wrong.
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +63,8 @@ pub enum Error {
         "the stream changed nothing, so the cluster had seen it before; name the earlier runs, or use a new cluster"
     )]
     Replayed,
+    #[error("the time to start had passed before the stream was ready; give a later one")]
+    StartMissed,
     #[error("somebody wrote to the cluster while it was being checked")]
     Disturbed,
     #[error("the cluster is wrong: {0}")]

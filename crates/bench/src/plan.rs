@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tidewater_workload::{Episode, InvalidWorkload, Sent, Share, Stream, Traffic, World};
 
@@ -31,12 +31,37 @@ pub struct Plan {
     pub export_at: Option<Duration>,
     /// What to do to the cluster's processes.
     pub faults: Vec<Fault>,
+    /// This machine's part in the run.
+    pub sender: Sender,
+}
+
+/// One of the machines that send a run's load. By default it is the only one, and starts as soon as it can.
+#[derive(Clone, Copy, Debug)]
+pub struct Sender {
+    /// Its share of the substreams. The plan's reads are all its own.
+    pub share: Share,
+    /// When all the senders start.
+    pub start: Option<SystemTime>,
+    /// What is due from this time of the run on is recorded apart.
+    pub overtime_from: Option<Duration>,
+}
+
+impl Default for Sender {
+    fn default() -> Self {
+        Self { share: Share::WHOLE, start: None, overtime_from: None }
+    }
 }
 
 impl Plan {
     /// When this run starts, on the stream's own clock.
     pub(crate) fn offset(&self) -> Duration {
         self.earlier.iter().map(|run| run.duration).sum()
+    }
+
+    /// The substreams that this machine sends.
+    pub(crate) fn own_substreams(&self) -> impl Iterator<Item = Share> {
+        let share = self.sender.share;
+        Share::WHOLE.split(self.writers).skip(share.index() as usize).step_by(share.count() as usize)
     }
 
     /// Every substream's [history](Plan::history).
@@ -188,6 +213,7 @@ pub(crate) mod tests {
             read_mix: ReadMix::default(),
             export_at: None,
             faults: Vec::new(),
+            sender: Sender::default(),
         }
     }
 

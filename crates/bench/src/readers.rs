@@ -157,14 +157,20 @@ impl Readers {
 }
 
 /// Notes when a read of some subscriber first shows each cutoff. It never returns.
-pub(crate) async fn watch(state: Arc<SessionState>, client: Client, subscribers: impl Iterator<Item = u64>) {
+pub(crate) async fn watch(
+    state: Arc<SessionState>,
+    (gateway, client): (usize, Client),
+    subscribers: impl Iterator<Item = u64>,
+) {
     let (client, mut superstep) = (client.with_patience(Duration::ZERO), 0);
     for id in subscribers {
         match client.results::<Anything>(id, None, Wanted { wait_ms: WATCH_WAIT_MS, ..Wanted::after(superstep) }).await
         {
             Ok(answer) => {
                 superstep = answer.superstep;
-                state.recorder().sighted(answer.cutoff, state.now());
+                let mut recorder = state.recorder();
+                recorder.sighted(answer.cutoff, state.now());
+                recorder.second(state.now()).gateways.insert(gateway);
             }
             Err(error) => {
                 if !error.is_temporary() {

@@ -3,20 +3,21 @@
 //! An update is fresh at the first *sighting*, by any read, of a cutoff at or past its batch's position. The sighting
 //! can come before the acknowledgement that tells the position, so either may be recorded first.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
 
-use crate::OutOfStep;
 use crate::latency::Latencies;
+use crate::{OutOfStep, Periods};
 
 /// Results that lag by more than this are stale.
 const FRESH_LIMIT: Duration = Duration::from_secs(1);
 
 /// One second of a session. Updates and reads count in the second in which they were due.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Second {
     /// From the start of the stream in a report, so that loading and settling come before 0.
@@ -30,7 +31,9 @@ pub struct Second {
     pub reads: u64,
     pub read_max_ms: Option<f64>,
     pub refused_reads: u64,
-    /// This and the next seven are as of the second's start, and absent if the cluster did not answer.
+    /// The gateways that showed a new superstep, by their places in the list of URLs.
+    pub gateways: BTreeSet<usize>,
+    /// This and the next eight are as of the second's start, and absent if the cluster did not answer.
     pub superstep: Option<u64>,
     pub edges: Option<u64>,
     pub cut: Option<f64>,
@@ -42,6 +45,8 @@ pub struct Second {
     pub supersteps: Option<Vec<u64>>,
     /// The replicas whose placement was not at rest.
     pub placing: Option<Vec<usize>>,
+    /// How many zones there are without any one of which writes and results would go on.
+    pub dispensable_zones: Option<usize>,
     /// The workers' resident memory, in all replicas.
     pub memory_bytes: Option<u64>,
 }
@@ -52,9 +57,8 @@ pub(crate) type DueTimes = Vec<(Duration, u64)>;
 /// All times count from the start of the session.
 #[derive(Default)]
 pub(crate) struct Recorder {
-    pub freshness: Latencies,
+    pub periods: Periods,
     pub acknowledgement: Latencies,
-    pub reads: Latencies,
     pub timeline: Vec<Second>,
     /// Both rise.
     sightings: Vec<(Position, Duration)>,
@@ -98,8 +102,8 @@ impl Recorder {
 
     pub fn read(&mut self, due: Duration, answered: Option<Duration>) {
         match answered {
-            Some(at) => self.reads.record(at.saturating_sub(due), 1),
-            None => self.reads.miss(1),
+            Some(at) => self.periods.at(due).reads.record(at.saturating_sub(due), 1),
+            None => self.periods.at(due).reads.miss(1),
         }
         let second = self.second(due);
         second.reads += 1;
@@ -113,10 +117,12 @@ impl Recorder {
         self.unseen.is_empty()
     }
 
-    /// Counts as misses all of `planned` updates that have not been acknowledged, or not seen.
+    /// Counts as misses all of `planned` updates that have not been acknowledged, or not seen. They go to the
+    /// steady period, whose target is the strictest.
     pub fn give_up(&mut self, planned: u64) {
-        self.acknowledgement.miss(planned - self.acknowledgement.summary().count);
-        self.freshness.miss(planned - self.freshness.summary().count);
+        self.acknowledgement.miss(planned - self.acknowledgement.count());
+        let seen = self.periods.freshness().count();
+        self.periods.steady.freshness.miss(planned - seen);
     }
 
     /// How long after a fault results were fresh again, counting every stale spell that began before `until`.
@@ -145,7 +151,7 @@ impl Recorder {
     fn fresh(&mut self, due_times: &DueTimes, seen: Duration) {
         for &(due, count) in due_times {
             let lag = seen.saturating_sub(due);
-            self.freshness.record(lag, count);
+            self.periods.at(due).freshness.record(lag, count);
             raise(&mut self.second(due).freshness_max_ms, lag);
         }
         self.stale
@@ -198,6 +204,6 @@ mod tests {
         let mut recorder = Recorder::default();
         recorder.acknowledged(1, vec![(ms(0), 7)], ms(1));
         recorder.give_up(10);
-        assert_eq!((recorder.acknowledgement.summary().misses, recorder.freshness.summary().misses), (3, 10));
+        assert_eq!((recorder.acknowledgement.summary().misses, recorder.periods.freshness().summary().misses), (3, 10));
     }
 }

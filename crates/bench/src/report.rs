@@ -1,13 +1,14 @@
 //! What a run found.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use serde::Serialize;
-use tidewater_client::{ReplicaStatus, Stamped, Status};
+use serde::{Deserialize, Serialize};
+use tidewater_client::{ProgramInfo, ReplicaStatus, Stamped, Status};
 
 use crate::recorder::Recorder;
-use crate::{Latency, Plan, Second, Statuses};
+use crate::{Latency, Periods, Plan, Second, Statuses};
 
 /// The figures of one run. Counts cover the run alone, and states are as of its end. It displays as a table.
 #[derive(Clone, Debug, Serialize)]
@@ -18,6 +19,9 @@ pub struct Report {
     pub replicas: usize,
     /// In each replica.
     pub workers: usize,
+    pub setup: Setup,
+    /// Which of the senders this is, from 0. The counts of updates and reads are its own.
+    pub sender: u32,
     /// The Unix time of second 0, by which the timeline is laid beside other machines' records.
     pub began_s: f64,
     pub duration_s: f64,
@@ -61,6 +65,62 @@ pub struct Report {
     /// How a greedy reader was answered, if there was one.
     pub greedy_reader: Statuses,
     pub timeline: Vec<Second>,
+    pub periods: Periods,
+}
+
+/// The load that all the senders together were to send, and the cluster as it was at the start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Setup {
+    pub senders: u32,
+    pub writers: u32,
+    /// This and the next are for a second.
+    pub rate: f64,
+    pub reads: f64,
+    pub surge_factor: f64,
+    pub surge_s: Range<f64>,
+    pub overtime_from_s: Option<f64>,
+    /// Whether the calls had fields.
+    pub fields: bool,
+    pub window_s: Option<u32>,
+    /// Their names, each with its model's digest unless that is the built-in one.
+    pub programs: Vec<String>,
+    pub zones: usize,
+    pub gateways: usize,
+}
+
+impl Setup {
+    pub(crate) fn new(plan: &Plan, status: &Status, gateways: usize) -> Self {
+        let senders = plan.sender.share.count();
+        let surge = plan.traffic.surge;
+        let name = |it: &ProgramInfo| it.model.as_ref().map_or(it.name.clone(), |model| format!("{} {model}", it.name));
+        Self {
+            senders,
+            writers: plan.writers,
+            rate: plan.traffic.rate,
+            reads: (plan.reads * f64::from(senders)).round(),
+            surge_factor: surge.map_or(1.0, |it| it.size),
+            surge_s: surge.map(|it| it.start_s..it.start_s + it.length_s).unwrap_or_default(),
+            overtime_from_s: plan.sender.overtime_from.map(|from| from.as_secs_f64()),
+            fields: plan.world.model().fields.is_some(),
+            window_s: status.window_s,
+            programs: status.programs.iter().filter(|it| it.switched_off.is_none()).map(name).collect(),
+            zones: status.zones.len(),
+            gateways,
+        }
+    }
+}
+
+/// One of the checks that follow a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    /// The graph's checksum is the generator's.
+    Checksum,
+    /// All results, or a sample of them, are the reference's.
+    Results,
+    /// The replicas have the same digest.
+    Digests,
 }
 
 /// What some processes used.
@@ -112,6 +172,7 @@ pub(crate) struct Reading {
 impl Report {
     pub(crate) fn new(
         plan: &Plan,
+        setup: Setup,
         recorder: &Recorder,
         start: Duration,
         elapsed: Duration,
@@ -119,7 +180,7 @@ impl Report {
         after: &Reading,
     ) -> Self {
         let (first, last) = (&before.status.value, &after.status.value);
-        let (acknowledgement, read) = (recorder.acknowledgement.summary(), recorder.reads.summary());
+        let (acknowledgement, read) = (recorder.acknowledgement.summary(), recorder.periods.reads().summary());
         let updates = acknowledgement.count - acknowledgement.misses;
         let pairs = || first.replicas.iter().zip(&last.replicas);
         let steady = pairs().find(|(was, now)| was.epoch == now.epoch && was.health.state.is_up_to_date());
@@ -139,13 +200,15 @@ impl Report {
         Self {
             subscribers: plan.world.model().subscribers,
             seed: plan.world.model().seed,
+            setup,
+            sender: plan.sender.share.index(),
             began_s: 0.0,
             duration_s: plan.duration.as_secs_f64(),
             elapsed_s: elapsed.as_secs_f64(),
             updates,
             updates_per_s: updates as f64 / elapsed.as_secs_f64(),
             reads_per_s: (read.count - read.misses) as f64 / elapsed.as_secs_f64(),
-            freshness: recorder.freshness.summary(),
+            freshness: recorder.periods.freshness().summary(),
             worst_second: measured.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, second)| second),
             acknowledgement,
             read,
@@ -168,6 +231,7 @@ impl Report {
             export: None,
             greedy_reader: Statuses::new(),
             timeline,
+            periods: recorder.periods.clone(),
         }
     }
 

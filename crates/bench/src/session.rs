@@ -14,10 +14,11 @@ use crate::disturb::Injected;
 use crate::processes::Processes;
 use crate::state::{SECOND, SessionState};
 use crate::writers::Writer;
-use crate::{Error, Plan, Recovery, Report, Second, disturb, load, readers};
+use crate::{Error, Periods, Plan, Recovery, Report, Second, Setup, disturb, load, readers};
 
 /// How long after the end of a run the cluster may take to catch up. What it has not shown by then is missed.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(120);
+const QUIET_SPAN: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Placement has settled when it says so, and over this many seconds no more than this share of the vertices moved.
 const SETTLED_SECONDS: usize = 2;
@@ -75,16 +76,15 @@ impl Session {
         if let Some(fault) = plan.faults.iter().find(|fault| !disturb::has_target(state, &fault.target)) {
             return Err(Error::NoSuchNode(fault.target.clone()));
         }
-        let writers =
-            try_join_all(Share::WHOLE.split(plan.writers).map(|substream| Writer::prepare(plan, substream))).await?;
+        let writers = try_join_all(plan.own_substreams().map(|substream| Writer::prepare(plan, substream))).await?;
         let mut watchers = JoinSet::new();
         // One for each gateway, so that a frozen one hides nothing.
-        for (client, reader) in state.client().for_each_gateway().zip(1..) {
-            watchers.spawn(readers::watch(state.clone(), client, plan.world.reads(reader)));
+        for (gateway, reader) in state.client().for_each_gateway().enumerate().zip(1..) {
+            watchers.spawn(readers::watch(state.clone(), gateway, plan.world.reads(reader)));
         }
         let before = state.reading().await?;
-        // The run starts on a whole second, so that the timeline's seconds are its own.
-        let start = Duration::from_secs(state.now().as_secs() + 1);
+        let start = self.start(plan)?;
+        state.recorder().periods = Periods::new(plan, start);
 
         let measured = async {
             let (writers, reads) =
@@ -102,7 +102,8 @@ impl Session {
         let planned = futures::future::join_all(writers.into_iter().map(Writer::planned)).await.into_iter().sum();
         let mut recorder = state.recorder();
         recorder.give_up(planned);
-        let report = Report::new(plan, &recorder, start, elapsed, &before, &after);
+        let setup = Setup::new(plan, &before.status.value, state.client().for_each_gateway().count());
+        let report = Report::new(plan, setup, &recorder, start, elapsed, &before, &after);
         if report.is_complete() && planned > 0 && before.status.value.checksum == after.status.value.checksum {
             return Err(Error::Replayed);
         }
@@ -115,6 +116,15 @@ impl Session {
         let began_s =
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(state.now() - start).as_secs_f64();
         Ok(Report { faults: recoveries.collect(), export, began_s, generator_late_s: starved.as_secs_f64(), ..report })
+    }
+
+    /// A run starts on a whole second of the session, so that the timeline's seconds are its own.
+    fn start(&self, plan: &Plan) -> Result<Duration, Error> {
+        let wait = match plan.sender.start {
+            Some(start) => start.duration_since(SystemTime::now()).map_err(|_| Error::StartMissed)? + SECOND / 2,
+            None => SECOND,
+        };
+        Ok(Duration::from_secs((self.state.now() + wait).as_secs()))
     }
 
     /// Runs the writers until reads show all that they sent, or time is up.
@@ -134,4 +144,18 @@ impl Session {
         }
         Ok(writers)
     }
+}
+
+/// Waits until the graph has stopped changing, since other senders may still be catching up.
+pub async fn await_quiet(client: &Client) -> Result<(), Error> {
+    let deadline = Instant::now() + CATCH_UP_LIMIT;
+    let mut earlier = None;
+    while Instant::now() < deadline {
+        let checksum = client.status(Wanted::LATEST).await?.value.checksum;
+        if earlier.replace(checksum) == Some(checksum) {
+            break;
+        }
+        sleep(QUIET_SPAN).await;
+    }
+    Ok(())
 }

@@ -87,6 +87,7 @@ impl SessionState {
                 earlier_cutoff = cutoff;
                 second.supersteps = Some(value.replicas.iter().map(|replica| replica.supersteps).collect());
                 second.placing = Some(value.replicas.iter().filter(|it| it.placing).map(|it| it.replica).collect());
+                second.dispensable_zones = Some(value.zones.iter().filter(|zone| zone.harms.is_empty()).count());
                 second.memory_bytes.get_or_insert(value.replicas.iter().map(|replica| replica.resident_bytes).sum());
             }
         }

@@ -122,6 +122,49 @@ fn replicas_with_a_trimmed_log_are_verified_while_one_catches_up() {
 }
 
 #[test]
+fn two_senders_share_a_run_and_are_judged_together_beside_a_log_of_faults() {
+    let folder = TempDir::new().unwrap();
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    let run = "--duration 3 --surge 5@1+1 --overtime-from 2 --reads 100";
+    let fingerprint = tidewater(&format!("bench --subscribers 5000 {run} --window 7d --fingerprint-only")).output();
+    let fingerprint = String::from_utf8(fingerprint.unwrap().stdout).unwrap();
+    // On a busy machine a sender may not be ready by the agreed time. The scene is then set again, with more notice.
+    let start = [3, 12, 48].into_iter().find_map(|notice_s| {
+        let cluster = Cluster::start(BINARY, &["--workers", "2", "--replicas", "2", "--window", "7d"]);
+        let url = format!("--url {}", cluster.gateways().join(","));
+        bench(&format!("{url} --load-only 0/1")).unwrap();
+        assert!(bench(&format!("{url} --loaded --start-at 1")).unwrap_err().contains("had passed"));
+        let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + notice_s;
+        let run = format!("{url} {run} --loaded --start-at {start} --fingerprint {}", fingerprint.trim());
+        let senders = ["0", "1"].map(|it| format!("{run} --share {it}/2 --out {}", path(it)));
+        let outcomes = senders.map(|it| std::thread::spawn(move || bench(&it))).map(|it| it.join().unwrap());
+        let was_late = outcomes.iter().any(|it| it.as_ref().is_err_and(|error| error.contains("had passed")));
+        (!was_late).then(|| outcomes.map(Result::unwrap)).and(Some(start))
+    });
+    let start = start.expect("the senders start together");
+
+    let faults = format!("\u{feff}machine, role, loss, began_s, ended_s\r\nash, broker, cut-off, {start}.9,\r\n");
+    let usage = format!(
+        "time,machine,role,cores,busy_ms,resident_mib,stored_mib,sent_kib\n{},ash,broker,4,500,1,2,3",
+        start + 1
+    );
+    std::fs::write(path("faults"), faults).unwrap();
+    std::fs::write(path("usage"), usage).unwrap();
+    let judge = |files: &str| tidewater(&format!("judge --json {files}")).current_dir(&folder).output().unwrap();
+    let judged = judge("0 1 --faults faults --usage usage");
+    let verdict: Value = serde_json::from_slice(&judged.stdout).unwrap();
+    let row = |name: &str| verdict["rows"].as_array().unwrap().iter().find(|row| row["name"] == name).unwrap();
+    assert!(row("writes")["met"] == true && row("answers")["met"] == true, "{verdict}");
+    assert!(row("reads answered")["found"].as_str().unwrap().ends_with("of 200"), "{verdict}");
+    assert!(verdict["faults"][0]["stall_ms"].as_f64() > Some(0.0), "{verdict}");
+    assert_eq!(verdict["cost"][0]["busy_cores_mean"], 0.5);
+    assert!(row("conditions")["found"].as_str().unwrap().contains("lacks three zones") && !judged.status.success());
+    for (files, complaint) in [("0 --faults faults", "each of the run's senders"), ("0 1 --faults usage", "began_s")] {
+        assert!(String::from_utf8_lossy(&judge(files).stderr).contains(complaint), "{files}");
+    }
+}
+
+#[test]
 fn a_cluster_that_cannot_start_says_why() {
     let ports = Ports::reserve();
     let _taken = std::net::TcpListener::bind(("127.0.0.1", ports.at(0))).unwrap();

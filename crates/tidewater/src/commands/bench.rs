@@ -1,14 +1,15 @@
 //! `tidewater bench`: the synthetic workload against a cluster, measured and then verified.
 
+use std::convert::Infallible;
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidewater_bench::{
-    Abuse, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, ReadMix, Report, Session, Start, can_sample,
-    check_agreement,
+    Abuse, Check, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, ReadMix, Report, Sender, Session, Start,
+    await_quiet, can_sample, check_agreement,
 };
 use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Wanted};
 use tidewater_compute::Catalog;
@@ -51,6 +52,15 @@ pub struct Arguments {
     /// How many batches each substream may have on their way. With 1, an update also waits for the batch before its own
     #[arg(long, value_name = "BATCHES", default_value = "8", env = "BENCH_IN_FLIGHT")]
     in_flight: NonZero<usize>,
+    /// Send one part of the substreams and reads, such as 1/4. Give every machine the same other options. Part 0 verifies
+    #[arg(long, value_name = "INDEX/COUNT", requires = "start_at")]
+    share: Option<Share>,
+    /// Start the stream at this time, in Unix seconds
+    #[arg(long, value_name = "TIME", requires = "loaded")]
+    start_at: Option<u32>,
+    /// Record apart what is due from this second on, so that `judge` leaves it out of its percentiles
+    #[arg(long, value_name = "SECOND")]
+    overtime_from: Option<u32>,
     /// Load the graph as chunks in the object store, not through the log
     #[arg(long)]
     bulk: bool,
@@ -85,8 +95,8 @@ pub struct Arguments {
     /// How many subscribers --verify sampled works out from scratch. Each may depend on millions of contacts
     #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..=1024))]
     samples: u32,
-    /// Print the graph's fingerprint, for --fingerprint, and stop. This needs no cluster. With the --url of one that has
-    /// a window, it is that of the graph after the stream, so give all the options that the run will have
+    /// Print the graph's fingerprint, for --fingerprint, and stop. This needs no cluster. With --window, or the --url of a
+    /// cluster that has one, it is that of the graph after the stream, so give the run's workload, --writers and --duration
     #[arg(long, conflicts_with_all = ["loaded", "load_only", "fingerprint"])]
     fingerprint_only: bool,
     /// What --fingerprint-only printed. It saves verification a pass over the whole graph
@@ -122,6 +132,8 @@ struct Outcome {
     settled_s: Option<f64>,
     /// What was checked and found right.
     verified: Vec<String>,
+    /// The kinds of those checks.
+    passed: Vec<Check>,
     /// What was not checked.
     unverified: Vec<String>,
     /// Why the run does not count.
@@ -172,9 +184,12 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
 }
 
 async fn print_fingerprint(arguments: &Arguments, plan: &Plan) -> Result<()> {
-    if arguments.connection.has_url()
-        && let Some(window) = arguments.connection.client()?.status(Wanted::LATEST).await?.value.window_s
-    {
+    let window = if arguments.connection.has_url() {
+        arguments.connection.client()?.status(Wanted::LATEST).await?.value.window_s
+    } else {
+        arguments.cluster.window
+    };
+    if let Some(window) = window {
         let expected = Expected::after(&arguments.plan(Some(window))?, None)?;
         eprintln!("The stream will leave {expected}.");
         println!("{}", expected.fingerprint());
@@ -188,6 +203,11 @@ async fn print_fingerprint(arguments: &Arguments, plan: &Plan) -> Result<()> {
 impl Arguments {
     fn plan(&self, window: Option<u32>) -> Result<Plan> {
         let seconds = |count: u32| Duration::from_secs(count.into());
+        let sender = Sender {
+            share: self.share.unwrap_or(Share::WHOLE),
+            start: self.start_at.map(|time| SystemTime::UNIX_EPOCH + seconds(time)),
+            overtime_from: self.overtime_from.map(seconds),
+        };
         let plan = Plan {
             world: self.workload.world(window)?,
             traffic: self.workload.traffic()?,
@@ -195,15 +215,22 @@ impl Arguments {
             earlier: self.after.clone(),
             writers: self.writers,
             in_flight: self.in_flight,
-            reads: self.reads.into(),
+            reads: f64::from(self.reads) / f64::from(sender.share.count()),
             read_mix: self.read_mix,
             export_at: self.export_at.map(seconds),
             faults: self.faults.clone(),
+            sender,
         };
         let fixed_start = |fault: &Fault| if let Start::At(at) = fault.start { Some(at) } else { None };
         let mut starts = plan.faults.iter().filter_map(fixed_start).chain(plan.export_at);
         ensure!(starts.all(|at| at < plan.duration), "faults and exports must start within --duration");
+        ensure!(self.overtime_from < Some(self.duration), "the overtime must start within --duration");
         Ok(plan)
+    }
+
+    fn save(&self, outcome: &Outcome) -> Result<()> {
+        let Some(path) = &self.out else { return Ok(()) };
+        std::fs::write(path, serde_json::to_vec(outcome)?).with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
@@ -229,6 +256,11 @@ async fn measure(
         arguments.verify != Verification::Sampled || status.programs.iter().any(can_sample),
         "--verify sampled can check none of this cluster's programs; give --verify full, or none"
     );
+    if arguments.start_at.is_some() {
+        // A run starts on a whole second of its session, so all senders' sessions begin on one of the clock's.
+        let into_second = SystemTime::UNIX_EPOCH.elapsed()?.subsec_nanos();
+        tokio::time::sleep(Duration::from_secs(1).saturating_sub(Duration::from_nanos(into_second.into()))).await;
+    }
     let (session, began) = (Session::new(client.clone(), listing), Instant::now());
     if !arguments.loaded {
         let loaded = session.load(&plan.world, arguments.load_only.unwrap_or(Share::WHOLE), arguments.bulk).await?;
@@ -248,23 +280,46 @@ async fn measure(
     eprintln!("Streaming for {} s.", arguments.duration);
     let greed = (!arguments.greedy.is_empty()).then(|| Greed::start(&arguments.greedy, urls, greedy, &plan.world));
     let greed = greed.transpose()?;
-    let report = session.run(plan).await?;
+    let report = tokio::select! {
+        report = session.run(plan) => report?,
+        never = report_progress(&session) => match never {},
+    };
     let report = Report { greedy_reader: greed.map(Greed::stop).unwrap_or_default(), ..report };
     drop(session);
 
-    let mut outcome =
-        Outcome { load_s, settled_s, verified: Vec::new(), unverified: Vec::new(), failure: None, report };
+    let mut outcome = Outcome {
+        load_s,
+        settled_s,
+        verified: Vec::new(),
+        passed: Vec::new(),
+        unverified: Vec::new(),
+        failure: Some("its verification did not finish".into()),
+        report,
+    };
+    // Verifying a large graph takes long, and the figures should outlast an interruption. An error shows at the end.
+    _ = arguments.save(&outcome);
     let checked = check(arguments, catalog, plan, &client, &mut outcome).await;
     outcome.failure = checked.as_ref().err().map(|error| format!("{error:#}"));
     arguments.output.print(&outcome, |it| {
         let unverified = it.unverified.iter().map(|what| format!("NOT VERIFIED: {what}"));
         Vec::from_iter([it.report.to_string()].into_iter().chain(it.verified.clone()).chain(unverified)).join("\n")
     })?;
-    if let Some(path) = &arguments.out {
-        std::fs::write(path, serde_json::to_vec(&outcome)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    arguments.save(&outcome)?;
     checked
+}
+
+/// Lets whoever watches a long run see that it has gone wrong.
+async fn report_progress(session: &Session) -> Infallible {
+    loop {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let minute = session.latest(60);
+        let updates: u64 = minute.iter().map(|second| second.updates).sum();
+        let latest_ms = minute.iter().filter_map(|second| second.freshness_max_ms).fold(0.0, f64::max);
+        let unanswered: u64 = minute.iter().map(|second| second.refused_reads).sum();
+        eprintln!(
+            "In the last minute: {updates} updates, up to {latest_ms:.0} ms late; {unanswered} reads unanswered."
+        );
+    }
 }
 
 async fn check(
@@ -281,24 +336,28 @@ async fn check(
         tried == planned,
         "the cluster healed so slowly that only {tried} of {planned} faults fell within the stream"
     );
-    if how == Verification::None {
+    if how == Verification::None || plan.sender.share.index() > 0 {
         outcome.unverified.push("The graph, or any result.".into());
         return Ok(());
     }
     eprintln!("Verifying.");
+    if plan.sender.share.count() > 1 {
+        await_quiet(client).await?;
+    }
     let began = Instant::now();
-    let mut passed = |what: String| {
+    let mut passed = |check: Check, what: String| {
         eprintln!("After {:.0} s: {what}", began.elapsed().as_secs_f64());
         outcome.verified.push(what);
+        outcome.passed.push(check);
     };
     let Stamped { cutoff, value: status, .. } = client.status(Wanted::LATEST).await?;
     let plan = plan.clone();
     let expected = spawn_blocking(move || Expected::after(&plan, fingerprint)).await??;
     expected.check_graph(&status)?;
-    passed(format!("The graph's checksum is the generator's, over {expected}."));
+    passed(Check::Checksum, format!("The graph's checksum is the generator's, over {expected}."));
     if how == Verification::Sampled {
         let checked = expected.check_sample(client, cutoff, samples).await?;
-        checked.verified.into_iter().for_each(&mut passed);
+        checked.verified.into_iter().for_each(|what| passed(Check::Results, what));
         outcome.unverified = checked.unverified;
     }
     if how == Verification::Full {
@@ -306,8 +365,8 @@ async fn check(
         if verdict.is_wrong() {
             bail!("{verdict}");
         }
-        passed(verdict.to_string());
+        passed(Check::Results, verdict.to_string());
     }
-    check_agreement(client, cutoff).await?.into_iter().for_each(passed);
+    check_agreement(client, cutoff).await?.into_iter().for_each(|what| passed(Check::Digests, what));
     Ok(())
 }

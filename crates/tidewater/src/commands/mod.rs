@@ -15,6 +15,7 @@ mod flag;
 mod gateway;
 mod get;
 mod import;
+mod judge;
 mod kafka;
 mod migration;
 mod past;
@@ -118,6 +119,8 @@ pub enum Command {
     Migration(migration::Arguments),
     /// Measure a cluster under a simulated load, and verify its answers
     Bench(Box<bench::Arguments>),
+    /// Judge a drill: hold the reports of `bench` and a log of faults against the targets
+    Judge(judge::Arguments),
     /// Write a synthetic call graph and its stream to a folder
     Simulate(Box<simulate::Arguments>),
     /// Compute a program on a file of calls, on this machine and with no cluster
@@ -176,6 +179,7 @@ impl Command {
             Self::Migration(arguments) => block_on(migration::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(*arguments)),
             Self::Bench(arguments) => block_on(bench::run(*arguments, &catalog)),
+            Self::Judge(arguments) => judge::run(&arguments),
             Self::Simulate(arguments) => simulate::run(*arguments),
             Self::Run(arguments) => run::run(arguments, &catalog, &scorers),
             Self::Train(arguments) => train::run(arguments),

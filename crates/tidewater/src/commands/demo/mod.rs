@@ -56,6 +56,7 @@ pub async fn run(Arguments { workload, cluster }: Arguments) -> Result<()> {
         read_mix: Default::default(),
         export_at: None,
         faults: Vec::new(),
+        sender: tidewater_bench::Sender::default(),
     };
     let stop = stop_requested()?;
     eprintln!("Starting a cluster on this machine.");

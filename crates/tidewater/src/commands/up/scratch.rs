@@ -17,6 +17,7 @@ use tidewater_gateway::{Role, issue_token};
 use tokio::process::Child;
 
 use super::{Arguments, POLL_INTERVAL, REPORT_FILE};
+use crate::settings::{Window, Written};
 use crate::supervisor::{self, OwnBinary};
 
 const START_PATIENCE: Duration = Duration::from_secs(600);
@@ -28,6 +29,8 @@ const BLOCK_PORTS: u16 = 50;
 pub struct Options {
     /// Only if it was given.
     pub dir: Option<PathBuf>,
+    /// In seconds, if it was given.
+    pub window: Option<u32>,
     has_port: bool,
     /// The others that were given.
     pub flags: Vec<OsString>,
@@ -79,7 +82,12 @@ impl FromArgMatches for Options {
                 flags.push(flag);
             }
         }
-        Ok(Self { dir: matches.get_one("dir").filter(|_| is_given("dir")).cloned(), has_port: is_given("port"), flags })
+        Ok(Self {
+            dir: matches.get_one("dir").filter(|_| is_given("dir")).cloned(),
+            window: matches.get_one::<Written<Window>>("window").map(|window| window.0),
+            has_port: is_given("port"),
+            flags,
+        })
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
