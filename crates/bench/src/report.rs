@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_client::{ProgramInfo, ReplicaStatus, Stamped, Status};
+use tidewater_client::{ReplicaStatus, Stamped, Status};
 
 use crate::recorder::Recorder;
 use crate::{Latency, Periods, Plan, Second, Statuses};
@@ -83,8 +83,6 @@ pub struct Setup {
     /// Whether the calls had fields.
     pub fields: bool,
     pub window_s: Option<u32>,
-    /// Their names, each with its model's digest unless that is the built-in one.
-    pub programs: Vec<String>,
     pub zones: usize,
     pub gateways: usize,
 }
@@ -93,7 +91,6 @@ impl Setup {
     pub(crate) fn new(plan: &Plan, status: &Status, gateways: usize) -> Self {
         let senders = plan.sender.share.count();
         let surge = plan.traffic.surge;
-        let name = |it: &ProgramInfo| it.model.as_ref().map_or(it.name.clone(), |model| format!("{} {model}", it.name));
         Self {
             senders,
             writers: plan.writers,
@@ -104,7 +101,6 @@ impl Setup {
             overtime_from_s: plan.sender.overtime_from.map(|from| from.as_secs_f64()),
             fields: plan.world.model().fields.is_some(),
             window_s: status.window_s,
-            programs: status.programs.iter().filter(|it| it.switched_off.is_none()).map(name).collect(),
             zones: status.zones.len(),
             gateways,
         }

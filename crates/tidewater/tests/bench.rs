@@ -125,14 +125,14 @@ fn replicas_with_a_trimmed_log_are_verified_while_one_catches_up() {
 fn two_senders_share_a_run_and_are_judged_together_beside_a_log_of_faults() {
     let folder = TempDir::new().unwrap();
     let path = |name: &str| folder.path().join(name).display().to_string();
-    let run = "--duration 3 --surge 5@1+1 --overtime-from 2 --reads 100";
+    let run = "--duration 3 --surge 5@1+1 --overtime-from 2 --reads 100 --fields";
     let fingerprint = tidewater(&format!("bench --subscribers 5000 {run} --window 7d --fingerprint-only")).output();
     let fingerprint = String::from_utf8(fingerprint.unwrap().stdout).unwrap();
     // On a busy machine a sender may not be ready by the agreed time. The scene is then set again, with more notice.
     let start = [3, 12, 48].into_iter().find_map(|notice_s| {
-        let cluster = Cluster::start(BINARY, &["--workers", "2", "--replicas", "2", "--window", "7d"]);
+        let cluster = Cluster::start(BINARY, &["--workers=2", "--replicas=2", "--window=7d", "--programs=suspicion"]);
         let url = format!("--url {}", cluster.gateways().join(","));
-        bench(&format!("{url} --load-only 0/1")).unwrap();
+        bench(&format!("{url} --fields --load-only 0/1")).unwrap();
         assert!(bench(&format!("{url} --loaded --start-at 1")).unwrap_err().contains("had passed"));
         let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + notice_s;
         let run = format!("{url} {run} --loaded --start-at {start} --fingerprint {}", fingerprint.trim());
@@ -158,7 +158,11 @@ fn two_senders_share_a_run_and_are_judged_together_beside_a_log_of_faults() {
     assert!(row("reads answered")["found"].as_str().unwrap().ends_with("of 200"), "{verdict}");
     assert!(verdict["faults"][0]["stall_ms"].as_f64() > Some(0.0), "{verdict}");
     assert_eq!(verdict["cost"][0]["busy_cores_mean"], 0.5);
-    assert!(row("conditions")["found"].as_str().unwrap().contains("lacks three zones") && !judged.status.success());
+    let lacking = row("conditions")["found"].as_str().unwrap();
+    assert!(
+        lacking.starts_with("lacks three zones, a worker lost in overtime") && !judged.status.success(),
+        "{lacking}"
+    );
     for (files, complaint) in [("0 --faults faults", "each of the run's senders"), ("0 1 --faults usage", "began_s")] {
         assert!(String::from_utf8_lossy(&judge(files).stderr).contains(complaint), "{files}");
     }

@@ -4,7 +4,6 @@ use super::{FaultEffect, Loss, Record, Row};
 
 /// What must be lost at least once before the overtime.
 const ROLES: [&str; 7] = ["broker", "controller", "coordinator", "gateway", "store", "worker", "zone"];
-const SHIPPED_SCORE: &str = "suspicion";
 const SURGE_FACTOR: f64 = 5.0;
 
 pub(super) fn row(record: &Record, faults: &[FaultEffect]) -> Row {
@@ -16,7 +15,7 @@ pub(super) fn row(record: &Record, faults: &[FaultEffect]) -> Row {
         (record.replicas == 2, "two replicas"),
         (setup.window_s.is_some(), "a window"),
         (setup.fields, "call fields"),
-        (setup.programs.iter().any(|program| program == SHIPPED_SCORE), "the shipped score"),
+        (record.shipped_score, "the shipped score"),
         (setup.surge_factor >= SURGE_FACTOR && surge_s(record) > 0.0, "a surge of five times"),
         (faults.iter().any(is_second_strike), "a worker lost in overtime while a replica heals"),
     ];

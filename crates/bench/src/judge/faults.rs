@@ -109,8 +109,8 @@ fn effect(records: &[Record], fault: &LoggedFault, next_s: f64) -> FaultEffect {
     let span = first_touched(fault.began_s)..quiet_s.min(first_touched(next_s)).max(fault.began_s.next_up());
     let seconds = || records.iter().flat_map(|record| within(record, span.clone())).map(|(_, second)| second);
     let mut stalls = seconds().filter(|second| second.updates > 0).map(|second| second.freshness_max_ms).peekable();
-    // A second's status may be answered at any time in it, so only one that ended before the fault tells of before.
-    let before = within(first, first.began_s..fault.began_s - 1.0).filter_map(|(_, it)| it.out_of_step.as_ref()).last();
+    // A status that was asked for before the fault cannot show it yet.
+    let before = within(first, first.began_s..fault.began_s).filter_map(|(_, it)| it.out_of_step.as_ref()).last();
     let at_s = fault.began_s - first.began_s;
     FaultEffect {
         fault: fault.clone(),
@@ -129,7 +129,7 @@ fn effect(records: &[Record], fault: &LoggedFault, next_s: f64) -> FaultEffect {
 fn redundancy(record: &Record, fault: &LoggedFault, next_s: f64) -> (Redundancy, f64) {
     let mut redundancy = Redundancy::NoLossSeen;
     let mut quiet_s = fault.ended_s.unwrap_or(fault.began_s) + STEADY_S;
-    for (at_s, second) in within(record, fault.began_s..next_s - 1.0) {
+    for (at_s, second) in within(record, fault.began_s..next_s) {
         if at_s >= quiet_s {
             break;
         }

@@ -36,6 +36,7 @@ pub struct Record {
     duration_s: f64,
     sender: u32,
     setup: Setup,
+    shipped_score: bool,
     acknowledgement: Latency,
     refused_writes: u64,
     periods: Periods,

@@ -72,10 +72,10 @@ fn record(sender: u32) -> Record {
             overtime_from_s: Some(3_600.0),
             fields: true,
             window_s: Some(604_800),
-            programs: vec!["suspicion".into()],
             zones: 3,
             gateways: 2,
         },
+        shipped_score: true,
         acknowledgement: periods.freshness().summary(),
         refused_writes: 0,
         periods,
@@ -143,25 +143,26 @@ fn answers_that_are_wrong_or_unchecked_miss() {
 
 #[test]
 fn an_easier_run_is_no_drill() {
-    let easier_setups: [fn(&mut Setup); 6] = [
+    let easier_setups: [fn(&mut Setup); 5] = [
         |it| it.zones = 2,
         |it| it.fields = false,
         |it| it.window_s = None,
-        |it| it.programs = vec!["fraud".into()],
         |it| it.surge_factor = 4.0,
         |it| it.surge_s = 3_600.0..3_700.0,
     ];
     for ease in easier_setups {
         assert_eq!(missed(|it| it.records.iter_mut().for_each(|record| ease(&mut record.setup))), ["conditions"]);
     }
-    let easier_faults: [fn(&mut Drill); 5] = [
+    let easier_drills: [fn(&mut Drill); 7] = [
+        |it| it.records[0].shipped_score = false,
+        |it| it.records[0].replicas = 3,
         |it| it.faults.retain(|fault| fault.role != "zone"),
         |it| it.faults.retain(|fault| fault.role != "worker" || fault.began_s > BEGAN_S + 3_600.0),
         |it| it.faults.retain(|fault| fault.loss != Loss::CutOff),
         |it| it.faults.truncate(14),
         |it| it.faults[14] = fault(3_700, Loss::Frozen, "worker"),
     ];
-    for ease in easier_faults {
+    for ease in easier_drills {
         assert_eq!(missed(ease), ["conditions"]);
     }
 }
@@ -209,7 +210,7 @@ fn redundancy_returns_with_the_last_of_replicas_zones_and_gateways() {
         timeline[253..290].iter_mut().for_each(|second| second.dispensable_zones = Some(2));
         timeline[295].out_of_step = Some(vec![1]);
         timeline[400].out_of_step = Some(vec![1]);
-        timeline[501..750].iter_mut().for_each(|second| second.out_of_step = None);
+        timeline[501..751].iter_mut().for_each(|second| second.out_of_step = None);
         timeline[751..782].iter_mut().for_each(|second| second.gateways = [1].into());
     });
     let found = Vec::from_iter(verdict.unwrap().faults.iter().take(4).map(|it| it.redundancy.to_string()));

@@ -11,7 +11,7 @@ use tidewater_bench::{
     Abuse, Check, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, ReadMix, Report, Sender, Session, Start,
     await_quiet, can_sample, check_agreement,
 };
-use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Wanted};
+use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Status, Wanted};
 use tidewater_compute::Catalog;
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
@@ -22,7 +22,7 @@ use super::verify;
 use crate::connection::Connection;
 use crate::output::Output;
 use crate::supervisor::stop_requested;
-use crate::workload;
+use crate::{settings, workload};
 
 /// How long a question may be refused before the benchmark gives up: enough for several recoveries of a large cluster.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);
@@ -130,6 +130,8 @@ struct Outcome {
     load_s: f64,
     /// Absent if there was no wait, or if vertices were still moving when it ended.
     settled_s: Option<f64>,
+    /// Whether the cluster ran the default program, with the built-in model.
+    shipped_score: bool,
     /// What was checked and found right.
     verified: Vec<String>,
     /// The kinds of those checks.
@@ -194,7 +196,7 @@ async fn print_fingerprint(arguments: &Arguments, plan: &Plan) -> Result<()> {
         eprintln!("The stream will leave {expected}.");
         println!("{}", expected.fingerprint());
     } else {
-        ensure!(!arguments.workload.fields, "with --fields, give the --url of a cluster that has a window");
+        ensure!(!arguments.workload.fields, "with --fields, give --window, or the --url of a cluster that has one");
         println!("{}", Fingerprint::of_base(&plan.world));
     }
     Ok(())
@@ -290,6 +292,7 @@ async fn measure(
     let mut outcome = Outcome {
         load_s,
         settled_s,
+        shipped_score: runs_shipped_score(&status, catalog),
         verified: Vec::new(),
         passed: Vec::new(),
         unverified: Vec::new(),
@@ -306,6 +309,14 @@ async fn measure(
     })?;
     arguments.save(&outcome)?;
     checked
+}
+
+fn runs_shipped_score(status: &Status, catalog: &Catalog) -> bool {
+    let shipped = settings::Engine::default().programs(catalog).unwrap_or_default();
+    shipped.first().is_some_and(|shipped| {
+        let model = shipped.model.as_ref().map(|model| model.digest().to_string());
+        status.programs.iter().any(|it| it.name == shipped.name && it.model == model && it.switched_off.is_none())
+    })
 }
 
 /// Lets whoever watches a long run see that it has gone wrong.
