@@ -14,8 +14,8 @@ from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-COLUMNS = "time late_ms busy_ms stolen_ms disk_writes disk_write_ms disk_kib sent_kib received_kib".split()
-COLUMNS += ["appends", "append_ms", "workers_mib", "resident_mib", "stored_mib", "cores", "machine", "role"]
+COLUMNS = ["time", "machine", "role", "cores", "late_ms", "busy_ms", "stolen_ms", "disk_writes", "disk_write_ms"]
+COLUMNS += ["disk_kib", "sent_kib", "received_kib", "appends", "append_ms", "workers_mib", "resident_mib", "stored_mib"]
 TICK_MS = 10
 NAP_S = 0.01
 DISK_SURVEY_S = 10
@@ -34,9 +34,9 @@ def machine_totals() -> Counter[str]:
     for disk in Path("/sys/block").glob("*/device"):
         figures = list(map(int, rows_of(disk.parent / "stat")[0]))
         totals.update(disk_writes=figures[4], disk_kib=figures[6] // 2, disk_write_ms=figures[7])
-    for name, *figures in rows_of("/proc/net/dev")[2:]:
+    for name, *counts in rows_of("/proc/net/dev")[2:]:
         if name != "lo":
-            totals.update(received_kib=int(figures[0]) // 1024, sent_kib=int(figures[8]) // 1024)
+            totals.update(received_kib=int(counts[0]) // 1024, sent_kib=int(counts[8]) // 1024)
     return totals
 
 
