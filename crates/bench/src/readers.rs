@@ -111,7 +111,7 @@ pub(crate) async fn read(state: Arc<SessionState>, plan: &Plan, start: Duration)
 fn schedule(plan: &Plan, start: Duration) -> impl Iterator<Item = ScheduledRead> + use<> {
     let Plan { reads: rate, read_mix, .. } = *plan;
     let count = (rate * plan.duration.as_secs_f64()) as u64;
-    (0..count).zip(plan.world.reads(0)).map(move |(index, id)| {
+    (0..count).zip(plan.world.reads(plan.sender.share.index())).map(move |(index, id)| {
         let is_among = |kind: u64, share: f64| ((mix_all([kind, index]) >> 32) as f64) < share * 2_f64.powi(32);
         ScheduledRead {
             due: start + Duration::from_secs_f64((index as f64 / rate / TICK_S).floor() * TICK_S),
