@@ -3,7 +3,6 @@
 
 import argparse
 import csv
-import itertools
 import random
 import sys
 from collections.abc import Iterable, Iterator
@@ -59,9 +58,11 @@ def draw(layout: list[Machine], seed: int, seconds: int, count: int, down_s: int
     """Loses `count` machines and one zone at even intervals within `seconds`, and then a machine of each replica."""
     rng = random.Random(seed)
     working = [machine for machine in layout if machine.role not in ("load", "spare")]
-    roles = itertools.islice(shuffled_rounds(rng, {machine.role for machine in working}), count)
+    # Every role loses one machine, and the other victims are drawn from all alike.
+    victims = [rng.choice([it for it in working if it.role == role]) for role in sorted({it.role for it in working})]
+    victims = rng.sample(victims + rng.choices(working, k=count - len(victims)), count)
     losses = shuffled_rounds(rng, LOSSES)
-    drawn = [(next(losses), role, rng.choice([it.name for it in working if it.role == role])) for role in roles]
+    drawn = [(next(losses), victim.role, victim.name) for victim in victims]
     # A zone without a replica would be an easier loss. It comes back with its disks.
     zone = rng.choice(sorted({machine.zone for machine in working if "worker" in machine.role}))
     drawn.insert(rng.randrange(count + 1), (rng.choice([it for it in LOSSES if it != "destroyed"]), "zone", zone))

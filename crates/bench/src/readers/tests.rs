@@ -52,7 +52,7 @@ async fn reads_of_every_kind_are_answered_beside_a_frozen_gateway_and_a_dead_one
         let state = session(&[other, running.clone()]);
         let plan = Plan { reads: 400.0, read_mix, ..plan(Model::new(5_000, 1), 1.0, 1) };
         read(state.clone(), &plan, state.now()).await.unwrap();
-        let Latency { count, misses, .. } = state.recorder().reads.summary();
+        let Latency { count, misses, .. } = state.recorder().periods.reads().summary();
         assert_eq!((count, misses), (400, 0));
         let requests = std::mem::take(&mut *requests.lock());
         let count_with = |part: &str| requests.iter().filter(|line| line.contains(part)).count();
