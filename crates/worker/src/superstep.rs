@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::{Migration, Migrator};
-use tidewater_compute::publish::Publisher;
+use tidewater_compute::publish::{Published, Publisher};
 use tidewater_compute::rounds::{Programs, Publication};
 use tidewater_compute::shard::{Checksums, CompactionVotes, Shard};
 use tidewater_graph::check::CrcHasher;
@@ -40,6 +40,15 @@ impl Aggregate for Overdue {
     const TAG: [u8; 4] = *b"ovrd";
 }
 
+/// Is 1 if the leader will begin the next superstep without waiting for this one's completion.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Overlap(u64);
+
+impl Aggregate for Overlap {
+    const TAG: [u8; 4] = *b"ovlp";
+}
+
 /// The CRC of the settings on which results depend, by which a change in their memory is noticed.
 fn settings_crc(peers: &Peers, shard: &Shard) -> CrcHasher {
     let mut state = CrcHasher::default();
@@ -57,6 +66,8 @@ pub(crate) struct Driver<'a> {
     shard: Shard,
     programs: Programs,
     publisher: Publisher,
+    /// The last superstep's results, while the leader is logging it as complete.
+    completing: Option<Arc<Published>>,
     migrator: Migrator,
     /// The migration step that ended the last superstep, which the next one publishes.
     migration: Migration,
@@ -89,6 +100,7 @@ impl<'a> Driver<'a> {
             publisher: Publisher::new(peers, schemas, &worker.versions),
             migrator: Migrator::new(worker.config.make_policy(peers)).remembering(&worker.last_plan),
             migration: Migration::default(),
+            completing: None,
             checkpointer: Checkpointer::new(peers),
             scrubber: Scrubber::new(&*worker.host.runtime),
             settings_crc: settings_crc(peers, &shard),
@@ -151,7 +163,15 @@ impl<'a> Driver<'a> {
         let created = self.shard.partition().changes().created.as_slice().len();
         self.peers.memory().ensure_room_for_step(created, 0)?;
         let overdue = Overdue(plan.overdue_after.is_some_and(|limit| timer.elapsed() > limit).into());
+        if let Some(leader) = &mut self.leader {
+            leader.await_completion().await?;
+            timer.end("await previous");
+        }
         let inbox = self.commit(&plan, results, overdue).await?;
+        // The leader has joined that exchange, so the last superstep is complete.
+        if let Some(previous) = self.completing.take() {
+            self.publisher.show(previous);
+        }
         plan.is_placement_paused |= inbox.sum::<Overdue>().0 > 0;
         inbox.sum::<Checksums>().verify()?;
         let unconverged = self.programs.unconverged();
@@ -234,6 +254,9 @@ impl<'a> Driver<'a> {
         checkpointer.report(shard, &mut outbox);
         migrator.report(&mut outbox);
         outbox.add(overdue);
+        if leader.as_ref().is_some_and(|leader| leader.may_overlap(plan)) {
+            outbox.add(Overlap(1));
+        }
         shard.report(migrator.is_migrating(), &mut outbox);
         if !programs.continue_compaction(shard.partition(), &peers.epoch().settings.limits) {
             outbox.add(CompactionVotes::FOLLOWING);
@@ -250,7 +273,8 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// Makes the results readable, once everyone has them and the control log says so.
+    /// Makes the results readable, once everyone has them and the control log says so. If more updates are waiting,
+    /// the workers go on meanwhile, and gateways bring them the proof. See `journal/superstep-chain.md`.
     async fn publish(
         &mut self,
         plan: &SuperstepPlan,
@@ -267,9 +291,18 @@ impl<'a> Driver<'a> {
         let digest = self.publisher.await_staged(self.peers, &staged).await?;
         if let Some(leader) = &mut self.leader {
             // Once it is logged as complete, any gateway may show it.
-            leader.complete().await?;
+            leader.begin_completion();
         }
-        self.publisher.complete(self.peers, staged).await?;
+        // A full run's table shares no pages with the one before it, which should be freed at once.
+        if inbox.sum::<Overlap>().0 > 0 && !is_full_run {
+            tracing::debug!(name: "overlapped supersteps", superstep = plan.superstep, "the next one begins at once");
+            self.completing = Some(staged);
+        } else {
+            if let Some(leader) = &mut self.leader {
+                leader.await_completion().await?;
+            }
+            self.publisher.complete(self.peers, staged).await?;
+        }
         if let Some(leader) = &mut self.leader {
             leader.conclude(summary, &inbox, digest);
         }

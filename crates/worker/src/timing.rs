@@ -42,6 +42,10 @@ impl PhaseTimer {
         tracing::info!(name: "imports placed", ?waited, bytes_sent, "placed an import: {:.1?}", self.phases);
     }
 
+    pub(crate) fn log_record(&self) {
+        tracing::debug!("logged: {:.1?}", self.phases);
+    }
+
     pub(crate) fn log(&self, plan: &SuperstepPlan) {
         let (superstep, barrier, phases) = (plan.superstep, plan.barrier, &self.phases);
         if self.elapsed() > SLOW {

@@ -406,6 +406,11 @@ fn a_feed_misses_nothing_on_a_gateway_that_has_not_read_a_change_of_replicas() {
 }
 
 #[test]
+fn supersteps_that_overlap_break_no_promise_through_a_fault() {
+    passes(Scenario::OverlappingSupersteps, 30, &["overlapped supersteps"]);
+}
+
+#[test]
 fn an_idle_replica_passes_the_number_of_one_that_is_lost() {
     passes(Scenario::PassedNumber, 20, &[]);
 }

@@ -118,10 +118,16 @@ pub const BUGS: &[Bug] = &[
         replace: "let hop = Hop { epoch: hop.epoch.max(self.current.epoch), ..hop }; let reached = if",
     },
     Bug {
+        name: "A superstep that overlaps the next is shown before it is complete",
+        file: "crates/worker/src/superstep.rs",
+        find: "self.completing = Some(staged);",
+        replace: "self.publisher.show(staged);",
+    },
+    Bug {
         name: "A deposed leader publishes",
         file: "crates/worker/src/leader/mod.rs",
-        find: "Some(Err(EpochError::Superseded))",
-        replace: "Some(Ok::<(), EpochError>(()))",
+        find: "true => Err(EpochError::Superseded),",
+        replace: "true => Ok(Duration::ZERO),",
     },
     Bug {
         name: "A restarted gateway forgets its floor",

@@ -216,14 +216,18 @@ impl Publisher {
     /// superstep as complete.
     pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<(), EpochError> {
         peers.exchange_by_leader(Outbox::default()).await?;
-        self.versions.complete(staged.proof());
+        self.show(staged);
+        Ok(())
+    }
 
+    /// Shows the results to readers. Some exchange must have told this worker that their superstep is complete.
+    pub fn show(&mut self, staged: Arc<Published>) {
+        self.versions.complete(staged.proof());
         self.superseded = self.completed.replace(staged);
         // At once unless a read is under way, so that an idle worker does not hold on to the superseded pages.
         if let Some(superseded) = self.superseded.as_mut().and_then(Arc::get_mut) {
             superseded.table.catch_up(&self.table);
         }
-        Ok(())
     }
 
     /// This worker's own account of the vertices that it has come to hold, and of those that have ceased to exist.

@@ -13,7 +13,6 @@ use tidewater_host::{RETRY_PAUSE, Watched};
 use tidewater_model::Superstep;
 use tidewater_protocol::control::{Completion, ControlRecord};
 use tidewater_protocol::messages::to_worker;
-use tidewater_protocol::results::Proof;
 use tidewater_protocol::rpc::ask;
 
 use super::READ_LIMIT;
@@ -82,8 +81,7 @@ pub(super) async fn keep_up_with_completions(control: &Control, view: &View) {
         if has_come(&completion) {
             continue;
         }
-        let Completion { epoch, term, superstep, .. } = completion;
-        let request = to_worker::Completed { proof: Proof { epoch, term, superstep } };
+        let request = to_worker::Completed { proof: completion.proof() };
         let asking = completion.witnesses.iter().map(|address| {
             let request = &request;
             Box::pin(async move { ask(host, address, request, READ_LIMIT).await.flatten().ok_or(()) })

@@ -10,7 +10,7 @@ use tidewater_model::Rank;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::homes::Bucket;
 use tidewater_protocol::messages::to_worker;
-use tidewater_protocol::results::Stamped;
+use tidewater_protocol::results::{Proof, Stamped};
 use tidewater_protocol::rpc::{Request, ask};
 
 use super::view::{ReplicaView, View};
@@ -39,10 +39,15 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
             continue;
         };
         let after = known.as_ref().map_or(0, ReplicaView::summarised);
-        let request = to_worker::Watch { after, proof: known.as_ref().map(ReplicaView::proof) };
+        let proof = known.as_ref().map(ReplicaView::proof);
         // A worker that is draining will leave without a word of the supersteps that follow.
         let rank = epoch.staying_ranks().nth(attempt % epoch.staying_ranks().count()).unwrap_or(Epoch::LEADER);
-        let asking = ask(host, &epoch.member(rank).address, &request, LONG_POLL_LIMIT);
+        let address = &epoch.member(rank).address;
+        let ask_with =
+            |proof| async move { ask(host, address, &to_worker::Watch { after, proof }, LONG_POLL_LIMIT).await };
+        // Workers that have gone on to the next superstep learn from this proof that the last one is complete.
+        let proving = async { ask_with(Some(next_completion(control, proof).await)).await };
+        let asking = race(ask_with(proof), proving);
         let interrupted = async {
             superseded.await;
             Some(None)
@@ -60,6 +65,15 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
             attempt += 1;
             host.runtime.sleep(READ_RETRY_PAUSE).await;
         }
+    }
+}
+
+/// Waits until the control log has a later superstep of the same term as complete, which may be never.
+async fn next_completion(control: &Control, known: Option<Proof>) -> Proof {
+    let is_next = |proof: &Proof| known.is_some_and(|known| proof.has_layout_of(known) && *proof > known);
+    match control.until(|state| Some(state.completed()?.proof()).filter(is_next)).await {
+        Ok(proof) => proof,
+        Err(_) => std::future::pending().await,
     }
 }
 

@@ -9,6 +9,7 @@ use tidewater_model::Superstep;
 
 use super::state::ControlState;
 use crate::epoch::Epoch;
+use crate::results::Proof;
 
 /// A superstep that every worker of its epoch has staged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,13 @@ pub struct Completion {
     pub witnesses: Vec<Address>,
 }
 
+impl Completion {
+    /// What lets a worker show the superstep.
+    pub fn proof(&self) -> Proof {
+        Proof { epoch: self.epoch, term: self.term, superstep: self.superstep }
+    }
+}
+
 impl ControlState {
     /// No reader has been shown a later superstep, as of this state's position.
     pub fn highest_completed(&self) -> Superstep {
@@ -31,7 +39,8 @@ impl ControlState {
     /// A shadow's supersteps are shown to nobody. A disputed replica's count, since a gateway may not know of that yet.
     pub(super) fn complete(&mut self, epoch: u64, term: u64, superstep: Superstep) {
         self.note_ready(epoch);
-        let replica = self.replicas.iter().find(|it| it.is_running(epoch) && it.declared.superstep == superstep);
+        // The next superstep may have been declared already.
+        let replica = self.replicas.iter().find(|it| it.is_running(epoch) && it.declared.superstep >= superstep);
         let Some(epoch) = replica.filter(|it| !it.is_shadow()).and_then(|it| it.epoch.as_ref()) else { return };
         if superstep > self.highest_completed() {
             let witnesses = match self.completed.take() {
@@ -53,7 +62,7 @@ mod tests {
     use crate::control::state::ControlRecord;
 
     #[test]
-    fn only_the_declared_superstep_of_a_running_epoch_completes() {
+    fn only_a_declared_superstep_of_a_running_epoch_completes() {
         let claim = |number| ControlRecord::Claim(Arc::new(Epoch { number, ..Epoch::on_machines(["m"]) }));
         let declare = |superstep| ControlRecord::Declare {
             epoch: 1,
@@ -68,8 +77,10 @@ mod tests {
             (complete(2), 0),
             (complete(1), 1),
             (declare(2), 1),
-            (claim(2), 1),
-            (complete(2), 1),
+            (declare(3), 1),
+            (complete(2), 2),
+            (claim(2), 2),
+            (complete(3), 2),
         ] {
             state.apply(state.position + 1, record);
             assert_eq!(state.highest_completed(), highest, "at position {}", state.position);

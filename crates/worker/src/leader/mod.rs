@@ -37,7 +37,7 @@ use tidewater_protocol::results::{Stamp, Summary};
 
 use self::applier::{Applied, LogApplier};
 use self::cadence::Cadence;
-use self::declaring::Declaring;
+use self::declaring::PendingRecord;
 use self::log_end::LogEnd;
 pub use self::pacing::Placing;
 pub(crate) use self::plan::{Purpose, SuperstepPlan, Wave};
@@ -49,12 +49,14 @@ use self::shared_cutoffs::SharedCutoffs;
 
 /// How often an idle leader looks for a reason to run a superstep that brings no updates.
 const IDLE_TICK: Duration = Duration::from_millis(250);
+const DECLARED: &str = "a superstep's last wave declares it";
 
 /// The leader of one epoch.
 ///
 /// In each superstep its worker calls [`next_wave`](Self::next_wave) until a wave brings the plan, and then
-/// [`confirm`](Self::confirm), [`complete`](Self::complete), [`conclude`](Self::conclude) and
-/// [`note_placement`](Self::note_placement).
+/// [`confirm`](Self::confirm), [`begin_completion`](Self::begin_completion), [`conclude`](Self::conclude) and
+/// [`note_placement`](Self::note_placement). It calls [`await_completion`](Self::await_completion) before the superstep
+/// is shown, and at the latest before the next one commits.
 ///
 /// ```
 /// use std::sync::Arc;
@@ -93,7 +95,8 @@ pub struct Leader {
     cadence: Cadence,
     /// Set if there are other replicas.
     cutoffs: Option<SharedCutoffs>,
-    declaring: Option<Declaring>,
+    declaring: Option<PendingRecord>,
+    completing: Option<PendingRecord>,
     /// The tasks that are logging the last checkpoint, meeting and hold for a leap.
     committing: Option<Task>,
     meeting: Option<Task>,
@@ -130,6 +133,7 @@ impl Leader {
             cutoffs: SharedCutoffs::new(epoch, &control),
             control,
             declaring: None,
+            completing: None,
             committing: None,
             meeting: None,
             holding: None,
@@ -173,34 +177,44 @@ impl Leader {
 
     /// Waits until the present superstep's declaration has been read back with no later claim before it.
     pub async fn confirm(&mut self) -> Result<(), EpochError> {
-        let verdict = |state: &ControlState| match state.has_superseded(&self.epoch) {
-            true => Some(Err(EpochError::Superseded)),
-            false => (state.replica(self.epoch.replica).declared == self.scheduler.declared()).then_some(Ok(())),
-        };
-        let began = self.now();
-        let failing = self.declaring().failure().map(Err);
-        let outcome = race(self.control.until(verdict).err_into(), failing).await?;
-        self.waited += self.now() - began;
-        outcome
+        let declared = self.scheduler.declared();
+        let reading =
+            self.control.until(|state| (state.replica(self.epoch.replica).declared == declared).then_some(()));
+        let failing = self.declaring.as_ref().expect(DECLARED).failure().map(Err);
+        self.waited += self.unless_superseded(race(reading.err_into(), failing)).await?;
+        Ok(())
     }
 
-    /// Logs that every worker has staged the confirmed superstep, once that is anchored, and reads the record back with no
-    /// later claim before it.
-    pub async fn complete(&mut self) -> Result<(), EpochError> {
-        let began = self.now();
+    /// Whether the next superstep is certain to begin, and may do so while this one is being logged as complete.
+    ///
+    /// A pin and a new term need a complete superstep. Among replicas, the control log tells gateways only of the one
+    /// that is ahead, so they would hear late of the others.
+    pub(crate) fn may_overlap(&self, plan: &SuperstepPlan) -> bool {
+        let is_ordinary = plan.pins.is_empty() && plan.amendment.is_none() && self.epoch.replicas == 1;
+        is_ordinary && matches!(self.applier.await_record().now_or_never(), Some(Ok(())))
+    }
+
+    /// Starts to log that every worker has staged the confirmed superstep, once that is anchored.
+    pub fn begin_completion(&mut self) {
+        assert!(self.completing.is_none(), "only one superstep is staged at a time");
         let record = ControlRecord::Complete {
             epoch: self.epoch.number,
             term: self.epoch.term.number,
             superstep: self.scheduler.declared().superstep,
         };
-        let superseded = self.control.until(|state| state.has_superseded(&self.epoch).then_some(()));
-        let completing = self.declaring().anchored().and_then(|()| self.control.propose(&record).err_into());
-        race(superseded.err_into(), completing).await?;
-        self.waited += self.now() - began;
-        self.confirm().await
+        let declaration = self.declaring.take().expect(DECLARED);
+        self.completing = Some(PendingRecord::completion(&self.control, record, declaration));
     }
 
-    /// Follows up a completed superstep, given the inbox with the workers' reports, and the digest of its results.
+    /// Waits until any completion that was begun has been read back with no later claim before it.
+    pub async fn await_completion(&mut self) -> Result<(), EpochError> {
+        if let Some(completing) = self.completing.take() {
+            self.waited += self.unless_superseded(completing.outcome()).await?;
+        }
+        Ok(())
+    }
+
+    /// Follows up a staged superstep, given the inbox with the workers' reports, and the digest of its results.
     pub fn conclude(&mut self, summary: &Arc<Summary>, reports: &Inbox, results_digest: u64) {
         if summary.is_meeting && self.epoch.replicas > 1 {
             let Stamp { superstep, cutoff, vertices, .. } = summary.stamp;
@@ -327,12 +341,22 @@ impl Leader {
             term: self.epoch.term.number,
             declaration: self.scheduler.declared(),
         };
-        self.declaring = Some(Declaring::start(&self.control, record, taken));
+        self.declaring = Some(PendingRecord::declaration(&self.control, record, taken));
         plan
     }
 
-    fn declaring(&self) -> &Declaring {
-        self.declaring.as_ref().expect("a superstep's last wave declares it")
+    /// Waits for the control log, and returns how long that took. It fails if the epoch has ended by then.
+    async fn unless_superseded(
+        &self,
+        wait: impl Future<Output = Result<(), EpochError>>,
+    ) -> Result<Duration, EpochError> {
+        let began = self.now();
+        let superseded = self.control.until(|state| state.has_superseded(&self.epoch).then_some(()));
+        race(superseded.err_into(), wait).await?;
+        match self.control.read(|state| state.has_superseded(&self.epoch)) {
+            true => Err(EpochError::Superseded),
+            false => Ok(self.now() - began),
+        }
     }
 
     fn propose_in_background(&self, record: ControlRecord) -> Task {

@@ -179,10 +179,11 @@ pub(super) fn exact(answer: &Answer<Seen>, truth: &mut Truth) -> Verdict {
     Ok(())
 }
 
-/// An answer's superstep had been declared with that cutoff, by the epoch that answered, while that epoch was its
+/// An answer's superstep had been declared with that cutoff and completed, by the epoch that answered, while that epoch was its
 /// replica's newest. A number never gets a second meaning, nor a later one a lower cutoff.
 pub(super) fn tagged(reads: &[Read], control_log: &[Logged]) -> Verdict {
     let (mut last_claim, mut newest, mut declared) = (0, Vec::new(), BTreeMap::new());
+    let mut completed_at = BTreeMap::new();
     for Logged { at, payload } in control_log {
         match ControlRecord::decode(payload) {
             Ok(ControlRecord::Claim(epoch)) if epoch.number > last_claim => {
@@ -193,6 +194,9 @@ pub(super) fn tagged(reads: &[Read], control_log: &[Logged]) -> Verdict {
                 let (_, first, _) = *declared.entry(declaration.superstep).or_insert((*at, epoch, declaration.cutoff));
                 require!("tagged", first == epoch, "epochs {first} and {epoch} both declared {declaration:?}");
             }
+            Ok(ControlRecord::Complete { epoch, superstep, .. }) if newest.contains(&epoch) => {
+                completed_at.entry(superstep).or_insert(*at);
+            }
             _ => {}
         }
     }
@@ -201,6 +205,8 @@ pub(super) fn tagged(reads: &[Read], control_log: &[Logged]) -> Verdict {
         let is_declared =
             declaration.is_some_and(|&(_, epoch, cutoff)| (epoch, cutoff) == (layout.epoch.number, stamp.cutoff));
         require!("tagged", is_declared, "{stamp:?} of epoch {} was shown, but not declared", layout.epoch.number);
+        let is_complete = completed_at.get(&stamp.superstep).is_some_and(|at| at <= answered_at);
+        require!("tagged", is_complete, "{stamp:?} was shown before it was logged as complete");
     }
     require!("tagged", declared.values().map(|(.., cutoff)| cutoff).is_sorted(), "the cutoffs go back");
     Ok(())

@@ -299,6 +299,8 @@ pub enum Scenario {
     StormScoredFields,
     /// `live-resize` with the same, so that handsets change their homes.
     ResizedScoredFields,
+    /// A fault comes while each superstep begins before the last is complete
+    OverlappingSupersteps,
 }
 
 impl Scenario {
@@ -429,6 +431,7 @@ impl Scenario {
             Self::LateWitnessOfBoth => late_losses::late_witness(load, true).await,
             Self::LateStore => late_losses::late_store(load).await,
             Self::RememberingGateway => late_losses::remembering_gateway(load).await,
+            Self::OverlappingSupersteps => floors::overlapping_supersteps(load).await,
             Self::CopyOutOfReach => logs::copy_out_of_reach(load).await,
             Self::ForeignDisk => logs::foreign_disk(load).await,
             Self::SlowListing => storage::slow_listing(load).await,

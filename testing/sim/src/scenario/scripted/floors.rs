@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use tidewater_frontend::{ReadError, Wanted};
+use tidewater_host::race;
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::epoch::Epoch;
 
@@ -11,13 +13,15 @@ use super::{A_WHILE, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
 use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, name};
-use crate::faults::Fault;
+use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
-use crate::stream::Stream;
+use crate::stream::{Stream, Write};
 use crate::world::{Condition, Effect, Parties};
 
 /// Far shorter than the time between two meetings, each of which brings a new cutoff.
 const A_MOMENT: Duration = Duration::from_secs(1);
+const DENSE_WRITERS: u64 = 4;
+const DENSE_WRITES: u64 = 20;
 
 pub(crate) async fn common_floor(load: &Load) -> Verdict {
     let cluster = &load.cluster;
@@ -81,6 +85,38 @@ pub(crate) async fn passed_number(load: &Load) -> Verdict {
     require!("answered", pin.is_ok(), "replica {ahead} gave no pin");
     let least = pin.map_or(0, |pin| pin.stamp().superstep);
     Fault::Freeze(cluster.workers_of(ahead)).during(cluster, answered_from(cluster, least, A_MOMENT)).await?;
+    recovery(load).await
+}
+
+/// Writes come so densely that each superstep begins before the last is complete, and then something fails.
+pub(crate) async fn overlapping_supersteps(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    let world = &cluster.world;
+    let epoch = warm_up(load).await?.layout.epoch.clone();
+    let leader = (0..).find(|&node| name(node) == epoch.members[Epoch::LEADER].name).expect("the leader is a node");
+    let fault = match world.rng().u8(..5) {
+        0 => Fault::Freeze(vec![leader]),
+        1 => Fault::Crash(vec![any(&cluster.workers(), &mut world.rng())], Disk::Intact),
+        2 => Fault::Freeze(cluster.coordinators()),
+        3 => Fault::between(Parties::node(leader), Parties::CONTROL, Effect::Hold),
+        _ => Fault::between(Parties::node(GATEWAYS[0]), Parties::CONTROL, Effect::Hold),
+    };
+    let writing = join_all((0..DENSE_WRITERS).map(async |writer| {
+        for number in 0..DENSE_WRITES {
+            client::write(cluster, &GATEWAYS, &Write::flag(&format!("dense-{writer}-{number}"), number)).await;
+        }
+    }));
+    let reading = async {
+        for gateway in GATEWAYS.into_iter().cycle() {
+            drop(client::read_without_floor(cluster, gateway, Question::Vertex(1), Duration::ZERO).await);
+            world.sleep(A_MOMENT / 200).await;
+        }
+    };
+    let failing = async {
+        world.updates.record(world.updates.end() + world.rng().u64(1..DENSE_WRITERS * DENSE_WRITES)).await;
+        fault.during(cluster, world.sleep(A_WHILE / 2)).await;
+    };
+    load.during(race(join(failing, writing).map(drop), reading)).await;
     recovery(load).await
 }
 
