@@ -177,6 +177,12 @@ pub(crate) async fn released_spare(load: &Load) -> Verdict {
 async fn settle(load: &Load) -> Result<u64, Violation> {
     warm_up(load).await?;
     resized(&load.cluster, &[]).await?;
+    // A replica that is still recovering changes its workers by a new epoch, so it would begin no term.
+    let deadline = load.cluster.world.now() + PATIENCE;
+    while !load.cluster.control().replicas().iter().all(|replica| replica.has_recovered()) {
+        require!("live", load.cluster.world.now() < deadline, "a replica does not recover");
+        progress(load, GATEWAYS[0]).await?;
+    }
     Ok(load.cluster.control().epoch_number())
 }
 
