@@ -8,6 +8,8 @@ use utoipa::ToSchema;
 
 /// The most ids in one lookup.
 pub const LOOKUP_IDS_MAX: usize = 10_000;
+/// The most subscribers whose activities one request may ask for.
+pub const ACTIVITY_IDS_MAX: usize = 256;
 
 /// The most that the ids of one request for [`Neighbourhoods`] may come to, when multiplied by its limit.
 pub const NEIGHBOURS_MAX: usize = 1 << 20;
@@ -122,6 +124,24 @@ pub struct Neighbourhood {
     pub calls: Vec<u64>,
     /// How many of those calls the subscriber made.
     pub calls_made: Vec<u32>,
+}
+
+/// What is kept of the fields of some subscribers' calls.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Activities {
+    /// In the order of the ids, less those that are not in the graph.
+    pub subscribers: Vec<SubscriberActivity>,
+}
+
+/// One subscriber's activity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SubscriberActivity {
+    /// The subscriber's number.
+    pub id: u64,
+    /// The column `packed` of `export activity`, in hexadecimal. It is null if no call of the subscriber's has fields.
+    pub packed: Option<String>,
+    /// The other users of each handset that it shares. There are none unless a program reads shared handsets.
+    pub shared_handsets: Vec<Vec<u64>>,
 }
 
 /// A ring's score, and what it is made of. `suspicion` gives only `score`, `size` and `flagged`.

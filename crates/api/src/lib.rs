@@ -23,12 +23,16 @@ pub use alerts::{Alert, AlertEvent, AlertPlace, Interest, InvalidAlertPlace, Sub
 pub use evidence::{Evidence, Member};
 pub use health::{Health, State};
 pub use inquiries::{
-    Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX,
-    Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, Region, RingParts, Suspects,
+    ACTIVITY_IDS_MAX, Activities, Community, Contact, Contacts, Contributor, Edge, Explanation, Found, LOOKUP_IDS_MAX,
+    Lookup, NEIGHBOURS_MAX, Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, Region, RingParts,
+    SubscriberActivity, Suspects,
 };
 pub use problem::Problem;
 pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};
-pub use reads::{Export, ExportFormat, ExportOptions, Pinned, Ring, Rings, Stamp, Stamped, Subscriber, Wanted};
+pub use reads::{
+    Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Ring, Rings, Stamp, Stamped, Subscriber,
+    Wanted,
+};
 pub use shadows::{
     BUILT_IN_MODEL, ColumnDifference, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Shift, Trust,
     ValueChange,

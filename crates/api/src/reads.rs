@@ -5,6 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+/// The last column of `export activity` in Parquet. It has each whole activity, in a form that only Tidewater reads.
+pub const PACKED_ACTIVITY_COLUMN: &str = "packed";
+
 /// Which supersteps may answer a read.
 ///
 /// ```

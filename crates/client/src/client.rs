@@ -14,11 +14,12 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Acknowledgement, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime, Contacts,
-    Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning, ImportEnd,
-    ImportedFiles, Interest, LogEnd, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile, ProgramSwitch,
-    Reasons, Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList,
-    SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
+    Acknowledgement, Activities, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime,
+    Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning,
+    ImportEnd, ImportedFiles, Interest, LogEnd, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile,
+    ProgramSwitch, Reasons, Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped,
+    SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects,
+    Trust, Wanted,
 };
 use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
 
@@ -418,6 +419,11 @@ impl Client {
         wanted: Wanted,
     ) -> Result<Stamped<Neighbourhoods>, Error> {
         self.session.ask_about(ids, &format!("/v1/neighbourhoods?limit={limit}"), wanted).await
+    }
+
+    /// The activities of up to [`ACTIVITY_IDS_MAX`](tidewater_api::ACTIVITY_IDS_MAX) subscribers, and who shares their handsets.
+    pub async fn activities(&self, ids: &[VertexId], wanted: Wanted) -> Result<Stamped<Activities>, Error> {
+        self.session.ask_about(ids, "/v1/activities", wanted).await
     }
 
     /// The unflagged subscribers with the highest scores.

@@ -4,12 +4,14 @@
 //! [`Scorer`], which names the columns that matter and explains a score. That is all that an [`Inquiry`] needs to list
 //! its suspects, a subscriber's contacts and a ring's members, so the gateway knows no program.
 
+mod activities;
 mod error;
 mod inquiry;
 mod profile;
 mod reasons;
 mod scorer;
 
+pub use activities::{activities, shared_handsets, unpacked};
 pub use error::InquiryError;
 pub use inquiry::{Inquiry, lookup, neighbourhoods, time_resolution};
 pub use profile::{Alert, Profile};

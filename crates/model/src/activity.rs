@@ -12,6 +12,7 @@
 mod bucket;
 mod contents;
 mod editor;
+mod exported;
 mod links;
 mod recent;
 #[cfg(test)]
@@ -123,6 +124,11 @@ impl<'a> Activity<'a> {
     #[inline]
     pub fn caller(self) -> VertexId {
         self.caller
+    }
+
+    /// That of the cluster which kept it.
+    pub fn window(self) -> Window {
+        self.window
     }
 
     /// The same without the recent calls.

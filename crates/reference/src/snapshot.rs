@@ -74,11 +74,8 @@ impl Snapshot {
         Self { vertices, edges, flagged, cleared, contacts, starts, window: None, activities: BTreeMap::new() }
     }
 
-    pub(crate) fn with_activities(
-        self,
-        window: Option<Time>,
-        activities: BTreeMap<VertexId, ActivityContents>,
-    ) -> Self {
+    /// The same graph, whose callers have these activities over a window of this length.
+    pub fn with_activities(self, window: Option<Time>, activities: BTreeMap<VertexId, ActivityContents>) -> Self {
         Self { window, activities, ..self }
     }
 

@@ -12,14 +12,29 @@ use crate::{Snapshot, common_neighbours};
 
 /// The trees of each round, as a model's file has them. Nothing here checks that the file is within bounds.
 #[derive(Clone, Debug, Deserialize)]
+#[serde(from = "File")]
 pub struct Trees {
+    version: u32,
+    costly: String,
+    rounds: Vec<Vec<Tree>>,
+    /// The features of a subscriber's own activity that any tree asks about, in order.
+    of_activity: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct File {
     version: u32,
     #[serde(default)]
     costly: String,
     rounds: Vec<Vec<Tree>>,
-    /// The features of a subscriber's own activity that any tree asks about, in order.
-    #[serde(skip)]
-    of_activity: Vec<String>,
+}
+
+impl From<File> for Trees {
+    fn from(File { version, costly, rounds }: File) -> Self {
+        let trees = Self { version, costly, rounds, of_activity: Vec::new() };
+        let of_activity = trees.names().into_iter().filter(|name| field_features::is_of_activity(name));
+        Self { of_activity: of_activity.cloned().collect(), ..trees }
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -32,9 +47,7 @@ struct Tree {
 impl Trees {
     /// Reads a model's file.
     pub fn parse(file: &str) -> Result<Self, serde_json::Error> {
-        let trees: Self = serde_json::from_str(file)?;
-        let of_activity = trees.names().into_iter().filter(|name| field_features::is_of_activity(name));
-        Ok(Self { of_activity: of_activity.cloned().collect(), ..trees })
+        serde_json::from_str(file)
     }
 
     /// Those of the model that ships.

@@ -1,7 +1,7 @@
 //! One subscriber's `suspicion`, from no more of the graph than it depends on.
 
 use tidewater_model::hash::Map;
-use tidewater_model::{ActivityContents, Time, VertexId};
+use tidewater_model::{Activity, VertexId};
 
 use crate::field_features::OtherUser;
 use crate::suspicion::{Round, Seen, SeenFields};
@@ -59,8 +59,8 @@ pub struct Vicinity<'a, Flags> {
     trees: &'a Trees,
     rounds: Vec<Round<'a>>,
     reads_shared_handsets: bool,
-    /// The window's length, if calls have fields and the trees read those.
-    window: Option<Time>,
+    /// Whether calls have fields, and the trees read those.
+    needs_fields: bool,
     fields: Map<VertexId, Fields>,
     is_flagged: Flags,
     degrees: Map<VertexId, usize>,
@@ -79,7 +79,7 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
             rounds: trees.each_round().collect(),
             trees,
             reads_shared_handsets: trees.reads_shared_handsets(),
-            window: None,
+            needs_fields: false,
             fields: Map::default(),
             is_flagged,
             degrees: Map::default(),
@@ -90,15 +90,14 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
         }
     }
 
-    /// The same for a graph with a window of this length, whose calls may have fields.
-    pub fn with_fields(self, window: Time) -> Self {
-        Self { window: self.trees.reads_fields().then_some(window), ..self }
+    /// The same for a graph whose calls may have fields.
+    pub fn with_fields(self) -> Self {
+        Self { needs_fields: self.trees.reads_fields(), ..self }
     }
 
-    /// This is a subscriber's activity, and these are the other users of each handset that it shares.
-    pub fn learn_activity(&mut self, id: VertexId, activity: &ActivityContents, other_users: Vec<Vec<VertexId>>) {
-        let window = self.window.filter(|_| !activity.buckets.is_empty());
-        let own = window.map(|window| self.trees.see_activity(id, activity, window));
+    /// This is a subscriber's activity if it has one, and these are the other users of each handset that it shares.
+    pub fn learn_activity(&mut self, id: VertexId, activity: Option<Activity<'_>>, other_users: Vec<Vec<VertexId>>) {
+        let own = activity.map(|it| self.trees.see_activity(id, &it.into(), it.window().length()));
         let other_users = if self.reads_shared_handsets { other_users } else { Vec::new() };
         self.fields.insert(id, Fields { own, other_users });
     }
@@ -197,7 +196,7 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
     }
 
     fn fields_of(&mut self, id: VertexId) -> Option<Fields> {
-        let fields = if self.window.is_some() { self.fields.get(&id).cloned() } else { Some(Fields::default()) };
+        let fields = if self.needs_fields { self.fields.get(&id).cloned() } else { Some(Fields::default()) };
         if fields.is_none() {
             self.unknowns.activities.push(id);
         }

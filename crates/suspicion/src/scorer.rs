@@ -3,8 +3,10 @@
 use async_trait::async_trait;
 use serde::Serialize;
 use tidewater_api::Reason;
-use tidewater_inquiry::{EXPLAINED_CONTACTS_MAX, Inquiry, InquiryError, Json, ScoreSchema, Scorer};
-use tidewater_model::{Activity, VertexId, Window};
+use tidewater_inquiry::{
+    EXPLAINED_CONTACTS_MAX, Inquiry, InquiryError, Json, ScoreSchema, Scorer, shared_handsets, unpacked,
+};
+use tidewater_model::VertexId;
 use tidewater_programs::Row;
 
 use crate::features::Contact;
@@ -102,20 +104,16 @@ async fn field_facts(
     id: VertexId,
     activity: &[u8],
 ) -> Result<Option<FieldFacts>, InquiryError> {
-    let Some(window) = inquiry.pin().layout().epoch.settings.window.map(Window::new) else { return Ok(None) };
-    let activity = Activity::new(id, window, activity);
-    let handsets = activity.handsets().filter(|_| model.reads_shared_handsets()).map(|link| link.value).collect();
+    let activity = unpacked(inquiry.pin(), id, activity);
     let mut shared = Vec::<Vec<OtherUser>>::new();
-    for mut users in inquiry.pin().handset_users(handsets).await?.into_values() {
-        users.retain(|&user| user != id);
-        if !users.is_empty() {
-            let results = inquiry.results_of(users).await?;
-            shared.push(
-                results.iter().map(|it| (it.id, standing(SubscriberRow::from_row(inquiry.row(it)), 0))).collect(),
-            );
+    if model.reads_shared_handsets() {
+        for others in shared_handsets(inquiry.pin(), &[activity]).await?.remove(0) {
+            let results = inquiry.results_of(others).await?;
+            let rows = results.iter().map(|it| (it.id, SubscriberRow::from_row(inquiry.row(it))));
+            shared.push(rows.map(|(id, row)| (id, standing(row, 0))).collect());
         }
     }
-    Ok(FieldFacts::new(activity, window, model.costly(), shared))
+    Ok(FieldFacts::new(activity, model.costly(), shared))
 }
 
 /// What a subscriber showed in the last round.

@@ -21,6 +21,7 @@ compile_error!(
 #[macro_use(println, eprintln)]
 extern crate anstream;
 
+mod activity_file;
 mod allocator;
 mod call_fields;
 mod commands;

@@ -17,7 +17,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use tidewater_compute::exchange::in_memory;
 use tidewater_model::Time;
-use tidewater_programs::ProgramSpec;
+use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::settings::Settings;
 use tidewater_workload::{Model, Share, Traffic, World};
 
@@ -33,6 +33,9 @@ struct Arguments {
     workers: u16,
     #[arg(long, default_value = "suspicion")]
     program: ProgramSpec,
+    /// A model for the program, in place of its built-in one
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
     /// The window in days, or 0 for none
     #[arg(long, default_value_t = 7)]
     days: u8,
@@ -77,7 +80,10 @@ fn main() -> Result<()> {
 
 /// Returns the digest of every row that any superstep published.
 fn replay(arguments: Arguments) -> Result<u64> {
-    let Arguments { subscribers, workers, program, days, rate, seed, hub, clique, fields, saved, stages } = arguments;
+    let Arguments { subscribers, workers, program, model, days, rate, seed, hub, clique, fields, saved, stages } =
+        arguments;
+    let model = model.map(std::fs::read_to_string).transpose()?;
+    let program = ProgramSpec { model: model.as_deref().map(ModelFile::new), ..program };
     let window = (days > 0).then(|| Time::from(days) * DAY);
     let world = World::new(Model { window, ..Model::new(subscribers, seed) })?;
     let stream = world.stream(Traffic::new(rate), Share::WHOLE)?.filter(|sent| !sent.is_retry);

@@ -158,7 +158,8 @@ impl<'a> Worker<'a> {
     fn address_fields(&self, calls: impl Iterator<Item = Edge>) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         let homes = self.peers.homes();
-        calls.for_each(|call| send_call_record(fields::record_of(call), homes.of(call.src), &mut buffers));
+        let subscribers = self.replay.world.model().subscribers;
+        calls.for_each(|call| send_call_record(fields::record_of(call, subscribers), homes.of(call.src), &mut buffers));
         buffers
     }
 

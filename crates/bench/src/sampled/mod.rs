@@ -7,7 +7,9 @@ mod fraud;
 mod suspicion;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, LOOKUP_IDS_MAX, NEIGHBOURS_MAX, Neighbourhood, ProgramInfo, Wanted};
+use tidewater_client::{
+    ACTIVITY_IDS_MAX, Client, LOOKUP_IDS_MAX, NEIGHBOURS_MAX, Neighbourhood, ProgramInfo, SubscriberActivity, Wanted,
+};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
 use tidewater_reference::Trees;
@@ -40,6 +42,9 @@ trait Answers {
     /// Some subscribers' degrees, and up to so many contacts of each. Those that are not in the graph are left out.
     async fn neighbourhoods(&self, ids: &[VertexId], limit: u64) -> Result<Vec<Neighbourhood>, Error>;
 
+    /// The same with their activities and shared handsets, in place of contacts.
+    async fn activities(&self, ids: &[VertexId]) -> Result<Vec<SubscriberActivity>, Error>;
+
     /// Some subscribers' results, in the same order. All of them must be in the graph.
     async fn rows(&self, program: &str, ids: &[VertexId]) -> Result<Vec<Row>, Error>;
 }
@@ -68,6 +73,12 @@ impl Answers for Cluster<'_> {
         let asking = stream::iter(ids.chunks(ids_max)).map(async |ids| {
             Ok::<_, Error>(self.client.neighbourhoods(ids, limit as usize, self.wanted).await?.value.subscribers)
         });
+        asking.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
+    }
+
+    async fn activities(&self, ids: &[VertexId]) -> Result<Vec<SubscriberActivity>, Error> {
+        let asking = stream::iter(ids.chunks(ACTIVITY_IDS_MAX))
+            .map(async |ids| Ok::<_, Error>(self.client.activities(ids, self.wanted).await?.value.subscribers));
         asking.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
     }
 
@@ -175,6 +186,10 @@ mod tests {
                 Some(Neighbourhood { id, degree: list.len() as u64, contacts, calls, calls_made })
             };
             Ok(ids.iter().filter_map(neighbourhood).collect())
+        }
+
+        async fn activities(&self, ids: &[VertexId]) -> Result<Vec<SubscriberActivity>, Error> {
+            Ok(ids.iter().map(|&id| SubscriberActivity { id, packed: None, shared_handsets: Vec::new() }).collect())
         }
 
         async fn rows(&self, _program: &str, ids: &[VertexId]) -> Result<Vec<Row>, Error> {

@@ -4,10 +4,10 @@
 //! which many of their contacts went into the last round, which the cluster publishes. Many more have only the last round
 //! worked out again, from their contacts' published levels.
 
-use tidewater_model::VertexId;
+use tidewater_model::{Activity, VertexId};
 use tidewater_reference::{Calls, Suspect, Trees, Vicinity};
 
-use super::{Answers, BUSY_CONTACTS, Checked, HUB_CONTACTS, Neighbourhood, Row, Sampler};
+use super::{Answers, BUSY_CONTACTS, Checked, HUB_CONTACTS, Neighbourhood, Row, Sampler, SubscriberActivity};
 use crate::Error;
 
 pub(super) const NAME: &str = "suspicion";
@@ -31,7 +31,16 @@ pub(super) async fn check(
     check_all_rounds(sampler, cluster, trees, (count, CONTACTS_MAX), checked).await?;
     check_last_round(sampler, cluster, trees, count * LAST_ROUNDS_EACH, checked).await?;
     checked.unverified.push("The ring list of `suspicion`, since a ring depends on all its members.".into());
+    if sampler.world.model().fields.is_some() && trees.reads_fields() {
+        let trusted = "The activities and the users of each handset, which the sample reads from the cluster.";
+        checked.unverified.push(trusted.into());
+    }
     Ok(())
+}
+
+fn vicinity<'a>(sampler: &Sampler, trees: &'a Trees) -> Vicinity<'a, impl Fn(VertexId) -> bool> {
+    let vicinity = Vicinity::new(trees, |id| sampler.is_flagged(id));
+    if sampler.world.model().fields.is_some() { vicinity.with_fields() } else { vicinity }
 }
 
 async fn check_all_rounds(
@@ -44,7 +53,7 @@ async fn check_all_rounds(
     let chosen = cluster.neighbourhoods(&sampler.choose(count), 0).await?;
     let (mut scores, mut levels, mut contacts) = (Vec::new(), Vec::new(), 0);
     for &Neighbourhood { id, .. } in chosen.iter().filter(|it| it.degree <= HUB_CONTACTS_MAX) {
-        let mut vicinity = Vicinity::new(trees, |id| sampler.is_flagged(id));
+        let mut vicinity = vicinity(sampler, trees);
         if let Some(results) = work_out(&mut vicinity, cluster, &[id], trees.rounds(), contacts_max).await? {
             let (row, expected) = (cluster.rows(NAME, &[id]).await?[0], results[0]);
             let found = Suspect { community: row.community, score: row.score, earlier_level: row.level };
@@ -92,7 +101,7 @@ async fn check_last_round(
     let hubs = Vec::from_iter(met.extract_if(.., |it| it.degree > HUB_CONTACTS));
     let checked_hubs = Vec::from_iter(hubs.iter().filter(|it| it.degree <= HUB_CONTACTS_MAX).take(HUBS_MAX));
     let ids = Vec::from_iter(met.iter().chain(checked_hubs.iter().copied()).map(|it| it.id));
-    let mut vicinity = Vicinity::new(trees, |id| sampler.is_flagged(id));
+    let mut vicinity = vicinity(sampler, trees);
     for row in cluster.rows(NAME, &with_contacts(cluster, &ids, HUB_CONTACTS_MAX).await?).await? {
         vicinity.assume_level(row.id, trees.rounds() - 1, row.level);
     }
@@ -142,6 +151,7 @@ async fn work_out(
         let degrees = cluster.neighbourhoods(&unknowns.degrees, 0).await?;
         ensure_all(&degrees, &unknowns.degrees)?;
         degrees.iter().for_each(|it| vicinity.learn_degree(it.id, it.degree as usize));
+        learn_activities(vicinity, cluster, &unknowns.activities).await?;
         // One step of the walk can multiply the contacts tenfold, so the limit is watched as they come.
         for ids in unknowns.contacts.chunks(100_000) {
             let lists = whole_lists(cluster, ids).await?;
@@ -158,6 +168,24 @@ async fn work_out(
     }
 }
 
+async fn learn_activities(
+    vicinity: &mut Vicinity<'_, impl Fn(VertexId) -> bool>,
+    cluster: &impl Answers,
+    ids: &[VertexId],
+) -> Result<(), Error> {
+    for ids in ids.chunks(100_000) {
+        let callers = cluster.activities(ids).await?;
+        ensure_all(&callers, ids)?;
+        for SubscriberActivity { id, packed, shared_handsets } in callers {
+            let unreadable = || Error::Wrong(format!("the activity of {id} cannot be read"));
+            let bytes = packed.map(hex::decode).transpose().map_err(|_| unreadable())?;
+            let activity = bytes.as_deref().map(|bytes| Activity::from_exported(id, bytes).ok_or_else(unreadable));
+            vicinity.learn_activity(id, activity.transpose()?, shared_handsets);
+        }
+    }
+    Ok(())
+}
+
 /// All the contacts of some subscribers with at most [`HUB_CONTACTS_MAX`]. A request for short lists can name ten times as many.
 async fn whole_lists(cluster: &impl Answers, ids: &[VertexId]) -> Result<Vec<Neighbourhood>, Error> {
     let mut lists = cluster.neighbourhoods(ids, BUSY_CONTACTS).await?;
@@ -169,7 +197,7 @@ async fn whole_lists(cluster: &impl Answers, ids: &[VertexId]) -> Result<Vec<Nei
     Ok(lists)
 }
 
-fn ensure_all(found: &[Neighbourhood], contacts: &[VertexId]) -> Result<(), Error> {
+fn ensure_all<T>(found: &[T], contacts: &[VertexId]) -> Result<(), Error> {
     match contacts.len() - found.len() {
         0 => Ok(()),
         missing => Err(Error::Wrong(format!("it lists {missing} contacts who are not in its graph"))),

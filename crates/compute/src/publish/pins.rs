@@ -185,9 +185,13 @@ impl Pinned {
                 reply.with(Some(page))
             }
             PinnedQuery::Activities { cursor: Cursor(first, _), reply } => {
-                let active = graph.index().slots_from(first).filter(|&slot| !graph.activity(slot).is_empty());
                 let row = |slot| (Cursor(slot, 0), (graph.id(slot), graph.activity(slot).totals()));
-                reply.with(Some(self.page(active.filter(|&slot| graph.exists(slot)).map(row))))
+                reply.with(Some(self.page(self.callers_from(first).map(row))))
+            }
+            PinnedQuery::PackedActivities { cursor: Cursor(first, _), reply } => {
+                let row = |slot| (Cursor(slot, 0), (graph.id(slot), graph.activity_bytes(slot).to_vec()));
+                let items_max = self.page_items_max().min(WHOLE_ACTIVITIES_MAX);
+                reply.with(Some(page(self.callers_from(first).map(row), items_max)))
             }
             PinnedQuery::WholeActivities { ids, reply } => {
                 let bytes = |&id| Some(graph.activity_bytes(graph.index().slot(id)?).to_vec());
@@ -235,9 +239,14 @@ impl Pinned {
         self.published.table.layout().epoch.settings.limits.page_items_max
     }
 
-    fn page<T>(&self, mut items: impl Iterator<Item = (Cursor, T)>) -> Page<T> {
-        let page = items.by_ref().take(self.page_items_max()).map(|(_, item)| item).collect();
-        (page, items.next().map(|(cursor, _)| cursor))
+    fn page<T>(&self, items: impl Iterator<Item = (Cursor, T)>) -> Page<T> {
+        page(items, self.page_items_max())
+    }
+
+    /// The vertices that have an activity.
+    fn callers_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
+        let slots = self.graph.index().slots_from(first);
+        slots.filter(|&slot| !self.graph.activity(slot).is_empty() && self.graph.exists(slot))
     }
 
     /// The table's slots, without the second copies.
@@ -295,6 +304,11 @@ impl Pinned {
         let (slot, other) = (self.graph.index().slot(caller)?, self.graph.index().slot(callee)?);
         Some(self.graph.edge(slot, Neighbour { other, edges: self.graph.edge_pair(slot, other) })?.time)
     }
+}
+
+fn page<T>(mut items: impl Iterator<Item = (Cursor, T)>, items_max: usize) -> Page<T> {
+    let page = items.by_ref().take(items_max).map(|(_, item)| item).collect();
+    (page, items.next().map(|(cursor, _)| cursor))
 }
 
 /// It ends the process, as a broken seal of a result does.

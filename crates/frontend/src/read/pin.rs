@@ -189,6 +189,11 @@ impl Pin {
         self.pages(|cursor| pinned_query::Activities { cursor })
     }
 
+    /// The same vertices, each with its packed [activity](tidewater_model::Activity).
+    pub fn packed_activities(&self) -> Pages<(VertexId, Vec<u8>)> {
+        self.pages(|cursor| pinned_query::PackedActivities { cursor })
+    }
+
     /// Every flagged vertex, or every cleared one, from its owner.
     pub fn marked(&self, is_cleared: bool) -> Pages<VertexId> {
         if is_cleared {

@@ -49,6 +49,8 @@ pub enum Form {
     Over(f64),
     /// As the name at that position.
     Name(&'static [&'static str]),
+    /// As so many bytes, which [`push_bytes`] has put in further cells. Only the last column of Parquet may have this form.
+    Bytes,
 }
 
 /// One cell in JSON.
@@ -81,7 +83,7 @@ impl<C: Cell> Serialize for JsonCell<C> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(form, cell) = *self;
         match form {
-            Form::Integer | Form::Wide => cell.serialize(serializer),
+            Form::Integer | Form::Wide | Form::Bytes => cell.serialize(serializer),
             Form::Boolean => serializer.serialize_bool(cell.into() != 0),
             Form::Optional => (!is_absent(cell)).then_some(cell).serialize(serializer),
             Form::Over(divisor) => serializer.serialize_f64(cell.into() as f64 / divisor),
@@ -118,10 +120,9 @@ impl<C: Cell> Encoder<C> {
 
     /// Takes whole rows, one after another, and returns whatever bytes are ready.
     pub fn push(&mut self, page: &[C]) -> Result<Bytes, Refusal> {
-        assert!(page.len().is_multiple_of(self.columns.len()), "a page holds whole rows");
         match &mut self.output {
             Output::Csv(text) => {
-                page.chunks(self.columns.len()).for_each(|row| write_line(text, &self.columns, row));
+                rows(&self.columns, page).for_each(|row| write_line(text, &self.columns, row));
                 Ok(std::mem::take(text).into())
             }
             Output::Parquet { writer, cells } => {
@@ -155,6 +156,28 @@ pub fn media_type(format: ExportFormat) -> &'static str {
     }
 }
 
+/// Adds the value of a column of [`Form::Bytes`] to some cells.
+pub fn push_bytes(cells: &mut Vec<u64>, bytes: &[u8]) {
+    cells.push(bytes.len() as u64);
+    cells
+        .extend(bytes.chunks(size_of::<u64>()).map(|it| it.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte))));
+}
+
+/// The inverse of [`push_bytes`].
+fn byte_array(cells: &[impl Cell]) -> ByteArray {
+    let bytes = cells[1..].iter().flat_map(|&cell| (cell.into() as u64).to_le_bytes());
+    Vec::from_iter(bytes.take(cells[0].into() as usize)).into()
+}
+
+fn rows<'a, C: Cell>(columns: &[Column], mut cells: &'a [C]) -> impl Iterator<Item = &'a [C]> + Clone {
+    let ends_with_bytes = matches!(columns.last(), Some(Column { form: Form::Bytes, .. }));
+    std::iter::from_fn(move || {
+        cells.first()?;
+        let bytes = if ends_with_bytes { cells[columns.len() - 1].into() as usize } else { 0 };
+        Some(cells.split_off(..columns.len() + bytes.div_ceil(size_of::<u64>())).expect("a page holds whole rows"))
+    })
+}
+
 fn is_absent(cell: impl Cell) -> bool {
     cell.into() == i128::from(ABSENT)
 }
@@ -164,7 +187,7 @@ fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[impl Cell]) {
         match column.form {
             // Readers of CSV skip an empty line.
             Form::Optional if is_absent(cell) => text.extend(if row.len() == 1 { &b"\"\""[..] } else { b"" }),
-            Form::Integer | Form::Wide | Form::Boolean | Form::Optional => {
+            Form::Integer | Form::Wide | Form::Boolean | Form::Optional | Form::Bytes => {
                 text.extend(itoa::Buffer::new().format(cell).as_bytes());
             }
             Form::Over(divisor) => text.extend(format!("{:e}", cell.into() as f64 / divisor).as_bytes()),
@@ -194,6 +217,7 @@ fn parquet_writer(columns: &[Column]) -> Result<SerializedFileWriter<Vec<u8>>, P
                 .with_scale(0),
             Form::Over(_) => required(PhysicalType::DOUBLE, None),
             Form::Name(_) => required(PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+            Form::Bytes => required(PhysicalType::BYTE_ARRAY, None),
         };
         field.build().map(Arc::new)
     };
@@ -209,7 +233,7 @@ fn write_row_group(
 ) -> Result<(), Refusal> {
     let mut group = writer.next_row_group()?;
     for (index, column) in columns.iter().enumerate() {
-        let values = cells[index..].iter().step_by(columns.len()).map(|&cell| -> i128 { cell.into() });
+        let values = rows(columns, cells).map(|row| -> i128 { row[index].into() });
         let mut sink = group.next_column()?.expect("the schema was made from these columns");
         match column.form {
             Form::Optional => {
@@ -228,6 +252,10 @@ fn write_row_group(
             Form::Over(divisor) => {
                 let values: Vec<_> = values.map(|cell| cell as f64 / divisor).collect();
                 sink.typed::<DoubleType>().write_batch(&values, None, None)?
+            }
+            Form::Bytes => {
+                let values: Vec<_> = rows(columns, cells).map(|row| byte_array(&row[index..])).collect();
+                sink.typed::<ByteArrayType>().write_batch(&values, None, None)?
             }
             Form::Name(names) => {
                 let values: Vec<_> = values.map(|cell| ByteArray::from(names[cell as usize])).collect();

@@ -9,10 +9,13 @@ use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tidewater_api::{Export, ExportOptions, Pinned, Stamped, TIME_RESOLUTION_HEADER, UNSCORED_HEADER, Wanted};
+use tidewater_api::{
+    Export, ExportFormat, ExportOptions, PACKED_ACTIVITY_COLUMN, Pinned, Stamped, TIME_RESOLUTION_HEADER,
+    UNSCORED_HEADER, Wanted,
+};
 use tidewater_frontend::{Pages, Pin};
 use tidewater_inquiry::{Scorers, time_resolution};
-use tidewater_model::ActivityTotals;
+use tidewater_model::{Activity, ActivityTotals, Window};
 use tidewater_programs::Meaning;
 use utoipa::IntoParams;
 
@@ -23,7 +26,7 @@ use crate::limits::Resource;
 use crate::reads::download::Download;
 use crate::reads::floors::Floored;
 use crate::reads::pins::{Moment, Pins};
-use crate::reads::table::Column;
+use crate::reads::table::{Column, Form, push_bytes};
 use crate::reads::view::View;
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
@@ -106,10 +109,7 @@ fn cells(
         Export::Flags | Export::Cleared => {
             (integers(&["subscriber"]), flatten(pin.marked(table == Export::Cleared), |cells, id| cells.push(id)))
         }
-        Export::Activity => (
-            [integers(&["id"]), integers(&ActivityTotals::NAMES)].concat(),
-            flatten(pin.activities(), |cells, (id, totals)| cells.extend([id].into_iter().chain(totals.values()))),
-        ),
+        Export::Activity => activities(pin, options.format),
         Export::Rings => {
             let View { program, columns } =
                 View::of_groups(pin.control(), pin.layout(), pin.stamp(), scorers, program, raw)?;
@@ -118,6 +118,26 @@ fn cells(
             (columns, flatten(ranking, move |cells, row| cells.extend(&row[..width])))
         }
     })
+}
+
+fn activities(pin: &Pin, format: ExportFormat) -> (Vec<Column>, Pages<u64>) {
+    let mut columns = Vec::from_iter(["id"].into_iter().chain(ActivityTotals::NAMES).map(Column::integer));
+    let write_totals = |cells: &mut Vec<u64>, (id, totals): (u64, ActivityTotals)| {
+        cells.extend([id].into_iter().chain(totals.values()))
+    };
+    if format == ExportFormat::Csv {
+        return (columns, flatten(pin.activities(), write_totals));
+    }
+    columns.push(Column { name: PACKED_ACTIVITY_COLUMN.into(), form: Form::Bytes });
+    let Some(window) = pin.layout().epoch.settings.window.map(Window::new) else {
+        return (columns, stream::empty().boxed());
+    };
+    let pages = flatten(pin.packed_activities(), move |cells, (id, bytes)| {
+        let activity = Activity::new(id, window, &bytes);
+        write_totals(cells, (id, activity.totals()));
+        push_bytes(cells, &activity.exported());
+    });
+    (columns, pages)
 }
 
 fn flatten<T: 'static>(pages: Pages<T>, write: impl Fn(&mut Vec<u64>, T) + Send + 'static) -> Pages<u64> {

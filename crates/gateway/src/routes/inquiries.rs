@@ -8,8 +8,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use serde::Deserialize;
 use tidewater_api::{
-    Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX, Neighbourhoods, Stamped, Suspects,
-    Wanted,
+    ACTIVITY_IDS_MAX, Activities, Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX,
+    Neighbourhoods, Stamped, Suspects, Wanted,
 };
 use tidewater_inquiry::{self as inquiry, Inquiry, Scorers};
 use utoipa::IntoParams;
@@ -103,6 +103,27 @@ pub async fn neighbourhoods(
     let ids = at_most(LOOKUP_IDS_MAX.min(NEIGHBOURS_MAX / limit.max(1)), received.json(&headers)?)?;
     let answer = async |shared: Arc<SharedPin>| {
         Ok(stamped(shared.pin().stamp(), inquiry::neighbourhoods(shared.pin(), &ids, limit).await?))
+    };
+    pins.inquire(&account, moment, answer).await
+}
+
+/// The activities of many subscribers at once
+///
+/// For checking scores, and for finding who shares a handset. There may be up to 256 ids.
+#[utoipa::path(post, path = "/v1/activities", tag = "Reads", params(PinName, Wanted), request_body = Lookup,
+    responses((status = OK, description = "Their activities", body = Stamped<Activities>)),
+)]
+pub async fn activities(
+    State(pins): State<Arc<Pins>>,
+    Extension(account): Extension<Arc<Account>>,
+    moment: Moment,
+    headers: HeaderMap,
+    body: Upload,
+) -> Result<Response, Refusal> {
+    let received = body.receive(LOOKUP_BODY).await?;
+    let ids = at_most(ACTIVITY_IDS_MAX, received.json(&headers)?)?;
+    let answer = async |shared: Arc<SharedPin>| {
+        Ok(stamped(shared.pin().stamp(), inquiry::activities(shared.pin(), &ids).await?))
     };
     pins.inquire(&account, moment, answer).await
 }

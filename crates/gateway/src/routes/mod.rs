@@ -59,6 +59,7 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
     let scans = OpenApiRouter::new()
         .routes(routes!(inquiries::lookup))
         .routes(routes!(inquiries::neighbourhoods))
+        .routes(routes!(inquiries::activities))
         .routes(routes!(inquiries::suspects))
         .routes(routes!(inquiries::contacts))
         .routes(routes!(inquiries::explanation))

@@ -62,6 +62,8 @@ requests! {
         Activities { cursor: Cursor } -> Option<Page<(VertexId, ActivityTotals)>>;
         /// The packed activities of the first of the ids, and of at least one.
         WholeActivities { ids: Vec<VertexId> } -> Option<Vec<Option<Vec<u8>>>>;
+        /// The vertices that it holds and that have an activity, each with the packed bytes.
+        PackedActivities { cursor: Cursor } -> Option<Page<(VertexId, Vec<u8>)>>;
         /// The users of each of some handsets whose home it is.
         HandsetUsers { handsets: Vec<u64> } -> Option<Vec<Vec<VertexId>>>;
     }

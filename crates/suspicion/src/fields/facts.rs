@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use tidewater_inquiry::counted;
-use tidewater_model::{Activity, VertexId, Window};
+use tidewater_model::{Activity, VertexId};
 use tidewater_programs::{Prefixes, UserCounts};
 
 use super::FieldFeatures;
@@ -41,7 +41,7 @@ pub(crate) struct FieldFacts {
 
 impl FieldFacts {
     /// `None` if the activity is empty.
-    pub fn new(activity: Activity<'_>, window: Window, costly: &Prefixes, shared: Vec<Vec<OtherUser>>) -> Option<Self> {
+    pub fn new(activity: Activity<'_>, costly: &Prefixes, shared: Vec<Vec<OtherUser>>) -> Option<Self> {
         let calling = Calling::of(activity, costly)?;
         let abroad = activity.buckets().filter(|(_, bucket)| bucket.international_calls > 0);
         let mut longest = Vec::from_iter(abroad.map(|(_, bucket)| bucket.longest_international));
@@ -50,7 +50,7 @@ impl FieldFacts {
         longest.sort_by_key(|&(seconds, _)| Reverse(seconds));
         let callees_abroad = longest.into_iter().map(|(_, callee)| (callee, costly.cover(callee))).collect();
         let (start, _) = activity.buckets().last()?;
-        let day = match window.step() {
+        let day = match activity.window().step() {
             DAY_SECONDS => {
                 let clock = format!("{:02}:{:02}:{:02}", start / 3600 % 24, start / 60 % 60, start % 60);
                 ("day", format!("Its days are counted from {clock} UTC."))

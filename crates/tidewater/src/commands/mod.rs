@@ -124,9 +124,9 @@ pub enum Command {
     /// Write a synthetic call graph and its stream to a folder
     Simulate(Box<simulate::Arguments>),
     /// Compute a program on a file of calls, on this machine and with no cluster
-    Run(run::Arguments),
+    Run(Box<run::Arguments>),
     /// Make a model for the learned score from calls, flags and known outcomes
-    Train(train::Arguments),
+    Train(Box<train::Arguments>),
     /// Run a whole cluster on this machine
     Up(Box<up::Arguments>),
     /// Run a worker, which holds a part of the graph and computes on it
@@ -181,8 +181,8 @@ impl Command {
             Self::Bench(arguments) => block_on(bench::run(*arguments, &catalog)),
             Self::Judge(arguments) => judge::run(&arguments),
             Self::Simulate(arguments) => simulate::run(*arguments),
-            Self::Run(arguments) => run::run(arguments, &catalog, &scorers),
-            Self::Train(arguments) => train::run(arguments),
+            Self::Run(arguments) => run::run(*arguments, &catalog, &scorers),
+            Self::Train(arguments) => train::run(*arguments),
             Self::Up(arguments) => block_on_this_thread(up::run(*arguments, &catalog)),
             Self::Worker(arguments) => block_on_this_thread(worker::run(*arguments, catalog)),
             Self::Coordinator(arguments) => block_on_this_thread(coordinator::run(*arguments, &catalog)),

@@ -14,6 +14,7 @@ use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
 use tidewater_records::FieldMapping;
 use tidewater_reference::Graph;
 
+use crate::activity_file::ActivityFile;
 use crate::call_fields::CallFields;
 use crate::fields::Region;
 use crate::files::{GraphFiles, MarkedGraph, read_model_file};
@@ -37,11 +38,13 @@ pub struct Arguments {
     #[arg(long, value_name = "DURATION")]
     window: Option<Window>,
     #[command(flatten)]
+    activity: ActivityFile,
+    #[command(flatten)]
     call_fields: CallFields,
 }
 
 pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result<()> {
-    let Arguments { graph, programs, model, out, window, call_fields } = arguments;
+    let Arguments { graph, programs, model, out, window, activity, call_fields } = arguments;
     let of_call = FieldMapping::from(call_fields);
     ensure!(of_call.is_empty() || window.is_some(), "the fields of calls are counted over a window; give --window");
     let graph = if window.is_some() { graph.with_window(of_call) } else { graph };
@@ -56,7 +59,7 @@ pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result
     let mut graph = Graph::new(window.map(|window| window.0));
     edges.into_iter().enumerate().for_each(|(row, call)| graph.insert(call, fields.get(row)));
     marks.for_each(|mark| graph.change(mark));
-    let results = program.run(&graph.snapshot())?;
+    let results = program.run(&activity.add_to(graph.snapshot())?)?;
 
     let mut columns = program.schema.shown_columns().to_vec();
     columns.truncate(scorers.schema(&program.schema.name).map_or(usize::MAX, |score| score.plain_columns));

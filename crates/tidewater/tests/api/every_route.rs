@@ -132,6 +132,7 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         "POST /v1/sources/reserve" => vec![json(json!({ "count": 1_000_000 }))],
         "POST /v1/lookup" => vec![json(ids(10_000)), json(ids(200_000))],
         "POST /v1/neighbourhoods" => vec![Case { query: "limit=1000".into(), ..json(ids(1_000)) }],
+        "POST /v1/activities" => vec![json(ids(256))],
         "GET /v1/rings"
         | "GET /v1/suspects"
         | "GET /v1/subscribers/{id}/contacts"

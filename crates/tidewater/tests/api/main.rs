@@ -39,6 +39,7 @@ mod released;
 mod replicas;
 mod reports;
 mod restore;
+mod scored_fields;
 mod security;
 mod served;
 mod shadows;
