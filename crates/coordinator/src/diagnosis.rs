@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::sickness::{CheckResults, FAILED, SLOW_CHECK, Sickness};
+use tidewater_protocol::sickness::{CheckResults, FAILED, SLOW_CHECK, Sickness, THROUGH_PEER};
 
 /// A result is bad if it is more than this many times what most of the members have.
 const TIMES_SLOWER: u32 = 4;
 /// How long a member's results must be bad. It outlasts what the logs' clients take to get over the loss of a server.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// The same for failing to reach a store that seems to be at fault itself. Supersteps do not need the store meanwhile.
+/// The same for failing to reach a store that seems to be at fault itself, even through a peer. Supersteps do not need
+/// the store meanwhile.
 const SUSPECT_STORE_PATIENCE: Duration = Duration::from_secs(120);
 /// To be found sick a worker must be bad for over three parts in four of the time, and to get well, good for as much.
 const CONTRARY_WEIGHT: u32 = 3;
@@ -64,7 +65,9 @@ impl Diagnoses {
             let peers = if report.is_member && is_lone { &everyone } else { &members };
             // A lone member has no peer to time, so there is nothing to compare a link with unless it fails.
             let network = report.checks.network.filter(|&time| !is_lone || time == FAILED);
-            let symptom = peers.symptom(&CheckResults { network, ..report.checks }, report.is_member);
+            let is_store_excused = excuses.is_store_suspect && report.checks.store == Some(THROUGH_PEER);
+            let store = report.checks.store.filter(|_| !is_store_excused);
+            let symptom = peers.symptom(&CheckResults { network, store, ..report.checks }, report.is_member);
             let diagnosis = self.0.entry(report.name.into()).or_default();
             if diagnosis.incarnation.replace(report.incarnation) != Some(report.incarnation) {
                 // To keep a newcomer out costs nothing, so one bad result is enough.

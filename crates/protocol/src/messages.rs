@@ -209,6 +209,18 @@ requests! {
         Pass { superstep: Superstep } -> ();
         /// News of a superstep that the control log has as complete, or of a later one of its epoch, with the layout.
         Completed { proof: Proof } -> Option<News>;
+        /// Its latest checks, and the peer to which it has found its link slow. An asker that has found this link slow
+        /// names itself.
+        Checks { slow_asker: Option<Member> } -> (CheckResults, Option<Member>);
+        /// Whether its store has an object. The four `Store` requests are for a peer that cannot reach the store, and
+        /// are answered with `None` if this worker cannot either.
+        StoreContains { key: String } -> Option<bool>;
+        /// The object, if its store has one.
+        StoreGet { key: String, attempt: usize } -> Option<Option<bytes::Bytes>>;
+        /// The names under a folder of its store.
+        StoreList { folder: String } -> Option<Vec<String>>;
+        /// Saves an object in its store.
+        StorePut { key: String, object: bytes::Bytes } -> Option<()>;
     }
 }
 

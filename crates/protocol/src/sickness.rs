@@ -14,15 +14,18 @@ pub const SLOW_CHECK: Duration = Duration::from_millis(80);
 pub const FAILED: Duration = Duration::MAX;
 /// Likewise if the store answered, but refused a write. It compares as a failure, but a checkpoint can still be loaded.
 pub const WRITE_REFUSED: Duration = Duration::from_secs(u64::MAX / 2);
+/// Likewise if the store answers only through a peer, and checkpoints are being saved that way.
+pub const THROUGH_PEER: Duration = Duration::from_secs(u64::MAX / 2 + 1);
 
 /// The newest result of each check, as the time that it took. `None` until the check has first been made.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CheckResults {
     /// How long the worker was ready to run and was not let.
     pub processor: Option<Duration>,
-    /// How long it took to call a peer and be called back, for the quickest of several peers.
+    /// How long it took to call a peer and be called back, for the quickest of several peers. The end of a slow link
+    /// that is to give way reports that link instead.
     pub network: Option<Duration>,
-    /// Zero, [`WRITE_REFUSED`] or [`FAILED`], since supersteps do not wait for a slow store.
+    /// Zero, [`WRITE_REFUSED`], [`THROUGH_PEER`] or [`FAILED`], since supersteps do not wait for a slow store.
     pub store: Option<Duration>,
     /// Zero or [`FAILED`]. Only a leader needs the logs, so other workers pass without asking them.
     pub logs: Option<Duration>,

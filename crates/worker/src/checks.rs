@@ -1,15 +1,16 @@
-//! The checks that a worker makes of itself, over and over, for its heartbeats. It draws no conclusion from them.
+//! The checks that a worker makes of itself, over and over, for its heartbeats.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join4;
+use futures::future::{join, join4};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_cluster::log::find_fault;
 use tidewater_cluster::store::SharedStore;
+use tidewater_compute::exchange::Mailbox;
 use tidewater_compute::publish::ResultVersions;
 use tidewater_host::{Address, Host};
 use tidewater_model::hash::{below, checksum};
@@ -18,18 +19,20 @@ use tidewater_protocol::log_fault::LogFault;
 use tidewater_protocol::memory::EMPTY_BYTES_MAX;
 use tidewater_protocol::messages::{to_coordinator, to_worker};
 use tidewater_protocol::rpc::{ask, ask_all};
-use tidewater_protocol::sickness::{CheckResults, FAILED, SLOW_CHECK, WRITE_REFUSED};
+use tidewater_protocol::sickness::{CheckResults, FAILED, SLOW_CHECK, THROUGH_PEER, WRITE_REFUSED};
 use tidewater_protocol::store::checkpoint_keys::probe_key;
 
 use crate::WorkerState;
 use crate::status::EpochStatus;
+use crate::store_proxy::StoreProxy;
 
 const PAUSE: Duration = Duration::from_secs(1);
 /// Longer, because a store may charge for each request.
 const STORE_PAUSE: Duration = Duration::from_secs(3);
 const LIMIT: Duration = Duration::from_secs(3);
-/// Nothing is stored under this name. To be told so is an answer.
-const STORE_PROBE: &str = "probe";
+/// A link between two well workers is slow if a check takes this long, and [`LINK_TIMES_SLOWER`] times their others.
+const SLOW_LINK: Duration = SLOW_CHECK.saturating_mul(2);
+const LINK_TIMES_SLOWER: u32 = 4;
 const PEERS_ASKED: usize = 4;
 const CALLS_MAX: u32 = 4;
 
@@ -42,16 +45,40 @@ const TRIALS_AT_FULL_RATE: usize = 32;
 /// A trial's result stands until the next. With a longer pause, one or two unlucky ones would have a worker left out.
 const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(3);
 
+/// What a worker's checks have found.
+#[derive(Default)]
+pub(crate) struct Findings {
+    results: CheckResults,
+    slow_link: Option<SlowLink>,
+    /// A peer that has found its link to this worker slow. This end may never wait for it, and yet be the one to give way.
+    slow_asker: Option<Member>,
+}
+
+struct SlowLink {
+    peer: Member,
+    /// How long the check took, if this is the end that gives way.
+    blamed_time: Option<Duration>,
+}
+
+impl Findings {
+    pub(crate) fn exchange(&mut self, slow_asker: Option<Member>) -> (CheckResults, Option<Member>) {
+        self.slow_asker = slow_asker.or(self.slow_asker.take());
+        (self.results, self.slow_link.as_ref().map(|link| link.peer.clone()))
+    }
+}
+
 pub(crate) struct SelfChecks {
     host: Host,
     store: Arc<SharedStore>,
+    store_proxy: Arc<StoreProxy>,
+    mailbox: Arc<Mailbox>,
     member: Member,
     coordinators: Vec<Address>,
     status: Arc<EpochStatus>,
     versions: Arc<ResultVersions>,
     /// What this process took before it had any of the graph.
     started_bytes: u64,
-    results: Mutex<CheckResults>,
+    findings: Arc<Mutex<Findings>>,
 }
 
 impl SelfChecks {
@@ -59,29 +86,34 @@ impl SelfChecks {
         Self {
             host: worker.host.clone(),
             store: Arc::clone(&worker.store),
+            store_proxy: Arc::clone(&worker.store_proxy),
+            mailbox: Arc::clone(&worker.mailbox),
             member: worker.config.member.clone(),
             coordinators: worker.config.coordinators.clone(),
             status: Arc::clone(&worker.status),
             versions: Arc::clone(&worker.versions),
             started_bytes: worker.host.runtime.resident_bytes().min(EMPTY_BYTES_MAX),
-            results: Mutex::default(),
+            findings: Arc::clone(&worker.findings),
         }
     }
 
     pub(crate) async fn run(self: Arc<Self>) {
-        match join4(self.check_processor(), self.check_network(), self.check_store(), self.check_logs()).await.0 {}
+        let network = join(self.check_network(), self.check_links());
+        match join4(self.check_processor(), network, self.check_store(), self.check_logs()).await.0 {}
     }
 
     /// The latest result of each check. A first import fills some machines' links and cores more than others' for many
     /// minutes, and a new epoch would begin it again. So only failures are reported meanwhile.
     pub(crate) fn results(&self) -> CheckResults {
-        let results =
-            CheckResults { graph_percent: self.versions.graph_percent(self.started_bytes), ..*self.results.lock() };
+        let graph_percent = self.versions.graph_percent(self.started_bytes);
+        let Findings { results, slow_link, .. } = &*self.findings.lock();
+        let network = results.network.max(slow_link.as_ref().and_then(|link| link.blamed_time));
+        let results = CheckResults { graph_percent, network, ..*results };
         if self.status.is_importing() { results.without_slowness() } else { results }
     }
 
     fn note_check(&self, note: impl FnOnce(&mut CheckResults)) {
-        note(&mut self.results.lock());
+        note(&mut self.findings.lock().results);
     }
 
     /// Waking late shows a process that is being stopped. A sleeper is woken promptly on a crowded processor, so that
@@ -126,6 +158,34 @@ impl SelfChecks {
         }
     }
 
+    /// Times the link to a peer that supersteps wait for, and keeps to one that is slow. That needs no table of all pairs.
+    async fn check_links(&self) -> Infallible {
+        let mut suspect = None;
+        loop {
+            self.host.runtime.sleep(PAUSE).await;
+            let epoch = self.status.await_epoch().await;
+            let straggler = self.mailbox.take_straggler().filter(|&rank| epoch.has_rank(rank));
+            let slow_asker = self.findings.lock().slow_asker.take();
+            let peer = suspect.take().or(slow_asker).or_else(|| Some(epoch.member(straggler?).clone()));
+            let mut slow_link = None;
+            if let Some(peer) = peer.filter(|peer| *peer != self.member && epoch.rank_of(peer).is_some())
+                && let Some(time) = self.time_calls(&peer.address).await
+                && let request = (to_worker::Checks { slow_asker: (time >= SLOW_LINK).then(|| self.member.clone()) })
+                && let Some((theirs, their_suspect)) = ask(&self.host, &peer.address, &request, LIMIT).await
+            {
+                if is_link_at_fault(time, [self.findings.lock().results, theirs]) {
+                    let blamed_time = gives_way(&self.member, &peer, &epoch).then_some(time);
+                    slow_link = Some(SlowLink { peer: peer.clone(), blamed_time });
+                    suspect = Some(peer);
+                } else if peer.machine == self.member.machine {
+                    // A machine's workers share its links, and would take over from a relay one after another.
+                    suspect = their_suspect;
+                }
+            }
+            self.findings.lock().slow_link = slow_link;
+        }
+    }
+
     /// How long it takes to call a peer and be called back. Delays vary, so unless that is quick it is a mean of several.
     async fn time_calls(&self, peer: &Address) -> Option<Duration> {
         let (me, began) = (&self.member, self.host.runtime.now());
@@ -146,16 +206,25 @@ impl SelfChecks {
     async fn check_store(&self) -> Infallible {
         let (runtime, mut was_refused) = (&self.host.runtime, false);
         loop {
-            let answer = runtime.within(LIMIT * 2, self.host.store.contains(STORE_PROBE)).await;
-            let has_failed = !matches!(answer, Some(Ok(_)));
+            let has_failed = !self.store_proxy.probe().await;
             if let Some(epoch) = self.status.epoch().filter(|_| !has_failed)
                 && (was_refused || (self.versions.are_checkpoints_failing() && epoch.members.contains(&self.member)))
             {
                 was_refused = runtime.within(LIMIT * 2, self.store.takes_write(&probe_key(&epoch))).await != Some(true);
             }
-            let outcome = if was_refused && !has_failed { WRITE_REFUSED } else { result(has_failed) };
+            let outcome = match self.store_proxy.peer() {
+                Some(_) if !self.versions.are_checkpoints_failing() => THROUGH_PEER,
+                _ if was_refused && !has_failed => WRITE_REFUSED,
+                _ => result(has_failed),
+            };
             self.note_check(|checks| checks.store = Some(outcome));
-            runtime.sleep(STORE_PAUSE).await;
+            let choosing = async {
+                if let Some(epoch) = self.status.epoch().filter(|_| has_failed) {
+                    let own_rank = Vec::from_iter(epoch.rank_of(&self.member));
+                    self.store_proxy.choose_peer(&epoch.addresses(epoch.sample(&own_rank))).await;
+                }
+            };
+            join(choosing, runtime.sleep(STORE_PAUSE)).await;
         }
     }
 
@@ -196,6 +265,23 @@ impl SelfChecks {
 /// `None` if a machine has too many workers for each to make trials often enough to be judged by them.
 fn trial_pause(workers_here: usize) -> Option<Duration> {
     Some(PAUSE * (workers_here / TRIALS_AT_FULL_RATE) as u32).filter(|&pause| pause <= TRIAL_PAUSE_MAX)
+}
+
+/// Whether a check that took `time` shows a slow link, and not a fault of one of its `ends`.
+fn is_link_at_fault(time: Duration, ends: [CheckResults; 2]) -> bool {
+    let is_well = |end: &CheckResults| {
+        end.processor.is_some_and(|wait| wait < SLOW_CHECK)
+            && end.network.is_some_and(|quickest| quickest.saturating_mul(LINK_TIMES_SLOWER) < time)
+    };
+    time >= SLOW_LINK && ends.iter().all(is_well)
+}
+
+/// Whether `me` is the end of a slow link that is left out. Every link between two machines takes the same one's
+/// workers, and never the leader's.
+fn gives_way(me: &Member, peer: &Member, epoch: &Epoch) -> bool {
+    let leader = epoch.member(Epoch::LEADER);
+    let [own, theirs] = [me, peer].map(|end| (end.machine != leader.machine, &end.machine, end != leader, &end.name));
+    epoch.rank_of(me).is_none() || own > theirs
 }
 
 fn result(has_failed: bool) -> Duration {

@@ -19,6 +19,7 @@ mod scans;
 mod scrubber;
 mod service;
 mod status;
+mod store_proxy;
 mod superstep;
 mod timing;
 mod waves;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::{Appends, Prefix, with_whole_log};
 use tidewater_cluster::store::{MissingObjects, SharedStore};
@@ -45,10 +47,11 @@ use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::{EpochError, OUT_OF_MEMORY};
 
 pub use self::leader::{Leader, LeaderRequests, Placing, Sequencer};
-use crate::checks::SelfChecks;
+use crate::checks::{Findings, SelfChecks};
 use crate::heartbeats::Heartbeats;
 use crate::service::WorkerService;
 use crate::status::EpochStatus;
+use crate::store_proxy::StoreProxy;
 use crate::superstep::Driver;
 
 /// How long a starting worker waits to learn whether its store is the cluster's, before it offers itself regardless.
@@ -147,6 +150,9 @@ struct WorkerState {
     host: Host,
     /// The host's store.
     store: Arc<SharedStore>,
+    /// The way to that store.
+    store_proxy: Arc<StoreProxy>,
+    findings: Arc<Mutex<Findings>>,
     config: WorkerConfig,
     status: Arc<EpochStatus>,
     mailbox: Arc<Mailbox>,
@@ -160,6 +166,8 @@ impl Worker {
     /// A worker that has not started yet.
     pub fn new(host: Host, config: WorkerConfig) -> Self {
         let (host, _) = Appends::observe(host);
+        let store_proxy = StoreProxy::new(&host);
+        let host = Host { store: store_proxy.clone(), ..host };
         let store = Arc::new(SharedStore::asking(&host, &config.coordinators));
         let state = Arc::new(WorkerState {
             status: Arc::new(EpochStatus::new(&host.runtime, &config.member, config.replica)),
@@ -170,6 +178,8 @@ impl Worker {
             pins: Arc::new(Pins::new(&host.runtime, config.memory_limit)),
             host: Host { store: store.clone(), ..host },
             store,
+            store_proxy,
+            findings: Arc::default(),
             config,
         });
         Self { service: Arc::new(WorkerService::new(&state)), state }

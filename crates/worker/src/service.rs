@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use tidewater_cluster::log::is_free_of;
 use tidewater_compute::publish::Scanner;
-use tidewater_host::{Semaphore, SemaphorePermit, Service};
+use tidewater_host::{Semaphore, SemaphorePermit, Service, StoreError};
 use tidewater_model::Superstep;
 use tidewater_protocol::messages::{Pulse, ToWorker};
 use tidewater_protocol::results::{News, PinnedQuery, Proof};
@@ -74,7 +75,20 @@ impl WorkerService {
                 uptime: host.runtime.uptime(),
                 at_work: status.is_at_work(),
             }),
+            // A vote from a peer's store would count that peer twice.
+            ToWorker::Search { reply, .. } if self.worker.store_proxy.peer().is_some() => reply.with(None),
             ToWorker::Search { search, reply } => reply.with(search.run(&*host.store).await),
+            ToWorker::StoreContains { key, reply } => reply.with(self.for_peer(host.store.contains(&key)).await),
+            ToWorker::StoreGet { key, attempt, reply } => {
+                let object = host.store.get_again(&key, attempt).map(|outcome| match outcome {
+                    Err(StoreError::Missing(_)) => Ok(None),
+                    outcome => outcome.map(Some),
+                });
+                reply.with(self.for_peer(object).await)
+            }
+            ToWorker::StoreList { folder, reply } => reply.with(self.for_peer(host.store.list(&folder)).await),
+            ToWorker::StorePut { key, object, reply } => reply.with(self.for_peer(host.store.put(&key, object)).await),
+            ToWorker::Checks { slow_asker, reply } => reply.with(self.worker.findings.lock().exchange(slow_asker)),
             ToWorker::IsFreeOf { fault, reply } => reply.with(is_free_of(host, fault).await),
             ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
             ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),
@@ -139,6 +153,11 @@ impl WorkerService {
                 self.in_background(permit, move || pinned.answer(query)).await
             }
         }
+    }
+
+    /// Makes a request of the store for a peer that cannot reach it.
+    async fn for_peer<T>(&self, request: impl Future<Output = Result<T, StoreError>>) -> Option<T> {
+        if self.worker.store_proxy.is_direct() && !self.worker.store.is_foreign() { request.await.ok() } else { None }
     }
 
     /// The permit is held for as long as the work, even if the caller gives up meanwhile.

@@ -275,7 +275,17 @@ fn a_sick_newcomer_is_never_let_in() {
 }
 
 #[test]
-fn nobody_is_left_out_for_being_busy_for_a_shared_slowness_or_for_one_bad_link() {
+fn one_end_of_a_slow_link_is_left_out() {
+    passes(Scenario::SlowLink, 20, &["slow links between machines"]);
+}
+
+#[test]
+fn workers_that_the_store_fails_for_minutes_save_through_their_peers() {
+    passes(Scenario::LongPatchyStore, 10, &[]);
+}
+
+#[test]
+fn nobody_is_left_out_for_being_busy_for_a_shared_slowness_or_for_a_slightly_slow_link() {
     passes(Scenario::NobodySick, 100, &[]);
 }
 

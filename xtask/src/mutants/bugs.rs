@@ -257,6 +257,18 @@ pub const BUGS: &[Bug] = &[
         replace: "better > 0 || is_among_them",
     },
     Bug {
+        name: "Neither end of a slow link gives way",
+        file: "crates/worker/src/checks.rs",
+        find: "gives_way(&self.member, &peer, &epoch).then_some(time)",
+        replace: "None",
+    },
+    Bug {
+        name: "A worker without the store never turns to a peer",
+        file: "crates/worker/src/store_proxy.rs",
+        find: "first.map_or(StoreRoute::Broken, StoreRoute::Through)",
+        replace: "StoreRoute::Broken",
+    },
+    Bug {
         name: "One slow peer makes a worker look slow",
         file: "crates/worker/src/checks.rs",
         find: "timings.filter_map(std::future::ready).next().await",
@@ -277,7 +289,7 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A store that does not answer passes its check",
         file: "crates/worker/src/checks.rs",
-        find: "!matches!(answer, Some(Ok(_)))",
+        find: "!self.store_proxy.probe().await",
         replace: "false",
     },
     Bug {

@@ -28,6 +28,8 @@ struct State {
     frames: BTreeMap<Hop, BTreeMap<Rank, Frame>>,
     /// The senders that have said that they are past the current hop.
     past_current: Vec<Rank>,
+    /// The last sender of the first hop to be completed since this was taken.
+    straggler: Option<Rank>,
     sent: Hop,
     /// The frames that may not have arrived yet, by hop and receiver.
     kept: BTreeMap<(Hop, Rank), Bytes>,
@@ -51,6 +53,12 @@ impl Mailbox {
     /// How many frames the hop that is being collected still lacks.
     pub fn frames_awaited(&self) -> usize {
         self.0.with(|state| state.frames_missing())
+    }
+
+    /// The peer that held up the hop in which this was last called. Calls at regular times thus name each peer in
+    /// proportion to how long it is waited for.
+    pub fn take_straggler(&self) -> Option<Rank> {
+        self.0.with(|state| state.straggler.take())
     }
 
     /// The last hop whose frames this worker has sent, and a message that says so on behalf of `rank`.
@@ -114,6 +122,8 @@ impl State {
         }
         let frames = self.frames.entry(hop).or_default();
         frames.insert(from, frame);
-        hop == self.current && frames.len() >= self.awaited_frames
+        let is_complete = hop == self.current && frames.len() >= self.awaited_frames;
+        self.straggler = self.straggler.or(is_complete.then_some(from));
+        is_complete
     }
 }

@@ -8,8 +8,8 @@ use crate::control::ControlState;
 use crate::epoch::Member;
 use crate::store::checkpoint_keys::identifying_keys;
 
-/// The most workers of one replica that are asked.
-const WORKERS_ASKED: usize = 4;
+/// The most workers of one replica that are asked. Five machines keep a majority if the store fails any two.
+const WORKERS_ASKED: usize = 5;
 
 /// Whom to ask, and what about, as of some position of the control log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,6 +50,7 @@ impl Voters {
 fn sample(members: &[Member]) -> Vec<Member> {
     let machines = Vec::from_iter(members.chunk_by(|one, next| one.machine == next.machine));
     let from_each = (WORKERS_ASKED / machines.len()).max(1);
-    let asked = machines.iter().step_by(machines.len().div_ceil(WORKERS_ASKED));
+    let count = machines.len().min(WORKERS_ASKED);
+    let asked = (0..count).map(|index| machines[index * machines.len() / count]);
     asked.flat_map(|workers| workers.iter().take(from_each)).cloned().collect()
 }

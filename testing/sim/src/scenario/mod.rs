@@ -301,6 +301,10 @@ pub enum Scenario {
     ResizedScoredFields,
     /// A fault comes while each superstep begins before the last is complete
     OverlappingSupersteps,
+    /// One end of a slow link is left out
+    SlowLink,
+    /// Workers that the store fails for minutes reach it through their peers
+    LongPatchyStore,
 }
 
 impl Scenario {
@@ -363,6 +367,8 @@ impl Scenario {
             Self::Namesakes => stops::namesakes(load).await,
             Self::SickWorker => sickness::sick_worker(load).await,
             Self::SickNewcomer => sickness::sick_newcomer(load).await,
+            Self::SlowLink => sickness::slow_link(load).await,
+            Self::LongPatchyStore => sickness::long_patchy_store(load).await,
             Self::NobodySick => sickness::nobody_sick(load).await,
             Self::SlowImporter => sickness::slow_importer(load).await,
             Self::SplitCluster => nodes::split_cluster(load).await,
@@ -475,11 +481,11 @@ impl Scenario {
             Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed | Self::CutOffFeed => rng.usize(1..=3),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
             Self::ReturningMachine | Self::ShortReplica => 6,
-            Self::PatchyStore => 10,
+            Self::PatchyStore | Self::LongPatchyStore => 10,
             Self::MuteLeader => rng.usize(1..=4),
             Self::CoordinatorsApart => rng.usize(3..=6),
             Self::TwoMachines => 2,
-            Self::SickWorker | Self::NobodySick | Self::SlowImporter => rng.usize(4..=7),
+            Self::SickWorker | Self::NobodySick | Self::SlowImporter | Self::SlowLink => rng.usize(4..=7),
             _ => rng.usize(2..=6),
         };
         if self == Self::Hubs {
@@ -604,7 +610,7 @@ impl Scenario {
             // Every machine then has two workers.
             Self::ReturningMachine => (setup.replicas, setup.machines, setup.spares) = (pick(rng, [1, 2, 2]), 3, 0),
             Self::ShortReplica => (setup.replicas, setup.machines, setup.spares) = (2, 3, 0),
-            Self::PatchyStore => (setup.machines, setup.spares) = (5, 0),
+            Self::PatchyStore | Self::LongPatchyStore => (setup.machines, setup.spares) = (5, 0),
             Self::TakingTurns | Self::Promotion | Self::FaultInEach => setup.replicas = pick(rng, [2, 2, 3]),
             Self::DifferingReplica => {
                 settings.programs = vec![Echo::NAME.into()];
@@ -623,7 +629,7 @@ impl Scenario {
             Self::DrainedHistory => terms::set_up_for_feed(&mut setup),
             Self::ReleasedSpare => (settings.placement, setup.spares) = (Default::default(), 0),
             // Of two machines, nothing could tell which is the slow one.
-            Self::SickWorker => setup.machines = setup.machines.max(4),
+            Self::SickWorker | Self::SlowLink => setup.machines = setup.machines.max(4),
             _ => {}
         }
         if matches!(self, Self::Storm | Self::StormSuspicion | Self::StormConverging | Self::ImportStorm)

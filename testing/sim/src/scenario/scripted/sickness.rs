@@ -1,6 +1,7 @@
 //! Scenarios in which workers are alive, but slow or partly cut off.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::join;
 use tidewater_model::{Batch, Change, Edge, Import, Record, Source, SourceChange};
@@ -92,7 +93,7 @@ pub(crate) async fn sick_newcomer(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// Supersteps are slow, or some links are, but no worker is sicker than the rest. That costs no epoch.
+/// Supersteps are slow, or a link is a little, but no worker is sicker than the rest. That costs no epoch.
 pub(crate) async fn nobody_sick(load: &Load) -> Verdict {
     let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
     let (epoch, mut workers) = (warm_up(load).await?.layout.epoch.number, cluster.workers());
@@ -105,7 +106,7 @@ pub(crate) async fn nobody_sick(load: &Load) -> Verdict {
         1 => Fault::Stutter(workers.clone(), 200),
         2 => Fault::between(everyone, everyone, Effect::Delay(200)),
         3 => Fault::between(everyone, Parties::STORE, Effect::Lose(100)),
-        4 => Fault::between(one, other, Effect::Delay(200)),
+        4 => Fault::between(one, other, Effect::Delay(50)),
         _ => Fault::between(one, Parties::nodes(GATEWAYS), Effect::Lose(100)),
     };
     // Whatever else happens, one worker holds everyone up for seconds at a time, as one with a hub would.
@@ -117,6 +118,70 @@ pub(crate) async fn nobody_sick(load: &Load) -> Verdict {
     };
     fault.during(cluster, load.during(join(busy, world.sleep(A_WHILE * 6)))).await;
     undisturbed(load, epoch).await
+}
+
+/// The link between two workers, or between two machines, is slow in one direction or both. One end is left out, which is
+/// not the leader, and stays out until the link is quick again.
+pub(crate) async fn slow_link(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    let mut rng = cluster.world.rng();
+    let before = warm_up(load).await?.layout.epoch.clone();
+    let workers = cluster.workers();
+    // A route uses only some of the links.
+    let sender = rng.usize(..before.members.len());
+    let receivers = before.settings.route.legs(&before.members, sender).into_iter().flat_map(|leg| leg.receivers);
+    let receiver = any(&Vec::from_iter(receivers.filter(|&rank| rank != sender)), &mut rng);
+    let node_of = |rank| workers.iter().copied().find(|&node| name(node) == before.member(rank).name);
+    let ends = [sender, receiver].map(|rank| node_of(rank).expect("every member is a worker"));
+    let machine = |node: usize| cluster.node(node).machine;
+    let is_between_machines = machine(ends[0]) != machine(ends[1]) && rng.bool();
+    let [one, other] = ends.map(|end| {
+        let is_at_end = |&node: &usize| node == end || (is_between_machines && machine(node) == machine(end));
+        Vec::from_iter(workers.iter().copied().filter(is_at_end))
+    });
+    let [from, to] = [&one, &other].map(|end| Parties::nodes(end.clone()));
+    let fault = match rng.bool() {
+        true => Fault::between(from, to, Effect::Delay(200)),
+        false => Fault::Network(vec![Condition { from, to, effect: Effect::Delay(400) }]),
+    };
+    let leaving_out = async {
+        load.during(cluster.world.sleep(A_WHILE * 12)).await;
+        let after = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
+        let left_out = &names(&before) - &names(&after);
+        let is_one_end = [&one, &other].iter().any(|end| left_out == end.iter().map(|&node| name(node)).collect());
+        require!("replaced", is_one_end, "the link from {one:?} to {other:?} is slow, and {left_out:?} were left out");
+        require!("replaced", !left_out.contains(&before.member(Epoch::LEADER).name), "the leader was left out");
+        load.during(cluster.world.sleep(A_WHILE * 12)).await;
+        let last = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
+        let is_steady = (last.number, last.term.members_since) == (after.number, after.term.members_since);
+        require!("steady", is_steady, "the workers changed again, to {:?}", names(&last));
+        Ok(())
+    };
+    fault.during(cluster, leaving_out).await?;
+    cluster.world.observer.count("slow links between machines", one.len() + other.len() > 2);
+    recovery(load).await
+}
+
+/// For five minutes the store fails the workers of two machines. They stay at work, and checkpoints are saved.
+pub(crate) async fn long_patchy_store(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    let mut rng = cluster.world.rng();
+    let epoch = warm_up(load).await?.layout.epoch.number;
+    let machines = BTreeSet::from_iter(cluster.workers().into_iter().map(|node| cluster.node(node).machine));
+    let failed = rng.choose_multiple(machines, 2);
+    let readers = cluster.nodes_where(|node| node.role == Role::Worker && failed.contains(&node.machine));
+    let saving = async {
+        cluster.world.sleep(Duration::from_secs(300)).await;
+        load.during(cluster.world.sleep(A_WHILE)).await;
+        let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
+        load.during(cluster.world.sleep(A_WHILE * 4)).await;
+        let saved = cluster.control().replica(0).saved_cutoff();
+        require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
+        undisturbed(load, epoch).await
+    };
+    let cut = pick(&mut rng, [Effect::Hold, Effect::Lose(100)]);
+    Fault::between(Parties::nodes(readers), Parties::STORE, cut).during(cluster, saving).await?;
+    recovery(load).await
 }
 
 /// One worker is starved of its processor for most of a first import, and well again by the end. That costs no epoch.
@@ -167,5 +232,5 @@ fn all_workers(cluster: &Cluster) -> Vec<usize> {
 }
 
 fn names(epoch: &Epoch) -> BTreeSet<String> {
-    epoch.members.iter().map(|member| member.name.clone()).collect()
+    epoch.ranks().map(|rank| epoch.member(rank).name.clone()).collect()
 }
