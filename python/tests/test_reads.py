@@ -155,6 +155,9 @@ def test_a_case_goes_from_a_written_number_to_a_flag_with_a_reason_and_evidence(
     client.write([Insert(caller, callee, 4, time=60)])
     client.flag(caller, reason="case 7 & more")
     assert '"reason":"case 7 & more"' in cluster.audit_log()
+    mark = client.mark_of(caller).mark
+    assert mark and (mark.state, mark.set_by, mark.reason) == ("flagged", None, "case 7 & more") and mark.set_at
+    assert client.mark_of(callee).mark is None
 
     evidence = client.evidence_of(callee)
     assert evidence and evidence.edges == [Edge(caller, callee, 4, 60)] and evidence.program == "fraud"

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::ClusterId;
 use utoipa::ToSchema;
 
-use crate::{Edge, Profile, Reasons, RingParts};
+use crate::{Edge, MarkDetails, Profile, Reasons, RingParts};
 
 /// A community's members, the calls among them and the reasons for their scores, all of one superstep.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -46,4 +46,7 @@ pub struct Member<P = Profile, E = Reasons> {
     pub profile: P,
     /// What `/v1/subscribers/{id}/explanation` gives, or null where that would take too much of the graph.
     pub explanation: Option<E>,
+    /// Its flag or clearance, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark: Option<MarkDetails>,
 }

@@ -6,6 +6,7 @@ mod distinct;
 mod evidence;
 mod health;
 mod inquiries;
+mod marks;
 mod problem;
 mod query;
 mod reads;
@@ -27,6 +28,7 @@ pub use inquiries::{
     Lookup, NEIGHBOURS_MAX, Neighbourhood, Neighbourhoods, Number, Profile, Reason, Reasons, Region, RingParts,
     SubscriberActivity, Suspects,
 };
+pub use marks::{MarkDetails, Marked};
 pub use problem::Problem;
 pub use query::{Cell, QueryFormat, QueryOptions, Rows, Statement};
 pub use reads::{

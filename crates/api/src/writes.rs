@@ -82,7 +82,7 @@ pub const REASON_BYTES_MAX: usize = 500;
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct MarkReason {
-    /// Why its flags, clears and unflags are made: one line of up to 500 bytes, which the audit log keeps with each.
+    /// Why its flags, clears and unflags are made: one line of up to 500 bytes, which each mark and the audit log keep.
     pub reason: Option<String>,
 }
 

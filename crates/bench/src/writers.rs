@@ -99,7 +99,9 @@ impl Writer {
                 }
             }
             earliest = if updates.len() == BATCH_UPDATES_MAX { now } else { now + BATCH_INTERVAL };
-            under_way.send(state, Batch { sources: vec![self.source.clone()], updates, fields }, due_times).await?;
+            under_way
+                .send(state, Batch { sources: vec![self.source.clone()], updates, fields, note: None }, due_times)
+                .await?;
         }
         under_way.await_fewer_than(1).await
     }

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{
     Acknowledgement, Activities, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime,
     Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning,
-    ImportEnd, ImportedFiles, Interest, LogEnd, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile,
+    ImportEnd, ImportedFiles, Interest, LogEnd, Marked, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile,
     ProgramSwitch, Reasons, Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped,
     SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects,
     Trust, Wanted,
@@ -109,7 +109,7 @@ impl Client {
         self.write_as(batch, None).await
     }
 
-    /// The same for a batch with flags, clears or unflags. The audit log keeps the reason with each of them.
+    /// The same for a batch with flags, clears or unflags. Each mark keeps the reason, as does the audit log.
     pub async fn mark(&self, batch: &Batch, reason: &str) -> Result<Position, Error> {
         let body = &Record::Batch(batch.clone()).encode();
         let sending = self.session.persist(ANSWER_LIMIT, |at| async move {
@@ -465,6 +465,11 @@ impl Client {
         let limit = limit.to_string();
         let query = Vec::from_iter(program.map(|name| ("program", name)).into_iter().chain([("limit", &*limit)]));
         self.session.find(&format!("/v1/subscribers/{id}/explanation"), &query, wanted).await
+    }
+
+    /// A number's mark, with who set it, when and why.
+    pub async fn mark_of(&self, id: VertexId, wanted: Wanted) -> Result<Stamped<Marked>, Error> {
+        self.session.read(&format!("/v1/subscribers/{id}/mark"), &[], wanted).await
     }
 
     /// The members of the community with this label, and the calls among them.

@@ -35,7 +35,7 @@ mod writes;
 
 use std::sync::Arc;
 
-use tidewater_host::Host;
+use tidewater_host::{Host, Store};
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
 use tokio::net::TcpListener;
@@ -67,7 +67,7 @@ use crate::state::GatewayState;
 ///     numbering: "GB".parse()?,
 /// };
 /// let no_shadows = std::sync::Arc::new(|_: &[_], _| Err("no other programs can be tried".to_owned()));
-/// let gateway = Gateway::new(host, &config, no_shadows, Scorers::default())?;
+/// let gateway = Gateway::new(host, None, &config, no_shadows, Scorers::default())?;
 /// let listener = tokio::net::TcpListener::bind("127.0.0.1:7400").await?;
 /// Err(gateway.serve(listener, async {}).await.into())
 /// # }
@@ -79,16 +79,17 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Reads the files that `config` names. It does not yet touch the cluster.
+    /// Reads the files that `config` names. It does not yet touch the cluster. `past` has the snapshots and cases.
     pub fn new(
         host: Host,
+        past: Option<Arc<dyn Store>>,
         config: &GatewayConfig,
         resolve_programs: Arc<ResolvePrograms>,
         scorers: Scorers,
     ) -> Result<Self, FileError> {
         let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         Ok(Self {
-            state: GatewayState::new(host, Security::open(config)?, resolve_programs, scorers, config.numbering),
+            state: GatewayState::new(host, past, Security::open(config)?, resolve_programs, scorers, config.numbering),
             tls,
             insecure: config.insecure,
         })

@@ -31,6 +31,8 @@ pub enum Resource {
     AlertSearches,
     /// Inquiries that are gathering evidence, which takes 300 MiB for a clique of a thousand.
     Evidence,
+    /// Readings of snapshots and cases.
+    PastFiles,
 }
 
 /// How much there is of a [`Resource`].
@@ -44,7 +46,7 @@ pub struct Budget {
 }
 
 impl Resource {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Connections,
         Self::Waits,
         Self::BatchBytes,
@@ -57,6 +59,7 @@ impl Resource {
         Self::Feeds,
         Self::AlertSearches,
         Self::Evidence,
+        Self::PastFiles,
     ];
 
     pub const fn budget(self) -> Budget {
@@ -73,6 +76,7 @@ impl Resource {
             Self::Feeds => (16, 64, "feeds of alerts"),
             Self::AlertSearches => (2, 16, "searches for alerts"),
             Self::Evidence => (1, 2, "gatherings of evidence"),
+            Self::PastFiles => (1, 2, "readings of snapshots and cases"),
         };
         Budget { share, total, unit }
     }
@@ -115,10 +119,11 @@ pub enum Allowance {
     /// It binds analysts, and everyone's orders. Writers are otherwise trusted with the log's disk, since calls must
     /// never be turned away.
     UpdateLog,
+    Cases,
 }
 
 impl Allowance {
-    pub const ALL: [Self; 2] = [Self::AuditLog, Self::UpdateLog];
+    pub const ALL: [Self; 3] = [Self::AuditLog, Self::UpdateLog, Self::Cases];
     /// What a token may add to each at once, which is about a million flags,
     pub const BURST_BYTES: u32 = 128 << 20;
     /// and from then on.
@@ -128,6 +133,7 @@ impl Allowance {
         match self {
             Self::AuditLog => "the audit log",
             Self::UpdateLog => "the update log",
+            Self::Cases => "the cases",
         }
     }
 }
@@ -228,6 +234,10 @@ pub const QUEUEING_LIMIT: Duration = Duration::from_secs(5);
 pub const INQUIRY_LIMIT: Duration = Duration::from_secs(30);
 /// The longest list in its answer.
 pub const INQUIRY_ITEMS_MAX: usize = 1024;
+/// The snapshots that one request for a number's history may read.
+pub const HISTORY_ENTRIES_MAX: usize = 200;
+/// One snapshot or case. At 400 million subscribers and the default `--min-score`, a snapshot has about a third of this.
+pub const PAST_FILE_BYTES_MAX: u64 = 128 << 20;
 
 /// The longest way of writing a subscriber's number.
 pub const WRITTEN_NUMBER_BYTES_MAX: usize = 100;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::FromRef;
 use tidewater_frontend::Reader;
-use tidewater_host::Host;
+use tidewater_host::{Host, Store};
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
 use tidewater_records::Numbering;
@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::programs::ResolvePrograms;
+use crate::reads::past::Past;
 use crate::reads::pins::Pins;
 use crate::security::Security;
 use crate::status::metrics::Metrics;
@@ -31,6 +32,7 @@ struct Owners {
     cluster: Arc<Cluster>,
     writes: Arc<Writes>,
     pins: Arc<Pins>,
+    past: Arc<Past>,
     security: Arc<Security>,
     resolve_programs: Arc<ResolvePrograms>,
     scorers: Arc<Scorers>,
@@ -49,12 +51,13 @@ macro_rules! extractable {
     )*};
 }
 
-extractable!(cluster: Cluster, writes: Writes, pins: Pins, security: Security);
+extractable!(cluster: Cluster, writes: Writes, pins: Pins, past: Past, security: Security);
 extractable!(resolve_programs: ResolvePrograms, scorers: Scorers, metrics: Metrics, timeline: Timeline, numbering: Numbering);
 
 impl GatewayState {
     pub fn new(
         host: Host,
+        past: Option<Arc<dyn Store>>,
         security: Security,
         resolve_programs: Arc<ResolvePrograms>,
         scorers: Scorers,
@@ -65,6 +68,7 @@ impl GatewayState {
         Self(Arc::new(Owners {
             writes: Arc::new(Writes::new(cluster.clone(), timeline.clone(), metrics.clone())),
             pins: Arc::new(Pins::new(cluster.clone())),
+            past: Arc::new(Past::new(past)),
             security: Arc::new(security),
             scorers: Arc::new(scorers),
             numbering: Arc::new(numbering),

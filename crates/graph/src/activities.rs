@@ -1,4 +1,4 @@
-//! The packed [activities](tidewater_model::Activity) of owned slots.
+//! The packed [activities](tidewater_model::Activity) of owned slots, each after the [note](MarkNote) of its slot's mark.
 //!
 //! The activities of a few neighbouring slots lie end to end in a page, and a change replaces the whole page. So a clone
 //! shares whatever has not changed since, and a graph without activities has no pages.
@@ -7,6 +7,8 @@ mod parts;
 mod patch;
 
 use std::sync::Arc;
+
+use tidewater_model::MarkNote;
 
 pub(crate) use self::parts::{ActivityEncoder, decode_part};
 pub(crate) use self::patch::ActivityPatch;
@@ -17,6 +19,8 @@ const PAGE_SLOTS: usize = 8;
 const GROUP_PAGES: usize = 126;
 const GROUP_SLOTS: usize = GROUP_PAGES * PAGE_SLOTS;
 const HEADER_BYTES: usize = PAGE_SLOTS * size_of::<u16>();
+/// A shorter note fits in the memory that is budgeted for its mark.
+const LONG_NOTE_BYTES: usize = 128;
 
 /// The length of each slot's entry, and then the entries. An entry is empty, or a checksum and an activity.
 type Page = Option<Arc<[u8]>>;
@@ -26,6 +30,8 @@ type Group = Option<Arc<[Page; GROUP_PAGES]>>;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Activities {
     groups: Vec<Group>,
+    is_used: bool,
+    long_notes: u64,
 }
 
 /// One slot's bytes, with their checksum.
@@ -46,10 +52,14 @@ impl<'a> StoredActivity<'a> {
 }
 
 impl Activities {
-    /// Whether any slot may have an activity.
+    /// Whether any slot may have an activity. Notes do not count.
     #[inline]
     pub(crate) fn is_used(&self) -> bool {
-        !self.groups.is_empty()
+        self.is_used
+    }
+
+    pub(crate) fn long_notes(&self) -> u64 {
+        self.long_notes
     }
 
     #[inline]
@@ -69,6 +79,10 @@ impl Activities {
     #[inline]
     pub(crate) fn set(&mut self, slot: Slot, activity: StoredActivity<'_>) {
         if !activity.bytes.is_empty() || self.has(slot) {
+            let is_long = |stored: &[u8]| u64::from(MarkNote::split(stored).0.len() >= LONG_NOTE_BYTES);
+            let old = self.page(slot).and_then(|page| page[entry_range(page, slot)].get(size_of::<u32>()..));
+            self.long_notes = (self.long_notes + is_long(activity.bytes)).saturating_sub(old.map_or(0, is_long));
+            self.is_used |= !MarkNote::split(activity.bytes).1.is_empty();
             let page = self.page_mut(slot);
             *page = with_entry(page.as_deref().unwrap_or(&[0; HEADER_BYTES]), slot, activity);
         }
@@ -85,7 +99,7 @@ impl Activities {
     /// The same activities in other slots, given the old slot for each new one.
     pub(crate) fn renumbered(self, old_slots: &[Slot]) -> Self {
         let mut renumbered = Self::default();
-        if self.is_used() {
+        if !self.groups.is_empty() {
             old_slots.iter().zip(0..).for_each(|(&old, slot)| renumbered.set(slot, self.get(old)));
         }
         renumbered

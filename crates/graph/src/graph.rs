@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Activity, Edge, Mark, Rank, Time, VertexId, Weights, Window};
+use tidewater_model::{Activity, Edge, Mark, MarkNote, Rank, Time, VertexId, Weights, Window};
 
 use crate::activities::{Activities, ActivityEncoder, StoredActivity};
 use crate::adjacency::Adjacency;
@@ -185,7 +185,7 @@ impl Graph {
     /// The same as bytes, which is all that a graph has that was only read from a checkpoint.
     #[inline]
     pub fn activity_bytes(&self, slot: Slot) -> &[u8] {
-        self.activities.get(slot).bytes
+        MarkNote::split(self.activities.get(slot).bytes).1
     }
 
     #[inline]
@@ -327,7 +327,7 @@ impl Graph {
             self.edge_pairs(slot).map(|neighbour| (self.vertex_ref(neighbour.other), neighbour.edges)).collect();
         let mut common = Vec::from_iter(self.neighbour_slice(slot).with_common().map(|(.., count)| count));
         common.truncate(common.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1));
-        let activity = self.activity_bytes(slot).to_vec();
+        let activity = self.activities.get(slot).bytes.to_vec();
         MigratedVertex { vertex: self.vertex_ref(slot), mark: self.mark(slot), neighbours, common, activity }
     }
 
@@ -494,8 +494,9 @@ impl Graph {
         }
     }
 
+    /// An owned slot's mark.
     #[inline]
-    pub(crate) fn mark(&self, slot: Slot) -> Option<Mark> {
+    pub fn mark(&self, slot: Slot) -> Option<Mark> {
         self.marks.get(slot)
     }
 

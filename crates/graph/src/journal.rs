@@ -129,7 +129,7 @@ fn redo(graph: &mut Graph, entry: Entry) {
         Entry::Activity(vertex, patch) => {
             let slot = graph.admit(vertex);
             // A patch that does not fit leaves the graph unlike its seal.
-            let bytes = patch.apply(graph.activity_bytes(slot)).unwrap_or_default();
+            let bytes = patch.apply(graph.activities().get(slot).bytes).unwrap_or_default();
             graph.activities_mut().set(slot, StoredActivity::of(&bytes));
             slot
         }

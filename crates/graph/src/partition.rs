@@ -223,14 +223,6 @@ impl Partition {
         }
     }
 
-    /// The same, if the vertex has the expected mark.
-    pub fn set_mark_if(&mut self, vertex: VertexRef, expected: Option<Mark>, mark: Option<Mark>) {
-        let slot = self.admit(vertex);
-        if self.mark(slot) == expected {
-            self.set_mark(vertex, mark);
-        }
-    }
-
     /// Adds to the counts of neighbours that owned vertices have in common with others. It is quickest if each vertex's
     /// differences follow each other, in the order of its neighbours. Returns whether there are such edge pairs, and
     /// such counts.

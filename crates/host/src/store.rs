@@ -32,6 +32,11 @@ pub trait Store: Send + Sync {
     /// Whether there is such an object, without reading it.
     async fn contains(&self, key: &str) -> Result<bool, StoreError>;
 
+    /// An object's size in bytes. A store that can tell it without reading the object does so.
+    async fn size(&self, key: &str) -> Result<u64, StoreError> {
+        Ok(self.get(key).await?.len() as u64)
+    }
+
     /// The full names of all objects under `folder`, at any depth, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
 

@@ -2,11 +2,13 @@
 //!
 //! The workers answer from the pin on their blocking threads, so supersteps go on meanwhile.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_api::{Community, Contact, Contacts, Edge, Found, Member, Neighbourhood, Neighbourhoods, Suspects};
+use tidewater_api::{
+    Community, Contact, Contacts, Edge, Found, MarkDetails, Member, Neighbourhood, Neighbourhoods, Suspects,
+};
 use tidewater_frontend::{Pin, ReadError, ensure_on};
 use tidewater_model::{VertexId, Window};
 use tidewater_programs::{ProgramSpec, Row, Schema};
@@ -97,6 +99,12 @@ impl Inquiry {
         containment::call_async(self.names.program, explaining).await?
     }
 
+    /// The label of each of some subscribers' communities. Those that are not in the graph are left out.
+    pub async fn labels(&self, ids: &[VertexId]) -> Result<Vec<(VertexId, VertexId)>, ReadError> {
+        let results = self.pin.lookup(ids).await?;
+        Ok(results.iter().flatten().map(|result| (result.id, self.row(result)[self.community_column])).collect())
+    }
+
     /// The community that a subscriber is in.
     pub async fn community_of(&self, id: VertexId, limit: usize) -> Result<Community<Profile, Json>, InquiryError> {
         let subscriber = self.find(id).await?;
@@ -109,10 +117,12 @@ impl Inquiry {
 
     /// Members with the reasons for their scores. One that is too costly to explain does not spoil the rest.
     pub async fn explain_all(&self, members: Vec<Profile>) -> Result<Vec<Member<Profile, Json>>, InquiryError> {
+        let marks = &marks(&self.pin, &Vec::from_iter(members.iter().map(Profile::id))).await?;
         let explained = stream::iter(members).map(|profile| async move {
+            let mark = marks.get(&profile.id()).cloned();
             match self.explain(profile.id(), CONTACTS_NAMED).await {
-                Ok(explanation) => Ok(Member { profile, explanation: Some(explanation) }),
-                Err(InquiryError::TooLarge(_)) => Ok(Member { profile, explanation: None }),
+                Ok(explanation) => Ok(Member { profile, explanation: Some(explanation), mark }),
+                Err(InquiryError::TooLarge(_)) => Ok(Member { profile, explanation: None, mark }),
                 Err(error) => Err(error),
             }
         });
@@ -246,6 +256,11 @@ pub fn time_resolution(pin: &Pin) -> u32 {
 fn tried(json: Json) -> Json {
     serde_json::to_writer(std::io::sink(), &json).expect("a scorer's answer can be written as JSON");
     json
+}
+
+/// The marks of those of some numbers that have one. It needs no program.
+pub async fn marks(pin: &Pin, ids: &[VertexId]) -> Result<BTreeMap<VertexId, MarkDetails>, ReadError> {
+    Ok(pin.marks(ids).await?.into_iter().map(|(id, mark, note)| (id, MarkDetails::new(mark, note))).collect())
 }
 
 /// One program's results for many subscribers at once. It needs no scorer.

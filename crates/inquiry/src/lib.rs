@@ -13,7 +13,7 @@ mod scorer;
 
 pub use activities::{activities, shared_handsets, unpacked};
 pub use error::InquiryError;
-pub use inquiry::{Inquiry, lookup, neighbourhoods, time_resolution};
+pub use inquiry::{Inquiry, lookup, marks, neighbourhoods, time_resolution};
 pub use profile::{Alert, Profile};
 pub use reasons::{EXPLAINED_CONTACTS_MAX, balance, counted};
 pub use scorer::{Json, ScoreSchema, Scorer, Scorers};

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldColumn, Fields, Time, VertexId};
+use crate::{FieldColumn, Fields, MarkNote, Time, VertexId};
 
 /// The most updates that one batch may hold.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
@@ -120,13 +120,16 @@ pub struct Batch {
     /// The fields of those that have any, which must be inserts of weight 1.
     #[serde(default)]
     pub fields: FieldColumn,
+    /// Who sent its marks, when and why. Only a gateway fills this in.
+    #[serde(default)]
+    pub note: Option<Box<MarkNote>>,
 }
 
 impl Batch {
     /// A batch from one source, numbered upwards from `first_seq`.
     pub fn numbered(source: Source, first_seq: u64, changes: impl IntoIterator<Item = Change>) -> Self {
         let updates = changes.into_iter().zip(first_seq..).map(|(change, seq)| Update { source: 0, seq, change });
-        Self { sources: vec![source], updates: updates.collect(), fields: FieldColumn::default() }
+        Self { sources: vec![source], updates: updates.collect(), ..Self::default() }
     }
 
     /// The same for inserts that may have fields.

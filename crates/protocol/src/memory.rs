@@ -28,6 +28,8 @@ const HUB_END_BYTES: u64 = 256;
 const EXPIRED_EDGE_BYTES: u64 = 256;
 /// A flag or a clear on a number that has no calls, at the peak.
 const MARK_BYTES: u64 = 512;
+/// The copies of a mark's note at the peak: with its vertex, in the journal, and on their way to other machines.
+const NOTE_COPIES: u64 = 4;
 /// A gap in a source's ids, on the leader, with its copy in a checkpoint that is being saved.
 const GAP_BYTES: u64 = 80;
 /// Likewise a source with the longest name.
@@ -149,6 +151,8 @@ pub struct Demand {
     vertices: u64,
     /// About how many of its inserts meet at one vertex.
     hub_ends: u64,
+    /// What the notes of its marks would take.
+    note_bytes: u64,
     /// What the leader alone would hold.
     leader_bytes: u64,
     /// What one worker needs for a moment to read it.
@@ -176,6 +180,8 @@ impl Demand {
                     }
                 }
                 demand.call_records = batch.fields.iter().count() as u64;
+                demand.note_bytes =
+                    batch.note.as_ref().map_or(0, |note| note.heap_bytes() as u64) * demand.marks * NOTE_COPIES;
                 demand = demand.with_ends(&ends);
             }
             Record::Bulk(chunk) => {
@@ -233,7 +239,7 @@ impl Demand {
     /// What the fullest of so many workers would hold: its even share, unless one hub takes more.
     pub fn bytes_each(&self, workers: u64) -> u64 {
         let graph_bytes = self.inserts * EDGE_BYTES + self.vertices * VERTEX_BYTES + self.marks * MARK_BYTES;
-        let graph_bytes = graph_bytes + self.call_records * CALL_RECORD_BYTES;
+        let graph_bytes = graph_bytes + self.call_records * CALL_RECORD_BYTES + self.note_bytes;
         graph_bytes.div_ceil(workers.max(1)).max(self.hub_ends * HUB_END_BYTES) + self.leader_bytes
     }
 
@@ -241,7 +247,7 @@ impl Demand {
     pub fn bytes_each_beside_sketch(&self, workers: u64) -> u64 {
         // An import has dozens of calls for each caller, and they make one activity.
         let activity_bytes = if self.call_records > 0 { self.vertices * ACTIVITY_BYTES } else { 0 };
-        (self.marks * MARK_BYTES + activity_bytes).div_ceil(workers.max(1)) + self.leader_bytes
+        (self.marks * MARK_BYTES + self.note_bytes + activity_bytes).div_ceil(workers.max(1)) + self.leader_bytes
     }
 
     /// The room that the fullest worker of `summary` has for the likes of this, if any has a limit. Until memory is

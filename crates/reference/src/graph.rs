@@ -7,8 +7,8 @@ use rayon::prelude::*;
 use tidewater_model::hash::Map;
 use tidewater_model::leap::LeapState;
 use tidewater_model::{
-    ActivityContents, Attributed, Change, Dating, Edge, Fields, Inserts, Mark, Position, Record, Source, SourceChange,
-    Time, VertexId,
+    ActivityContents, Attributed, Change, Dating, Edge, Fields, Inserts, Mark, MarkNote, Position, Record, Source,
+    SourceChange, Time, VertexId,
 };
 
 use crate::Snapshot;
@@ -25,6 +25,7 @@ pub struct Graph {
     calls: Map<(VertexId, VertexId, u64), (u32, Time)>,
     calls_after_purge: usize,
     marks: BTreeMap<VertexId, Mark>,
+    notes: BTreeMap<VertexId, MarkNote>,
     activities: Activities,
     ids: Ids,
     /// From the first dated record on, if there is a window.
@@ -72,6 +73,7 @@ impl Graph {
             calls: Map::default(),
             calls_after_purge: 0,
             marks: BTreeMap::new(),
+            notes: BTreeMap::new(),
             activities: Activities::default(),
             ids: Ids::default(),
             leaps: None,
@@ -146,6 +148,7 @@ impl Graph {
                     {
                         match update.change {
                             Change::Insert(call) => self.insert(call, fields),
+                            change if change.is_mark() => self.mark(change, batch.note.as_deref()),
                             change => self.change(change),
                         }
                     }
@@ -183,6 +186,19 @@ impl Graph {
             _ => {}
         }
         true
+    }
+
+    /// A mark that changes takes the note of its batch. So does one that is set again with a reason.
+    fn mark(&mut self, change: Change, note: Option<&MarkNote>) {
+        let id = change.ends().0;
+        let before = self.marks.get(&id).copied();
+        self.change(change);
+        let after = self.marks.get(&id).copied();
+        let is_refused = matches!(change, Change::MarkIf { expected, .. } if expected != before);
+        if before != after || (!is_refused && note.is_some_and(|note| note.reason.is_some())) {
+            self.notes.remove(&id);
+            self.notes.extend(after.and(note).map(|note| (id, note.clone())));
+        }
     }
 
     /// Applies a change that has no id.
@@ -233,7 +249,9 @@ impl Graph {
             }
             is_same
         });
-        Snapshot::new(edges, &self.marks).with_activities(self.window.seconds, self.activities.at(self.window))
+        Snapshot::new(edges, &self.marks)
+            .with_notes(self.notes.clone())
+            .with_activities(self.window.seconds, self.activities.at(self.window))
     }
 
     /// Applies an insert that has no id. Its fields count only if there is a window.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use tidewater_model::{ActivityContents, Edge, Mark, Time, VertexId};
+use tidewater_model::{ActivityContents, Edge, Mark, MarkNote, Time, VertexId};
 
 /// Less work than this stays on the calling thread, which keeps tiny graphs cheap.
 const ITEMS_PER_TASK_MIN: usize = 4096;
@@ -20,6 +20,7 @@ pub struct Snapshot {
     starts: Vec<usize>,
     window: Option<Time>,
     activities: BTreeMap<VertexId, ActivityContents>,
+    notes: BTreeMap<VertexId, MarkNote>,
 }
 
 /// What passes between a vertex and one other. A weight of 0 means that there is no edge that way.
@@ -71,7 +72,17 @@ impl Snapshot {
         let starts = in_parallel(vertices.len() + 1, |v| contacts.partition_point(|at| (at.vertex as usize) < v));
         let [flagged, cleared] =
             [Mark::Flagged, Mark::Cleared].map(|mark| vertices.iter().map(|id| marks.get(id) == Some(&mark)).collect());
-        Self { vertices, edges, flagged, cleared, contacts, starts, window: None, activities: BTreeMap::new() }
+        Self {
+            vertices,
+            edges,
+            flagged,
+            cleared,
+            contacts,
+            starts,
+            window: None,
+            activities: BTreeMap::new(),
+            notes: BTreeMap::new(),
+        }
     }
 
     /// The same graph, whose callers have these activities over a window of this length.
@@ -82,6 +93,15 @@ impl Snapshot {
     /// The window's length, if there is one.
     pub fn window(&self) -> Option<Time> {
         self.window
+    }
+
+    pub(crate) fn with_notes(self, notes: BTreeMap<VertexId, MarkNote>) -> Self {
+        Self { notes, ..self }
+    }
+
+    /// The notes of the marks that records have set.
+    pub fn notes(&self) -> &BTreeMap<VertexId, MarkNote> {
+        &self.notes
     }
 
     /// Each caller's activity. A caller whose edges have been expired is no vertex, and may still have one.

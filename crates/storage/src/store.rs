@@ -287,8 +287,12 @@ impl Store for Objects {
         self.get_from(attempt % self.endpoints.len(), key).await
     }
 
+    async fn size(&self, key: &str) -> Result<u64, StoreError> {
+        Ok(self.in_turn(key, |store, key| async move { in_time(store.head(&key)).await }).await?.size)
+    }
+
     async fn contains(&self, key: &str) -> Result<bool, StoreError> {
-        match self.in_turn(key, |store, key| async move { in_time(store.head(&key)).await }).await {
+        match self.size(key).await {
             Err(StoreError::Missing(_)) => Ok(false),
             outcome => outcome.map(|_| true),
         }

@@ -247,7 +247,7 @@ impl<'a> Driver<'a> {
         reporter.report(
             peers,
             shard.load(migrator.signal()),
-            shard.partition().mark_count(),
+            shard.partition().mark_count() + shard.partition().long_notes(),
             waited_as_leader,
             &mut outbox,
         );

@@ -291,6 +291,22 @@ class Explanation(Subscriber, frozen=True):
     time_resolution_s: int
 
 
+class Mark(Struct, frozen=True):
+    """A flag or a clearance: the name of the token that set it, when in Unix seconds, and why, as far as is known."""
+
+    state: str
+    set_by: str | None
+    set_at: int | None
+    reason: str | None
+
+
+class Marked(Stamp, frozen=True):
+    """A number's mark, which is None if it is neither flagged nor cleared."""
+
+    id: int
+    mark: Mark | None
+
+
 class MemberReasons(Struct, frozen=True):
     """Why a member of a ring has its score."""
 
@@ -302,6 +318,7 @@ class Member(Profile, frozen=True):
     """A member of a ring. Its `explanation` is None where that would take too much of the graph."""
 
     explanation: MemberReasons | None
+    mark: Mark | None = None
 
 
 class Evidence(Stamp, frozen=True):

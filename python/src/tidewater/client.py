@@ -21,6 +21,7 @@ from .answers import (
     Evidence,
     Explanation,
     Found,
+    Marked,
     Reasons,
     Rings,
     Rows,
@@ -217,6 +218,10 @@ class Client:
     def contacts(self, id: int, start: int = 0, limit: int = 100) -> Contacts | None:
         """A page of a subscriber's contacts."""
         return self._find(Contacts, f"/v1/subscribers/{operator.index(id)}/contacts", {"from": start, "limit": limit})
+
+    def mark_of(self, id: int) -> Marked:
+        """A number's mark, with who set it, when and why."""
+        return self._read(Marked, f"/v1/subscribers/{operator.index(id)}/mark", {})
 
     def reasons(self, id: int, limit: int = 5) -> Reasons | None:
         """Why a subscriber has its score, in sentences that each name at most `limit` contacts."""

@@ -1,7 +1,7 @@
 //! Fields for the calls of any stream, and clusters that count them.
 
 use fastrand::Rng;
-use tidewater_model::{BulkChunk, CallKind, Change, Edge, Fields, GivenFields, Inserts, Record};
+use tidewater_model::{BulkChunk, CallKind, Change, Edge, Fields, GivenFields, Inserts, MarkNote, Record};
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_reference::model_of_every_field;
 
@@ -27,8 +27,8 @@ pub(crate) fn scored_setup(plain: Setup, rng: &mut Rng) -> Setup {
     setup
 }
 
-/// The same write, in which most inserts of one call have fields. One that is sent again gets others, which must not
-/// count.
+/// The same write, in which most inserts of one call have fields, and any marks a note. One that is sent again gets
+/// other fields, which must not count.
 pub(crate) fn add_to(write: Write, rng: &mut Rng) -> Write {
     match write {
         Write { record: Record::Batch(mut batch), object } => {
@@ -37,6 +37,10 @@ pub(crate) fn add_to(write: Write, rng: &mut Rng) -> Write {
                     batch.fields.add(position, draw(call, rng));
                 }
             }
+            batch.note = batch.updates.iter().find(|update| update.change.is_mark()).map(|mark| {
+                let reason = (mark.seq % 3 > 0).then(|| "why".repeat(mark.seq as usize % 60));
+                Box::new(MarkNote { token: None, time: mark.seq as u32, reason })
+            });
             Write { record: Record::Batch(batch), object }
         }
         Write { object: Some((chunk, object)), .. } => {

@@ -224,6 +224,13 @@ impl Pinned {
                 ids.retain(|&id| graph.index().slot(id).is_some_and(|slot| graph.owns(slot) && graph.is_cleared(slot)));
                 reply.with(Some(ids))
             }
+            PinnedQuery::Marks { ids, reply } => {
+                let marks = ids.into_iter().filter_map(|id| {
+                    let slot = graph.index().slot(id).filter(|&slot| graph.owns(slot))?;
+                    Some((id, graph.mark(slot)?, graph.mark_note(slot)))
+                });
+                reply.with(Some(marks.collect()))
+            }
             PinnedQuery::Scan { .. } => unreachable!("a scan goes in turns, through a `Scanner`"),
             PinnedQuery::Digest { reply } => reply.with(Some(share_of_digests(table, graph.rank()))),
             PinnedQuery::ReplacedDigest { reply } => reply.with(Some(self.replaced)),

@@ -7,6 +7,7 @@ mod expiry;
 pub mod fixtures;
 mod imports;
 mod invariants;
+mod mark_notes;
 mod routed;
 mod staging;
 mod terms;
@@ -28,6 +29,7 @@ use self::compaction::Compactor;
 use self::directory::Directory;
 use self::expiry::Expiry;
 pub use self::invariants::Checksums;
+pub use self::mark_notes::MarkNotes;
 pub(crate) use self::routed::RoutedUpdate;
 pub use self::routed::address;
 use self::staging::Staging;
@@ -136,6 +138,7 @@ impl Shard {
         let Self { partition, directory, compactor, staging, memory } = self;
         let mut to_callers = SendBuffers::default();
         let calls = call_records::received(&inbox)?;
+        let notes = mark_notes::received(&inbox)?;
         updates::place_callees(directory, inbox, &mut to_callers)?;
         let inbox = peers.exchange(Outbox::of(Channel::Updates, to_callers)).await?;
 
@@ -160,7 +163,7 @@ impl Shard {
 
         expiry.finish(peers, partition, compactor, &inbox).await?;
         let staged = staging.as_mut().map(|staging| staging.begin_wave(&inbox, partition, memory)).transpose()?;
-        updates::apply_changes(partition, &inbox, staged.flatten(), memory)?;
+        updates::apply_changes(partition, &inbox, &notes, staged.flatten(), memory)?;
         call_records::apply(partition, &inbox, memory)
     }
 

@@ -17,6 +17,8 @@ const UNFLAG: u8 = 3;
 const CLEAR: u8 = 4;
 /// Its `weight` holds the expected mark, and its `time` the new one.
 const MARK_IF: u8 = 5;
+/// The bits of a mark's `weight` above these number its note among those of its wave, from 1.
+const MARK_BITS: u32 = 2;
 
 /// An update, with the places of its ends as far as their homes have filled them in.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -56,9 +58,23 @@ impl RoutedUpdate {
             FLAG => Ok(Change::Flag(src)),
             UNFLAG => Ok(Change::Unflag(src)),
             CLEAR => Ok(Change::Clear(src)),
-            MARK_IF => Ok(Change::MarkIf { id: src, expected: unpack_mark(weight)?, mark: unpack_mark(time)? }),
+            MARK_IF => Ok(Change::MarkIf {
+                id: src,
+                expected: unpack_mark(weight % (1 << MARK_BITS))?,
+                mark: unpack_mark(time)?,
+            }),
             _ => Err(FormatError::Malformed("message")),
         }
+    }
+
+    /// The same mark, with the note at this index of its wave's.
+    pub(super) fn with_note(self, index: usize) -> Self {
+        Self { weight: self.weight | (index as u32 + 1) << MARK_BITS, ..self }
+    }
+
+    /// The index of a mark's note.
+    pub(super) fn note(self) -> Option<usize> {
+        ((self.weight >> MARK_BITS) as usize).checked_sub(1)
     }
 
     #[inline]

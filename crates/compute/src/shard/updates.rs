@@ -6,7 +6,7 @@
 
 use tidewater_graph::{Partition, Place, StagedCalls, VertexRef};
 use tidewater_model::format::FormatError;
-use tidewater_model::{Change, Mark, VertexId};
+use tidewater_model::{Change, Mark, MarkNote, VertexId};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::{MemoryGuard, REHASH_SLOT_BYTES};
 
@@ -67,6 +67,7 @@ fn place(directory: &mut Directory, id: VertexId, change: Change, other_end: Opt
 pub(super) fn apply_changes(
     partition: &mut Partition,
     inbox: &Inbox,
+    notes: &[MarkNote],
     mut staged: Option<&mut StagedCalls>,
     memory: &MemoryGuard,
 ) -> Result<(), EpochError> {
@@ -88,16 +89,19 @@ pub(super) fn apply_changes(
             let (caller, callee) = (update.caller(), update.callee());
             let (src, dst) = change.ends();
             let (src, dst) = (VertexRef { id: src, place: caller }, VertexRef { id: dst, place: callee });
+            let note = || notes.get(update.note()?);
             match change {
                 Change::Insert(calls) => match &mut staged {
                     Some(staged) => partition.stage_calls(staged, calls, caller, callee),
                     None => partition.add_calls(calls, caller, callee),
                 },
                 Change::Expire { .. } => partition.remove_edge(src, dst),
-                Change::Flag(_) => partition.set_mark(src, Some(Mark::Flagged)),
-                Change::Clear(_) => partition.set_mark(src, Some(Mark::Cleared)),
-                Change::Unflag(_) => partition.set_mark(src, None),
-                Change::MarkIf { expected, mark, .. } => partition.set_mark_if(src, expected, mark),
+                Change::Flag(_) => partition.set_noted_mark(src, |_| true, Some(Mark::Flagged), note()),
+                Change::Clear(_) => partition.set_noted_mark(src, |_| true, Some(Mark::Cleared), note()),
+                Change::Unflag(_) => partition.set_noted_mark(src, |_| true, None, None),
+                Change::MarkIf { expected, mark, .. } => {
+                    partition.set_noted_mark(src, |old| old == expected, mark, note())
+                }
             }
         }
     }

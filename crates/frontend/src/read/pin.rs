@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Host, Task, race};
-use tidewater_model::{ActivityTotals, Edge, Rank, Superstep, Time, VertexId};
+use tidewater_model::{ActivityTotals, Edge, Mark, MarkNote, Rank, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::messages::{AboutPin, to_worker};
@@ -209,6 +209,12 @@ impl Pin {
         let ranks = self.handle.ranks().filter(|_| !ids.is_empty());
         let asking = ranks.map(|rank| self.handle.ask(rank, pinned_query::Cleared { ids: ids.to_vec() }));
         Ok(try_join_all(asking).await?.into_iter().flatten().collect())
+    }
+
+    /// The marks of those of some numbers that have one, each with its note. Every worker is asked, likewise.
+    pub async fn marks(&self, ids: &[VertexId]) -> Result<Vec<(VertexId, Mark, Option<MarkNote>)>, ReadError> {
+        let asking = self.handle.ranks().map(|rank| self.handle.ask(rank, pinned_query::Marks { ids: ids.to_vec() }));
+        Ok(try_join_all(asking).await?.concat())
     }
 
     /// The summaries of all of a program's ranked groups, highest first.

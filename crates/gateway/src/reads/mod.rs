@@ -4,6 +4,7 @@ pub mod comparison;
 pub mod download;
 pub mod floors;
 pub mod numbers;
+pub mod past;
 pub mod pins;
 pub mod table;
 pub mod view;

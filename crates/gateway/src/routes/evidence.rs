@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
-use tidewater_api::{Community, Evidence, Stamped, Wanted};
+use tidewater_api::{Community, Evidence, Member, Stamped, Wanted};
 use tidewater_inquiry::{Inquiry, InquiryError, Json, Profile, Scorers};
 
 use super::inquiries::Score;
@@ -36,7 +36,8 @@ pub async fn of_subscriber(
 ) -> Result<Response, Refusal> {
     let answer = async |shared: Arc<SharedPin>| {
         let inquiry = score.open(&scorers, &shared)?;
-        gather(&inquiry, inquiry.community_of(id, INQUIRY_ITEMS_MAX), &security, &caller).await
+        let evidence = gather(&inquiry, inquiry.community_of(id, INQUIRY_ITEMS_MAX), &security, &caller).await?;
+        Ok(stamped(inquiry.stamp(), evidence))
     };
     pins.inquire(&caller.account, moment, answer).await
 }
@@ -56,24 +57,25 @@ pub async fn of_ring(
 ) -> Result<Response, Refusal> {
     let answer = async |shared: Arc<SharedPin>| {
         let inquiry = score.open(&scorers, &shared)?;
-        gather(&inquiry, inquiry.community(label, INQUIRY_ITEMS_MAX), &security, &caller).await
+        let evidence = gather(&inquiry, inquiry.community(label, INQUIRY_ITEMS_MAX), &security, &caller).await?;
+        Ok(stamped(inquiry.stamp(), evidence))
     };
     pins.inquire(&caller.account, moment, answer).await
 }
 
-async fn gather(
+pub(super) async fn gather(
     inquiry: &Inquiry,
     community: impl Future<Output = Result<Community<Profile, Json>, InquiryError>>,
     security: &Security,
     caller: &Caller,
-) -> Result<Response, Refusal> {
+) -> Result<Evidence<Member<Profile, Json>, Json>, Refusal> {
     let _turn = caller.account.queue_for(Resource::Evidence).await;
     let Community { label, ring, members, truncated, edges, time_resolution_s } = community.await?;
     let members = inquiry.explain_all(members).await?;
     let superstep = inquiry.stamp().superstep;
     security.audit().record(caller, vec![Action::Evidence { label, members: members.len(), superstep }]).await?;
     let layout = inquiry.pin().layout();
-    let evidence = Evidence {
+    Ok(Evidence {
         cluster: layout.epoch.cluster,
         program: layout.schemas[inquiry.program()].name.clone(),
         model: inquiry.spec().model.as_ref().map(|model| model.digest().to_string()),
@@ -87,8 +89,7 @@ async fn gather(
         edges,
         time_resolution_s,
         time_note: time_note(time_resolution_s, layout.epoch.settings.window),
-    };
-    Ok(stamped(inquiry.stamp(), evidence))
+    })
 }
 
 /// A case file is read by people who have not seen the manual.

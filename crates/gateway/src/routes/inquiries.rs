@@ -8,8 +8,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use serde::Deserialize;
 use tidewater_api::{
-    ACTIVITY_IDS_MAX, Activities, Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, NEIGHBOURS_MAX,
-    Neighbourhoods, Stamped, Suspects, Wanted,
+    ACTIVITY_IDS_MAX, Activities, Community, Contacts, Explanation, Found, LOOKUP_IDS_MAX, Lookup, Marked,
+    NEIGHBOURS_MAX, Neighbourhoods, Stamped, Suspects, Wanted,
 };
 use tidewater_inquiry::{self as inquiry, Inquiry, Scorers};
 use utoipa::IntoParams;
@@ -134,6 +134,23 @@ fn at_most(ids_max: usize, Lookup { ids }: Lookup) -> Result<Vec<u64>, Refusal> 
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
     }
     Ok(ids)
+}
+
+/// A number's mark: who set it, when and why
+#[utoipa::path(get, path = "/v1/subscribers/{id}/mark", tag = "Reads", params(("id" = u64, Path), PinName, Wanted),
+    responses((status = OK, description = "The mark, or null", body = Stamped<Marked>)),
+)]
+pub async fn mark(
+    State(pins): State<Arc<Pins>>,
+    Extension(account): Extension<Arc<Account>>,
+    Id(id): Id,
+    moment: Moment,
+) -> Result<Response, Refusal> {
+    let answer = async |shared: Arc<SharedPin>| {
+        let mark = inquiry::marks(shared.pin(), &[id]).await?.remove(&id);
+        Ok(stamped(shared.pin().stamp(), Marked { id, mark }))
+    };
+    pins.inquire(&account, moment, answer).await
 }
 
 /// The unflagged subscribers with the highest scores

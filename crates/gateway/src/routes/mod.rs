@@ -15,6 +15,7 @@ mod inquiries;
 pub mod log;
 mod metrics;
 mod numbers;
+mod past;
 mod query;
 mod reads;
 mod shadows;
@@ -63,10 +64,14 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(inquiries::suspects))
         .routes(routes!(inquiries::contacts))
         .routes(routes!(inquiries::explanation))
+        .routes(routes!(inquiries::mark))
         .routes(routes!(inquiries::ring_of))
         .routes(routes!(inquiries::ring))
         .routes(routes!(evidence::of_subscriber))
         .routes(routes!(evidence::of_ring))
+        .routes(routes!(past::history))
+        .routes(routes!(past::cases))
+        .routes(routes!(past::case))
         .routes(routes!(exports::export))
         .routes(routes!(query::query))
         .route_layer(from_fn(background::route));
@@ -88,6 +93,7 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
         .routes(routes!(writes::updates))
         .routes(routes!(sources::reserve))
         .routes(routes!(sources::list))
+        .merge(OpenApiRouter::new().routes(routes!(past::open_case)).route_layer(from_fn(background::route)))
         .route_layer(needs(Role::Analyst));
     let writers = OpenApiRouter::new()
         .routes(routes!(writes::store_chunk))

@@ -66,12 +66,13 @@ pub async fn updates(
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
     let prepare = move || {
         let mut subscribers = Subscribers::new(*numbering);
-        let batch = parse(&bytes, clock, &mut subscribers)?;
+        let mut batch = parse(&bytes, clock, &mut subscribers)?;
         if !batch.fields.is_empty() {
             clock.ensure_window()?;
         }
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         let marks = SentMarks::of(&batch, reason.as_deref())?;
+        batch.note = marks.as_ref().map(|marks| Box::new(marks.note(token.as_deref())));
         let late = cluster.count_late(&batch);
         let dating = dating(&cluster, clock, import.is_some());
         let early = count_early(&cluster, &batch, dating);

@@ -130,7 +130,8 @@ impl MemoryAdmission {
         if charge.marks > 0 && marks + charge.marks > marks_max {
             return Err(Refusal::busy(format!(
                 "{marks} numbers are flagged or cleared, and {} more would pass the budget of {marks_max} marks that \
-                 memory_limit allows (4GiB if none is set); unflag some, add workers, or raise the limit",
+                 memory_limit allows (4GiB if none is set, and a long reason counts twice); \
+                 unflag some, add workers, or raise the limit",
                 charge.marks
             )));
         }

@@ -1,11 +1,12 @@
 //! Adding calls to their callers' activities, and ending what has left those as stream time passes.
 
+mod notes;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
-use tidewater_model::{Activity, ActivityEditor, CallRecord, Edited, Time};
+use tidewater_model::{Activity, ActivityEditor, CallRecord, Edited, MarkNote, Time};
 
 use super::Partition;
 use super::compaction::MissedChange;
@@ -117,7 +118,7 @@ impl Partition {
     pub(super) fn patch_activity(&mut self, slot: Slot, patch: &ActivityPatch) {
         // A copy that the patch does not fit is not adopted, since its checksums differ.
         let bytes = patch.apply(self.activities().get(slot).bytes).unwrap_or_default();
-        self.replace_activity(slot, |_| Edited { bytes: &bytes, kept_tail: 0..0 });
+        self.replace_activity(slot, |_, _| Edited { bytes: &bytes, kept_tail: 0..0 });
     }
 
     fn prefetch_for_editing(&self, slots: impl Iterator<Item = Slot> + Clone) {
@@ -130,21 +131,27 @@ impl Partition {
 
     fn edit_activity(&mut self, editor: &mut ActivityEditor, slot: Slot, calls: &[CallRecord]) {
         let now = self.clock().now;
-        self.replace_activity(slot, |old| editor.edit(old, now, calls));
+        self.replace_activity(slot, |note, old| editor.edit_after(note, old, now, calls));
     }
 
+    /// `edit` is given the slot's packed note and its activity, and makes the bytes of both.
     #[inline]
-    fn replace_activity<'a>(&mut self, slot: Slot, edit: impl FnOnce(Activity<'_>) -> Edited<'a>) {
-        let Some(window) = self.clock().window else { return };
+    fn replace_activity<'a>(&mut self, slot: Slot, edit: impl FnOnce(&[u8], Activity<'_>) -> Edited<'a>) {
+        let window = self.clock().window;
         let vertex = self.vertex_ref(slot);
         let old = self.graph.activities().get(slot);
-        let edited = edit(Activity::new(vertex.id, window, old.bytes));
+        let activity_in = |stored| {
+            window.map_or_else(Activity::default, |window| Activity::new(vertex.id, window, MarkNote::split(stored).1))
+        };
+        let edited = edit(MarkNote::split(old.bytes).0, activity_in(old.bytes));
         if edited.bytes == old.bytes {
             return;
         }
         let new = StoredActivity::of(edited.bytes);
-        let [before, after] = [old, new].map(|it| Activity::new(vertex.id, window, it.bytes));
-        self.changes.note_activity(slot, before, after);
+        let [before, after] = [old, new].map(|it| activity_in(it.bytes));
+        if before.bytes() != after.bytes() {
+            self.changes.note_activity(slot, before, after);
+        }
         let [old_end, new_end] = [before, after].map(Activity::next_recent_end);
         if new_end != old_end {
             self.recent_ends.add(slot, new_end);

@@ -30,6 +30,11 @@ pub struct Edited<'a> {
 impl ActivityEditor {
     /// The activity at stream time `now`, with more of its caller's calls, none of which is later than that.
     pub fn edit(&mut self, old: Activity<'_>, now: Time, calls: &[CallRecord]) -> Edited<'_> {
+        self.edit_after(&[], old, now, calls)
+    }
+
+    /// The same, with a packed [note](crate::MarkNote) in front of the old bytes and of the new.
+    pub fn edit_after(&mut self, note: &[u8], old: Activity<'_>, now: Time, calls: &[CallRecord]) -> Edited<'_> {
         let sections = old.sections();
         let next_tick = old.window.next_tick(old.caller, now.into());
         let ticks = next_tick..next_tick + Window::TICKS as u64;
@@ -37,12 +42,13 @@ impl ActivityEditor {
         self.calls.clear();
         self.calls.extend(with_ticks.filter(|(tick, _)| ticks.contains(tick)));
         self.bytes.clear();
+        self.bytes.extend_from_slice(note);
 
         let old_ticks = ticks.filter(|&tick| !sections.bucket(tick).is_empty());
         let used_ticks = old_ticks.chain(self.calls.iter().map(|&(tick, _)| tick));
         let used = used_ticks.fold(0_u8, |bits, tick| bits | 1 << (tick - next_tick));
         if used == 0 {
-            return Edited { bytes: &[], kept_tail: 0..0 };
+            return Edited { bytes: &self.bytes, kept_tail: 0..0 };
         }
         let first_tick = next_tick + u64::from(used.trailing_zeros());
         varint::put(&mut self.bytes, first_tick);
@@ -56,7 +62,7 @@ impl ActivityEditor {
         self.put_links(cells, first_tick, Activity::CELLS_MAX, |fields| fields.cell);
 
         let kept = self.put_recent(old, sections.recent, now);
-        let start = old.bytes.len() - size_of_val(sections.recent);
+        let start = note.len() + old.bytes.len() - size_of_val(sections.recent);
         let offset = |index: usize| start + index * size_of::<PackedCall>();
         Edited { bytes: &self.bytes, kept_tail: offset(kept.start)..offset(kept.end) }
     }

@@ -1,11 +1,11 @@
-//! How a [`Record`] is serialised. A batch with fields has a variant of its own, so one without keeps the bytes that it
-//! always had, and a reader that knows nothing of fields refuses the record and does not drop them.
+//! How a [`Record`] is serialised. A batch with fields or a note has a variant of its own, so one without keeps the bytes
+//! that it always had, and a reader that knows nothing of those refuses the record and does not drop them.
 
 use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Batch, BulkChunk, FieldColumn, Omission, Record, Source, SourceChange, Time, Update};
+use crate::{Batch, BulkChunk, FieldColumn, MarkNote, Omission, Record, Source, SourceChange, Time, Update};
 
 #[derive(Serialize, Deserialize)]
 enum Stored<'a> {
@@ -17,15 +17,19 @@ enum Stored<'a> {
     Meeting,
     Restored,
     BatchWithFields(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>),
+    BatchWithNote(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Cow<'a, MarkNote>),
 }
 
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let stored = match self {
-            Self::Batch(Batch { sources, updates, fields }) if fields.is_empty() => {
+            Self::Batch(Batch { sources, updates, fields, note: Some(note) }) => {
+                Stored::BatchWithNote(sources.into(), updates.into(), Cow::Borrowed(fields), Cow::Borrowed(note))
+            }
+            Self::Batch(Batch { sources, updates, fields, note: None }) if fields.is_empty() => {
                 Stored::Batch(sources.into(), updates.into())
             }
-            Self::Batch(Batch { sources, updates, fields }) => {
+            Self::Batch(Batch { sources, updates, fields, note: None }) => {
                 Stored::BatchWithFields(sources.into(), updates.into(), Cow::Borrowed(fields))
             }
             Self::Bulk(chunk) => Stored::Bulk(Cow::Borrowed(chunk)),
@@ -41,12 +45,15 @@ impl Serialize for Record {
 
 impl<'a> Deserialize<'a> for Record {
     fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
-        let batch = |sources: Cow<'_, [Source]>, updates: Cow<'_, [Update]>, fields| {
-            Self::Batch(Batch { sources: sources.into_owned(), updates: updates.into_owned(), fields })
+        let batch = |sources: Cow<'_, [Source]>, updates: Cow<'_, [Update]>, fields, note| {
+            Self::Batch(Batch { sources: sources.into_owned(), updates: updates.into_owned(), fields, note })
         };
         Ok(match Stored::deserialize(from)? {
-            Stored::Batch(sources, updates) => batch(sources, updates, FieldColumn::default()),
-            Stored::BatchWithFields(sources, updates, fields) => batch(sources, updates, fields.into_owned()),
+            Stored::Batch(sources, updates) => batch(sources, updates, FieldColumn::default(), None),
+            Stored::BatchWithFields(sources, updates, fields) => batch(sources, updates, fields.into_owned(), None),
+            Stored::BatchWithNote(sources, updates, fields, note) => {
+                batch(sources, updates, fields.into_owned(), Some(Box::new(note.into_owned())))
+            }
             Stored::Bulk(chunk) => Self::Bulk(chunk.into_owned()),
             Stored::Advance(time) => Self::Advance(time),
             Stored::Source(change) => Self::Source(change.into_owned()),

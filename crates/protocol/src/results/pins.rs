@@ -56,6 +56,8 @@ requests! {
         ReplacedDigest -> Option<Option<Digests>>;
         /// Those of the numbers that it holds as cleared, be they vertices or not.
         Cleared { ids: Vec<VertexId> } -> Option<Vec<VertexId>>;
+        /// The marks that it holds of some numbers, be they vertices or not, each with its note.
+        Marks { ids: Vec<VertexId> } -> Option<Vec<(VertexId, tidewater_model::Mark, Option<tidewater_model::MarkNote>)>>;
         /// A page of a query's scan.
         Scan { scan: crate::results::Scan, cursor: Cursor } -> Option<crate::results::ScanPage>;
         /// The vertices that it holds and that have an activity.

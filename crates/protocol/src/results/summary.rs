@@ -19,7 +19,7 @@ pub struct WorkerReport {
     pub resident_mebibytes: u64,
     /// Its limit, if it has one.
     pub limit_mebibytes: Option<u64>,
-    /// How many of its numbers are flagged or cleared.
+    /// How many of its numbers are flagged or cleared. One with a long note counts twice.
     pub marks: u64,
     /// How long it has worked in this epoch, not counting waits for others, in milliseconds.
     pub busy_milliseconds: u64,

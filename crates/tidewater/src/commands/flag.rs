@@ -18,7 +18,7 @@ pub struct Arguments {
     /// A file with more of them, one a line
     #[arg(long, value_name = "FILE")]
     file: Option<PathBuf>,
-    /// Why, in one line. The audit log keeps it with each number
+    /// Why, in one line. Each mark keeps it, and `tidewater mark` shows it
     #[arg(long, value_name = "TEXT", value_parser = MarkReason::checked)]
     reason: Option<String>,
     /// Change only the numbers that are in this state when the change is applied, so that a colleague's newer mark stays

@@ -17,6 +17,7 @@ mod get;
 mod import;
 mod judge;
 mod kafka;
+mod mark;
 mod migration;
 mod past;
 mod program;
@@ -71,6 +72,8 @@ pub enum Command {
     Clear(flag::Arguments),
     /// Take either mark away
     Unflag(flag::Arguments),
+    /// Show who flagged or cleared a subscriber, when and why
+    Mark(mark::Arguments),
     /// Ask a question in SQL, which one superstep answers
     Query(query::Arguments),
     /// Save the present scores of suspects, so that `history` can tell them later
@@ -160,6 +163,7 @@ impl Command {
             Self::Flag(arguments) => block_on(flag::run(arguments, Change::Flag)),
             Self::Clear(arguments) => block_on(flag::run(arguments, Change::Clear)),
             Self::Unflag(arguments) => block_on(flag::run(arguments, Change::Unflag)),
+            Self::Mark(arguments) => block_on(mark::run(arguments)),
             Self::Query(arguments) => block_on(query::run(arguments)),
             Self::Snapshot(arguments) => block_on(past::snapshot::run(arguments)),
             Self::History(arguments) => block_on(past::history::run(arguments)),

@@ -263,6 +263,9 @@ pub struct Gateway {
     /// Where reads, flags and administration are recorded [default: tidewater-audit.log]
     #[arg(long, env = "TIDEWATER_AUDIT", value_name = "FILE")]
     pub audit: Option<PathBuf>,
+    /// Where the console finds snapshots and keeps cases: a folder or s3://BUCKET/PREFIX that all gateways share
+    #[arg(long, env = "TIDEWATER_PAST", value_name = "PLACE")]
+    pub past: Option<Written<StoreSpec>>,
     /// The country whose national numbers the console shows and finds, such as GB, or `none` if ids are no phone numbers
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY")]
     pub region: Option<Written<Numbering>>,

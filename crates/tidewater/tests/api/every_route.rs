@@ -141,6 +141,10 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/rings/{label}" => vec![query("limit=1000"), query(format!("limit={MAX}"))],
         "GET /v1/export/{table}" => ["edges", "subscribers"].map(|segment| Case { segment, ..query("") }).into(),
         "GET /v1/numbers" => vec![query(format!("region=GB&text={}", "1".repeat(100))), query(format!("text={long}"))],
+        "GET /v1/subscribers/{id}/history" => {
+            vec![query(format!("limit=200&skip={MAX}")), query(format!("limit={MAX}"))]
+        }
+        "POST /v1/cases/open" => vec![json(json!({ "id": 1, "note": long }))],
         "GET /v1/alerts" => vec![query("threshold=1&after=0")],
         "GET /v1/status" => vec![query("workers=true")],
         "GET /v1/log" => vec![query("cutoff=2")],
@@ -160,6 +164,9 @@ fn largest_requests(route: &str, role: &str) -> Option<Vec<Case>> {
         | "GET /v1/models/{digest}"
         | "GET /v1/subscribers/{id}"
         | "GET /v1/subscribers/{id}/evidence"
+        | "GET /v1/subscribers/{id}/mark"
+        | "GET /v1/cases"
+        | "GET /v1/cases/{case}"
         | "GET /v1/rings/{label}/evidence"
         | "GET /v1/sources"
         | "GET /v1/log/end"

@@ -24,6 +24,7 @@ mod imports;
 mod indexes;
 mod inquiries;
 mod leaps;
+mod mark_notes;
 mod memory;
 mod models;
 mod monitoring;

@@ -34,6 +34,8 @@ async fn history_tells_what_each_snapshot_served_and_nothing_of_those_below_its_
     }
     let mut history = json_of(&cluster, "history 2 --from past");
     let second = history["history"][1].clone();
+    assert_eq!(get(&cluster, "/v1/subscribers/2/history").await.json(), history);
+    assert_eq!(get(&cluster, "/v1/subscribers/2/history?skip=1&limit=1").await.json()["history"], json!([second]));
     for entry in history["history"].as_array_mut().unwrap() {
         let superstep = entry.as_object_mut().unwrap().remove("superstep").unwrap();
         assert!(cluster.dir().join(format!("past/snapshots/{}-{superstep}.parquet", entry["time"])).is_file());
@@ -48,6 +50,9 @@ async fn history_tells_what_each_snapshot_served_and_nothing_of_those_below_its_
     assert!(run(&cluster, &["history", "2", "--from", "past"]).unwrap().contains("below 1001"));
     std::fs::write(cluster.dir().join("past/snapshots/1-1.parquet"), "torn").unwrap();
     assert!(run(&cluster, &["history", "2", "--from", "past"]).unwrap_err().contains("1-1.parquet"));
+    get(&cluster, "/v1/subscribers/2/history").await.assert_refused(422, "1-1.parquet");
+    std::fs::File::create(cluster.dir().join("past/snapshots/1-1.parquet")).unwrap().set_len(1 << 30).unwrap();
+    get(&cluster, "/v1/subscribers/2/history").await.assert_refused(422, "up to 128 MiB");
 }
 
 #[tokio::test]
@@ -72,6 +77,7 @@ async fn a_case_survives_a_change_of_label_and_dissolves_with_its_ring() {
     let second = show();
     assert_eq!(outline(&second), json!(["continues", kept, [6], [namesake]]));
     assert_ne!(second["label"], first["label"]);
+    assert_eq!(outline(&get(&cluster, &format!("/v1/cases/{id}")).await.json()), outline(&second));
 
     apply(&cluster, "shrink", &[ended(&later), clique(&later[2..])].concat()).await;
     assert_eq!([&show()["state"], &show()["kept"]], [&json!("dissolved"), &json!(kept[2..])]);
@@ -84,4 +90,21 @@ async fn a_case_survives_a_change_of_label_and_dissolves_with_its_ring() {
         json!([{ "case": id, "superstep": listed[0]["superstep"], "size": 5, "note": "SIM box, \"Leeds\"" }])
     );
     assert!(run(&cluster, &["case", "show", "0123456789ab", "--in", "past"]).unwrap_err().contains("0123456789ab"));
+}
+
+#[tokio::test]
+async fn a_case_that_a_gateway_opens_is_the_command_lines_too_and_keeps_its_first_note() {
+    let cluster = start(&["--workers", "1", "--programs", "fraud"]).await;
+    apply(&cluster, "ring", &Vec::from_iter(pairs(&[1, 2, 3]).map(|(src, dst)| insert(src, dst, 9, 70)))).await;
+    let pin = post(&cluster, "/v1/pins", "application/json", "").await.json();
+    let path = format!("/v1/cases/open?pin={}", pin["pin"].as_str().unwrap());
+    let open = |note| post(&cluster, &path, "application/json", json!({ "id": 2, "note": note }).to_string());
+    let opened = open("first").await.json();
+    assert_eq!(open("first").await.json(), opened);
+    open("second").await.assert_refused(409, opened["case"].as_str().unwrap());
+    let listed = json_of(&cluster, "case list --in past");
+    assert_eq!([&listed[0]["case"], &listed[0]["note"]], [&opened["case"], &json!("first")]);
+    assert_eq!(get(&cluster, "/v1/cases").await.json()["cases"][0]["case"], opened["case"]);
+    get(&cluster, "/v1/cases/0123456789ab").await.assert_refused(404, "no case 0123456789ab");
+    get(&cluster, "/v1/cases/..%2Fcluster").await.assert_refused(400, "12 hex digits");
 }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_compute::exchange::SendBuffers;
-use tidewater_compute::shard::{address, send_call_record};
+use tidewater_compute::exchange::{Channel, Outbox, SendBuffers};
+use tidewater_compute::shard::{MarkNotes, address, send_call_record};
 use tidewater_host::{Host, LogError, RETRY_PAUSE};
 use tidewater_model::{CallRecord, Change, Position, Record, Update};
 use tidewater_protocol::anchor::LogRange;
@@ -65,6 +65,7 @@ pub(super) struct LogApplier {
     examined: Position,
     /// The fields of the last wave's inserts, addressed to their callers' homes.
     call_records: SendBuffers,
+    mark_notes: MarkNotes,
 }
 
 /// Where the next wave is to come from.
@@ -135,6 +136,7 @@ impl LogApplier {
             meeting: None,
             examined: 0,
             call_records: SendBuffers::default(),
+            mark_notes: MarkNotes::default(),
         }
     }
 
@@ -316,8 +318,12 @@ impl LogApplier {
             if logged.record == Record::Meeting {
                 self.meeting = Some(logged.position);
             }
-            let apply = |update, fields| {
-                address(update, updates, &homes);
+            let note = if let Record::Batch(batch) = &mut logged.record { batch.note.take() } else { None };
+            let apply = |update: Change, fields| {
+                match &note {
+                    Some(note) if update.is_mark() => self.mark_notes.address(update, note, updates, &homes),
+                    _ => address(update, updates, &homes),
+                }
                 if let (Change::Insert(call), Some(fields)) = (update, fields) {
                     send_call_record(CallRecord::new(call, fields), homes.of(call.src), &mut self.call_records);
                 }
@@ -329,9 +335,10 @@ impl LogApplier {
         Ok(Wave { purpose: Purpose::Apply, is_full_run, chunks, next_chunks, times, plan: None })
     }
 
-    /// The fields that go with the wave that was just taken.
-    pub(super) fn take_call_records(&mut self) -> SendBuffers {
-        std::mem::take(&mut self.call_records)
+    /// Sends the fields and the notes that go with the wave that was just taken.
+    pub(super) fn send_details(&mut self, outbox: &mut Outbox) {
+        outbox.post(Channel::CallRecords, std::mem::take(&mut self.call_records));
+        self.mark_notes.send(outbox);
     }
 
     /// Ends the superstep, unless another wave must follow the one that was just taken.

@@ -265,7 +265,7 @@ impl Leader {
             None => self.applied_wave(&mut updates).await?,
         };
         let mut outbox = Outbox::of(Channel::Updates, updates);
-        outbox.post(Channel::CallRecords, self.applier.take_call_records());
+        self.applier.send_details(&mut outbox);
         outbox.broadcast(Channel::Plan, &wave);
         Ok(outbox)
     }

@@ -113,7 +113,8 @@ fn decoded_bytes(record: &Record, logged_bytes: usize) -> u64 {
     let contents = match record {
         Record::Batch(batch) => {
             let names = batch.sources.iter().map(|source| size_of_val(source) + source.as_str().len());
-            size_of_val(&*batch.updates) + batch.fields.heap_bytes() + names.sum::<usize>()
+            let note = batch.note.as_deref().map_or(0, |note| size_of_val(note) + note.heap_bytes());
+            size_of_val(&*batch.updates) + batch.fields.heap_bytes() + names.sum::<usize>() + note
         }
         // Either may have been logged with a piece of a chunk, which is not kept.
         Record::Bulk(chunk) => 8 * (chunk.source.as_str().len() + chunk.sketch.len()),

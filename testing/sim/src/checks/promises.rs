@@ -95,9 +95,16 @@ pub(super) fn once(answer: &Answer<Seen>, truth: &Truth) -> Verdict {
     require!("once", figures == (edges.len() as u64, checksum), "the summary's {} edges are wrong", figures.0);
 
     let window = truth.graph.window().map(Window::new);
-    let activities = truth.graph.activities().iter();
-    let checksums = activities.filter_map(|(&id, contents)| Some(activity_checksum(id, &contents.pack(id, window?))));
-    require!("once", summary.activity_checksum == checksums.fold(0, u64::wrapping_add), "some activity is wrong");
+    let mut stored = BTreeMap::from_iter(truth.graph.notes().iter().map(|(&id, note)| (id, note.pack())));
+    for (&id, contents) in truth.graph.activities() {
+        stored.entry(id).or_default().extend(window.into_iter().flat_map(|window| contents.pack(id, window)));
+    }
+    let checksums = stored.iter().map(|(&id, bytes)| activity_checksum(id, bytes));
+    require!(
+        "once",
+        summary.activity_checksum == checksums.fold(0, u64::wrapping_add),
+        "some activity or note is wrong"
+    );
     if let Seen::Export(export) = &answer.value {
         let expected = Vec::from_iter(truth.graph.exported_activities());
         require!("once", export.activities == expected, "activities: {}", difference(&export.activities, &expected));

@@ -4,12 +4,13 @@
 //! the outcome follows in lines of its own, and no write waits for them.
 
 use tidewater_api::MarkReason;
-use tidewater_model::{Batch, Change, Mark, Position, Source, VertexId};
+use tidewater_model::{Batch, Change, Mark, MarkNote, Position, Source, VertexId};
 use tidewater_protocol::sources::SkippedMarks;
 
 use super::Action;
 use crate::refusal::Refusal;
 use crate::security::Caller;
+use crate::wall_clock::unix_time;
 
 /// The marks of one request.
 pub struct SentMarks {
@@ -51,6 +52,11 @@ impl SentMarks {
             return Err(Refusal::malformed("a reason is for a flag, clear or unflag, and this batch has none"));
         }
         Ok((!marks.is_empty()).then(|| Self { request: request(), reason, marks }))
+    }
+
+    /// What the marks themselves keep of this request.
+    pub fn note(&self, token: Option<&str>) -> MarkNote {
+        MarkNote { token: token.map(String::from), time: unix_time(), reason: self.reason.clone() }
     }
 
     pub(super) fn count(&self) -> usize {

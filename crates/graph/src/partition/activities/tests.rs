@@ -136,3 +136,32 @@ fn a_busy_callers_call_takes_few_bytes_of_the_journal() {
     assert!(partition.counts().activity_bytes > 15_000);
     assert!(partition.journal().length().unwrap() < 2_000 * 80);
 }
+
+#[test]
+fn a_note_outlasts_its_activity_a_compaction_a_recovery_and_a_move_and_goes_with_its_mark() {
+    let note = MarkNote { token: Some("ann".into()), time: 5, reason: Some("why".repeat(100)) };
+    let note_of = |graph: &Graph| (graph.mark_note(graph.index().slot(7).unwrap()), graph.long_notes());
+    let [mut sender, mut receiver] = [0, 1].map(new_partition);
+    let base = Vec::from_iter(Graph::clone(&sender).into_parts(1 << 20));
+    let mut calls = vec![call(&mut sender, 7, 8, 0)];
+    sender.commit();
+    let work = sender.begin_compaction();
+    sender.set_noted_mark(here(7), |_| true, Some(tidewater_model::Mark::Cleared), Some(&note));
+    wait(&mut sender, 10);
+    calls.push(call(&mut sender, 7, 8, 0));
+    sender.remove_edge(here(7), here(8));
+    sender.commit();
+    assert!(sender.adopt(work()).is_some());
+    let recovered = recover(&base, &mut sender);
+    assert_eq!((note_of(&recovered), activities(&recovered)), ((Some(note.clone()), 1), expected(&calls, 10)));
+
+    let slot = sender.index().slot(7).unwrap();
+    let moved = VertexRef { id: 7, place: Place::new(1, false) };
+    sender.set_place(slot, moved.place);
+    receiver.arrive(&sender.pack_vertex(slot)).unwrap();
+    wait(&mut receiver, 2 * WINDOW);
+    assert_eq!((note_of(&receiver), activities(&receiver)), ((Some(note), 1), BTreeMap::new()));
+    receiver.set_noted_mark(moved, |_| true, None, None);
+    receiver.commit();
+    assert_eq!((receiver.counts(), receiver.long_notes()), (Counts::default(), 0));
+}

@@ -1,17 +1,12 @@
 //! `tidewater case`: a ring's evidence, saved under an id that outlasts its label.
-//!
-//! A case is matched to today's communities whenever it is shown, and always from its original members, so it cannot drift.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::{Map, Value, json};
 use tidewater_client::{Client, Community, Pin, Wanted};
-use tidewater_model::hash::Digest;
 use tidewater_model::{Superstep, VertexId};
+use tidewater_past::case::{self, Case, CaseId, CaseSummary, Member, Standing};
 use tidewater_storage::StoreSpec;
 
 use super::Place;
@@ -20,8 +15,6 @@ use crate::fields::Region;
 use crate::output::{Output, listing, table};
 use crate::settings::Written;
 
-const FOLDER: &str = "cases";
-const ID_DIGITS: usize = 12;
 /// So many of the longest ids fit in a query.
 const IDS_PER_QUERY: usize = 512;
 
@@ -68,36 +61,11 @@ pub struct Cases {
     place: Written<StoreSpec>,
 }
 
-/// What is read back of a case's file, which is the ring's evidence with `case` and `note`.
-#[derive(Deserialize)]
-struct Case {
-    case: String,
-    note: Option<String>,
-    superstep: Superstep,
-    program: String,
-    members: Vec<Member>,
-    truncated: bool,
-}
-
-#[derive(Deserialize)]
-struct Member {
-    id: VertexId,
-}
-
-/// A case, as of one superstep.
 #[derive(Serialize)]
-struct Standing {
-    case: String,
+struct Shown {
     superstep: Superstep,
-    state: &'static str,
-    /// The community with most of the original members, unless none of them is in the graph.
-    label: Option<VertexId>,
-    kept: Vec<VertexId>,
-    joined: Vec<VertexId>,
-    left: Vec<VertexId>,
-    /// Whether the ring had, or has, more members than evidence lists.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    truncated: bool,
+    #[serde(flatten)]
+    standing: Standing,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -109,9 +77,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             Ok(())
         }
         Arguments::Show { id, cases, output, connection } => {
-            let is_id = id.len() == ID_DIGITS && id.bytes().all(|byte| byte.is_ascii_hexdigit());
-            ensure!(is_id, "a case's id has {ID_DIGITS} hex digits; `tidewater case list` shows them");
-            let case = read(&Place::open(cases.place)?, &key(&id.to_ascii_lowercase())).await?;
+            let key = id.parse::<CaseId>()?.key();
+            let case = Place::open(cases.place)?.read(&key, Case::decode).await?;
             let pin = connection.client()?.pin(Wanted::LATEST).await?;
             let standing = follow(case, &pin).await;
             pin.release().await;
@@ -121,55 +88,30 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
 }
 
-fn key(id: &str) -> String {
-    format!("{FOLDER}/{id}.json")
-}
-
-async fn read(place: &Place, key: &str) -> Result<Case> {
-    place.read(key, |file| Ok(serde_json::from_slice(&file)?)).await
-}
-
-async fn open(client: &Client, member: VertexId, note: Option<String>, place: &Place) -> Result<String> {
-    let mut answer = client.evidence_of::<Map<String, Value>>(member, None, Wanted::LATEST).await?;
-    let superstep = answer.superstep;
-    let evidence = answer.value.as_mut().with_context(|| format!("superstep {superstep} has no such subscriber"))?;
-    let identity = json!([evidence.get("cluster"), superstep, evidence.get("label")]);
-    let id = format!("{:.ID_DIGITS$}", Digest::of(identity.to_string().as_bytes()));
-    evidence.extend([("case".into(), json!(id)), ("note".into(), json!(note))]);
-    place.put(&key(&id), serde_json::to_vec_pretty(&answer)?.into()).await?;
+async fn open(client: &Client, member: VertexId, note: Option<String>, place: &Place) -> Result<CaseId> {
+    let answer = client.evidence_of::<Map<String, Value>>(member, None, Wanted::LATEST).await?;
+    ensure!(answer.value.is_some(), "superstep {} has no such subscriber", answer.superstep);
+    let (id, file) = case::encode(json!(answer), note.as_deref())?;
+    place.put(&id.key(), file).await?;
     Ok(id)
 }
 
-async fn follow(case: Case, pin: &Pin) -> Result<Standing> {
-    let originals = BTreeSet::from_iter(case.members.iter().map(|member| member.id));
-    let mut by_label = BTreeMap::<VertexId, Vec<VertexId>>::new();
-    for ids in Vec::from_iter(&originals).chunks(IDS_PER_QUERY) {
+async fn follow(case: Case, pin: &Pin) -> Result<Shown> {
+    let mut labels = Vec::new();
+    for ids in case.originals().chunks(IDS_PER_QUERY) {
         let column = format!("{}_community", case.program.replace('"', "\"\""));
         let sql = format!("SELECT id, \"{column}\" FROM subscribers WHERE id IN ({})", ids.iter().join(","));
-        for (id, label) in pin.query(&sql).await?.value.rows {
-            by_label.entry(label).or_default().push(id);
-        }
+        labels.extend(pin.query::<(VertexId, VertexId)>(&sql).await?.value.rows);
     }
-    let (label, kept) = by_label.into_iter().min_by_key(|(label, ids)| (Reverse(ids.len()), *label)).unzip();
-    let kept = kept.unwrap_or_default();
-    let ring: Option<Community<Member, Value>> = match label {
-        Some(label) => Some(pin.ring(label, &case.program).await?),
-        None => None,
-    };
-    let present = ring.iter().flat_map(|ring| &ring.members).map(|member| member.id);
-    Ok(Standing {
-        case: case.case,
-        superstep: pin.stamp.superstep,
-        state: if kept.len() >= 2 && 2 * kept.len() >= originals.len() { "continues" } else { "dissolved" },
-        label,
-        joined: present.filter(|id| !originals.contains(id)).sorted().collect(),
-        left: originals.iter().copied().filter(|id| kept.binary_search(id).is_err()).collect(),
-        kept,
-        truncated: case.truncated || ring.is_some_and(|ring| ring.truncated),
-    })
+    let mut standing = case.standing(labels);
+    if let Some(label) = standing.label {
+        let ring: Community<Member, Value> = pin.ring(label, &case.program).await?;
+        standing.add_members(ring.members.iter().map(|member| member.id), ring.truncated);
+    }
+    Ok(Shown { superstep: pin.stamp.superstep, standing })
 }
 
-fn describe(standing: &Standing) -> String {
+fn describe(Shown { superstep, standing }: &Shown) -> String {
     let ids = |ids: &[VertexId]| if ids.is_empty() { "nobody".into() } else { ids.iter().join(" ") };
     let label = standing.label.map_or("none".into(), |label| label.to_string());
     let entries = [
@@ -179,21 +121,22 @@ fn describe(standing: &Standing) -> String {
         ("Left", ids(&standing.left)),
     ];
     let warning = standing.truncated.then(|| ("Note", "only the 1,024 members with the highest scores count".into()));
-    let Standing { case, superstep, state, .. } = standing;
+    let Standing { case, state, .. } = standing;
     format!("Case {case} in superstep {superstep}: {state}\n{}", listing(entries.into_iter().chain(warning)))
 }
 
 async fn list(place: &Place, output: Output) -> Result<()> {
     let mut cases = Vec::new();
-    for key in place.list(FOLDER).await?.iter().filter(|key| key.ends_with(".json")) {
-        cases.push(read(place, key).await?);
+    for id in CaseId::among(&place.list(case::FOLDER).await?) {
+        cases.push(place.read(&id.key(), Case::decode).await?.summary());
     }
     cases.sort_by_key(|case| (case.superstep, case.case.clone()));
-    let entry =
-        |it: &Case| json!({ "case": it.case, "superstep": it.superstep, "size": it.members.len(), "note": it.note });
-    let line = |it: &Case| {
-        [it.case.clone(), it.superstep.to_string(), it.members.len().to_string(), it.note.clone().unwrap_or_default()]
+    let line = |it: &CaseSummary| {
+        [it.case.clone(), it.superstep.to_string(), it.size.to_string(), it.note.clone().unwrap_or_default()]
     };
-    let entries = Vec::from_iter(cases.iter().map(entry));
-    output.print(&entries, |_| table(["Case", "Superstep", "Size", "Note"], cases.iter().map(line)))
+    let entry =
+        |it: &CaseSummary| json!({ "case": it.case, "superstep": it.superstep, "size": it.size, "note": it.note });
+    output.print(&Vec::from_iter(cases.iter().map(entry)), |_| {
+        table(["Case", "Superstep", "Size", "Note"], cases.iter().map(line))
+    })
 }

@@ -3,14 +3,12 @@
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use serde::Serialize;
-use serde_json::{Map, Value};
-use tidewater_model::{Time, VertexId};
+use tidewater_model::Time;
+use tidewater_past::snapshot::{self, Entry, History, Moment};
 use tidewater_records::TimeFormat;
 use tidewater_storage::StoreSpec;
 
 use super::Place;
-use super::snapshot_file::{self, Metadata, Moment};
 use crate::fields::Region;
 use crate::output::{Output, utc};
 use crate::settings::Written;
@@ -33,28 +31,11 @@ pub struct Arguments {
     output: Output,
 }
 
-#[derive(Serialize)]
-struct History {
-    id: VertexId,
-    /// Oldest first.
-    history: Vec<Entry>,
-}
-
-#[derive(Serialize)]
-struct Entry {
-    #[serde(flatten)]
-    moment: Moment,
-    #[serde(flatten)]
-    metadata: Metadata,
-    /// `None` if the number was below the snapshot's `min_score`, or not in the graph.
-    row: Option<Map<String, Value>>,
-}
-
 pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> Result<()> {
     let id = region.parse(&number)?;
     let place = &Place::open(from)?;
-    let keys = place.list(snapshot_file::FOLDER).await?;
-    let moments = keys.iter().filter_map(|key| Moment::of_key(key)).sorted();
+    let keys = place.list(snapshot::FOLDER).await?;
+    let moments = Moment::among(&keys);
     let moments = match at {
         Some(at) => Vec::from_iter(moments.rev().find(|moment| moment.time <= at)),
         None => moments.collect(),
@@ -63,7 +44,7 @@ pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> R
         bail!("{} has no snapshot{}", place.name, at.map(|at| format!(" up to {}", utc(at))).unwrap_or_default());
     }
     let entries = stream::iter(moments).map(|moment| async move {
-        let (metadata, row) = place.read(&moment.key(), |file| snapshot_file::find(file, id)).await?;
+        let (metadata, row) = place.read(&moment.key(), |file| snapshot::find(file, id)).await?;
         anyhow::Ok(Entry { moment, metadata, row })
     });
     let history = entries.buffered(FILES_AT_ONCE).try_collect().await?;

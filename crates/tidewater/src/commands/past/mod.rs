@@ -3,7 +3,6 @@
 pub mod case;
 pub mod history;
 pub mod snapshot;
-mod snapshot_file;
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
@@ -21,6 +20,11 @@ use crate::settings::Written;
 struct Place {
     name: Written<StoreSpec>,
     store: Arc<dyn Store>,
+}
+
+/// A place as a gateway takes it.
+pub fn create_store(name: Written<StoreSpec>) -> Result<Arc<dyn Store>> {
+    Ok(Place::create(name)?.store)
 }
 
 impl Place {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{Cell, Client, Pin, Wanted};
+use tidewater_past::snapshot::{self, Column, Metadata, Moment};
 use tidewater_programs::ABSENT;
 use tidewater_storage::StoreSpec;
 use tokio::time::MissedTickBehavior;
 
 use super::Place;
-use super::snapshot_file::{self, Column, Metadata, Moment};
 use crate::connection::Connection;
 use crate::settings::Written;
 use crate::supervisor::stop_requested;
@@ -72,7 +72,7 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
 
     let scorer = status.programs.into_iter().find(|program| program.columns.iter().any(|name| name == "score"));
     let metadata = Metadata { cluster: status.cluster, cutoff, model: scorer.and_then(|it| it.model), min_score };
-    place.put(&moment.key(), snapshot_file::encode(&metadata, &columns)?).await?;
+    place.put(&moment.key(), snapshot::encode(&metadata, &columns)?).await?;
     println!("Saved {} subscribers as {}.", columns[0].values.len(), moment.key());
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! | | |
 //! |---|---|
 //! | `data/` | What cannot be replaced: the local log, the store, the coordinators' disks, the gateways' audit logs, a backup's settings, and how the cluster is secured |
+//! | `past/` | The console's cases, and the snapshots that it reads |
 //! | `kafka/` | With `--log kafka`, each controller's and broker's disk, and the record of who they are |
 //! | `nodes/NAME/` | One worker's or gateway's own disk |
 //! | `logs/NAME.log` | What that node printed lately. What came before is in `NAME.log.1` |

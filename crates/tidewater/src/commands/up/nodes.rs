@@ -44,13 +44,23 @@ pub struct Planner<'a> {
     shadowing: Arc<[OsString]>,
     /// Whether the settings name an audit log, which the gateways then share.
     has_audit_log: bool,
+    /// Whether they name a place for snapshots and cases.
+    has_past: bool,
     has_zones: bool,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(folder: &'a Folder, settings: &Settings, has_zones: bool) -> Result<Self> {
         let has_audit_log = settings.gateway.audit.is_some();
-        Ok(Self { folder, binary: OwnBinary::find()?, shadowing: variables_of_roles(), has_audit_log, has_zones })
+        let has_past = settings.gateway.past.is_some();
+        Ok(Self {
+            folder,
+            binary: OwnBinary::find()?,
+            shadowing: variables_of_roles(),
+            has_audit_log,
+            has_past,
+            has_zones,
+        })
     }
 
     /// All but the spares. Coordinators come first, so that they are there for the workers' first heartbeats.
@@ -87,7 +97,13 @@ impl<'a> Planner<'a> {
         let name = format!("gateway-{number}");
         let audit = self.folder.join(format!("data/{name}.audit"));
         let audit = (!self.has_audit_log).then(|| format!("--audit={}", audit.display()));
-        self.node("gateway", name, number, [format!("--listen={address}")].into_iter().chain(audit).collect())
+        let past = (!self.has_past).then(|| format!("--past={}", self.folder.join("past").display()));
+        self.node(
+            "gateway",
+            name,
+            number,
+            [format!("--listen={address}")].into_iter().chain(audit).chain(past).collect(),
+        )
     }
 
     /// One without a replica is a spare.

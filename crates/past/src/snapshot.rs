@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use itertools::Itertools;
 use parquet::basic::{Compression, Encoding, LogicalType, Type as PhysicalType, ZstdLevel};
 use parquet::data_type::{BoolType, Int64Type};
 use parquet::file::metadata::{KeyValue, RowGroupMetaData};
@@ -17,29 +18,67 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 use tidewater_model::{ClusterId, Position, Superstep, Time, VertexId};
 use tidewater_programs::ABSENT;
+use utoipa::ToSchema;
 
+/// Where in a place the files are.
 pub const FOLDER: &str = "snapshots";
 /// Finding a number decodes one group.
 const GROUP_ROWS: usize = 1 << 15;
 
 /// When a snapshot was taken. Its file is named after this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
+#[schema(as = SnapshotMoment)]
 pub struct Moment {
     /// Stream time.
+    #[schema(value_type = u32)]
     pub time: Time,
+    /// The superstep that was served.
+    #[schema(value_type = u64)]
     pub superstep: Superstep,
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize)]
+/// What a snapshot is of.
+#[derive(Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[schema(as = SnapshotMetadata)]
 pub struct Metadata {
+    /// The cluster that served it.
     #[serde(skip)]
     pub cluster: ClusterId,
+    /// The cutoff of its superstep.
+    #[schema(value_type = u64)]
     pub cutoff: Position,
+    /// The digest of the model that gave the scores.
     pub model: Option<String>,
+    /// It has those who reach this score, and all who are flagged.
     pub min_score: u64,
 }
 
+/// What some snapshots say of one number.
+#[derive(Serialize, ToSchema)]
+pub struct History {
+    /// Whose.
+    pub id: u64,
+    /// Oldest first.
+    pub history: Vec<Entry>,
+}
+
+/// What one snapshot says of one number.
+#[derive(Serialize, ToSchema)]
+#[schema(as = HistoryEntry)]
+pub struct Entry {
+    #[serde(flatten)]
+    #[allow(missing_docs)]
+    pub moment: Moment,
+    #[serde(flatten)]
+    #[allow(missing_docs)]
+    pub metadata: Metadata,
+    /// Null if the number was below the snapshot's `min_score`, or not in the graph.
+    #[schema(value_type = Option<Object>)]
+    pub row: Option<Map<String, Value>>,
+}
+
 /// One column. The first is `id`.
+#[allow(missing_docs)]
 pub struct Column {
     pub name: String,
     pub is_boolean: bool,
@@ -49,11 +88,17 @@ pub struct Column {
 }
 
 impl Moment {
+    /// The name of its file.
     pub fn key(self) -> String {
         format!("{FOLDER}/{}-{}.parquet", self.time, self.superstep)
     }
 
-    pub fn of_key(key: &str) -> Option<Self> {
+    /// The snapshots among some files, oldest first.
+    pub fn among(keys: &[String]) -> impl DoubleEndedIterator<Item = Self> + use<> {
+        keys.iter().filter_map(|key| Self::of_key(key)).sorted()
+    }
+
+    fn of_key(key: &str) -> Option<Self> {
         let (time, superstep) =
             key.strip_prefix(FOLDER)?.strip_prefix('/')?.strip_suffix(".parquet")?.split_once('-')?;
         Some(Self { time: time.parse().ok()?, superstep: superstep.parse().ok()? })

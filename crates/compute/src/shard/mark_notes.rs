@@ -1,0 +1,36 @@
+//! Getting each mark's note to its vertex's owner.
+//!
+//! A batch has one note for up to thousands of marks. So the leader sends a wave's notes to everyone, and each mark
+//! carries only its note's index.
+
+use tidewater_model::format::FormatError;
+use tidewater_model::{Change, MarkNote};
+use tidewater_protocol::epoch::Homes;
+
+use super::routed::RoutedUpdate;
+use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
+
+/// The notes of the wave that the leader is making.
+#[derive(Default)]
+pub struct MarkNotes(Vec<MarkNote>);
+
+impl MarkNotes {
+    /// Like [`address`](super::address), for a mark that has a note.
+    pub fn address(&mut self, mark: Change, note: &MarkNote, updates: &mut SendBuffers, homes: &Homes) {
+        if self.0.last() != Some(note) {
+            self.0.push(note.clone());
+        }
+        updates.write_plain(homes.of(mark.ends().1), &RoutedUpdate::new(mark).with_note(self.0.len() - 1));
+    }
+
+    /// Sends them with their wave, and begins the next one's.
+    pub fn send(&mut self, outbox: &mut Outbox) {
+        if !self.0.is_empty() {
+            outbox.broadcast(Channel::MarkNotes, &std::mem::take(&mut self.0));
+        }
+    }
+}
+
+pub(super) fn received(inbox: &Inbox) -> Result<Vec<MarkNote>, FormatError> {
+    Ok(inbox.items(Channel::MarkNotes).next().transpose()?.map(|(_, notes)| notes).unwrap_or_default())
+}

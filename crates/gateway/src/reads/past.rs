@@ -1,0 +1,96 @@
+//! The place in which snapshots and cases are kept, if the gateway has been given one.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_host::{Store, StoreError};
+use tidewater_model::VertexId;
+use tidewater_past::case::{self, Case, CaseId, CaseSummary};
+use tidewater_past::snapshot::{self, Entry, History, Moment};
+
+use crate::http::offload;
+use crate::limits::PAST_FILE_BYTES_MAX;
+use crate::refusal::Refusal;
+
+pub struct Past {
+    store: Option<Arc<dyn Store>>,
+    /// A case's file is large and never changes, so it is read for the list only once.
+    summaries: Mutex<BTreeMap<CaseId, CaseSummary>>,
+}
+
+impl Past {
+    pub fn new(store: Option<Arc<dyn Store>>) -> Self {
+        Self { store, summaries: Mutex::default() }
+    }
+
+    /// What the latest `limit` snapshots say of a number, after passing over the `skip` latest.
+    pub async fn history(&self, id: VertexId, skip: usize, limit: usize) -> Result<History, Refusal> {
+        let keys = self.store()?.list(snapshot::FOLDER).await?;
+        let mut history = Vec::new();
+        for moment in Moment::among(&keys).rev().skip(skip).take(limit) {
+            let (metadata, row) = self.read(&moment.key(), move |file| snapshot::find(file, id)).await?;
+            history.push(Entry { moment, metadata, row });
+        }
+        history.reverse();
+        Ok(History { id, history })
+    }
+
+    pub async fn case(&self, id: &CaseId) -> Result<Case, Refusal> {
+        self.read(&id.key(), Case::decode).await.map_err(|refusal| match refusal.status {
+            StatusCode::NOT_FOUND => Refusal::new(refusal.status, format!("there is no case {id}")),
+            _ => refusal,
+        })
+    }
+
+    /// Newest first.
+    pub async fn cases(&self) -> Result<Vec<CaseSummary>, Refusal> {
+        let mut cases = Vec::new();
+        for id in CaseId::among(&self.store()?.list(case::FOLDER).await?) {
+            if !self.summaries.lock().contains_key(&id) {
+                let summary = self.case(&id).await?.summary();
+                self.summaries.lock().insert(id.clone(), summary);
+            }
+            cases.push(self.summaries.lock()[&id].clone());
+        }
+        cases.sort_by_key(|it| std::cmp::Reverse((it.opened_at, it.superstep)));
+        Ok(cases)
+    }
+
+    /// Saves a new case. One ring in one superstep has one id, and a colleague's note under that id must stay.
+    pub async fn save(&self, id: &CaseId, note: Option<&str>, file: Bytes) -> Result<(), Refusal> {
+        if !self.store()?.contains(&id.key()).await? {
+            return Ok(self.store()?.put(&id.key(), file).await?);
+        }
+        if self.case(id).await?.summary().note.as_deref() == note {
+            return Ok(());
+        }
+        Err(Refusal::new(StatusCode::CONFLICT, format!("this ring is case {id} already, with another note")))
+    }
+
+    pub fn store(&self) -> Result<&dyn Store, Refusal> {
+        let advice = "this gateway has no place for snapshots and cases; an operator can give it one with --past";
+        self.store.as_deref().ok_or_else(|| Refusal::new(StatusCode::CONFLICT, advice))
+    }
+
+    async fn read<T: Send + 'static, E: Display + Send + 'static>(
+        &self,
+        key: &str,
+        parse: impl FnOnce(Bytes) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let unreadable = |why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, format!("cannot read {key}: {why}"));
+        let bytes = match self.store()?.size(key).await {
+            Err(error @ StoreError::Missing(_)) => return Err(Refusal::new(StatusCode::NOT_FOUND, error)),
+            outcome => outcome?,
+        };
+        if bytes > PAST_FILE_BYTES_MAX {
+            let limit = PAST_FILE_BYTES_MAX >> 20;
+            return Err(unreadable(format!("a gateway reads files of up to {limit} MiB; use the command line")));
+        }
+        let file = self.store()?.get(key).await?;
+        offload(move || parse(file)).await?.map_err(|why| unreadable(format!("{why:#}")))
+    }
+}

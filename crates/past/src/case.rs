@@ -1,0 +1,169 @@
+//! A ring's evidence, saved under an id that outlasts its label.
+//!
+//! A case is matched to today's communities whenever it is shown, and always from its original members, so it cannot drift.
+
+use std::cmp::Reverse;
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tidewater_model::VertexId;
+use tidewater_model::hash::Digest;
+use utoipa::ToSchema;
+
+/// Where in a place the files are.
+pub const FOLDER: &str = "cases";
+const ID_DIGITS: usize = 12;
+
+/// The first hex digits of a digest of a case's cluster, superstep and label.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CaseId(String);
+
+/// What is read back of a case's file, which is the ring's evidence with `case` and `note`.
+#[derive(Deserialize)]
+pub struct Case {
+    case: String,
+    note: Option<String>,
+    superstep: u64,
+    exported_at: u32,
+    exported_by: Option<String>,
+    /// The program whose ring it was.
+    pub program: String,
+    members: Vec<Member>,
+    truncated: bool,
+}
+
+/// Any program's profile of a subscriber.
+#[derive(Deserialize)]
+pub struct Member {
+    /// Whose.
+    pub id: VertexId,
+}
+
+/// A case as it was opened.
+#[derive(Clone, Serialize, ToSchema)]
+pub struct CaseSummary {
+    /// Its id.
+    pub case: String,
+    /// The superstep of its evidence.
+    pub superstep: u64,
+    /// How many members it had.
+    pub size: usize,
+    /// What it is about.
+    pub note: Option<String>,
+    /// In Unix seconds.
+    pub opened_at: u32,
+    /// The name of a token, if the gateway used tokens.
+    pub opened_by: Option<String>,
+}
+
+/// A case, as of one superstep.
+#[derive(Serialize, ToSchema)]
+pub struct Standing {
+    /// Its id.
+    pub case: String,
+    /// `continues` if one community has at least half of the original members and at least two, and else `dissolved`.
+    pub state: &'static str,
+    /// The community with most of the original members, unless none of them is in the graph.
+    pub label: Option<u64>,
+    /// The original members that it has.
+    pub kept: Vec<u64>,
+    /// Its other members.
+    pub joined: Vec<u64>,
+    /// The original members that it lacks.
+    pub left: Vec<u64>,
+    /// Whether the ring had, or has, more members than evidence lists.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub truncated: bool,
+}
+
+impl FromStr for CaseId {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let is_id = text.len() == ID_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        ensure!(is_id, "a case's id has {ID_DIGITS} hex digits");
+        Ok(Self(text.to_ascii_lowercase()))
+    }
+}
+
+impl fmt::Display for CaseId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+impl CaseId {
+    /// The name of its file.
+    pub fn key(&self) -> String {
+        format!("{FOLDER}/{self}.json")
+    }
+
+    /// The cases among some files.
+    pub fn among(keys: &[String]) -> Vec<Self> {
+        let id = |key: &String| key.strip_prefix(FOLDER)?.strip_prefix('/')?.strip_suffix(".json")?.parse().ok();
+        keys.iter().filter_map(id).collect()
+    }
+}
+
+/// The id and the file of a new case, given the gateway's whole answer with a ring's evidence.
+pub fn encode(mut evidence: Value, note: Option<&str>) -> Result<(CaseId, Bytes)> {
+    let identity = json!([evidence["cluster"], evidence["superstep"], evidence["label"]]);
+    let id = format!("{:.ID_DIGITS$}", Digest::of(identity.to_string().as_bytes()));
+    let fields = evidence.as_object_mut().context("this is no evidence")?;
+    fields.extend([("case".into(), json!(id)), ("note".into(), json!(note))]);
+    Ok((CaseId(id), serde_json::to_vec_pretty(&evidence)?.into()))
+}
+
+impl Case {
+    /// Reads a file.
+    pub fn decode(file: Bytes) -> Result<Self> {
+        Ok(serde_json::from_slice(&file)?)
+    }
+
+    /// What a list of cases says of it.
+    pub fn summary(&self) -> CaseSummary {
+        CaseSummary {
+            case: self.case.clone(),
+            superstep: self.superstep,
+            size: self.members.len(),
+            note: self.note.clone(),
+            opened_at: self.exported_at,
+            opened_by: self.exported_by.clone(),
+        }
+    }
+
+    /// Its members when it was opened, in order.
+    pub fn originals(&self) -> Vec<VertexId> {
+        self.members.iter().map(|member| member.id).sorted().collect()
+    }
+
+    /// Where it stands, given the present label of each original member that is in the graph. Nobody has joined until
+    /// [`Standing::add_members`] says who.
+    pub fn standing(&self, labels: impl IntoIterator<Item = (VertexId, VertexId)>) -> Standing {
+        let by_label = labels.into_iter().sorted().map(|(id, label)| (label, id)).into_group_map();
+        let (label, kept) = by_label.into_iter().min_by_key(|(label, ids)| (Reverse(ids.len()), *label)).unzip();
+        let kept = kept.unwrap_or_default();
+        Standing {
+            case: self.case.clone(),
+            state: if kept.len() >= 2 && 2 * kept.len() >= self.members.len() { "continues" } else { "dissolved" },
+            label,
+            joined: Vec::new(),
+            left: self.originals().into_iter().filter(|id| kept.binary_search(id).is_err()).collect(),
+            kept,
+            truncated: self.truncated,
+        }
+    }
+}
+
+impl Standing {
+    /// Takes in the members of the community with its label, of which there are more if the list `is_truncated`.
+    pub fn add_members(&mut self, members: impl Iterator<Item = VertexId>, is_truncated: bool) {
+        self.joined = members.filter(|id| self.kept.binary_search(id).is_err()).sorted().collect();
+        self.truncated |= is_truncated;
+    }
+}
