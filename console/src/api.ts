@@ -3,7 +3,7 @@
 import { EventSourceParserStream } from "eventsource-parser/stream";
 import { isLosslessNumber, parse, stringify } from "lossless-json";
 import { exactly } from "./numbers";
-import type { AlertEvent, Evidence, Id, Stamp } from "./shapes";
+import type { AlertEvent, Evidence, HistoryEntry, Id, Interest, Rows, Stamp } from "./shapes";
 import { Signal } from "./signal";
 
 const ID_FIELDS = new Set(["id", "community", "label", "src", "dst", "next"]);
@@ -11,8 +11,8 @@ const ID_FIELDS = new Set(["id", "community", "label", "src", "dst", "next"]);
 const IS_INDEX = /^\d+$/;
 const TOKEN_KEY = "tidewater-token";
 const ANSWER_LIMIT_MS = 15_000;
-/** A gateway may work for half a minute at explaining every member of a ring. */
-const EVIDENCE_LIMIT_MS = 45_000;
+/** A gateway may work for half a minute at a query, or at explaining every member of a ring. */
+const INQUIRY_LIMIT_MS = 45_000;
 /** A feed says something every few seconds, so one that is silent for this long has lost its gateway. */
 const SILENCE_LIMIT_MS = 15_000;
 
@@ -65,13 +65,21 @@ function decode<T>(text: string): T {
 
 type Query = Record<string, string | number>;
 
-async function send(path: string, query: Query, body?: object, signal = AbortSignal.timeout(ANSWER_LIMIT_MS)) {
+const patiently = () => AbortSignal.timeout(INQUIRY_LIMIT_MS);
+
+async function send(
+  path: string,
+  query: Query,
+  body?: object,
+  signal = AbortSignal.timeout(ANSWER_LIMIT_MS),
+  method = body ? "POST" : "GET",
+) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   const search = new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)]));
   // A feed's place names its own cluster, so a feed goes on after a restore and tells a gap.
   const expected = path === "alerts" ? null : cluster;
   const response = await fetch(`v1/${path}?${search}`, {
-    method: body ? "POST" : "GET",
+    method,
     headers: {
       ...(token && { authorization: `Bearer ${token}` }),
       ...(expected && { "tidewater-cluster": expected }),
@@ -109,9 +117,39 @@ export async function read<T>(path: string, query: Query = {}, body?: object): P
 
 /** The evidence on a subscriber's community, and the very text in which the gateway gave it. */
 export async function evidenceOf(id: Id) {
-  const limit = AbortSignal.timeout(EVIDENCE_LIMIT_MS);
-  const text = await (await send(subscriberPath(id, "evidence"), wanted(), undefined, limit)).text();
+  const text = await (await send(subscriberPath(id, "evidence"), wanted(), undefined, patiently())).text();
   return { text, evidence: decode<Evidence & Stamp>(text) };
+}
+
+export async function query(sql: string, moment: Query = wanted()): Promise<Rows> {
+  return decode(await (await send("query", moment, { sql }, patiently())).text());
+}
+
+export async function queryAsCsv(sql: string) {
+  const response = await send("query", { ...wanted(), format: "csv" }, { sql }, patiently());
+  return { superstep: response.headers.get("tidewater-superstep"), text: await response.text() };
+}
+
+/** Holds one superstep still, so that the queries of `work` agree. */
+export async function withPin<T>(work: (moment: Query) => Promise<T>): Promise<T> {
+  const { pin } = await (await send("pins", wanted(), undefined, undefined, "POST")).json();
+  try {
+    return await work({ pin });
+  } finally {
+    // A pin that is not released lapses by itself.
+    await send(`pins/${pin}`, {}, undefined, undefined, "DELETE").catch(() => {});
+  }
+}
+
+/** A number's entries in some of the snapshots, oldest first. `skip` passes over the latest ones. */
+export async function historyOf(id: Id, skip: number, limit: number): Promise<HistoryEntry[]> {
+  const response = await send(subscriberPath(id, "history"), { skip, limit }, undefined, patiently());
+  return decode<{ history: HistoryEntry[] }>(await response.text()).history;
+}
+
+/** Saves a member's ring as a case, and gives the case's id. */
+export async function openCase(member: Id, note: string): Promise<string> {
+  return (await (await send("cases/open", wanted(), { id: BigInt(member), note }, patiently())).json()).case;
 }
 
 /** The id that someone means by a number. The gateway alone reads numbers, so a search cannot disagree with an import. */
@@ -138,7 +176,7 @@ export async function sendMark(updateId: UpdateId, op: string, id: Id, reason: s
 }
 
 /** The events of one connection to the feed. It is not an `EventSource`, which cannot send a token. */
-export async function* alerts(threshold: number, after: string | null, stop: AbortSignal) {
+export async function* alerts(interest: Interest, after: string | null, stop: AbortSignal) {
   const silence = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
   const heard = () => {
@@ -155,7 +193,7 @@ export async function* alerts(threshold: number, after: string | null, stop: Abo
   try {
     heard();
     const signal = AbortSignal.any([stop, silence.signal]);
-    const { body } = await send("alerts", { threshold, ...(after !== null && { after }) }, undefined, signal);
+    const { body } = await send("alerts", { ...interest, ...(after !== null && { after }) }, undefined, signal);
     const text = body!.pipeThrough(new TextDecoderStream()).pipeThrough(timing);
     const events = text.pipeThrough(new EventSourceParserStream()).getReader();
     for (let next = await events.read(); !next.done; next = await events.read()) {

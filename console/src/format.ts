@@ -17,6 +17,15 @@ export function moment(ms: number): string {
   return `${date.toLocaleDateString("en-GB", { dateStyle: "medium" })} ${clock(ms)}`;
 }
 
+const dated = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
+
+/** Unix seconds as a day and a minute. */
+export const dayAndMinute = (seconds: number) => dated.format(1000 * seconds);
+export const day = (seconds: number) =>
+  new Date(1000 * seconds).toLocaleDateString("en-GB", { day: "numeric", month: "short" });
+export const minutesAndSeconds = (seconds: number) =>
+  `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+
 export function duration(ms: number): string {
   return ms < 1000 ? `${Number(ms.toFixed(ms < 10 ? 1 : 0))} ms` : `${(ms / 1000).toFixed(1)} s`;
 }

@@ -54,3 +54,20 @@ export function useLive<T>(subject: string, ask: (last?: T) => Promise<T>, { isC
   }, [subject, position]);
   return current;
 }
+
+/** Asks once for each `subject`, for questions that are too costly to repeat. `again` asks anew. */
+export function useOnce<T>(subject: string, ask: () => Promise<T>): Live<T> & { again(): void } {
+  const [tries, setTries] = useState(0);
+  const key = `${tries} ${subject}`;
+  const [state, setState] = useState<Live<T> & { key?: string }>({});
+  useEffect(() => {
+    let isWanted = true;
+    setState({});
+    ask().then(
+      (value) => isWanted && setState({ key, value }),
+      (error) => isWanted && setState({ key, error }),
+    );
+    return () => void (isWanted = false);
+  }, [key]);
+  return { ...(state.key === key && state), again: () => setTries(tries + 1) };
+}

@@ -1,8 +1,11 @@
-// The frame around both pages: navigation, search, the cluster's health, and the request for a token.
+// The frame around the pages: navigation, search, the cluster's health, and the request for a token.
 
 import { render } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { access, findNumber, isSignedIn, read, signIn, signOut } from "./api";
+import { PathPage } from "./ask/path";
+import { QueryPage } from "./ask/query";
+import { CasesPage } from "./cases/page";
 import { Cluster } from "./cluster/page";
 import { count } from "./format";
 import { OutcomesElsewhere } from "./investigate/marks";
@@ -13,6 +16,9 @@ import { go, linkTo, type Route, route } from "./route";
 import type { Stamp, Status } from "./shapes";
 import { useSignal } from "./signal";
 import { warningsOf } from "./warnings";
+
+/** The pages beside the investigation, each under the kind of its addresses. */
+const PAGES = { query: "Query", path: "Path", cases: "Cases", cluster: "Cluster" };
 
 function Console() {
   const state = useSignal(access);
@@ -27,9 +33,12 @@ function Console() {
 function Pages() {
   const at = useSignal(route);
   const isCluster = at.kind === "cluster";
-  // The investigation goes on behind the cluster's page, so that it keeps its alerts and its case.
+  const isInvestigating = !(at.kind in PAGES);
+  // The investigation goes on behind the other pages, so that it keeps its alerts and its case.
   const investigation = useRef<Route>(undefined);
-  if (!isCluster) investigation.current = at;
+  const lastVisits = useRef(new Map<string, string>());
+  if (isInvestigating) investigation.current = at;
+  else lastVisits.current.set(at.kind, at.hash);
   const live = useLive(`status ${isCluster}`, () => read<Status>("status", { workers: String(isCluster) }), {
     isCheap: true,
   });
@@ -42,7 +51,7 @@ function Pages() {
   return (
     <>
       <header class="masthead">
-        {!isCluster && (
+        {isInvestigating && (
           <button
             class="skip"
             onClick={() => document.querySelector<HTMLElement>(".marks :is(input, button)")?.focus()}
@@ -52,12 +61,14 @@ function Pages() {
         )}
         <Brand />
         <nav>
-          <a href={(isCluster && investigation.current?.hash) || "#/"} aria-current={!isCluster}>
+          <a href={(!isInvestigating && investigation.current?.hash) || "#/"} aria-current={isInvestigating}>
             Investigate
           </a>
-          <a href="#/cluster" aria-current={isCluster}>
-            Cluster
-          </a>
+          {Object.entries(PAGES).map(([kind, name]) => (
+            <a href={lastVisits.current.get(kind) ?? `#/${kind}`} aria-current={at.kind === kind}>
+              {name}
+            </a>
+          ))}
         </nav>
         <Search />
         <HealthBadge status={status} isWell={warnings.length === 0} />
@@ -75,7 +86,10 @@ function Pages() {
         </div>
       )}
       <div class={status.error ? "pages outdated" : "pages"}>
-        {investigation.current && <Investigate at={investigation.current} isHidden={isCluster} />}
+        {investigation.current && <Investigate at={investigation.current} isHidden={!isInvestigating} />}
+        {at.kind === "query" && <QueryPage sql={at.sql} programs={status.value?.programs ?? []} />}
+        {at.kind === "path" && <PathPage key={at.hash} from={at.from} to={at.to} />}
+        {at.kind === "cases" && <CasesPage id={at.id} />}
         {isCluster && <Cluster status={status} />}
       </div>
     </>

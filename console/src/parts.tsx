@@ -104,6 +104,24 @@ export function Trouble({ live: { value, error } }: { live: Live<unknown> }) {
   return error ? <p class="notice">Not up to date: {error.message}</p> : null;
 }
 
+/** Stands in for the answer to a question that is asked once, while that has not come. */
+export function Pending({ once: { value, error, again } }: { once: Live<unknown> & { again(): void } }) {
+  if (!error)
+    return value === undefined ? (
+      <p class="empty working" role="status">
+        Asking…
+      </p>
+    ) : null;
+  return (
+    <p class="notice sentence" role="alert">
+      {error.message}{" "}
+      <button class="link" onClick={again}>
+        Try again
+      </button>
+    </p>
+  );
+}
+
 export function Profiles({ profiles, selected }: { profiles: Profile[]; selected?: Id }) {
   const hasRisk = profiles[0]?.risk !== undefined;
   return (

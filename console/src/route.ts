@@ -10,7 +10,10 @@ export type Address =
   | { kind: "subscriber"; id: Id; beside?: Id }
   /** A number as anyone may have written it. */
   | { kind: "number"; text: string }
-  | { kind: "ring"; label: Id };
+  | { kind: "ring"; label: Id }
+  | { kind: "query"; sql: string }
+  | { kind: "path"; from?: Id; to?: Id }
+  | { kind: "cases"; id?: string };
 
 /** `arrival` counts the navigations, including a second search for the same number. */
 export type Route = Address & { hash: string; arrival: number };
@@ -23,7 +26,13 @@ function parse(hash: string): Address {
   const [, id, beside] = hash.match(/^#\/subscriber\/id:(\d+)(?:\/beside\/(\d+))?$/) ?? [];
   if (id) return { kind: "subscriber", id, beside };
   const [, text] = hash.match(/^#\/subscriber\/(.+)$/) ?? [];
+  const path = hash.match(/^#\/path(?:\/id:(\d+)(?:\/id:(\d+))?)?$/);
+  if (path) return { kind: "path", from: path[1], to: path[2] };
+  const cases = hash.match(/^#\/cases(?:\/(\w+))?$/);
+  if (cases) return { kind: "cases", id: cases[1] };
+  const query = hash.match(/^#\/query(?:\/(.*))?$/);
   try {
+    if (query) return { kind: "query", sql: decodeURIComponent(query[1] ?? "") };
     return text ? { kind: "number", text: decodeURIComponent(text) } : { kind: "unknown" };
   } catch {
     return { kind: "unknown" };
@@ -43,6 +52,9 @@ export function go(link: string) {
 
 export const linkTo = (id: Id, beside?: Id) => `#/subscriber/${exactly(id)}${beside ? `/beside/${beside}` : ""}`;
 export const linkToRing = (label: Id) => `#/ring/${label}`;
+export const linkToQuery = (sql: string) => `#/query/${encodeURIComponent(sql)}`;
+export const linkToPath = (...ends: Id[]) => ["#/path", ...ends.map(exactly)].join("/");
+export const linkToCase = (id: string) => `#/cases/${id}`;
 
 /** Whether nothing has been chosen. It asks the URL, since `route` hears of a search only a moment later. */
 export const isUndecided = () => parse(location.hash).kind === "start";

@@ -61,7 +61,7 @@ export interface Evidence extends Community {
   time_note: string;
   exported_at: number;
   exported_by: string | null;
-  members: (Profile & { explanation: { reasons: Reason[] } | null })[];
+  members: (Profile & { explanation: { reasons: Reason[] } | null; mark?: MarkDetails })[];
 }
 
 export interface Contact extends Profile {
@@ -98,8 +98,55 @@ export interface FraudExplanation extends Explanation {
   contributors: (Contact & { points: number })[];
 }
 
+export interface MarkDetails {
+  state: "flagged" | "cleared";
+  set_by: string | null;
+  set_at: number | null;
+  reason: string | null;
+}
+
+/** Numbers are in decimal, since any of them may be an id. */
+export type Cell = string | boolean | null;
+
+export interface Rows extends Stamp {
+  columns: string[];
+  rows: Cell[][];
+}
+
+export interface HistoryEntry {
+  time: number;
+  superstep: number;
+  model: string | null;
+  min_score: number;
+  /** Null if the number was below `min_score`, or not in the graph. */
+  row: Profile | null;
+}
+
+export interface CaseSummary {
+  case: string;
+  superstep: number;
+  size: number;
+  note: string | null;
+  opened_at: number;
+  opened_by: string | null;
+}
+
+export interface FollowedCase {
+  opened: CaseSummary;
+  state: "continues" | "dissolved";
+  label: Id | null;
+  kept: Id[];
+  joined: Id[];
+  left: Id[];
+  truncated?: boolean;
+}
+
+export type Interest = { threshold: number } | { where: string };
+
 export interface Alert extends Profile {
   previous_score: number;
+  /** Only a rule's alert has this. It has the columns of the rule's program, and so may have no score. */
+  matches?: boolean;
 }
 
 export type AlertEvent =
@@ -154,6 +201,7 @@ export interface Replica extends ReplicaFigures {
 
 export interface Program {
   name: string;
+  columns: string[];
   switched_off: { cause: string; reason: string } | null;
 }
 

@@ -136,6 +136,22 @@ export class Cluster {
     await meanwhile().finally(() => this.kill(name, "SIGCONT"));
   }
 
+  /** Applies calls with fields, each given as `src,dst,time,duration,kind,imei,cell`. */
+  async call(calls: string[]) {
+    const rows = calls.map((call) => {
+      const [src, dst, time, duration, kind, imei, cell] = call.split(",");
+      return `test,${this.updatesSent++},insert,${src},${dst},1,${time},${duration},${kind},,${imei},${cell}\n`;
+    });
+    const body = `source,seq,op,src,dst,weight,time,duration,kind,answered,imei,cell\n${rows.join("")}`;
+    await this.request("updates", { method: "POST", body });
+    await this.apply([]);
+  }
+
+  /** Takes a snapshot, where the gateways find it. */
+  snapshot(minScore: number) {
+    this.order("snapshot", "--to", join(this.folder, "cluster/past"), "--min-score", String(minScore));
+  }
+
   /** Runs one of an operator's commands. */
   order(...command: string[]) {
     execFileSync(BINARY, [...command, "--url", this.url, "--token", this.tokens.admin], { stdio: "pipe" });

@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import type { Browser, Page, Route } from "playwright-core";
+import { examplesFor } from "../src/ask/examples";
 import { launch } from "./browser";
 import { Cluster, until } from "./cluster";
 import { card, drawing, mark, mishaps, open, press, reportOf, search, shows } from "./page";
@@ -283,4 +284,180 @@ test("a laptop shows whole figures, members and labelled discs, even with supers
     assert.ok((await page.locator(".masthead").boundingBox())!.height < 60, "the masthead has one line");
   }
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+const MARKUP = '<img src=x onerror="throw 1"> & "Leeds"';
+const link = (page: Page, name: string) => page.getByRole("link", { name, exact: true });
+const tab = (page: Page, name: string) => page.getByRole("tab", { name }).click();
+
+async function onLaptop(fragment: string, token = cluster.tokens.analyst): Promise<Page> {
+  const page = await open(browser, cluster.url, fragment, token);
+  await page.setViewportSize({ width: 1280, height: 720 });
+  return page;
+}
+
+async function assertFits(page: Page) {
+  const tooWide = await page
+    .locator("main:visible, .card:visible, .scroll:visible, .chain")
+    .evaluateAll((all) =>
+      all.filter((it) => it.scrollWidth > it.clientWidth + 1).map((it) => it.textContent.slice(0, 60)),
+    );
+  assert.deepEqual(tooWide, []);
+}
+
+test("a query's rows open subscribers, Back finds them again, and a fault is named", async () => {
+  const page = await onLaptop("#/query");
+  const answer = card(page, "Answer");
+  const run = async (sql: string) => {
+    await page.getByLabel("SQL").fill(sql);
+    await page.keyboard.press("Control+Enter");
+  };
+  for (const question of Object.keys(examplesFor("1"))) {
+    const [response] = await Promise.all([page.waitForResponse("**/v1/query?*"), press(page, question)]);
+    assert.equal(response.status(), 200, question);
+  }
+  await run("SELECT nonsense FROM subscribers");
+  await shows(answer.getByRole("alert"), "nonsense");
+  await run("SELECT id FROM subscribers WHERE id = 1");
+  await shows(answer, "Nothing matches");
+  await run(`SELECT dst, 18446744073709551615 AS "<b>most</b>" FROM edges WHERE src = ${GANG[0]}`);
+  await shows(answer, "207 rows");
+  await shows(answer, "<b>most</b>");
+  await shows(answer, "18446744073709551615");
+  await assertFits(page);
+  await press(page, "Next");
+  const first = answer.getByRole("link").first();
+  const number = await first.innerText();
+  await first.click();
+  await shows(heading(page), number);
+  await page.route("**/v1/query?*", (route) => route.abort());
+  await page.goBack();
+  await shows(answer, "Rows 101 to 200");
+});
+
+test("a path is drawn with who called whom, or the page says why there is none", async () => {
+  const chain = mobiles(700_000, 8);
+  await cluster.apply([
+    ...chain.slice(1).map((id, at) => `insert,${chain[at]},${id},${at + 1}`),
+    `insert,${chain[1]},${chain[0]},9`,
+  ]);
+  const page = await onLaptop(`#/subscriber/${chain[0]}`);
+  const path = card(page, "Path");
+  const findPathTo = async (number: string) => {
+    await page.getByLabel("To", { exact: true }).fill(number);
+    await press(page, "Find the path");
+  };
+  await link(page, "Path to…").click();
+  await findPathTo(national(chain[7]));
+  await shows(path, "not linked within 6 hops");
+  await findPathTo("07400 799999");
+  await shows(path, "no calls of 07400 799999.");
+  await findPathTo(national(chain[6]));
+  await shows(path, "Linked in 6 hops");
+  assert.deepEqual(await path.locator(".forth").allInnerTexts(), [
+    "1 call",
+    ...[2, 3, 4, 5, 6].map((it) => `${it} calls`),
+  ]);
+  assert.deepEqual(await path.locator(".back").allInnerTexts(), ["9 calls"]);
+  await assertFits(page);
+  await path.getByRole("link").nth(3).click();
+  await shows(heading(page), national(chain[3]));
+});
+
+test("a number has its handsets, its recent calls, its past, and who marked it and why", async () => {
+  const [caller, sharer, callee] = mobiles(710_000, 3);
+  const now = Math.floor(Date.now() / 1000);
+  await cluster.call([
+    `${caller},${callee},${now},95,voice,350000000000001,7`,
+    `${sharer},${callee},${now},0,voice,350000000000001,`,
+  ]);
+  const page = await onLaptop(`#/subscriber/${caller}`);
+  await tab(page, "Past");
+  await shows(card(page, "Contacts"), "No snapshots");
+  cluster.snapshot(1001);
+  await mark(page, "Flag as fraud", MARKUP);
+  await shows(page.getByRole("note"), MARKUP);
+  await shows(page.getByRole("note"), new RegExp(`flagged by analyst on .*${new Date().getFullYear()}`));
+  cluster.snapshot(1001);
+  await tab(page, "Calls");
+  await shows(rowOf(page, "Contacts", national(callee)), "1:35");
+  await tab(page, "Past");
+  await shows(card(page, "Contacts").getByRole("row").nth(1), "flagged");
+  await shows(card(page, "Contacts").getByRole("row").nth(2), "below 1001");
+  await tab(page, "Handsets");
+  await shows(rowOf(page, "Contacts", "350000000000001"), "1 other");
+  await assertFits(page);
+  await link(page, "1 other").click();
+  await shows(card(page, "Answer"), national(sharer));
+});
+
+test("a rule tells who begins and ceases to match, and a bad one is refused in words", async () => {
+  const [id] = mobiles(720_000, 1);
+  const page = await onLaptop(`#/subscriber/${id}`);
+  await page.getByLabel("Alert when").selectOption("rule matches");
+  for (const [rule, words] of [
+    ["nonsense > 1", /Not watching: .*nonsense/],
+    ["flagged", "Nobody has begun"],
+  ] as const) {
+    await page.getByLabel("Rule").fill(rule);
+    await press(page, "Watch");
+    await shows(card(page, "Alerts"), words);
+  }
+  await page.mouse.move(0, 0);
+  for (const [op, words] of [
+    ["flag", "matches"],
+    ["unflag", "no longer"],
+  ]) {
+    await cluster.apply([`${op},${id},,`]);
+    await shows(rowOf(page, "Alerts", national(id)), words!);
+  }
+});
+
+test("a case's address outlasts its ring's label, and a reader may see it but open none", async () => {
+  const members = mobiles(730_000, 6);
+  await cluster.apply([...clique(members), ...members.map((id) => `flag,${id},,`)]);
+  const page = await onLaptop(`#/subscriber/${members[0]}`);
+  const save = async (page: Page) => {
+    await press(page, "Open a case");
+    await page.getByLabel("Note").fill(MARKUP);
+    await press(page, "Save the case");
+  };
+  await save(page);
+  await shows(card(page, "Saved case"), "6 of its 6 members");
+  const label = String(JSON.parse(await cluster.request(`subscribers/${members[0]}`)).community);
+  await cluster.apply(
+    members.filter((id) => id !== label).flatMap((id) => [`expire,${id},${label},`, `expire,${label},${id},`]),
+  );
+
+  const later = await onLaptop(new URL(page.url()).hash, cluster.tokens.reader);
+  await shows(card(later, "Saved case"), "5 of its 6 members");
+  await shows(card(later, "Saved case"), "Opened by analyst");
+  await shows(card(later, "Left"), national(label));
+  for (const name of ["Saved case", "Cases"]) await shows(card(later, name), MARKUP);
+  await assertFits(later);
+  await link(later, "See that community").click();
+  await save(later);
+  await shows(card(later, "Case").getByRole("alert"), "analyst");
+  await later.goto(`${cluster.url}/#/cases/0123456789ab`);
+  await shows(card(later, "Saved case"), "there is no case");
+});
+
+test("Back from another ring finds the drawing expanded and zoomed as it was, and new calls leave it so", async () => {
+  const page = await visit(GANG[5]);
+  const members = (await drawing(page)).nodes.length;
+  await press(page, "Show contacts");
+  const fitted = await drawing(page, ({ nodes }) => nodes.length > members);
+  await press(page, "Zoom in");
+  const { zoom } = await drawing(page, ({ zoom }) => zoom > fitted.zoom);
+  await search(page, LAPTOP_RING.members[0]!);
+  await shows(card(page, "Members"), national(LAPTOP_RING.members[0]));
+  await page.goBack();
+  await shows(card(page, "Members"), national(GANG[5]));
+  await cluster.apply([`insert,${GANG[5]},447400000001,1`]);
+  assert.equal((await drawing(page, ({ nodes }) => nodes.some(({ id }) => id === "447400000001"))).zoom, zoom);
+});
+
+test("the cluster's page says that migration is paused", async () => {
+  cluster.order("migration", "pause");
+  await shows((await onLaptop("#/cluster")).getByRole("main"), "migration is paused");
 });

@@ -1,11 +1,12 @@
-// Scores that cross a threshold, as they do.
+// Scores that cross a threshold, or numbers that begin or cease to match a rule, as they do.
 
 import { useEffect, useRef, useState } from "preact/hooks";
-import { alerts } from "../api";
+import { alerts, Refusal } from "../api";
 import { clock, count, counted } from "../format";
 import { pause } from "../live";
 import { Card, Subscriber, toneOf } from "../parts";
-import type { Alert, AlertEvent } from "../shapes";
+import { linkToQuery } from "../route";
+import type { Alert, AlertEvent, Interest } from "../shapes";
 
 const KEPT = 500;
 const RETRY_MS = 1000;
@@ -21,16 +22,17 @@ function entriesOf(event: AlertEvent & { place: string }): Entry[] {
 }
 
 /** The latest entries, newest first. A broken connection is resumed where it left off. */
-function useFeed(threshold: number) {
+function useFeed(interest: Interest) {
   const [list, setList] = useState({ entries: [] as Entry[], total: 0 });
   const [isConnected, setConnected] = useState(false);
   const [delay, setDelay] = useState<string>();
+  const [refusal, setRefusal] = useState<string>();
   useEffect(() => {
     const stop = new AbortController();
     (async () => {
       for (let after: string | null = null; !stop.signal.aborted; await pause(RETRY_MS)) {
         try {
-          for await (const event of alerts(threshold, after, stop.signal)) {
+          for await (const event of alerts(interest, after, stop.signal)) {
             after = event.place;
             setConnected(true);
             setDelay(event.type === "delayed" ? event.detail : undefined);
@@ -41,40 +43,84 @@ function useFeed(threshold: number) {
               total: total + news.length,
             }));
           }
-        } catch {
+        } catch (error) {
           setConnected(false);
+          if (error instanceof Refusal && [400, 422].includes(error.status)) return setRefusal(error.message);
         }
       }
     })();
     return () => stop.abort();
-  }, [threshold]);
-  return { list, isConnected, delay };
+  }, []);
+  return { list, isConnected, delay, refusal };
 }
 
 export function Alerts() {
   const [threshold, setThreshold] = useState(300);
+  const [isByRule, setByRule] = useState(false);
+  const [rule, setRule] = useState("");
+  const field = useRef<HTMLInputElement>(null);
+  const watch = (event: Event) => {
+    event.preventDefault();
+    setRule(field.current!.value.trim());
+  };
   const control = (
-    <label>
-      score crosses{" "}
-      <input
-        type="number"
-        min={1}
-        max={1000}
-        required
-        defaultValue={threshold}
-        onChange={({ currentTarget: input }) => input.reportValidity() && setThreshold(input.valueAsNumber)}
-      />
-    </label>
+    <span class="actions">
+      <select aria-label="Alert when" onChange={({ currentTarget }) => setByRule(currentTarget.selectedIndex === 1)}>
+        <option>score crosses</option>
+        <option>rule matches</option>
+      </select>
+      {!isByRule && (
+        <input
+          type="number"
+          aria-label="Threshold"
+          min={1}
+          max={1000}
+          required
+          defaultValue={threshold}
+          onChange={({ currentTarget: input }) => input.reportValidity() && setThreshold(input.valueAsNumber)}
+        />
+      )}
+    </span>
   );
   return (
     <Card name="Alerts" aside={control}>
-      <Feed key={threshold} threshold={threshold} />
+      {isByRule && (
+        <form class="strip rule" onSubmit={watch}>
+          <input
+            ref={field}
+            aria-label="Rule"
+            placeholder="score >= 500 AND NOT flagged"
+            required
+            spellcheck={false}
+            defaultValue={rule}
+          />
+          <button class="plain">Watch</button>
+        </form>
+      )}
+      {isByRule && !rule && <p class="remark">A rule is a condition in SQL on one program's columns.</p>}
+      {isByRule ? (
+        rule && <Feed key={rule} interest={{ where: rule }} />
+      ) : (
+        <Feed key={threshold} interest={{ threshold }} />
+      )}
     </Card>
   );
 }
 
-function Feed({ threshold }: { threshold: number }) {
-  const { list, isConnected, delay } = useFeed(threshold);
+/** Its interest never changes, since another one has another key. */
+function Feed({ interest }: { interest: Interest }) {
+  const { list, isConnected, delay, refusal } = useFeed(interest);
+  const quiet =
+    "where" in interest ? (
+      <>
+        Nobody has begun or ceased to match.{" "}
+        <a class="link" href={linkToQuery(`SELECT * FROM subscribers\nWHERE ${interest.where}\nLIMIT 1000`)}>
+          Who matches now?
+        </a>
+      </>
+    ) : (
+      `No score has crossed ${interest.threshold} yet.`
+    );
   // Rows must not move under the pointer or the keyboard's focus, or a click would open another subscriber.
   const [isPointedAt, setPointedAt] = useState(false);
   const [isFocused, setFocused] = useState(false);
@@ -97,9 +143,9 @@ function Feed({ threshold }: { threshold: number }) {
           </tbody>
         </table>
       </div>
-      {!isConnected && <p class="notice">Connecting…</p>}
+      {!isConnected && <p class="notice">{refusal ? `Not watching: ${refusal}` : "Connecting…"}</p>}
       {isConnected && delay && <p class="notice">Alerts may be late: {delay}.</p>}
-      {isConnected && !delay && total === 0 && <p class="remark">Watching. No score has crossed {threshold} yet.</p>}
+      {isConnected && !delay && total === 0 && <p class="remark">Watching. {quiet}</p>}
       {list.total > total && (
         <p class="remark">{counted(list.total - total, "newer alert")} will show when you leave this list.</p>
       )}
@@ -122,7 +168,7 @@ function Row({ entry }: { entry: Entry }) {
       </tr>
     );
   }
-  const { id, score, scored, previous_score } = entry.alert;
+  const { id, score, scored, previous_score, matches } = entry.alert;
   const hasRisen = score > previous_score;
   return (
     <tr>
@@ -131,8 +177,14 @@ function Row({ entry }: { entry: Entry }) {
         <Subscriber id={id} />
       </td>
       <td class="number">
-        <span class="faint">{previous_score} → </span>
-        {scored === false ? <b>not scored</b> : <b class={`toned ${hasRisen ? toneOf(score) : "good"}`}>{score}</b>}
+        {matches !== undefined ? (
+          <b class={`toned ${matches ? "high" : "good"}`}>{matches ? "matches" : "no longer"}</b>
+        ) : (
+          <>
+            <span class="faint">{previous_score} → </span>
+            {scored === false ? <b>not scored</b> : <b class={`toned ${hasRisen ? toneOf(score) : "good"}`}>{score}</b>}
+          </>
+        )}
       </td>
     </tr>
   );

@@ -3,9 +3,11 @@
 import { render } from "preact";
 import { useState } from "preact/hooks";
 import { evidenceOf } from "../api";
+import { download } from "../download";
 import { count, counted, signed } from "../format";
 import { useWriter, type Writer } from "../region";
 import type { Evidence, Id, Stamp } from "../shapes";
+import { MarkStory } from "./mark-note";
 
 const REPORT_STYLE = `
   body { max-width: 60em; margin: 2em auto; font: 14px/1.45 system-ui, sans-serif; color: #15222e }
@@ -33,8 +35,8 @@ export function ExportEvidence({ member, report }: { member: Id; report(outcome:
     setBusy(false);
   };
   return (
-    <span class="evidence" role="group" aria-label="Export as evidence">
-      {isBusy ? "Gathering…" : "Export evidence"}
+    <span class="actions" role="group" aria-label="Export as evidence">
+      {isBusy ? "Wait…" : "Export"}
       <button class="plain" disabled={isBusy} onClick={() => save("html")}>
         Report
       </button>
@@ -43,12 +45,6 @@ export function ExportEvidence({ member, report }: { member: Id; report(outcome:
       </button>
     </span>
   );
-}
-
-function download(name: string, text: string) {
-  const href = URL.createObjectURL(new Blob([text]));
-  Object.assign(document.createElement("a"), { href, download: name }).click();
-  URL.revokeObjectURL(href);
 }
 
 function reportOf(evidence: Evidence & Stamp, write: Writer): string {
@@ -75,8 +71,8 @@ function Report({ evidence, write }: { evidence: Evidence & Stamp; write: Writer
       <Table headings={[]} rows={Object.entries(facts)} />
       <h2>Members</h2>
       <Table
-        headings={["Number", "Score", "Mark", "Reasons, with the points of each"]}
-        rows={members.map(({ id, score, scored, flagged, cleared, explanation }) => [
+        headings={["Number", "Score", "Mark", "Reasons, with the points of each", "Who marked it, and why"]}
+        rows={members.map(({ id, score, scored, flagged, cleared, mark, explanation }) => [
           write(id),
           scored === false ? "not scored" : score,
           flagged ? "flagged" : cleared ? "cleared" : "",
@@ -88,6 +84,7 @@ function Report({ evidence, write }: { evidence: Evidence & Stamp; write: Writer
               </li>
             )) ?? <li>Explaining this score would take too much of the graph.</li>}
           </ul>,
+          mark && <MarkStory mark={mark} when={utc} />,
         ])}
       />
       <h2>Calls among the members</h2>

@@ -1,4 +1,4 @@
-// Flagging a subscriber, clearing it, and taking either back. Each asks why, and the audit log keeps the answer.
+// Flagging a subscriber, clearing it, and taking either back. Each asks why, and the mark keeps the answer.
 
 import { useEffect, useRef } from "preact/hooks";
 import { Subscriber } from "../parts";
@@ -146,7 +146,7 @@ function Why({
       <input
         ref={field}
         aria-label="Reason"
-        placeholder="Why? The audit log keeps this"
+        placeholder="Why? Colleagues will see this"
         required
         pattern=".*\S.*"
         value={draft.reason}

@@ -1,6 +1,7 @@
 // The community that a case is about.
 
 import { useState } from "preact/hooks";
+import { CaseForm } from "../cases/form";
 import { count } from "../format";
 import type { Live } from "../live";
 import { Card, Figure, Profiles, Trouble, Written } from "../parts";
@@ -19,6 +20,7 @@ interface Props {
 
 export function RingCard({ live, selected, ...size }: Props) {
   const [exportTrouble, setExportTrouble] = useState("");
+  const [isOpening, setOpening] = useState(false);
   if (!live.value)
     return (
       <Card name="Case">
@@ -37,8 +39,17 @@ export function RingCard({ live, selected, ...size }: Props) {
       {ring ? "Ring" : "Community"} <Written id={label} />
     </a>
   );
+  const actions = (
+    <span class="actions">
+      <ExportEvidence member={member} report={setExportTrouble} />
+      <button class="plain" onClick={() => setOpening(true)}>
+        Open a case
+      </button>
+    </span>
+  );
   return (
-    <Card name="Case" title={title} aside={<ExportEvidence member={member} report={setExportTrouble} />}>
+    <Card name="Case" title={title} aside={actions}>
+      {isOpening && <CaseForm member={member} close={() => setOpening(false)} />}
       <Trouble live={live} />
       {exportTrouble && <p class="notice">{exportTrouble}</p>}
       <div class="figures">

@@ -1,15 +1,21 @@
 // One subscriber: the score, why it is what it is, who they talk to, and the flag.
 
+import { useEffect } from "preact/hooks";
 import { isMissing, read, subscriberPath } from "../api";
-import { count, signed } from "../format";
+import { lastViewed } from "../ask/examples";
+import { count, counted, signed } from "../format";
 import { useLive } from "../live";
 import { Bar, Card, Empty, MarkBadge, Score, Subscriber, Tabs, toneOf, Trouble, Written } from "../parts";
 import { useWriter } from "../region";
 import { useRemembered } from "../remembered";
+import { linkToPath } from "../route";
 import type { Contacts, Explanation, FraudExplanation, Id } from "../shapes";
 import { useTitle } from "../title";
+import { Handsets, RecentCalls } from "./activity";
 import { stateOf } from "./decisions";
+import { MarkNote } from "./mark-note";
 import { Marks } from "./marks";
+import { Past } from "./past";
 
 const CONTRIBUTORS = 25;
 const CONTACTS_NAMED = 3;
@@ -19,34 +25,55 @@ const isOfFraud = (explanation: Explanation): explanation is FraudExplanation =>
 
 export function SubscriberView({ id, isHidden }: { id: Id; isHidden: boolean }) {
   const live = useLive(id, () => read<Explanation>(subscriberPath(id, "explanation"), { limit: CONTRIBUTORS }));
-  const [tab, setTab] = useRemembered<"Contributors" | "Contacts">(`tab ${id}`, "Contributors");
   const parts = live.value;
   // A number can be marked before its first call.
   const marked = parts ?? (isMissing(live.error) ? live.error.problem : undefined);
   const write = useWriter();
   useTitle(isHidden ? undefined : write(id));
+  useEffect(() => lastViewed.set(id), [id]);
+  const state = marked && stateOf(marked);
+  const aside = (
+    <span class="actions">
+      <MarkBadge {...marked} />
+      {parts && (
+        <a class="link" href={linkToPath(id)}>
+          Path to…
+        </a>
+      )}
+    </span>
+  );
   return (
     <div class="column subscriber-view">
-      <Card name="Subscriber" title={<Written id={id} />} aside={<MarkBadge {...marked} />}>
+      <Card name="Subscriber" title={<Written id={id} />} aside={aside}>
+        {state && state !== "unmarked" && <MarkNote id={id} state={state} />}
         <Trouble live={live} />
         {parts && (isOfFraud(parts) ? <Parts {...parts} /> : <Reasons {...parts} />)}
-        {marked && <Marks id={id} state={stateOf(marked)} isHidden={isHidden} />}
+        {state && <Marks id={id} state={state} isHidden={isHidden} />}
       </Card>
-      {parts && !isOfFraud(parts) && (
-        <Card name="Contacts" aside={`${count(parts.degree)} in all`}>
-          <ContactPages id={id} />
-        </Card>
-      )}
-      {parts && isOfFraud(parts) && (
-        <Card
-          name="Contacts"
-          title={<Tabs names={["Contributors", "Contacts"]} chosen={tab} choose={setTab} />}
-          aside={`${count(parts.live_ties)} of ${count(parts.degree)} contacts count`}
-        >
-          {tab === "Contributors" ? <Contributors {...parts} /> : <ContactPages id={id} />}
-        </Card>
-      )}
+      {parts && <Details parts={parts} />}
     </div>
+  );
+}
+
+function Details({ parts }: { parts: Explanation }) {
+  const { id, degree } = parts;
+  const names = [...(isOfFraud(parts) ? ["Contributors"] : []), "Contacts", "Handsets", "Calls", "Past"];
+  const [tab, setTab] = useRemembered(`tab ${id}`, names[0]!);
+  return (
+    <Card name="Contacts" title={<Tabs names={names} chosen={tab} choose={setTab} />}>
+      {tab === "Contributors" && isOfFraud(parts) && (
+        <>
+          <Contributors {...parts} />
+          <p class="remark">
+            {count(parts.live_ties)} of {count(degree)} contacts count
+          </p>
+        </>
+      )}
+      {tab === "Contacts" && <ContactPages id={id} degree={degree} />}
+      {tab === "Handsets" && <Handsets id={id} />}
+      {tab === "Calls" && <RecentCalls id={id} />}
+      {tab === "Past" && <Past id={id} />}
+    </Card>
   );
 }
 
@@ -171,7 +198,7 @@ function Contributors({ contributors, score }: FraudExplanation) {
   );
 }
 
-function ContactPages({ id }: { id: Id }) {
+function ContactPages({ id, degree }: { id: Id; degree: number }) {
   const [starts, setStarts] = useRemembered<Id[]>(`pages ${id}`, ["0"]);
   const from = starts.at(-1)!;
   const live = useLive(from, () => read<Contacts>(subscriberPath(id, "contacts"), { from, limit: PAGE }));
@@ -184,7 +211,7 @@ function ContactPages({ id }: { id: Id }) {
           <table>
             <thead>
               <tr>
-                <th>Contact</th>
+                <th>{counted(degree, "contact")}</th>
                 <th class="number">Out / in</th>
                 <th class="number">Score</th>
               </tr>

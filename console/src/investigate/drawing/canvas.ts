@@ -26,12 +26,23 @@ export interface Listeners {
   hover(over: { subject: Person | Pair; at: Place } | null): void;
 }
 
+/** How a drawing was left. */
+export interface Arrangement {
+  zoom: number;
+  pan: Place;
+  places: Map<Id, Place>;
+}
+
 export class Canvas {
   private readonly view: Core;
   private readonly resizing: ResizeObserver;
   private settling?: ReturnType<typeof setTimeout>;
 
-  constructor(container: HTMLElement, listeners: Listeners) {
+  constructor(
+    container: HTMLElement,
+    listeners: Listeners,
+    private earlier?: Arrangement,
+  ) {
     const view = cytoscape({
       container,
       style: stylesheet(),
@@ -61,6 +72,11 @@ export class Canvas {
     const isNew =
       staying.filter(({ isMember }) => isMember).length <= scene.people.filter((it) => it.isMember).length / 2;
     const kept = new Map(isNew ? [] : staying.map(({ id }) => [id, view.$id(id).position()]));
+    for (const { id } of scene.people) {
+      const place = this.earlier?.places.get(id);
+      if (place && !kept.has(id)) kept.set(id, place);
+    }
+    const isResumed = this.earlier !== undefined && view.nodes().empty();
     const places = layOut(scene, kept, view.width(), view.height());
     const own = scene.pairs.filter(({ source, target }) => source === selected || target === selected);
     const pairs = [...new Set([...scene.backbone, ...own])];
@@ -76,7 +92,8 @@ export class Canvas {
         node.toggleClass("selected", node.id() === selected).toggleClass("contact", contacts.has(node.id()));
       });
     });
-    if (isNew) this.fit();
+    if (isResumed) view.viewport(this.earlier!);
+    if (isNew && !isResumed) this.fit();
     else if (!previous.includes(selected)) this.reveal(selected);
     this.suitZoom();
   }
@@ -95,6 +112,12 @@ export class Canvas {
   /** Goes close enough to the selected subscriber that the numbers around it can be read. */
   goToSelected() {
     this.view.zoom(Math.max(this.view.zoom(), 0.85)).center(this.view.nodes(".selected"));
+  }
+
+  arrangement(): Arrangement {
+    const { view } = this;
+    const places = new Map(view.nodes().map((node) => [node.id(), { ...node.position() }] as const));
+    return { zoom: view.zoom(), pan: { ...view.pan() }, places };
   }
 
   destroy() {

@@ -6,8 +6,9 @@ import { count, counted } from "../../format";
 import { useLive } from "../../live";
 import { SCORE_HIGH, SCORE_RAISED } from "../../parts";
 import { useWriter, type Writer } from "../../region";
+import { useRemembered } from "../../remembered";
 import type { Community, Contacts, Id } from "../../shapes";
-import { Canvas, type Listeners } from "./canvas";
+import { type Arrangement, Canvas, type Listeners } from "./canvas";
 import { type Pair, type Person, sceneOf } from "./scene";
 
 /** The contacts that are drawn for one subscriber. The list beside the drawing has them all. */
@@ -37,9 +38,13 @@ async function contactsOf(ids: Id[]): Promise<Map<Id, Contacts>> {
 
 export function Graph({ community, selected, select, isEnlarged, setEnlarged }: Props) {
   const write = useWriter();
-  const [openedIds, setOpenedIds] = useState<Id[]>([]);
+  // Back from another ring finds this one expanded and zoomed as it was.
+  const [label] = useState(community.label);
+  const [openedIds, setOpenedIds] = useRemembered<Id[]>(`opened ${label}`, []);
+  const [arrangement, keepArrangement] = useRemembered<Arrangement | undefined>(`arrangement ${label}`, undefined);
   const [hovered, hover] = useState<Parameters<Listeners["hover"]>[0]>(null);
-  const toggle = (id: Id) => setOpenedIds((ids) => (ids.includes(id) ? ids.filter((it) => it !== id) : [...ids, id]));
+  const toggle = (id: Id) =>
+    setOpenedIds(openedIds.includes(id) ? openedIds.filter((it) => it !== id) : [...openedIds, id]);
 
   // Those who were opened before stay drawn while the next one's contacts are fetched.
   const live = useLive(openedIds.join(), async () => (openedIds.length > 0 ? contactsOf(openedIds) : NONE_OPENED));
@@ -49,17 +54,30 @@ export function Graph({ community, selected, select, isEnlarged, setEnlarged }: 
 
   const frame = useRef<HTMLDivElement>(null);
   const canvas = useRef<Canvas>(null);
-  const latestSelect = useRef(select);
-  latestSelect.current = select;
+  const latest = useRef({ select, toggle });
+  latest.current = { select, toggle };
   useEffect(() => {
-    canvas.current = new Canvas(frame.current!, { select: (id) => latestSelect.current(id), open: toggle, hover });
-    return () => canvas.current!.destroy();
+    const listeners: Listeners = {
+      select: (id) => latest.current.select(id),
+      open: (id) => latest.current.toggle(id),
+      hover,
+    };
+    canvas.current = new Canvas(frame.current!, listeners, arrangement);
+    return () => {
+      keepArrangement(canvas.current!.arrangement());
+      canvas.current!.destroy();
+    };
   }, []);
   useEffect(() => canvas.current!.show(scene, selected, write), [scene, selected, write]);
-  useEffect(() => canvas.current!.fit(), [isEnlarged]);
-  // The view makes room when contacts are asked for, and then holds still however they change.
-  const openedCount = useRef(0);
+  const wasEnlarged = useRef(isEnlarged);
   useEffect(() => {
+    if (isEnlarged !== wasEnlarged.current) canvas.current!.fit();
+    wasEnlarged.current = isEnlarged;
+  }, [isEnlarged]);
+  // The view makes room when contacts are asked for, and then holds still however they change.
+  const openedCount = useRef(openedIds.length);
+  useEffect(() => {
+    if (!live.value) return;
     if (opened.current.size > openedCount.current) canvas.current!.fit();
     openedCount.current = opened.current.size;
   }, [scene]);

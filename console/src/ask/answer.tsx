@@ -1,0 +1,98 @@
+// A query's rows. A column's name says whether it holds subscribers, rings, scores or times.
+
+import { useState } from "preact/hooks";
+import { queryAsCsv } from "../api";
+import { download } from "../download";
+import { count, counted, moment } from "../format";
+import { Card, Empty, Score, Subscriber, Written } from "../parts";
+import { useRemembered } from "../remembered";
+import { linkToRing } from "../route";
+import type { Cell, Rows } from "../shapes";
+
+const PAGE = 100;
+const SUBSCRIBER_COLUMNS = ["id", "src", "dst", "subscriber"];
+const TIME_COLUMNS = ["time", "first_time"];
+
+export function Answer({ sql, answer: { columns, rows, superstep } }: { sql: string; answer: Rows }) {
+  const [first, setFirst] = useRemembered(`rows ${superstep} ${sql}`, 0);
+  const [saving, setSaving] = useState("");
+  const save = async () => {
+    setSaving("Asking again, for the file…");
+    try {
+      const { superstep, text } = await queryAsCsv(sql);
+      download(`query-superstep-${superstep}.csv`, text);
+      setSaving("");
+    } catch (error) {
+      setSaving(`Nothing was saved: ${(error as Error).message}`);
+    }
+  };
+  const alignment = columns.map((name) => ([...SUBSCRIBER_COLUMNS, "community"].includes(name) ? "" : "number"));
+  const aside = (
+    <span class="actions">
+      as of superstep {count(superstep)}
+      <button class="plain" onClick={save}>
+        Save as CSV
+      </button>
+    </span>
+  );
+  return (
+    <Card name="Answer" title={counted(rows.length, "row")} aside={aside}>
+      {saving && <p class="notice">{saving}</p>}
+      <div class="scroll answer" key={first}>
+        <table>
+          <thead>
+            <tr>
+              {columns.map((name, at) => (
+                <th class={alignment[at]}>{name}</th>
+              ))}
+              <th />
+            </tr>
+          </thead>
+          <tbody>
+            {rows.slice(first, first + PAGE).map((row) => (
+              <tr>
+                {row.map((cell, at) => (
+                  <td class={alignment[at]}>
+                    <Value column={columns[at]!} cell={cell} />
+                  </td>
+                ))}
+                <td />
+              </tr>
+            ))}
+          </tbody>
+        </table>
+        {rows.length === 0 && <Empty>Nothing matches.</Empty>}
+      </div>
+      {rows.length > PAGE && (
+        <footer>
+          <button class="plain" disabled={first === 0} onClick={() => setFirst(first - PAGE)}>
+            Previous
+          </button>
+          <button class="plain" disabled={first + PAGE >= rows.length} onClick={() => setFirst(first + PAGE)}>
+            Next
+          </button>
+          <span class="faint">
+            Rows {count(first + 1)} to {count(Math.min(rows.length, first + PAGE))}
+          </span>
+        </footer>
+      )}
+    </Card>
+  );
+}
+
+function Value({ column, cell }: { column: string; cell: Cell }) {
+  if (cell === true) return <b>yes</b>;
+  if (typeof cell !== "string") return <span class="faint">{cell === null ? "null" : "no"}</span>;
+  if (!/^\d+$/.test(cell)) return <>{cell}</>;
+  if (SUBSCRIBER_COLUMNS.includes(column)) return <Subscriber id={cell} />;
+  if (column === "community")
+    return (
+      <a class="id" href={linkToRing(cell)}>
+        <Written id={cell} />
+      </a>
+    );
+  if (column === "score" && Number(cell) <= 1000) return <Score score={Number(cell)} />;
+  if (TIME_COLUMNS.includes(column) && cell.length === 10)
+    return <span title={cell}>{moment(1000 * Number(cell))}</span>;
+  return <>{cell}</>;
+}

@@ -1,0 +1,121 @@
+// A number's handsets and cells, and its calls of the last hour. Only calls that come with fields give these.
+
+import { query } from "../api";
+import { clock, counted, day, dayAndMinute, minutesAndSeconds, moment } from "../format";
+import { useOnce } from "../live";
+import { Empty, Pending, Subscriber } from "../parts";
+import { linkToQuery } from "../route";
+import type { Cell, Id } from "../shapes";
+
+/** Opens the query for everyone else who has used a handset or a cell. */
+const linkToUsers = (id: Id, kind: Cell, value: Cell) =>
+  linkToQuery(
+    `SELECT subscriber, time FROM links\nWHERE kind = '${kind}' AND value = ${value} AND subscriber <> ${id}\nORDER BY time DESC LIMIT 1000`,
+  );
+
+/** This scans every subscriber's handsets, so the number's own are shown without waiting for it. */
+async function countOthers(id: Id, handsets: string): Promise<Map<Cell | undefined, number>> {
+  if (!handsets) return new Map();
+  const condition = `kind = 'imei' AND value IN (${handsets}) AND subscriber <> ${id}`;
+  const { rows } = await query(`SELECT value, count(*) FROM links WHERE ${condition} GROUP BY value`);
+  return new Map(rows.map(([handset, users]) => [handset, Number(users)]));
+}
+
+export function Handsets({ id }: { id: Id }) {
+  const own = useOnce(id, () =>
+    query(`SELECT kind, value, time FROM links WHERE subscriber = ${id} ORDER BY time DESC`),
+  );
+  const [handsets, cells] = ["imei", "cell"].map((wanted) => own.value?.rows.filter(([kind]) => kind === wanted) ?? []);
+  const values = handsets!.map(([, value]) => value).join();
+  const others = useOnce(values, () => countOthers(id, values));
+  const users = ([kind, value]: Cell[]) => {
+    const number = kind === "imei" && others.value ? (others.value.get(value) ?? 0) : undefined;
+    if (number === 0) return <span class="faint">nobody</span>;
+    return (
+      <a class="link" href={linkToUsers(id, kind!, value!)}>
+        {number ? counted(number, "other") : "find"}
+      </a>
+    );
+  };
+  const section = (name: string, rows: Cell[][]) =>
+    rows.length > 0 && (
+      <tbody>
+        <tr>
+          <th>{name}</th>
+          <th title="Times are rounded down, so it may have been somewhat later">Last used</th>
+          <th class="number">Also by</th>
+        </tr>
+        {rows.map((row) => (
+          <tr>
+            <td>{row[1]}</td>
+            <td class="faint" title={dayAndMinute(Number(row[2]))}>
+              {day(Number(row[2]))}
+            </td>
+            <td class="number">{users(row)}</td>
+          </tr>
+        ))}
+      </tbody>
+    );
+  return (
+    <div class="scroll contained">
+      <Pending once={others.error ? others : own} />
+      {own.value?.rows.length === 0 && <Empty>None of this number's calls has named a handset or a cell.</Empty>}
+      <table>
+        {section("Handset", handsets!)}
+        {section("Cell", cells!)}
+      </table>
+    </div>
+  );
+}
+
+export function RecentCalls({ id }: { id: Id }) {
+  const sql = `SELECT time, dst, kind, duration, answered FROM calls WHERE src = ${id} ORDER BY time DESC`;
+  const once = useOnce(id, async () => ({ ...(await query(sql)), askedAt: Date.now() }));
+  if (!once.value)
+    return (
+      <div class="scroll contained">
+        <Pending once={once} />
+      </div>
+    );
+  const { rows, askedAt } = once.value;
+  return (
+    <>
+      <div class="scroll contained">
+        {rows.length === 0 ? (
+          <Empty>It has made no call in the last hour whose record has a duration or another field.</Empty>
+        ) : (
+          <table>
+            <thead>
+              <tr>
+                <th>Time</th>
+                <th>To</th>
+                <th class="number">Length</th>
+              </tr>
+            </thead>
+            <tbody>
+              {rows.map(([time, dst, kind, duration, answered]) => (
+                <tr>
+                  <td class="faint" title={moment(1000 * Number(time))}>
+                    {clock(1000 * Number(time))}
+                  </td>
+                  <td>
+                    <Subscriber id={dst as Id} />
+                  </td>
+                  <td class="number">
+                    {kind === "sms" ? "text" : answered ? minutesAndSeconds(Number(duration)) : "unanswered"}
+                  </td>
+                </tr>
+              ))}
+            </tbody>
+          </table>
+        )}
+      </div>
+      <p class="remark">
+        {counted(rows.length, "record")} in the last hour, read at {clock(askedAt)}.{" "}
+        <button class="link" onClick={once.again}>
+          Refresh
+        </button>
+      </p>
+    </>
+  );
+}
