@@ -54,8 +54,27 @@ Walks run in the gateway. `path` searches from both ends, and still gives the le
 | Edges by day | 2,095 | 2,347 | 249 |
 | Edges to a range of numbers | 115 | 172 | 12 |
 
-**The targets at 10M are not shown.** One run on the same 3 cores, at a load of 180 to 300, missed them: 70 ms for two hops, of which all was the pin, 123 for a path and 1,819 for top-k, and the grouping of edges got a 503.
-By the CPU above, top-k needs about 8 workers with a core each to meet 200 ms.
+One run at 10M on those 3 cores, at a load of 180 to 300, took 70 ms for two hops, 123 for a path and 1,819 for top-k, and its grouping of edges got a 503.
+
+Then a release build of `388c8400` had a quiet 32-core machine, with 10.55M subscribers and 76M edges, a new seed for each run, and no stream. The script checked the grouping by `src` against DuckDB's answer.
+
+| Median, ms | 20 workers | 20 again | 8 workers | Target | Workers' CPU |
+|---|--:|--:|--:|--:|---|
+| Two hops | 11 | 11 | 10 | 50 | |
+| A path | 24 | 23 | 22 | 50 | |
+| Filtered top-k | 121 | 124 | **211** | 200 | 58 to 70 ns a subscriber |
+| Edges by `src` | 1,702 | 1,686 | 3,873 | | 150 ns an edge |
+| The same by an export and DuckDB | 19,714 | 16,361 | 18,229 | | 292 to 362 |
+| Edges by `dst` | 1,622 | 1,619 | 4,030 | | 140 to 151 |
+| Edges by day | 2,480 | 2,465 | 6,507 | | 223 to 250 |
+| Edges to a range of numbers | 149 | 144 | 293 | | 10 to 12 |
+
+A scan takes about three times one worker's share of its CPU, since scans rest half the time. So top-k meets its target up to about 1.2M subscribers a worker.
+Passing over second copies without checking their seals would save part of that, but an id that had changed in memory could then pass for a second copy, and its row would be missing from an answer.
+
+The 503 did not come back, and its text was not kept. By these figures it was the limit of 30 s: the grouping needs 11 s of CPU, so three workers need 11 s with a core each, and they had a fraction of that.
+
+Six runs of `bench --log kafka --workers 20 --subscribers 5000000 --bulk --rate 100000 --greedy ABUSE` were to compare freshness there, two in each 260 s. Only one ended in that time, so they show nothing.
 
 `bench --workers 2 --subscribers 300000 --window 7d --programs suspicion --bulk --rate 4000 --reads 500 --duration 15 --verify sampled --greedy ABUSE` ran on the same cores, in turn.
 The load fell from 170 to 50 meanwhile, and moved the figures more than the queries did. The greedy token got 13 to 20 answers in a run, and about 165 refusals.
@@ -78,10 +97,28 @@ So it holds the matches until their superstep's turn, and keeps no place until t
 Recomputing the past is unsound, since logs are trimmed and models change, and alerts have gaps. So history is snapshots of what was served. A case is matched from its original members each time, since following
 it from one match to the next would let it drift to another ring.
 
-**Not built: a mark that says who set it, when and why.** Only each gateway's audit log has that.
+The console gets both through its gateway, which reads the same files from its own place. The crate `past` has the formats and the matching, for the commands and the gateway alike.
 
-| Option | Why not |
+| Where the console's cases could be | |
 |---|---|
-| A note in the object store, written by the gateway | It is not atomic with the mark, so a crash would leave an older note beside a newer mark. Backups would lack it |
-| A table in the leader's sequencer | That is saved whole every 3 s, so it would be costly or short-lived. The leader also does not know whether a conditional mark applied |
-| The reason in the log's record, and the note with the vertex, as its activity is | This is exact, and is the one to build. It changes records, checkpoints and migration |
+| The members in the address | It needs no server, but 1,024 numbers make 13 KB, and there is no evidence and no list |
+| The browser's storage | A colleague cannot open the address |
+| The cluster's store | It needs no setting, but whoever takes snapshots could then overwrite checkpoints, and a restore begins with an empty store |
+| **A place of their own** | One more setting, which `up` fills in |
+
+A gateway reads each snapshot whole, so it takes files of up to 128 MiB, two at a time. Reading only a footer and one row group would lift that limit, and needs ranged reads in `Store`.
+
+## Who set a mark, when and why
+
+| Option | |
+|---|---|
+| A note in the object store, written by the gateway | It is not atomic with the mark, and the gateway knows neither whether an id was a repeat nor whether a condition held. Backups would lack it |
+| A table in the leader's sequencer | That is saved whole every 3 s. The leader also does not know the marks that 0.1.0 set, and so cannot judge a condition |
+| A new column of the graph | Exact, but bases, deltas, migration, compaction, seals, undo records and pieces would each have to carry it |
+| **The note in the log's record, and then in front of the vertex's activity bytes** | Exact, and all of those carry it unchanged |
+
+The leader sends a wave's notes to every worker, and a mark carries its note's index in bits that it did not use. So routed updates keep their size.
+A graph with notes and no call fields still skips the expiry of activities. By the layout, it pays up to 2 bytes a slot for the table of pages. That was not measured.
+
+A mark that is repeated keeps its note unless the repeat gives a reason. With "the last write wins", a nightly list of flags would have erased what analysts wrote.
+Removing a mark removes its note, since nothing else would ever free that memory. Only the audit log says who removed one. `verify` does not compare notes; the simulator's scenarios with fields do.
