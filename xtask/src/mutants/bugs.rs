@@ -102,8 +102,14 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A migrating vertex leaves its activity behind",
         file: "crates/graph/src/graph.rs",
-        find: "let activity = self.activity_bytes(slot).to_vec();",
+        find: "let activity = self.activities.get(slot).bytes.to_vec();",
         replace: "let activity = Vec::new();",
+    },
+    Bug {
+        name: "A migrating vertex leaves its mark's note behind",
+        file: "crates/graph/src/graph.rs",
+        find: "let activity = self.activities.get(slot).bytes.to_vec();",
+        replace: "let activity = self.activity_bytes(slot).to_vec();",
     },
     Bug {
         name: "A call that has waited loses its fields",
