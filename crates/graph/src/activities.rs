@@ -96,6 +96,21 @@ impl Activities {
         slots.filter_map(|slot| self.page(slot)).for_each(|page| prefetch_all(&page[..page.len().min(BYTES_MAX)]));
     }
 
+    /// Prepares for reading the activities of some slots one after another. It is called with those that are left, before
+    /// each, and takes a few of them one step further along their pointers.
+    #[inline]
+    pub(crate) fn prefetch_ahead(&self, slots: &[Slot]) {
+        const STRIDE: usize = 2;
+        const BYTES_MAX: usize = 320;
+        let ahead = |strides: usize| slots.get(strides * STRIDE).copied();
+        ahead(3).and_then(|slot| self.page_pointer(slot)).into_iter().for_each(prefetch);
+        ahead(2).and_then(|slot| self.page(slot)).into_iter().for_each(|page| prefetch(&page[0]));
+        if let Some((slot, page)) = ahead(1).and_then(|slot| Some((slot, self.page(slot)?))) {
+            let entry = &page[entry_range(page, slot)];
+            prefetch_all(&entry[..entry.len().min(BYTES_MAX)]);
+        }
+    }
+
     /// The same activities in other slots, given the old slot for each new one.
     pub(crate) fn renumbered(self, old_slots: &[Slot]) -> Self {
         let mut renumbered = Self::default();

@@ -94,6 +94,43 @@ struct Sections<'a> {
     recent: &'a [PackedCall],
 }
 
+/// An [`Activity`]'s buckets and links, without their times.
+pub struct LastingActivity<'a> {
+    bytes: &'a [u8],
+    sections: Sections<'a>,
+}
+
+impl PartialEq for LastingActivity<'_> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl LastingActivity<'_> {
+    /// The buckets in use, oldest first, each with how many steps of the window it comes after the first.
+    #[inline]
+    pub fn buckets(&self) -> impl Iterator<Item = (usize, Bucket)> {
+        let used = self.sections.buckets.iter().enumerate().filter(|(_, bytes)| !bytes.is_empty());
+        used.map(
+            #[inline(always)]
+            |(steps, bytes)| (steps, Bucket::unpack(bytes)),
+        )
+    }
+
+    /// In order.
+    #[inline]
+    pub fn handsets(&self) -> impl Iterator<Item = u64> {
+        links::unpack(self.sections.handsets, 0).map(|link| link.value)
+    }
+
+    /// In order.
+    #[inline]
+    pub fn cells(&self) -> impl Iterator<Item = u64> {
+        links::unpack(self.sections.cells, 0).map(|link| link.value)
+    }
+}
+
 impl Default for Activity<'_> {
     fn default() -> Self {
         Self::new(0, Window::new(1), &[])
@@ -131,15 +168,11 @@ impl<'a> Activity<'a> {
         self.window
     }
 
-    /// The same without the recent calls.
+    /// The part that lasts for the window, for reading all of it quickly.
     #[inline]
-    pub fn without_recent(self) -> Self {
-        Self { bytes: &self.bytes[..self.bytes.len() - size_of_val(self.sections().recent)], ..self }
-    }
-
-    /// How many buckets there are from the first in use to the last, both included.
-    pub fn span(self) -> u8 {
-        self.sections().buckets.iter().rposition(|bytes| !bytes.is_empty()).map_or(0, |last| last as u8 + 1)
+    pub fn lasting(self) -> LastingActivity<'a> {
+        let sections = self.sections();
+        LastingActivity { bytes: &self.bytes[..self.bytes.len() - size_of_val(sections.recent)], sections }
     }
 
     /// Whether no call with fields counts.
@@ -179,14 +212,13 @@ impl<'a> Activity<'a> {
 
     /// The figures over the whole window.
     pub fn totals(self) -> ActivityTotals {
-        let sections = self.sections();
+        let lasting = self.lasting();
         let mut totals = ActivityTotals {
-            handsets: links::unpack(sections.handsets, 0).count() as u64,
-            cells: links::unpack(sections.cells, 0).count() as u64,
+            handsets: lasting.handsets().count() as u64,
+            cells: lasting.cells().count() as u64,
             ..ActivityTotals::default()
         };
-        for bytes in sections.buckets.into_iter().filter(|bytes| !bytes.is_empty()) {
-            let bucket = Bucket::unpack(bytes);
+        for (_, bucket) in lasting.buckets() {
             totals.voice_calls = totals.voice_calls.saturating_add(bucket.voice_calls());
             totals.unanswered = totals.unanswered.saturating_add(bucket.unanswered);
             totals.seconds = totals.seconds.saturating_add(bucket.seconds);

@@ -21,7 +21,9 @@ mod source_change;
 mod update;
 mod window;
 
-pub use activity::{Activity, ActivityContents, ActivityEditor, ActivityTotals, Bucket, Edited, Link, RecentCall};
+pub use activity::{
+    Activity, ActivityContents, ActivityEditor, ActivityTotals, Bucket, Edited, LastingActivity, Link, RecentCall,
+};
 pub use chunk_copy::ChunkPiece;
 pub use cluster_id::{ClusterId, InvalidClusterId};
 pub use fields::{CallKind, CallRecord, Fields, GivenFields};

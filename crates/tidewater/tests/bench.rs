@@ -100,6 +100,19 @@ fn calls_with_fields_reach_the_activities_of_a_cluster_with_a_window() {
 }
 
 #[test]
+fn a_sample_checks_scores_that_depend_on_fields_and_shared_handsets() {
+    let model = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&model, tidewater_reference::model_of_every_field(2, 0)).unwrap();
+    let cluster = Cluster::start(
+        BINARY,
+        &["--workers=2", "--window=7d", "--programs=suspicion", "--model", model.path().to_str().unwrap()],
+    );
+    let url = cluster.gateways().join(",");
+    let report = bench(&format!("--url {url} --fields --bulk --duration 1 --rate 2000 --verify sampled")).unwrap();
+    assert!(report["verified"].to_string().contains("through all 2 rounds"), "{report}");
+}
+
+#[test]
 fn weeks_of_calls_pass_through_a_window_and_a_fault() {
     let ports = Ports::reserve();
     let options = "--workers 3 --window 7d --rate 50000 --duration 4 --faults kill:worker@2";

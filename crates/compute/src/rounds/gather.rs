@@ -6,7 +6,8 @@ use itertools::Either;
 use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot};
 use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{
-    HUB_DEGREE, Hubs, Margin, Program, Totals, UserCounts, Vertex, VertexContext, Vote, Winner, Word, plurality,
+    ActivityParts, HUB_DEGREE, Hubs, Margin, Program, Totals, UserCounts, Vertex, VertexContext, Vote, Winner, Word,
+    plurality,
 };
 use tidewater_protocol::containment::broken_rule;
 
@@ -90,6 +91,7 @@ impl<'a, P: Program> Gather<'a, P> {
         let (partition, values) = (self.partition, self.values());
         let (mut changed, mut margins) = (Vec::new(), Vec::with_capacity(active.len()));
         let reads_ids = P::READS_IDS_FIRST && self.round == 0;
+        let reads_activity = P::READS_ACTIVITY && self.program.activity_parts() != ActivityParts::Nothing;
         let prefetch = move |slot| {
             values.known(P::HAS_FEW_VALUES).prefetch(slot);
             if reads_ids {
@@ -100,6 +102,9 @@ impl<'a, P: Program> Gather<'a, P> {
             if let Some(&ahead) = active.get(index + PREFETCH_BATCH / 4) {
                 current.prefetch(ahead);
                 partition.index().prefetch_id(ahead);
+            }
+            if reads_activity {
+                partition.prefetch_activities(&active[index..]);
             }
             let vertex = self.context(slot);
             vertex.neighbours.prefetch_if_long(prefetch);

@@ -85,6 +85,14 @@ impl Partition {
         true
     }
 
+    /// Prepares for reading the activities of these slots in turn. It is to be called before each, with those that are left.
+    #[inline]
+    pub fn prefetch_activities(&self, slots: &[Slot]) {
+        if self.activities().is_used() {
+            self.activities().prefetch_ahead(slots);
+        }
+    }
+
     /// Ends the buckets and links of the callers whose ticks have come, and the recent calls that stream time has passed.
     pub(super) fn advance_activities(&mut self, ticking: &[Slot]) {
         if !self.activities().is_used() {

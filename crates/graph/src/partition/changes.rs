@@ -104,14 +104,15 @@ impl Changes {
             return;
         }
         self.activities.insert(slot);
-        if old.without_recent().bytes() == new.without_recent().bytes() {
+        let [old, new] = &[old, new].map(Activity::lasting);
+        if old == new {
             return;
         }
         self.buckets_or_links.insert(slot);
-        if old.handsets().map(|link| link.value).ne(new.handsets().map(|link| link.value)) {
+        if old.handsets().ne(new.handsets()) {
             for (one, other) in [(old, new), (new, old)] {
-                let only_here = one.handsets().filter(|link| other.handsets().all(|it| it.value != link.value));
-                self.handsets.extend(only_here.map(|link| (slot, link.value)));
+                let only_here = one.handsets().filter(|&handset| other.handsets().all(|it| it != handset));
+                self.handsets.extend(only_here.map(|handset| (slot, handset)));
             }
         }
     }

@@ -7,6 +7,8 @@ const HOURS: usize = 24;
 /// Most hours have a few records or none, so an hour's count is packed in unary up to this. The rest is a varint.
 const UNARY_MAX: u32 = 12;
 const UNARY_BYTES_MAX: usize = (HOURS * (UNARY_MAX as usize + 1)).div_ceil(8);
+/// Texts and unanswered calls share a byte up to this count. The rest of each is a varint.
+const NIBBLE_MAX: u64 = 15;
 
 /// What a caller did in one step of the window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,10 +79,12 @@ impl Bucket {
         for rest in self.records_by_hour.iter().filter_map(|count| count.checked_sub(UNARY_MAX)) {
             varint::put(bytes, rest.into());
         }
+        bytes.push((self.texts.min(NIBBLE_MAX) << 4 | self.unanswered.min(NIBBLE_MAX)) as u8);
+        for rest in [self.texts, self.unanswered].into_iter().filter_map(|count| count.checked_sub(NIBBLE_MAX)) {
+            varint::put(bytes, rest);
+        }
         let sums = [
             self.seconds,
-            self.texts,
-            self.unanswered,
             self.short_calls,
             self.international_calls,
             self.international_seconds,
@@ -91,18 +95,22 @@ impl Bucket {
         sums[..used].iter().for_each(|&sum| varint::put(bytes, sum));
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn unpack(mut bytes: &[u8]) -> Self {
         let mut records_by_hour = take_unary(&mut bytes);
-        let mut next = || varint::take(&mut bytes);
-        for count in records_by_hour.iter_mut().filter(|count| **count == UNARY_MAX) {
-            *count = count.saturating_add(next() as u32);
+        if records_by_hour.contains(&UNARY_MAX) {
+            for count in records_by_hour.iter_mut().filter(|count| **count == UNARY_MAX) {
+                *count = count.saturating_add(varint::take(&mut bytes) as u32);
+            }
         }
+        let nibbles = u64::from(varint::take_byte(&mut bytes));
+        let mut next = || varint::take(&mut bytes);
+        let mut with_rest = |count: u64| if count == NIBBLE_MAX { count.saturating_add(next()) } else { count };
         Self {
             records_by_hour,
+            texts: with_rest(nibbles >> 4),
+            unanswered: with_rest(nibbles & NIBBLE_MAX),
             seconds: next(),
-            texts: next(),
-            unanswered: next(),
             short_calls: next(),
             international_calls: next(),
             international_seconds: next(),
@@ -111,8 +119,28 @@ impl Bucket {
     }
 }
 
-#[inline]
+/// Up to 40 records fit one word, whose hours are found without a branch.
+#[inline(always)]
 fn take_unary(bytes: &mut &[u8]) -> [u32; HOURS] {
+    let start = &bytes[..bytes.len().min(size_of::<u64>())];
+    let Some((&low, &high)) = start.first_chunk().zip(start.last_chunk()) else { return take_long_unary(bytes) };
+    let mut word = u64::from(u32::from_le_bytes(low)) | u64::from(u32::from_le_bytes(high)) << (8 * start.len() - 32);
+    let mut counts = [0; HOURS];
+    let mut taken_bits = 0;
+    for count in &mut counts {
+        let one = word.trailing_zeros();
+        *count = one.wrapping_sub(taken_bits);
+        taken_bits = one + 1;
+        word &= word.wrapping_sub(1);
+    }
+    if taken_bits > u64::BITS {
+        return take_long_unary(bytes);
+    }
+    *bytes = &bytes[taken_bits.div_ceil(8) as usize..];
+    counts
+}
+
+fn take_long_unary(bytes: &mut &[u8]) -> [u32; HOURS] {
     let mut counts = [0; HOURS];
     let mut hour = 0;
     let mut taken_bits = 0;

@@ -33,7 +33,7 @@ pub(super) fn put_section(bytes: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>))
     bytes.push(0);
     let start = bytes.len();
     write(bytes);
-    bytes[start - 1] = (bytes.len() - start).try_into().expect("a bucket has at most 232 bytes, and links have 160");
+    bytes[start - 1] = (bytes.len() - start).try_into().expect("a bucket has at most 233 bytes, and links have 160");
 }
 
 #[inline]

@@ -47,15 +47,16 @@ impl Calling {
         if activity.is_empty() {
             return None;
         }
+        let lasting = activity.lasting();
         let mut calling = Self {
-            handsets: activity.handsets().count() as u64,
-            cells: activity.cells().count() as u64,
-            span_days: activity.span().into(),
+            handsets: lasting.handsets().count() as u64,
+            cells: lasting.cells().count() as u64,
             is_costly_number: costly.cover(activity.caller()),
             ..Self::default()
         };
         let mut callees = [None; Window::TICKS];
-        for (day, (_, bucket)) in activity.buckets().enumerate() {
+        for (day, bucket) in lasting.buckets() {
+            calling.span_days = day as u64 + 1;
             calling.add(&bucket);
             if bucket.international_calls > 0 {
                 let (_, callee) = bucket.longest_international;

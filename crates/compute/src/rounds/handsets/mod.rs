@@ -7,6 +7,7 @@
 //!
 //! All of this is derived from the activities. It is in no checkpoint, and a full run starts from nothing.
 
+mod filtered_table;
 mod pair_table;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use tidewater_programs::{HANDSET_USERS_MAX, UserCounts};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
+use self::filtered_table::FilteredTable;
 use self::pair_table::PairTable;
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
 
@@ -101,12 +103,12 @@ pub(super) struct Handsets {
     homes: Homes,
     users: HandsetUsers,
     /// By owned vertex and handset, for the handsets that are shared.
-    others: PairTable<UserCounts>,
+    others: FilteredTable<UserCounts>,
 }
 
 impl Handsets {
     pub(super) fn new(number: u8, homes: Homes) -> Self {
-        Self { number, homes, users: HandsetUsers::default(), others: PairTable::default() }
+        Self { number, homes, users: HandsetUsers::default(), others: FilteredTable::default() }
     }
 
     pub(super) fn users(&self) -> &HandsetUsers {
