@@ -102,7 +102,7 @@ impl Gateway {
     pub async fn serve(self, listener: TcpListener, admission: impl Future<Output = ()>) -> ControlError {
         let is_local = listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
         let hosts = if self.insecure { Hosts::Any } else { Hosts::Loopback };
-        let router = routes::router(&self.state, hosts, is_local || self.insecure);
+        let router = Arc::new(routes::Dispatcher::new(&self.state, hosts, is_local || self.insecure));
         tokio::select! {
             failure = self.state.follow_cluster(admission) => failure,
             never = self.state.security().run() => match never {},

@@ -83,6 +83,10 @@ impl GatewayState {
         &self.0.cluster
     }
 
+    pub fn numbering(&self) -> Numbering {
+        *self.0.numbering
+    }
+
     pub fn metrics(&self) -> &Metrics {
         &self.0.metrics
     }

@@ -70,6 +70,9 @@ impl Cluster {
     }
 
     pub async fn frontend(&self, wait: Duration) -> Result<&Frontend, Refusal> {
+        if let Some(frontend) = self.frontend.get() {
+            return Ok(frontend);
+        }
         let frontend = timeout(wait, self.frontend.wait()).await;
         frontend
             .map_err(|_| Refusal::unavailable("this gateway has not yet been able to read the cluster's control log"))

@@ -20,23 +20,25 @@ pub async fn refuse_unknown(
     next: Next,
 ) -> Result<Response, Refusal> {
     if let Some(route) = request.extensions().get::<MatchedPath>() {
-        let Query(given) = Query::<Vec<(String, String)>>::try_from_uri(request.uri()).map_err(Refusal::malformed)?;
-        let known = || {
-            let parameters =
-                operation(&document, route.as_str(), request.method()).and_then(|it| it.parameters.as_ref());
-            parameters.into_iter().flatten().filter_map(|parameter| match parameter {
-                RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(&*parameter.name),
-                _ => None,
-            })
-        };
-        if let Some((unknown, _)) = given.iter().find(|(name, _)| !known().any(|known| known == name)) {
-            let known = if known().next().is_some() { Vec::from_iter(known()).join(", ") } else { "none".into() };
-            return Err(Refusal::malformed(format!(
-                "there is no parameter {unknown:?} here; this route takes {known}"
-            )));
-        }
+        ensure_known(&document, route.as_str(), &request)?;
     }
     Ok(next.run(request).await)
+}
+
+pub fn ensure_known(document: &OpenApi, route: &str, request: &Request) -> Result<(), Refusal> {
+    let Query(given) = Query::<Vec<(String, String)>>::try_from_uri(request.uri()).map_err(Refusal::malformed)?;
+    let known = || {
+        let parameters = operation(document, route, request.method()).and_then(|it| it.parameters.as_ref());
+        parameters.into_iter().flatten().filter_map(|parameter| match parameter {
+            RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query => Some(&*parameter.name),
+            _ => None,
+        })
+    };
+    if let Some((unknown, _)) = given.iter().find(|(name, _)| !known().any(|known| known == name)) {
+        let known = if known().next().is_some() { Vec::from_iter(known()).join(", ") } else { "none".into() };
+        return Err(Refusal::malformed(format!("there is no parameter {unknown:?} here; this route takes {known}")));
+    }
+    Ok(())
 }
 
 fn operation<'a>(document: &'a OpenApi, route: &str, method: &Method) -> Option<&'a Operation> {

@@ -49,7 +49,7 @@ where
         let Query(Floor { min_superstep }) = Query::from_request_parts(parts, state).await?;
         let cluster: Arc<Cluster> = FromRef::from_ref(state);
         let wanted = match named_write(&parts.headers)? {
-            Some(write) => ensure_logged(&cluster, write, wanted).await?,
+            Some(write) => Box::pin(ensure_logged(&cluster, write, wanted)).await?,
             None => wanted,
         };
         Ok(Self { cluster, wanted, has_floor: min_superstep.is_some() })

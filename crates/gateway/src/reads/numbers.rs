@@ -34,10 +34,23 @@ where
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
-        match read_segment(parts, state).await? {
+        Self::resolve(read_segment(parts, state).await?, parts, state).await
+    }
+}
+
+impl Id {
+    /// The subscriber that a request means by a number which was read in this way.
+    pub async fn resolve<S: Send + Sync>(reading: Reading, parts: &mut Parts, state: &S) -> Result<Self, Refusal>
+    where
+        Arc<Cluster>: FromRef<S>,
+    {
+        match reading {
             Reading { by_rule: Ok(national), as_printed: Some(id) } => {
-                let Floored(wanted) = Floored::from_request_parts(parts, state).await?;
-                Ok(Self(if is_in_graph(&Arc::<Cluster>::from_ref(state), id, wanted).await? { id } else { national }))
+                let looking = async {
+                    let Floored(wanted) = Floored::from_request_parts(parts, state).await?;
+                    is_in_graph(&Arc::<Cluster>::from_ref(state), id, wanted).await
+                };
+                Ok(Self(if Box::pin(looking).await? { id } else { national }))
             }
             reading => as_it_stands(reading).map(Self),
         }

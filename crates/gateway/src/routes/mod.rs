@@ -6,6 +6,7 @@ mod admin;
 mod alerts;
 mod backups;
 mod console;
+mod dispatcher;
 mod evidence;
 mod exports;
 mod health;
@@ -35,6 +36,7 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::dispatcher::Dispatcher;
 use crate::cluster::anchored;
 use crate::http::background;
 use crate::http::parameters;
@@ -53,7 +55,7 @@ use crate::state::GatewayState;
 )]
 struct Preamble;
 
-pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Router {
+fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router, Arc<OpenApi>) {
     let needs = |role| from_fn_with_state((state.security().clone(), role), require);
     let monitors = OpenApiRouter::new().routes(routes!(metrics::metrics));
     let monitors = if are_metrics_open { monitors } else { monitors.route_layer(needs(Role::Monitor)) };
@@ -135,13 +137,14 @@ pub fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> Rou
     let (router, document) = groups.into_iter().fold(all, OpenApiRouter::merge).split_for_parts();
     let document = Arc::new(completed(document));
     let known_parameters = from_fn_with_state(document.clone(), parameters::refuse_unknown);
+    let published = document.clone();
     let router = router
         .merge(console::files())
-        .route("/openapi.json", get(async move || Json(document)))
+        .route("/openapi.json", get(async move || Json(published)))
         .route_layer(known_parameters)
         .fallback(async || Refusal::new(StatusCode::NOT_FOUND, "there is no such path; /openapi.json lists them"))
         .method_not_allowed_fallback(async || Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "see /openapi.json"));
-    router.layer(from_fn_with_state((state.clone(), hosts), front::handle)).with_state(state.clone())
+    (router.layer(from_fn_with_state((state.clone(), hosts), front::handle)).with_state(state.clone()), document)
 }
 
 /// Adds what all operations have in common.

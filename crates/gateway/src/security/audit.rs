@@ -16,9 +16,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::HttpBody;
-use axum::extract::{MatchedPath, Request};
+use axum::extract::Request;
 use axum::http::{Method, StatusCode};
-use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -41,7 +40,7 @@ use crate::wall_clock::unix_time;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a request asked for, without anything that names a subscriber.
-pub type Route = (Method, MatchedPath);
+pub type Route<'a> = (&'a Method, &'a str);
 
 /// Something that must be accounted for.
 #[derive(Serialize)]
@@ -125,20 +124,20 @@ impl AuditLog {
     }
 
     /// Serves a request, and accounts for it as its route's [`Policy`] says.
-    pub async fn around(
+    pub async fn around<Answering: Future<Output = Response>>(
         &self,
         caller: &Caller,
         needed: Role,
+        path: &str,
         request: Request,
-        next: Next,
+        next: impl FnOnce(Request) -> Answering,
     ) -> Result<Response, Refusal> {
-        let path = request.extensions().get::<MatchedPath>().expect("roles are required of routes").as_str();
         let (policy, route) = (Policy::of(path, needed), format!("{} {path}", request.method()));
         match policy {
-            Policy::Exempt => return Ok(next.run(request).await),
+            Policy::Exempt => return Ok(next(request).await),
             Policy::Each => {
                 self.record(caller, vec![Action::Administer { route: &route }]).await?;
-                return Ok(next.run(request).await);
+                return Ok(next(request).await);
             }
             Policy::Counted | Policy::CountedAfterFirst => {}
         }
@@ -150,7 +149,7 @@ impl AuditLog {
         } else {
             self.counts.lock().add(&subject, one, Instant::now());
         }
-        let response = next.run(request).await;
+        let response = next(request).await;
         self.counts.lock().add(
             &subject,
             Count { times: 0, bytes: response.body().size_hint().lower() },
@@ -160,12 +159,12 @@ impl AuditLog {
     }
 
     /// Counts a request that was refused for its token. `who` is nobody if that was missing or unknown.
-    pub fn count_refusal(&self, who: Option<Arc<str>>, from: IpAddr, (method, path): Route, status: StatusCode) {
+    pub fn count_refusal(&self, who: Option<Arc<str>>, from: IpAddr, (method, path): Route<'_>, status: StatusCode) {
         if matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
             // A stranger may make up any number of methods.
             let method =
-                if [Method::GET, Method::POST, Method::DELETE].contains(&method) { method.as_str() } else { "*" };
-            let subject = Subject::refusal(who, from, format!("{method} {}", path.as_str()), status.as_u16());
+                if [Method::GET, Method::POST, Method::DELETE].contains(method) { method.as_str() } else { "*" };
+            let subject = Subject::refusal(who, from, format!("{method} {path}"), status.as_u16());
             self.counts.lock().add(&subject, Count { times: 1, bytes: 0 }, Instant::now());
         }
     }

@@ -13,7 +13,6 @@ use std::net::IpAddr;
 use std::num::NonZero;
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
@@ -137,16 +136,27 @@ impl Caller {
 /// The request is audited, and it and its answer last only as long as the token.
 pub async fn require(
     State((security, needed)): State<(Arc<Security>, Role)>,
-    Extension(Peer(address)): Extension<Peer>,
-    Extension(connection): Extension<Arc<Connection>>,
-    mut request: Request,
+    route: MatchedPath,
+    request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
+    with_role(&security, needed, route.as_str(), request, |request| next.run(request)).await
+}
+
+/// The same around any way of answering a request to this route.
+pub async fn with_role<Answering: Future<Output = Response>>(
+    security: &Security,
+    needed: Role,
+    route: &str,
+    mut request: Request,
+    next: impl FnOnce(Request) -> Answering,
+) -> Result<Response, Refusal> {
+    let &Peer(address) = request.extensions().get().expect("the server says where a request is from");
+    let connection = request.extensions().get::<Arc<Connection>>().expect("and on which connection").clone();
     let header = request.headers().get(AUTHORIZATION).cloned();
     let account = request.extensions().get::<Arc<Account>>().expect("every request is metered").clone();
-    let path = request.extensions().get::<MatchedPath>().expect("roles are required of routes");
-    let route = (request.method().clone(), path.clone());
-    let count = |who, status| security.audit.count_refusal(who, address, route.clone(), status);
+    let method = request.method().clone();
+    let count = |who, status| security.audit.count_refusal(who, address, (&method, route), status);
     let authorise = || {
         let caller = match &security.tokens {
             Some(tokens) => {
@@ -161,7 +171,7 @@ pub async fn require(
     let caller = Caller { is_feed: request.headers().contains_key(FEED_HEADER), ..authorise()? };
     request.extensions_mut().insert(caller.clone());
     let answer = async {
-        let response = security.audit.around(&caller, needed, request, next).await?;
+        let response = security.audit.around(&caller, needed, route, request, next).await?;
         // What a body asks for may need a higher role than its route does, or be another token's.
         count(caller.name.clone(), response.status());
         Ok(response)

@@ -9,26 +9,35 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::{Extension, Router};
+use axum::body::Body;
+use axum::extract::Request;
+use axum::response::Response;
+use futures::FutureExt;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tower_layer::Layer;
 
 use self::greeting::Greeting;
 use crate::budget::connections::{Connection, Connections, Peer};
 use crate::limits::{HEAD_BYTES_MAX, HEAD_LIMIT, SEND_STALL_LIMIT};
 use crate::security::Security;
 
+/// What answers the requests of all connections.
+pub trait Answerer: Send + Sync + 'static {
+    /// The request has its [`Peer`] and its [`Connection`] among its extensions.
+    fn answer(&self, request: Request) -> impl Future<Output = Response> + Send;
+}
+
 pub async fn serve(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     security: &Arc<Security>,
-    router: Router,
+    router: Arc<impl Answerer>,
 ) -> Infallible {
     let connections = Connections::default();
     loop {
@@ -59,7 +68,7 @@ async fn serve_connection(
     connection: Arc<Connection>,
     tls: Option<TlsAcceptor>,
     security: &Security,
-    router: Router,
+    router: Arc<impl Answerer>,
 ) {
     stream.set_nodelay(true).ok();
     let mut stream = TimeoutWriter::new(stream);
@@ -85,11 +94,15 @@ async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     peer: Peer,
     connection: Arc<Connection>,
-    router: Router,
+    router: Arc<impl Answerer>,
 ) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_LIMIT).max_buf_size(HEAD_BYTES_MAX).title_case_headers(true);
-    let service = TowerToHyperService::new((Extension(peer), Extension(connection)).layer(router));
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(peer);
+        request.extensions_mut().insert(connection.clone());
+        router.answer(request.map(Body::new)).map(Ok::<_, Infallible>)
+    });
     if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!(%error, "a connection ended badly");
     }
