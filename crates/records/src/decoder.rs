@@ -5,8 +5,8 @@ use tidewater_model::{Edge, Fields, Time};
 use crate::convention::{Clue, preference_in_topic};
 use crate::first_times::FirstTimes;
 use crate::json::Object;
-use crate::mapping::{Call, FIELDS, Value};
-use crate::{Error, FieldMapping, Flaw, Mapping, Preference, csv};
+use crate::mapping::{Call, FIELDS, Value, clues};
+use crate::{Error, FieldMapping, Flaw, Mapping, Numbering, Preference, csv, number_cache};
 
 /// How a record is written.
 #[derive(Clone, Debug)]
@@ -65,9 +65,11 @@ impl Decoder {
     /// The same, with the call's fields if it has any.
     pub fn call_with_fields(&self, record: &[u8], own_time: Option<Time>) -> Result<(Edge, Option<Fields>), Flaw> {
         self.with_values(self.unframed(record)?, |values| {
-            let call = match self.mapping.call(values, own_time) {
+            let numbering = self.mapping.numbering;
+            let read = |preference| self.mapping.call(values, own_time, |text| numbering.parse(text, preference));
+            let call = match read(self.mapping.if_ambiguous) {
                 Err(flaw) if flaw.is_ambiguous() => {
-                    self.mapping.call_preferring(values, own_time, preference_in_topic(self.mapping.clues(values)))
+                    read(preference_in_topic(clues(values, |text| numbering.clue(text))))
                 }
                 call => call,
             }?;
@@ -77,17 +79,14 @@ impl Decoder {
 
     /// Reads a line of a file.
     #[inline]
-    pub(crate) fn read(&self, line: &[u8]) -> Result<Call, Flaw> {
-        self.with_values(line, |values| self.mapping.call(values, None))
+    pub(crate) fn read(&self, line: &[u8], preference: Option<Preference>) -> Result<Call, Flaw> {
+        self.with_values(line, |values| self.mapping.call_in_file(values, preference))
     }
 
-    /// What a line's numbers show, by the numbering of another mapping.
-    pub(crate) fn clues(&self, line: &[u8], mapping: &Mapping) -> [Option<Clue>; 2] {
-        self.with_values(line, |values| Ok(mapping.clues(values))).unwrap_or_default()
-    }
-
-    pub(crate) fn prefer(&mut self, preference: Option<Preference>) {
-        self.mapping.if_ambiguous = preference;
+    /// What a line's numbers show, by another numbering than the mapping's.
+    pub(crate) fn clues(&self, line: &[u8], numbering: Numbering) -> [Option<Clue>; 2] {
+        self.with_values(line, |values| Ok(clues(values, |text| number_cache::clue(numbering, text))))
+            .unwrap_or_default()
     }
 
     pub(crate) fn check_time(&self, line: &[u8], first_times: &mut FirstTimes) -> Result<(), Flaw> {

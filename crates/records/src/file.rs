@@ -8,9 +8,11 @@ use std::path::{Path, PathBuf};
 use tidewater_model::{Edge, Fields};
 
 use crate::convention::Tally;
+use crate::first_times::FirstTimes;
 use crate::lines::{BUFFER_BYTES, Lines};
 use crate::mapping::Call;
 use crate::parquet::ParquetRows;
+use crate::read_ahead::{NextBlock, ReadAhead};
 use crate::text::TextRows;
 use crate::{Charset, Convention, Error, Flaw, Mapping, Numbering};
 
@@ -68,9 +70,12 @@ pub struct Layout {
     pub charset: Option<Charset>,
 }
 
-/// The rows of one file, in order.
+/// The rows of one file, in order. They are decoded ahead, on all cores.
 pub struct CallFile {
-    rows: Rows,
+    /// With `None` for each line that is no row.
+    rows: ReadAhead<Option<Row>>,
+    lines_skipped: u64,
+    first_times: FirstTimes,
     /// Shares its offset with the reader's own handle.
     file: File,
     /// These three open the file a second time, if its convention is needed.
@@ -80,23 +85,22 @@ pub struct CallFile {
     convention: Option<Convention>,
 }
 
-enum Rows {
-    Text(Box<TextRows>),
-    Parquet(Box<ParquetRows>),
-}
-
 impl CallFile {
     /// Opens CSV or JSON lines, which may be compressed with gzip or zstd or come through a pipe, or Parquet.
     pub fn open(path: &Path, mapping: &Mapping, layout: &Layout) -> Result<Self, Error> {
-        let mut file = File::open(path)?;
-        let mut input = BufReader::with_capacity(BUFFER_BYTES, file.try_clone()?);
-        let rows = if input.fill_buf()?.starts_with(b"PAR1") && file.rewind().is_ok() {
-            Rows::Parquet(Box::new(ParquetRows::open(file.try_clone()?, mapping)?))
-        } else {
-            let lines = Lines::new(input, layout.charset)?;
-            Rows::Text(Box::new(TextRows::open(lines, mapping, layout.columns.as_deref())?))
-        };
-        Ok(Self { rows, file, path: path.into(), mapping: mapping.clone(), layout: layout.clone(), convention: None })
+        let file = File::open(path)?;
+        let (blocks, lines_skipped) = blocks_of(&file, mapping, layout)?;
+        let preference = mapping.if_ambiguous;
+        Ok(Self {
+            rows: ReadAhead::start(blocks, move |block, index| block.row(index, preference))?,
+            lines_skipped,
+            first_times: FirstTimes::default(),
+            file,
+            path: path.into(),
+            mapping: mapping.clone(),
+            layout: layout.clone(),
+            convention: None,
+        })
     }
 
     /// The next row. An error means that the rest of the file cannot be read.
@@ -104,13 +108,22 @@ impl CallFile {
     /// The first ambiguous number has the whole file read for its [`Convention`], so other files do not pay for that.
     #[inline]
     pub fn next_row(&mut self) -> Result<Option<Row>, Error> {
-        let row = self.read_row();
-        match &row {
-            Ok(Some(Row { call: Err(flaw), .. })) if self.convention.is_none() && flaw.is_ambiguous() => {
-                self.read_again_by_convention()
+        let mut row = loop {
+            match self.rows.next()? {
+                Some(Some(row)) => break row,
+                Some(None) => self.lines_skipped += 1,
+                None => return Ok(None),
             }
-            _ => row,
+        };
+        if row.call.as_ref().is_err_and(Flaw::is_ambiguous) && self.convention.is_none() {
+            row = self.read_again_by_convention()?.unwrap_or(row);
         }
+        if !self.first_times.is_settled()
+            && let Some((block, index)) = self.rows.last_record().filter(|_| row.call.is_ok() && !row.is_unfinished)
+        {
+            block.check_time(index, &mut self.first_times).map_err(|flaw| Error::Row(row.place, flaw))?;
+        }
+        Ok(Some(row))
     }
 
     /// How the file writes bare numbers, if a row so far has raised the question.
@@ -121,20 +134,14 @@ impl CallFile {
     /// Takes what an earlier reading found, so that rows which were appended since cannot change how the others are read.
     pub fn follow(&mut self, convention: Convention) {
         self.convention = Some(convention);
-        match &mut self.rows {
-            Rows::Text(rows) => rows.prefer(convention.preference()),
-            Rows::Parquet(rows) => rows.prefer(convention.preference()),
-        }
+        self.rows.decode_rest_with(move |block, index| block.row(index, convention.preference()));
     }
 
     #[cold]
     fn read_again_by_convention(&mut self) -> Result<Option<Row>, Error> {
-        self.follow(self.find_convention()?);
-        match &mut self.rows {
-            Rows::Text(rows) => rows.step_back(),
-            Rows::Parquet(rows) => rows.step_back(),
-        }
-        self.read_row()
+        let convention = self.find_convention()?;
+        self.follow(convention);
+        Ok(self.rows.last_record().and_then(|(block, index)| block.row(index, convention.preference())))
     }
 
     fn find_convention(&self) -> Result<Convention, Error> {
@@ -143,45 +150,44 @@ impl CallFile {
         }
         // Only the rows' fields are wanted, so the calls are made in the cheapest way.
         let cheap = Mapping { numbering: Numbering::PaddedIds, needs_times: false, ..self.mapping.clone() };
-        let mut whole = Self::open(&self.path, &cheap, &self.layout)?;
+        let (blocks, _) = blocks_of(&File::open(&self.path)?, &cheap, &self.layout)?;
+        let numbering = self.mapping.numbering;
+        let mut whole = ReadAhead::start(blocks, move |block, index| {
+            // Half of a number could pass for one of the other kind.
+            let is_whole = block.row(index, None).is_some_and(|row| !row.is_unfinished);
+            if is_whole { block.clues(index, numbering) } else { [None; 2] }
+        })?;
         let mut tally = Tally::default();
-        // Half of a number could pass for one of the other kind.
-        while whole.read_row()?.is_some_and(|row| !row.is_unfinished) && tally.convention() != Convention::Mixed {
-            let clues = match &whole.rows {
-                Rows::Text(rows) => rows.clues(&self.mapping),
-                Rows::Parquet(rows) => rows.clues(&self.mapping),
-            };
+        while let Some(clues) = whole.next()?.filter(|_| tally.convention() != Convention::Mixed) {
             clues.into_iter().flatten().for_each(|clue| tally.add(clue));
         }
         Ok(tally.convention())
     }
 
-    #[inline]
-    fn read_row(&mut self) -> Result<Option<Row>, Error> {
-        match &mut self.rows {
-            Rows::Text(rows) => rows.next_row(),
-            Rows::Parquet(rows) => rows.next_row(),
-        }
-    }
-
     /// The last row that was returned, as it is written. Of Parquet, only the columns that are read.
     pub fn text(&self) -> String {
-        match &self.rows {
-            Rows::Text(rows) => rows.text(),
-            Rows::Parquet(rows) => rows.text(),
-        }
+        self.rows.last_record().map(|(block, index)| block.text(index)).unwrap_or_default()
     }
 
     /// How many lines so far were no rows: titles, comments, repeated headers and rows of empty cells.
     pub fn lines_skipped(&self) -> u64 {
-        match &self.rows {
-            Rows::Text(rows) => rows.lines_skipped(),
-            Rows::Parquet(_) => 0,
-        }
+        self.lines_skipped
     }
 
     /// About how many of the file's bytes have been read.
     pub fn bytes_read(&mut self) -> u64 {
         self.file.stream_position().unwrap_or(0)
     }
+}
+
+/// A file's blocks, and how many lines came before the first.
+fn blocks_of(mut file: &File, mapping: &Mapping, layout: &Layout) -> Result<(NextBlock, u64), Error> {
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, file.try_clone()?);
+    if input.fill_buf()?.starts_with(b"PAR1") && file.rewind().is_ok() {
+        let mut rows = ParquetRows::open(file.try_clone()?, mapping)?;
+        return Ok((Box::new(move || rows.next_block()), 0));
+    }
+    let lines = Lines::new(input, layout.charset)?;
+    let (mut rows, lines_skipped) = TextRows::open(lines, mapping, layout.columns.as_deref())?;
+    Ok((Box::new(move || rows.next_block()), lines_skipped))
 }

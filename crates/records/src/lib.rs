@@ -27,8 +27,10 @@ mod lines;
 mod list;
 mod mapping;
 mod notation;
+mod number_cache;
 mod numbering;
 mod parquet;
+mod read_ahead;
 pub mod strict;
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,7 @@ use crate::convention::Clue;
 use crate::decimal::exact_whole_number;
 use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
 use crate::time::{seconds, whole_part};
-use crate::{Error, FieldMapping, Flaw, NumberFlaw, Numbering, Preference, TimeFormat};
+use crate::{Error, FieldMapping, Flaw, NumberFlaw, Numbering, Preference, TimeFormat, number_cache};
 
 /// How many fields a mapping can name.
 pub(crate) const FIELDS: usize = OPTIONS.len();
@@ -135,17 +135,13 @@ impl Mapping {
         Ok(indexes)
     }
 
+    /// `parse` reads a subscriber's number by this mapping's numbering.
     #[inline]
-    pub(crate) fn call(&self, values: [Value<'_>; FIELDS], own_time: Option<Time>) -> Result<Call, Flaw> {
-        self.call_preferring(values, own_time, self.if_ambiguous)
-    }
-
-    #[inline]
-    pub(crate) fn call_preferring(
+    pub(crate) fn call(
         &self,
         values: [Value<'_>; FIELDS],
         own_time: Option<Time>,
-        preference: Option<Preference>,
+        parse: impl Fn(&[u8]) -> Result<VertexId, NumberFlaw>,
     ) -> Result<Call, Flaw> {
         let flaw = |field: usize| {
             move |expected| {
@@ -157,8 +153,8 @@ impl Mapping {
             }
         };
         let edge = Edge {
-            src: self.subscriber(values[0], preference).map_err(flaw(0))?,
-            dst: self.subscriber(values[1], preference).map_err(flaw(1))?,
+            src: self.subscriber(values[0], &parse).map_err(flaw(0))?,
+            dst: self.subscriber(values[1], &parse).map_err(flaw(1))?,
             weight: self.weight(values[2]).map_err(flaw(2))?,
             time: self.time(values[3], own_time).map_err(flaw(3))?,
         };
@@ -177,19 +173,24 @@ impl Mapping {
         Ok(Call { edge, id, fields })
     }
 
-    /// Those of the caller and the callee.
-    pub(crate) fn clues(&self, values: [Value<'_>; FIELDS]) -> [Option<Clue>; 2] {
-        [values[0], values[1]].map(|value| match value {
-            Value::Text(text) => self.numbering.clue(text),
-            Value::Integer(number) => self.numbering.clue(number.to_string().as_bytes()),
-            Value::Missing | Value::Timestamp { .. } => None,
-        })
+    /// The call in a row of a file.
+    #[inline]
+    pub(crate) fn call_in_file(
+        &self,
+        values: [Value<'_>; FIELDS],
+        preference: Option<Preference>,
+    ) -> Result<Call, Flaw> {
+        self.call(values, None, |text| number_cache::parse(self.numbering, text, preference))
     }
 
     #[inline]
-    fn subscriber(&self, value: Value<'_>, preference: Option<Preference>) -> Result<VertexId, &'static str> {
+    fn subscriber(
+        &self,
+        value: Value<'_>,
+        parse: impl Fn(&[u8]) -> Result<VertexId, NumberFlaw>,
+    ) -> Result<VertexId, &'static str> {
         const EXPECTED: &str = "a whole number from 0 to 2^64-1";
-        let parse = |text: &[u8]| self.numbering.parse(text, preference).map_err(NumberFlaw::expected);
+        let parse = |text: &[u8]| parse(text).map_err(NumberFlaw::expected);
         match (value, self.numbering) {
             (Value::Text(text), _) => parse(text),
             (Value::Integer(number @ 0..), Numbering::National(_)) => parse(number.to_string().as_bytes()),
@@ -244,6 +245,15 @@ impl Mapping {
     pub(crate) fn invalid_time(&self, expected: &'static str) -> Flaw {
         Flaw::Invalid { field: self.names()[3].unwrap_or_default().into(), expected }
     }
+}
+
+/// What `clue` finds in the caller and the callee.
+pub(crate) fn clues(values: [Value<'_>; FIELDS], clue: impl Fn(&[u8]) -> Option<Clue>) -> [Option<Clue>; 2] {
+    [values[0], values[1]].map(|value| match value {
+        Value::Text(text) => clue(text),
+        Value::Integer(number) => clue(number.to_string().as_bytes()),
+        Value::Missing | Value::Timestamp { .. } => None,
+    })
 }
 
 /// A record has one id in every format. A counter keeps its value, and so its order; other text is hashed.

@@ -19,7 +19,7 @@ const SHORT_CODE_DIGITS_MAX: usize = 6;
 
 /// How to read a number that does not begin with a plus. One that does is always a phone number, and `id:7` is always
 /// the id 7.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Numbering {
     /// Digits are an id as they stand. A leading zero is refused, since it marks a national number, which would
     /// otherwise become a second vertex for the same subscriber.
@@ -32,7 +32,7 @@ pub enum Numbering {
 }
 
 /// Which reading to take of digits that are as good a national number as an international one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs)]
 pub enum Preference {
     National,
@@ -150,14 +150,20 @@ impl Numbering {
     /// The subscriber that a text names. Without a `preference`, one that has two readings is refused.
     #[inline]
     pub fn parse(self, text: &[u8], preference: Option<Preference>) -> Result<VertexId, NumberFlaw> {
-        match (self, whole_number(text)) {
-            (Self::Ids, Some(_)) if text.len() > 1 && text[0] == b'0' => Err(NumberFlaw::LeadingZero),
-            (Self::Ids | Self::PaddedIds, Some(id)) => Ok(id),
-            _ => self.parse_written(text, preference),
+        self.parse_id(text).unwrap_or_else(|| self.parse_written(text, preference))
+    }
+
+    /// `None` unless the text is digits that this numbering takes as they stand.
+    #[inline]
+    pub(crate) fn parse_id(self, text: &[u8]) -> Option<Result<VertexId, NumberFlaw>> {
+        match self {
+            Self::Ids if matches!(text, [b'0', _, ..]) => whole_number(text).map(|_| Err(NumberFlaw::LeadingZero)),
+            Self::Ids | Self::PaddedIds => whole_number(text).map(Ok),
+            Self::National(_) => None,
         }
     }
 
-    /// The same, with the other reading that plain digits may have.
+    /// What [`Self::parse`] gives, with the other reading that plain digits may have.
     #[inline]
     pub fn read(self, text: &[u8], preference: Option<Preference>) -> Reading {
         let by_rule = self.parse(text, preference);

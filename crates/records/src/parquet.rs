@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::sync::Arc;
 
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
@@ -13,16 +14,17 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use crate::convention::Clue;
 use crate::first_times::FirstTimes;
-use crate::mapping::{FIELDS, Value};
+use crate::mapping::{FIELDS, Value, clues};
+use crate::read_ahead::{BLOCK_ROWS, Block};
 use crate::time::DAY_SECONDS;
-use crate::{Error, Mapping, Place, Preference, Row};
+use crate::{Error, Flaw, Mapping, Numbering, Place, Preference, Row, number_cache};
 
-const PAGE_ROWS: usize = 1 << 14;
 const DECIMAL_DIGITS_MAX: u32 = 38;
 
+/// Cuts a Parquet file into blocks of cells.
 pub(crate) struct ParquetRows {
     reader: SerializedFileReader<File>,
-    mapping: Mapping,
+    mapping: Arc<Mapping>,
     indexes: [Option<usize>; FIELDS],
     /// Of the whole file. A row's other columns are not decoded, so this and its number stand for how it is written.
     file_hash: u64,
@@ -30,11 +32,15 @@ pub(crate) struct ParquetRows {
     columns: [Option<Column>; FIELDS],
     /// How many rows of the present group have not been decoded.
     undecoded: usize,
-    page_rows: usize,
-    /// How many rows have been returned: of the present page, and in all.
-    returned_of_page: usize,
-    returned: u64,
-    first_times: FirstTimes,
+    rows_cut: u64,
+}
+
+struct ParquetBlock {
+    mapping: Arc<Mapping>,
+    file_hash: u64,
+    rows_before: u64,
+    rows: usize,
+    columns: [Option<Vec<Cell>>; FIELDS],
 }
 
 /// One column of one row group.
@@ -44,7 +50,6 @@ struct Column {
     kind: Kind,
     /// The definition level of a value that is not null.
     defined: i16,
-    page: Vec<Cell>,
 }
 
 enum Cell {
@@ -78,65 +83,19 @@ impl ParquetRows {
         Ok(Self {
             indexes: mapping.locate(&names, false)?,
             reader,
-            mapping: mapping.clone(),
+            mapping: Arc::new(mapping.clone()),
             file_hash,
             next_group: 0,
             columns: Default::default(),
             undecoded: 0,
-            page_rows: 0,
-            returned_of_page: 0,
-            returned: 0,
-            first_times: FirstTimes::default(),
+            rows_cut: 0,
         })
     }
 
-    pub(crate) fn next_row(&mut self) -> Result<Option<Row>, Error> {
-        if self.returned_of_page == self.page_rows && !self.read_page()? {
-            return Ok(None);
-        }
-        self.returned_of_page += 1;
-        self.returned += 1;
-        let values = values_in(&self.columns, self.returned_of_page - 1);
-        let call = self.mapping.call(values, None);
-        let place = Place::Row(self.returned);
-        if call.is_ok() && !self.first_times.is_settled() {
-            self.first_times.check(&self.mapping, values).map_err(|flaw| Error::Row(place, flaw))?;
-        }
-        let fingerprint = xxh3_64_with_seed(&self.returned.to_le_bytes(), self.file_hash);
-        Ok(Some(Row::new(place, call, false, fingerprint)))
-    }
-
-    /// Makes the last row that was returned the next one too.
-    pub(crate) fn step_back(&mut self) {
-        self.returned_of_page -= 1;
-        self.returned -= 1;
-    }
-
-    pub(crate) fn prefer(&mut self, preference: Option<Preference>) {
-        self.mapping.if_ambiguous = preference;
-    }
-
-    pub(crate) fn clues(&self, mapping: &Mapping) -> [Option<Clue>; 2] {
-        mapping.clues(values_in(&self.columns, self.returned_of_page - 1))
-    }
-
-    pub(crate) fn text(&self) -> String {
-        let text = |value| match value {
-            Value::Missing => String::new(),
-            Value::Text(text) => String::from_utf8_lossy(text).into(),
-            Value::Integer(number) => number.to_string(),
-            Value::Timestamp { seconds, .. } => seconds.to_string(),
-        };
-        // The caller, the callee, the weight and the time always have their places.
-        let values = values_in(&self.columns, self.returned_of_page - 1).into_iter().enumerate();
-        let read = values.filter(|&(field, _)| field < 4 || self.indexes[field].is_some());
-        Vec::from_iter(read.map(|(_, value)| text(value))).join(",")
-    }
-
-    fn read_page(&mut self) -> Result<bool, Error> {
+    pub(crate) fn next_block(&mut self) -> Result<Option<Arc<dyn Block>>, Error> {
         while self.undecoded == 0 {
             if self.next_group == self.reader.num_row_groups() {
-                return Ok(false);
+                return Ok(None);
             }
             let group = self.reader.get_row_group(self.next_group)?;
             for (column, index) in self.columns.iter_mut().zip(self.indexes) {
@@ -145,20 +104,68 @@ impl ParquetRows {
             self.undecoded = group.metadata().num_rows().try_into().map_err(ParquetError::from)?;
             self.next_group += 1;
         }
-        self.page_rows = PAGE_ROWS.min(self.undecoded);
-        self.undecoded -= self.page_rows;
-        self.returned_of_page = 0;
-        self.columns.iter_mut().flatten().try_for_each(|column| column.read(self.page_rows))?;
-        Ok(true)
+        let mut block = ParquetBlock {
+            mapping: Arc::clone(&self.mapping),
+            file_hash: self.file_hash,
+            rows_before: self.rows_cut,
+            rows: BLOCK_ROWS.min(self.undecoded),
+            columns: Default::default(),
+        };
+        self.undecoded -= block.rows;
+        self.rows_cut += block.rows as u64;
+        for (cells, column) in block.columns.iter_mut().zip(&mut self.columns) {
+            *cells = column.as_mut().map(|column| column.read(block.rows)).transpose()?;
+        }
+        Ok(Some(Arc::new(block)))
     }
 }
 
-fn values_in(columns: &[Option<Column>; FIELDS], row_of_page: usize) -> [Value<'_>; FIELDS] {
-    columns.each_ref().map(|column| match column.as_ref().map(|it| &it.page[row_of_page]) {
-        Some(Cell::Number(value)) => *value,
-        Some(Cell::Text(text)) => Value::text(text.data()),
-        None => Value::Missing,
-    })
+impl ParquetBlock {
+    fn values(&self, index: usize) -> [Value<'_>; FIELDS] {
+        self.columns.each_ref().map(|cells| match cells.as_ref().map(|cells| &cells[index]) {
+            Some(Cell::Number(value)) => *value,
+            Some(Cell::Text(text)) => Value::text(text.data()),
+            None => Value::Missing,
+        })
+    }
+}
+
+impl Block for ParquetBlock {
+    fn len(&self) -> usize {
+        self.rows
+    }
+
+    fn row(&self, index: usize, preference: Option<Preference>) -> Option<Row> {
+        let number = self.rows_before + index as u64 + 1;
+        let fingerprint = xxh3_64_with_seed(&number.to_le_bytes(), self.file_hash);
+        Some(Row::new(
+            Place::Row(number),
+            self.mapping.call_in_file(self.values(index), preference),
+            false,
+            fingerprint,
+        ))
+    }
+
+    fn clues(&self, index: usize, numbering: Numbering) -> [Option<Clue>; 2] {
+        clues(self.values(index), |text| number_cache::clue(numbering, text))
+    }
+
+    fn check_time(&self, index: usize, first_times: &mut FirstTimes) -> Result<(), Flaw> {
+        first_times.check(&self.mapping, self.values(index))
+    }
+
+    fn text(&self, index: usize) -> String {
+        let text = |value| match value {
+            Value::Missing => String::new(),
+            Value::Text(text) => String::from_utf8_lossy(text).into(),
+            Value::Integer(number) => number.to_string(),
+            Value::Timestamp { seconds, .. } => seconds.to_string(),
+        };
+        // The caller, the callee, the weight and the time always have their places.
+        let read =
+            self.values(index).into_iter().enumerate().filter(|&(field, _)| field < 4 || self.columns[field].is_some());
+        Vec::from_iter(read.map(|(_, value)| text(value))).join(",")
+    }
 }
 
 fn hash_of(file: &File) -> std::io::Result<u64> {
@@ -227,12 +234,12 @@ impl Column {
         let column = group.metadata().column(index).column_descr();
         let name = column.path().string();
         let kind = Kind::of(column).ok_or_else(|| Error::ColumnType(name.clone()))?;
-        Ok(Self { name, reader: group.get_column_reader(index)?, kind, defined: column.max_def_level(), page: vec![] })
+        Ok(Self { name, reader: group.get_column_reader(index)?, kind, defined: column.max_def_level() })
     }
 
-    fn read(&mut self, rows: usize) -> Result<(), Error> {
+    fn read(&mut self, rows: usize) -> Result<Vec<Cell>, Error> {
         let Self { kind, defined, .. } = *self;
-        self.page = match &mut self.reader {
+        let page = match &mut self.reader {
             ColumnReader::Int32ColumnReader(reader) => {
                 cells(reader, rows, defined, |value| kind.cell(value.into(), value.cast_unsigned().into()))?
             }
@@ -258,10 +265,10 @@ impl Column {
                 cells(reader, rows, defined, |value| Cell::Number(Value::Text(if value { b"true" } else { b"false" })))?
             }
         };
-        if self.page.len() != rows {
+        if page.len() != rows {
             return Err(ParquetError::EOF(format!("the column `{}` is shorter than the file says", self.name)).into());
         }
-        Ok(())
+        Ok(page)
     }
 }
 

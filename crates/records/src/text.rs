@@ -1,30 +1,49 @@
 //! Calls as text: finding where the rows begin, and telling them from the lines that exports put around them.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::convention::Clue;
 use crate::first_times::FirstTimes;
 use crate::lines::Lines;
-use crate::{Decoder, Encoding, Error, Flaw, Mapping, Preference, Row, csv};
+use crate::read_ahead::{BLOCK_ROWS, Block};
+use crate::{Decoder, Encoding, Error, Flaw, Mapping, Numbering, Place, Preference, Row, csv};
 
 /// How many lines may come before the header. Graph collections begin with long comments, which do not count.
 const TITLE_LINES_MAX: u64 = 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// A block of long lines ends once it has this many bytes.
+const BLOCK_BYTES: usize = 1 << 19;
 
+/// Cuts a text file into blocks of lines.
 pub(crate) struct TextRows {
     lines: Lines,
-    decoder: Decoder,
-    /// Whether `lines` stands on a row that has not been returned.
+    format: Arc<Format>,
+    /// Whether `lines` stands on a row that is in no block yet.
     is_pending: bool,
+    /// What cut the last block short.
+    failure: Option<Error>,
+}
+
+struct Format {
+    decoder: Decoder,
     /// Files that were joined end to end have it again.
     header: Option<Vec<u8>>,
-    first_times: FirstTimes,
-    lines_skipped: u64,
+}
+
+struct TextBlock {
+    format: Arc<Format>,
+    bytes: Vec<u8>,
+    lines: Vec<(Place, Range<usize>)>,
+    /// The line that has no line end, if this block has the end of such a file.
+    unfinished: Option<Place>,
 }
 
 impl TextRows {
-    /// CSV has a header unless `columns` are given.
-    pub(crate) fn open(mut lines: Lines, mapping: &Mapping, columns: Option<&[String]>) -> Result<Self, Error> {
+    /// CSV has a header unless `columns` are given. It also returns how many lines came before that.
+    pub(crate) fn open(mut lines: Lines, mapping: &Mapping, columns: Option<&[String]>) -> Result<(Self, u64), Error> {
         let mut lines_skipped = 0;
         let mut titles = 0;
         let mut refusal = Refusal::default();
@@ -39,7 +58,7 @@ impl TextRows {
                     let encoding = Encoding::Csv { columns: columns.to_vec(), separator: Some(separator) };
                     let decoder = Decoder::for_file(mapping.clone(), encoding)?;
                     let is_header = names(line, separator).is_ok_and(|names| are_same(&names, columns));
-                    let is_row = !is_header && (!is_comment || decoder.read(line).is_ok());
+                    let is_row = !is_header && (!is_comment || decoder.read(line, mapping.if_ambiguous).is_ok());
                     is_row.then_some((decoder, None))
                 }
                 None if is_json_document(line) => return Err(Error::JsonDocument),
@@ -60,59 +79,77 @@ impl TextRows {
             };
             if let Some((decoder, header)) = start {
                 let is_pending = header.is_none();
-                return Ok(Self {
-                    lines,
-                    decoder,
-                    is_pending,
-                    header,
-                    first_times: FirstTimes::default(),
-                    lines_skipped,
-                });
+                let format = Arc::new(Format { decoder, header });
+                return Ok((Self { lines, format, is_pending, failure: None }, lines_skipped));
             }
             lines_skipped += 1;
         }
         Err(refusal.best.map_or(Error::Empty, |(_, error)| error))
     }
 
-    #[inline]
-    pub(crate) fn next_row(&mut self) -> Result<Option<Row>, Error> {
-        while std::mem::take(&mut self.is_pending) || self.lines.advance()? {
-            let (line, place) = (self.lines.text(), self.lines.place());
-            let call = self.decoder.read(line);
-            let is_unfinished = !(self.lines.is_finished() || (self.decoder.notices_truncation() && call.is_ok()));
-            if call.is_err() && self.is_no_row(line) {
-                self.lines_skipped += 1;
-                continue;
-            }
-            if call.is_ok() && !is_unfinished && !self.first_times.is_settled() {
-                self.decoder.check_time(line, &mut self.first_times).map_err(|flaw| Error::Row(place, flaw))?;
-            }
-            return Ok(Some(Row::new(place, call, is_unfinished, xxh3_64(line))));
+    pub(crate) fn next_block(&mut self) -> Result<Option<Arc<dyn Block>>, Error> {
+        let mut block = TextBlock {
+            format: Arc::clone(&self.format),
+            bytes: Vec::with_capacity(BLOCK_BYTES),
+            lines: Vec::with_capacity(BLOCK_ROWS),
+            unfinished: None,
+        };
+        if self.failure.is_none() {
+            self.failure = self.fill(&mut block).err();
         }
-        Ok(None)
+        if block.lines.is_empty() { self.failure.take().map_or(Ok(None), Err) } else { Ok(Some(Arc::new(block))) }
     }
 
-    /// Makes the last row that was returned the next one too.
-    pub(crate) fn step_back(&mut self) {
-        self.is_pending = true;
+    fn fill(&mut self, block: &mut TextBlock) -> Result<(), Error> {
+        while block.lines.len() < BLOCK_ROWS
+            && block.bytes.len() < BLOCK_BYTES
+            && (std::mem::take(&mut self.is_pending) || self.lines.advance()?)
+        {
+            let start = block.bytes.len();
+            block.bytes.extend_from_slice(self.lines.text());
+            block.lines.push((self.lines.place(), start..block.bytes.len()));
+            block.unfinished = (!self.lines.is_finished()).then(|| self.lines.place());
+        }
+        Ok(())
+    }
+}
+
+impl TextBlock {
+    fn line(&self, index: usize) -> &[u8] {
+        &self.bytes[self.lines[index].1.clone()]
+    }
+}
+
+impl Block for TextBlock {
+    fn len(&self) -> usize {
+        self.lines.len()
     }
 
-    pub(crate) fn prefer(&mut self, preference: Option<Preference>) {
-        self.decoder.prefer(preference);
+    fn row(&self, index: usize, preference: Option<Preference>) -> Option<Row> {
+        let line = self.line(index);
+        let call = self.format.decoder.read(line, preference);
+        if call.is_err() && self.format.is_no_row(line) {
+            return None;
+        }
+        let place = self.lines[index].0;
+        let is_whole = self.unfinished != Some(place) || (self.format.decoder.notices_truncation() && call.is_ok());
+        Some(Row::new(place, call, !is_whole, xxh3_64(line)))
     }
 
-    pub(crate) fn clues(&self, mapping: &Mapping) -> [Option<Clue>; 2] {
-        self.decoder.clues(self.lines.text(), mapping)
+    fn clues(&self, index: usize, numbering: Numbering) -> [Option<Clue>; 2] {
+        self.format.decoder.clues(self.line(index), numbering)
     }
 
-    pub(crate) fn text(&self) -> String {
-        String::from_utf8_lossy(self.lines.text()).into()
+    fn check_time(&self, index: usize, first_times: &mut FirstTimes) -> Result<(), Flaw> {
+        self.format.decoder.check_time(self.line(index), first_times)
     }
 
-    pub(crate) fn lines_skipped(&self) -> u64 {
-        self.lines_skipped
+    fn text(&self, index: usize) -> String {
+        String::from_utf8_lossy(self.line(index)).into()
     }
+}
 
+impl Format {
     fn is_no_row(&self, line: &[u8]) -> bool {
         let is_header = self.header.as_deref() == Some(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line));
         // A row may begin with that sign too, as #31# hides a caller, but then no space follows.

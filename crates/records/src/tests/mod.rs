@@ -1,3 +1,4 @@
+mod blocks;
 mod call_fields;
 mod conventions;
 mod files;
