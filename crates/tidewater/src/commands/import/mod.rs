@@ -48,6 +48,8 @@ use crate::inputs::{files_in, time_warning};
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
+/// A first import of this many rows goes in bulk. Batches go one at a time, since only an acknowledgement orders them.
+const BULK_ROWS_MIN: u64 = 250_000;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -65,7 +67,7 @@ pub struct Arguments {
     finished: bool,
     /// Put the rows in the cluster's object store, from which the workers read them side by side
     ///
-    /// The log keeps a compressed copy. Rows have the same ids with and without this option.
+    /// A large first import does so anyway. The log keeps a compressed copy. Rows have the same ids with and without this option.
     #[arg(long)]
     bulk: bool,
     /// The field that holds each record's own id. A record whose id was imported before is left out
@@ -166,6 +168,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         (_, true) => EqualRows::CountAgain,
         _ => EqualRows::Refuse,
     };
+    let rows: u64 = files.iter().map(|file| file.summary().rows).sum();
+    let bulk = bulk || (status.edges == 0 && rows >= BULK_ROWS_MIN);
     let options = Options { equal_rows, bulk, reindex };
     let (counts, position) = Session::new(client, options, known, files.clone()).run().await?;
 
