@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
-use tidewater_model::hash::Map;
 use tidewater_model::leap::LeapState;
 use tidewater_model::{
     ActivityContents, Attributed, Change, Dating, Edge, Fields, Inserts, Mark, MarkNote, Position, Record, Source,
@@ -12,7 +11,7 @@ use tidewater_model::{
 };
 
 use crate::Snapshot;
-use crate::activity::Activities;
+use crate::callers::{Callers, Edit};
 use crate::fraud::hash;
 use crate::ids::Ids;
 use crate::leaps::Leaps;
@@ -21,12 +20,9 @@ use crate::leaps::Leaps;
 #[derive(Clone, Debug)]
 pub struct Graph {
     window: Window,
-    /// Weight and latest time, by caller, callee and end. Calls that have ended linger until a purge.
-    calls: Map<(VertexId, VertexId, u64), (u32, Time)>,
-    calls_after_purge: usize,
+    callers: Callers,
     marks: BTreeMap<VertexId, Mark>,
     notes: BTreeMap<VertexId, MarkNote>,
-    activities: Activities,
     ids: Ids,
     /// From the first dated record on, if there is a window.
     leaps: Option<Leaps>,
@@ -49,7 +45,7 @@ impl Window {
     }
 
     /// Every end that a caller's calls can have and that may not have been reached.
-    fn ends(self, src: VertexId) -> impl Iterator<Item = u64> {
+    pub(crate) fn ends(self, src: VertexId) -> impl Iterator<Item = u64> {
         let (step, count) = self.seconds.map_or((0, 1), |seconds| (seconds.div_ceil(7), 8));
         (0..count).map(move |steps| self.end(src, self.stream_time.saturating_sub(step.saturating_mul(steps))))
     }
@@ -70,11 +66,9 @@ impl Graph {
     pub fn new(window_seconds: Option<u32>) -> Self {
         Self {
             window: Window { seconds: window_seconds, stream_time: 0 },
-            calls: Map::default(),
-            calls_after_purge: 0,
+            callers: Callers::new(),
             marks: BTreeMap::new(),
             notes: BTreeMap::new(),
-            activities: Activities::default(),
             ids: Ids::default(),
             leaps: None,
             position: 0,
@@ -101,7 +95,7 @@ impl Graph {
 
     /// Takes over a caller's activity as it was there.
     pub fn note_activity(&mut self, caller: VertexId, contents: ActivityContents) {
-        self.activities.resume(caller, contents);
+        self.callers.resume_activity(caller, contents);
     }
 
     /// Takes note of a handover in the part of the log that was [skipped](Self::skip_to).
@@ -205,9 +199,7 @@ impl Graph {
     pub fn change(&mut self, change: Change) {
         match change {
             Change::Insert(edge) => self.insert(edge, None),
-            Change::Expire { src, dst } => {
-                self.window.ends(src).for_each(|end| _ = self.calls.remove(&(src, dst, end)))
-            }
+            Change::Expire { src, dst } => self.callers.edit(Edit::Expire { src, dst }, self.window),
             Change::Flag(id) => _ = self.marks.insert(id, Mark::Flagged),
             Change::Clear(id) => _ = self.marks.insert(id, Mark::Cleared),
             Change::Unflag(id) => _ = self.marks.remove(&id),
@@ -234,13 +226,7 @@ impl Graph {
 
     /// The graph as it is now, laid out for programs to run on.
     pub fn snapshot(&self) -> Snapshot {
-        let counting = self.calls.iter().filter(|((.., end), _)| !self.window.has_reached(*end));
-        let mut edges = Vec::from_iter(counting.map(|(&(src, dst, _), &(weight, time))| Edge {
-            src,
-            dst,
-            weight,
-            time: self.window.rounded(src, time),
-        }));
+        let mut edges = self.callers.calls_at(self.window);
         edges.par_sort_unstable();
         edges.dedup_by(|calls, edge| {
             let is_same = (calls.src, calls.dst) == (edge.src, edge.dst);
@@ -251,28 +237,27 @@ impl Graph {
         });
         Snapshot::new(edges, &self.marks)
             .with_notes(self.notes.clone())
-            .with_activities(self.window.seconds, self.activities.at(self.window))
+            .with_activities(self.window.seconds, self.callers.activities_at(self.window))
     }
 
     /// Applies an insert that has no id. Its fields count only if there is a window.
-    pub fn insert(&mut self, edge @ Edge { src, dst, weight, time }: Edge, fields: Option<Fields>) {
-        if src == dst {
-            return;
+    pub fn insert(&mut self, call: Edge, fields: Option<Fields>) {
+        if call.src != call.dst {
+            self.advance(call.time);
+            self.callers.edit(Edit::Insert(call, fields.filter(|_| self.window.seconds.is_some())), self.window);
         }
-        let calls = self.calls.entry((src, dst, self.window.end(src, time))).or_default();
-        *calls = (calls.0.saturating_add(weight), calls.1.max(time));
-        self.advance(time);
-        if let Some(fields) = fields.filter(|_| self.window.seconds.is_some()) {
-            self.activities.add(self.window, edge, fields);
-        }
+    }
+
+    /// Makes the same changes as `change` does by itself, on all cores. It must not take a snapshot meanwhile.
+    pub fn on_all_cores<T>(&mut self, change: impl FnOnce(&mut Self) -> T) -> T {
+        self.callers.set_deferring(true);
+        let outcome = change(self);
+        self.callers.set_deferring(false);
+        outcome
     }
 
     fn advance(&mut self, time: Time) {
         self.window.stream_time = self.window.stream_time.max(time);
-        if self.window.seconds.is_some() && self.calls.len() > 2 * self.calls_after_purge {
-            self.calls.retain(|&(.., end), _| !self.window.has_reached(end));
-            self.calls_after_purge = self.calls.len();
-        }
     }
 }
 

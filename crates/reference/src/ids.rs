@@ -30,7 +30,10 @@ struct Numbers {
 impl Ids {
     /// Takes note of an update's id.
     pub(crate) fn is_new(&mut self, source: &Source, seq: u64) -> bool {
-        let is_new = self.sources.entry(source.clone()).or_default().insert(seq);
+        let is_new = match self.sources.get_mut(source) {
+            Some(numbers) => numbers.insert(seq),
+            None => self.sources.entry(source.clone()).or_default().insert(seq),
+        };
         self.repeats += u64::from(!is_new);
         is_new
     }

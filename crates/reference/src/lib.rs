@@ -17,6 +17,7 @@
 //! ```
 
 mod activity;
+mod callers;
 mod cdlp;
 mod clustering;
 mod common;

@@ -42,8 +42,8 @@ impl Snapshot {
     /// The edges must be in order.
     pub(crate) fn new(edges: Vec<Edge>, marks: &BTreeMap<VertexId, Mark>) -> Self {
         let flagged = marks.iter().filter(|(_, mark)| **mark == Mark::Flagged).map(|(&id, _)| id);
-        let ends = edges.iter().flat_map(|edge| [edge.src, edge.dst]);
-        let mut vertices: Vec<_> = ends.chain(flagged).collect();
+        let mut vertices = in_parallel(edges.len(), |index| edges[index].dst);
+        vertices.extend(edges.chunk_by(|one, next| one.src == next.src).map(|calls| calls[0].src).chain(flagged));
         vertices.par_sort_unstable();
         vertices.dedup();
         vertices.shrink_to_fit();

@@ -82,9 +82,8 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
 async fn apply(mut graph: Graph, mut log: Log, mut position: Position) -> Result<(Snapshot, Vec<Position>)> {
     let (sender, mut receiver) = mpsc::channel::<Vec<(Attributed, Inserts)>>(2);
     let snapshot = spawn_blocking(move || {
-        while let Some(records) = receiver.blocking_recv() {
-            records.iter().for_each(|(record, edges)| graph.apply_attributed(record, edges));
-        }
+        let records = std::iter::from_fn(|| receiver.blocking_recv()).flatten();
+        graph.on_all_cores(|graph| records.for_each(|(record, edges)| graph.apply_attributed(&record, &edges)));
         graph.snapshot()
     });
     let (mut records, mut skipped) = (Vec::new(), Vec::new());
