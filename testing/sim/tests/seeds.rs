@@ -406,6 +406,11 @@ fn a_read_with_no_floor_never_goes_back_and_outlasts_the_leader() {
 }
 
 #[test]
+fn a_floor_that_is_found_by_a_poll_never_goes_back() {
+    passes(Scenario::PolledFloor, 20, &["floors found by a poll", "supersteps shown without their leader"]);
+}
+
+#[test]
 fn a_feed_whose_replica_is_being_dropped_tells_nothing_twice() {
     passes(Scenario::OrphanedFeed, 20, &["feeds that changed replica with no gap"]);
 }

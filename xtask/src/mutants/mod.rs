@@ -24,6 +24,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("drained-history", 20),
     ("live-resize", 60),
     ("common-floor", 60),
+    ("polled-floor", 20),
     ("passed-number", 20),
     ("unheard-worker", 20),
     ("orphaned-feed", 20),

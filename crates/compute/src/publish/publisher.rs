@@ -215,6 +215,10 @@ impl Publisher {
     /// Shows the results to readers, as soon as the leader does. It calls this only once the control log has the
     /// superstep as complete.
     pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<(), EpochError> {
+        // A gateway that polls for the common floor relies on no worker hearing of it before the leader shows it.
+        if peers.is_leader() {
+            self.versions.complete(staged.proof());
+        }
         peers.exchange_by_leader(Outbox::default()).await?;
         self.show(staged);
         Ok(())

@@ -2,69 +2,140 @@
 //!
 //! No gateway shows a superstep before the control log has it as complete. So whoever has read that log up to its true
 //! end knows a superstep which is at least as recent as any answer so far, and which the homes or their backups have.
-//! No worker is asked whether it is the newest, so this holds through a recovery.
+//! No worker is asked whether it is the newest, so this holds through a recovery. But on Kafka it takes an append, so
+//! `floor_poll.rs` is tried too, and the quicker way wins.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::FutureExt;
+use futures::future::{join, pending, select_ok};
 use tidewater_cluster::control::Control;
-use tidewater_host::{RETRY_PAUSE, Watched};
+use tidewater_host::{RETRY_PAUSE, Watched, race};
 use tidewater_model::Superstep;
 use tidewater_protocol::control::{Completion, ControlRecord};
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::rpc::ask;
 
 use super::READ_LIMIT;
+use super::floor_poll::poll;
 use super::view::View;
 
 /// How long after the control log a worker may take to tell of a superstep, before it is asked.
 const NEWS_PATIENCE: Duration = Duration::from_millis(50);
+/// How long the way that won the last search is left to itself, if that was a poll,
+const POLL_HEAD_START: Duration = Duration::from_millis(8);
+/// and if it was the log.
+const LOG_HEAD_START: Duration = Duration::from_millis(1);
+/// While reads come, the log's true end is found this often whichever way wins.
+const PROOF_INTERVAL: Duration = Duration::from_secs(5);
+/// A poll counts for this long after that. Witnesses that are cut off with this gateway cannot tell it that an operator
+/// has replaced them.
+const PROOF_LIFETIME: Duration = Duration::from_secs(15);
+/// A search that has served this many reads is followed by a pause, in which more gather for the next.
+const CROWD: usize = 8;
+const CROWD_PAUSE: Duration = Duration::from_micros(100);
 
-/// Looks for the control log's end, once for all the reads that are waiting.
+/// Looks for the floor, once for all the reads that are waiting.
 #[derive(Default)]
-pub(super) struct CommonFloor(Watched<Searches>);
+pub(super) struct CommonFloor {
+    /// The search that has yet to begin. One that is under way may have looked before a read began.
+    next: Watched<Search>,
+    /// Whether any search has been made since the log's true end was last looked for.
+    is_in_use: Watched<bool>,
+    /// The uptime until which a poll counts.
+    polls_count_until: Watched<Duration>,
+}
 
-/// Searches are numbered from 1.
 #[derive(Default)]
-struct Searches {
-    begun: u64,
-    /// The last that a read has waited for.
-    wanted: u64,
-    /// The last whose end has been read up to.
-    finished: u64,
+struct Search {
+    reads: usize,
+    floor: Arc<Watched<Option<Superstep>>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Log,
+    Poll,
 }
 
 impl CommonFloor {
     /// A completed superstep that is no older than any that a gateway had shown before this call.
-    pub(super) async fn find(&self, control: &Control) -> Superstep {
-        // A search that is under way may have found the end before this read began.
-        let own = self.0.update(|searches| {
-            searches.wanted = searches.begun + 1;
-            searches.wanted
+    pub(super) async fn find(&self) -> Superstep {
+        let floor = self.next.update(|search| {
+            search.reads += 1;
+            Arc::clone(&search.floor)
         });
-        self.0.until(|searches| (searches.finished >= own).then_some(())).await;
-        control.read(|state| state.highest_completed())
+        floor.until(|floor| *floor).await
     }
 
     /// Makes the searches, one at a time, and none while no read waits. It never ends.
     pub(super) async fn keep_searching(self: Arc<Self>, control: Control) {
-        let host = control.host();
-        loop {
-            let begin = |searches: &mut Searches| {
-                (searches.wanted > searches.begun).then(|| {
-                    searches.begun += 1;
-                    searches.begun
-                })
-            };
-            let number = self.0.until(begin).await;
-            match host.control.proven_end(ControlRecord::Marker.encode()).await {
-                Ok(end) if control.read_until(end).await.is_ok() => self.0.update(|it| it.finished = number),
-                _ => {
-                    self.0.with(|searches| searches.wanted = number + 1);
-                    host.runtime.sleep(RETRY_PAUSE).await;
+        let searching = async {
+            let mut quicker = Way::Log;
+            loop {
+                let search = self.next.until(|next| (next.reads > 0).then(|| std::mem::take(next))).await;
+                let floor;
+                (floor, quicker) = self.search(&control, quicker).await;
+                search.floor.update(|found| *found = Some(floor));
+                self.is_in_use.update(|is_in_use| *is_in_use = true);
+                if search.reads >= CROWD {
+                    control.host().runtime.sleep(CROWD_PAUSE).await;
                 }
             }
+        };
+        join(searching, self.keep_proving(&control)).await;
+    }
+
+    async fn search(&self, control: &Control, first: Way) -> (Superstep, Way) {
+        let runtime = &control.host().runtime;
+        let by_log = async {
+            if first == Way::Poll && self.does_poll_count(control) {
+                runtime.sleep(POLL_HEAD_START).await;
+            }
+            self.read_to_true_end(control).await;
+            control.read(|state| state.highest_completed())
+        };
+        let by_poll = async {
+            if first == Way::Log {
+                runtime.sleep(LOG_HEAD_START).await;
+            }
+            while self.does_poll_count(control) {
+                match poll(control).await {
+                    Some(floor) => {
+                        tracing::debug!(name: "floors found by a poll", floor, "found the common floor without the log");
+                        return floor;
+                    }
+                    None => runtime.sleep(RETRY_PAUSE).await,
+                }
+            }
+            pending().await
+        };
+        race(by_log.map(|floor| (floor, Way::Log)), by_poll.map(|floor| (floor, Way::Poll))).await
+    }
+
+    fn does_poll_count(&self, control: &Control) -> bool {
+        self.polls_count_until.with(|until| control.host().runtime.uptime() < *until)
+    }
+
+    async fn keep_proving(&self, control: &Control) {
+        loop {
+            self.is_in_use.until(|is_in_use| std::mem::take(is_in_use).then_some(())).await;
+            control.host().runtime.sleep(PROOF_INTERVAL).await;
+            self.read_to_true_end(control).await;
+        }
+    }
+
+    async fn read_to_true_end(&self, control: &Control) {
+        let host = control.host();
+        loop {
+            let lapses = host.runtime.uptime() + PROOF_LIFETIME;
+            if let Ok(end) = host.control.proven_end(ControlRecord::Marker.encode()).await
+                && control.read_until(end).await.is_ok()
+            {
+                return self.polls_count_until.with(|until| *until = lapses.max(*until));
+            }
+            host.runtime.sleep(RETRY_PAUSE).await;
         }
     }
 }

@@ -8,6 +8,7 @@
 
 mod common_floor;
 mod comparison;
+mod floor_poll;
 mod lookups;
 mod pin;
 mod replica;
@@ -229,13 +230,13 @@ impl Reader {
     /// What a read that brings no floor must want, so that it is no older than any gateway's earlier answers. It has
     /// what is left of the wait.
     pub async fn with_common_floor(&self, wanted: Wanted) -> Result<Wanted, ReadError> {
-        let ReaderState { host, control, selector, common_floor, updates, .. } = &*self.0;
+        let ReaderState { host, selector, common_floor, updates, .. } = &*self.0;
         let began = host.runtime.now();
         let left_of = |limit: Duration| (began + limit).saturating_sub(host.runtime.now());
         // Even a read that wants no wait is given time to find the floor, and to hear of a superstep that is complete.
         let limit = wanted.wait.max(READ_LIMIT);
         let (floor, vouching) =
-            join(host.runtime.within(limit, common_floor.find(control)), updates.log.ensure_own(limit)).await;
+            join(host.runtime.within(limit, common_floor.find()), updates.log.ensure_own(limit)).await;
         let floor = floor.ok_or(ReadError::Unconfirmed)?;
         vouching?;
         drop(selector.summary(Wanted { min_superstep: floor, min_cutoff: 0, wait: left_of(READ_LIMIT) }).await);

@@ -19,7 +19,7 @@ pub struct Completion {
     pub epoch: u64,
     pub term: u64,
     pub superstep: Superstep,
-    /// Two of those workers, on different machines if there are any. The epoch may have been replaced since.
+    /// Its term's [announcers](Epoch::announcers). The epoch may have been replaced since.
     pub witnesses: Vec<Address>,
 }
 
@@ -27,6 +27,14 @@ impl Completion {
     /// What lets a worker show the superstep.
     pub fn proof(&self) -> Proof {
         Proof { epoch: self.epoch, term: self.term, superstep: self.superstep }
+    }
+}
+
+impl Epoch {
+    /// The leader and its backup. One of them shows each superstep before any other worker does, so a gateway that has
+    /// read of a completion in the control log must take the proof to no other.
+    pub fn announcers(&self) -> Vec<Address> {
+        self.addresses([Self::LEADER].into_iter().chain(self.backup(Self::LEADER)))
     }
 }
 
@@ -45,7 +53,9 @@ impl ControlState {
         if superstep > self.highest_completed() {
             let witnesses = match self.completed.take() {
                 Some(last) if (last.epoch, last.term) == (epoch.number, term) => last.witnesses,
-                _ => epoch.addresses([Epoch::LEADER].into_iter().chain(epoch.backup(Epoch::LEADER))),
+                _ if epoch.term.number == term => epoch.announcers(),
+                // The leader may have had another backup in the superstep's own term.
+                _ => epoch.announcers().into_iter().take(1).collect(),
             };
             self.completed =
                 Some(Completion { replica: epoch.replica, epoch: epoch.number, term, superstep, witnesses });

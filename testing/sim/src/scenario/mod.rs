@@ -305,6 +305,8 @@ pub enum Scenario {
     SlowLink,
     /// Workers that the store fails for minutes reach it through their peers
     LongPatchyStore,
+    /// A read with no floor does not go back on a gateway that polls nodes which are behind too
+    PolledFloor,
 }
 
 impl Scenario {
@@ -399,6 +401,7 @@ impl Scenario {
             Self::Operations => nodes::operations(load).await,
             Self::GreedyReader => readers::greedy_reader(load).await,
             Self::CommonFloor => floors::common_floor(load).await,
+            Self::PolledFloor => scripted::polled_floors::polled_floor(load).await,
             Self::PassedNumber => floors::passed_number(load).await,
             Self::UnheardWorker => healing::unheard_worker(load).await,
             Self::ChangedLog => storage::changed_log(load).await,

@@ -122,7 +122,7 @@ pub(crate) async fn overlapping_supersteps(load: &Load) -> Verdict {
 
 /// Waits for the very moment at which a superstep is declared, or else logged as complete, before its leader knows of
 /// that. Returns the superstep that reads must then have.
-async fn await_record(cluster: &Cluster, is_complete: bool) -> u64 {
+pub(super) async fn await_record(cluster: &Cluster, is_complete: bool) -> u64 {
     let mut position = cluster.world.control.end();
     loop {
         position += 1;

@@ -10,6 +10,7 @@ pub(super) mod logs;
 pub(super) mod mended_logs;
 pub(super) mod misleading_stores;
 pub(super) mod nodes;
+pub(super) mod polled_floors;
 pub(super) mod programs;
 pub(super) mod readers;
 pub(super) mod replicas;
