@@ -32,9 +32,9 @@ pub fn common_neighbours(graph: &Snapshot) -> CommonNeighbours<'_> {
     let neighbours = |v: usize| graph.contacts(v).iter().map(|contact| contact.other());
     let is_small = |v: usize| graph.contacts(v).len() <= DEGREE_MAX;
     let count = |u: usize, v: usize| {
-        let (few, many) = if graph.contacts(u).len() < graph.contacts(v).len() { (u, v) } else { (v, u) };
-        let is_triangle = |&w: &usize| [u, v, w].into_iter().all(is_small) && position(graph, many, w).is_some();
-        neighbours(few).filter(is_triangle).count().min(255) as u8
+        let is_shared = |w: &usize| neighbours(v).any(|other| other == *w);
+        let third_corners = neighbours(u).filter(is_shared).filter(|&w| is_small(w));
+        if is_small(u) && is_small(v) { third_corners.count().min(255) as u8 } else { 0 }
     };
     CommonNeighbours { graph, by_vertex: graph.for_each_vertex(|u| neighbours(u).map(|v| count(u, v)).collect()) }
 }

@@ -150,19 +150,22 @@ impl Seen {
         }
     }
 
+    /// Inlined, a kind that is written out costs no comparison of names.
+    #[inline(always)]
     fn is(&self, kind: &str) -> bool {
+        let is_warm = (self.made && self.received) || self.calls >= 3;
         match kind {
             "all" => true,
             "mutual" => self.made && self.received,
             "closed" => self.common > 0,
             "suspect" => self.is_suspect(),
-            "warm" => self.is("mutual") || self.calls >= 3,
+            "warm" => is_warm,
             "knit" => self.common >= 2,
             "tight" => self.common >= 4,
             "heavy" => self.calls >= 8,
-            "open" => self.is("warm") && self.common == 0,
-            "cold_out" => !self.is("warm") && self.made,
-            "cold_in" => !self.is("warm") && self.received,
+            "open" => is_warm && self.common == 0,
+            "cold_out" => !is_warm && self.made,
+            "cold_in" => !is_warm && self.received,
             _ => panic!("there is no kind of contact {kind}"),
         }
     }

@@ -7,9 +7,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use itertools::Itertools;
+use rayon::prelude::*;
 use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
-use tidewater_model::Change;
+use tidewater_model::{Change, VertexId};
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
 use tidewater_records::FieldMapping;
 use tidewater_reference::Graph;
@@ -20,6 +21,9 @@ use crate::fields::Region;
 use crate::files::{GraphFiles, MarkedGraph, read_model_file};
 use crate::one_machine::{Computed, OneMachine};
 use crate::settings::Window;
+
+/// So many rows are put into words side by side, and then written.
+const ROWS_AT_ONCE: usize = 1 << 18;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -57,7 +61,7 @@ pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result
     let (MarkedGraph { edges, fields, flagged, cleared }, bad_rows) = graph.read()?;
     let marks = flagged.into_iter().map(Change::Flag).chain(cleared.into_iter().map(Change::Clear));
     let mut graph = Graph::new(window.map(|window| window.0));
-    edges.into_iter().enumerate().for_each(|(row, call)| graph.insert(call, fields.get(row)));
+    graph.on_all_cores(|graph| edges.into_iter().zip(0..).for_each(|(call, row)| graph.insert(call, fields.get(row))));
     marks.for_each(|mark| graph.change(mark));
     let results = program.run(&activity.add_to(graph.snapshot())?)?;
 
@@ -87,19 +91,23 @@ fn write(columns: &[Column], results: &Computed, mut file: impl Write) -> std::i
     let vertices = results.rows().len() as f64;
     let (warning_name, warning) = if results.has_converged() { ("", "") } else { (",converged", ",0") };
     writeln!(file, "id,{}{warning_name}", columns.iter().map(|column| &column.name).format(","))?;
-    for (id, values) in results.rows() {
-        write!(file, "{id}")?;
+    let write_row = |mut text: Vec<u8>, (id, values): (VertexId, &[u64])| {
+        write!(text, "{id}")?;
         for (column, &value) in columns.iter().zip(values) {
             match column.meaning {
-                Meaning::Share { one } => write!(file, ",{}", value as f64 / (one as f64 * vertices)),
-                Meaning::Fraction { one } => write!(file, ",{}", value as f64 / one as f64),
-                Meaning::Optional if value == ABSENT => write!(file, ","),
+                Meaning::Share { one } => write!(text, ",{}", value as f64 / (one as f64 * vertices)),
+                Meaning::Fraction { one } => write!(text, ",{}", value as f64 / one as f64),
+                Meaning::Optional if value == ABSENT => write!(text, ","),
                 Meaning::Optional | Meaning::Id | Meaning::Number | Meaning::Boolean | Meaning::Unscored => {
-                    write!(file, ",{value}")
+                    write!(text, ",{value}")
                 }
             }?;
         }
-        writeln!(file, "{warning}")?;
+        writeln!(text, "{warning}").map(|()| text)
+    };
+    for rows in &results.rows().chunks(ROWS_AT_ONCE) {
+        let parts: Vec<_> = Vec::from_iter(rows).into_par_iter().try_fold(Vec::new, write_row).collect();
+        parts.into_iter().try_for_each(|part| file.write_all(&part?))?;
     }
     file.flush()
 }
