@@ -165,6 +165,7 @@ impl<'a> Driver<'a> {
         let overdue = Overdue(plan.overdue_after.is_some_and(|limit| timer.elapsed() > limit).into());
         if let Some(leader) = &mut self.leader {
             leader.await_completion().await?;
+            self.completing.iter().for_each(|previous| self.publisher.announce(previous));
             timer.end("await previous");
         }
         let inbox = self.commit(&plan, results, overdue).await?;

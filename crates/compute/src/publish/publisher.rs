@@ -215,13 +215,18 @@ impl Publisher {
     /// Shows the results to readers, as soon as the leader does. It calls this only once the control log has the
     /// superstep as complete.
     pub async fn complete(&mut self, peers: &mut Peers, staged: Arc<Published>) -> Result<(), EpochError> {
-        // A gateway that polls for the common floor relies on no worker hearing of it before the leader shows it.
         if peers.is_leader() {
-            self.versions.complete(staged.proof());
+            self.announce(&staged);
         }
         peers.exchange_by_leader(Outbox::default()).await?;
         self.show(staged);
         Ok(())
+    }
+
+    /// Shows the leader's results, before any exchange tells the others that they may. A gateway that polls for the
+    /// common floor relies on that order.
+    pub fn announce(&self, staged: &Published) {
+        self.versions.complete(staged.proof());
     }
 
     /// Shows the results to readers. Some exchange must have told this worker that their superstep is complete.

@@ -65,6 +65,12 @@ impl Lookups {
         Self(Arc::new(Shared { host: host.clone(), queues: Mutex::default() }))
     }
 
+    /// Asks only a vertex's home, and gives up as soon as that is late.
+    pub(super) async fn find_at_home(&self, epoch: &Epoch, proof: Proof, id: VertexId) -> Option<Found> {
+        let homes = epoch.homes();
+        self.enqueue(&epoch.member(homes.of_bucket(homes.bucket(id))).address, proof, id).answer_in_time().await
+    }
+
     /// Asks a vertex's home, and its backup too if the home is late or has no answer.
     pub(super) async fn find(&self, epoch: &Epoch, proof: Proof, id: VertexId) -> Option<Found> {
         let bucket = epoch.homes().bucket(id);

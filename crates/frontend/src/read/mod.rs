@@ -20,6 +20,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{join, join_all, join3};
 use tidewater_cluster::control::Control;
@@ -239,7 +240,10 @@ impl Reader {
             join(host.runtime.within(limit, common_floor.find()), updates.log.ensure_own(limit)).await;
         let floor = floor.ok_or(ReadError::Unconfirmed)?;
         vouching?;
-        drop(selector.summary(Wanted { min_superstep: floor, min_cutoff: 0, wait: left_of(READ_LIMIT) }).await);
+        let least = Wanted { min_superstep: floor, min_cutoff: 0, wait: left_of(READ_LIMIT) };
+        if selector.view().recent_summary(least).now_or_never().is_none() {
+            drop(Box::pin(selector.summary(least)).await);
+        }
         Ok(Wanted { min_superstep: wanted.min_superstep.max(floor), wait: left_of(wanted.wait), ..wanted })
     }
 
@@ -250,12 +254,20 @@ impl Reader {
 
     /// One vertex's results; `None` if it is not in the graph. This works through the loss of any one machine.
     pub async fn vertex(&self, id: VertexId, wanted: Wanted) -> Result<Answer<Option<VertexResult>>, ReadError> {
+        let ReaderState { selector, lookups, .. } = &*self.0;
+        // Nearly every read is answered by its home in time, and so needs none of the timers by which it would fail over.
+        if let Some(replica) = selector.view().recent(wanted).now_or_never()
+            && let Some((stamp, value)) = lookups.find_at_home(&replica.layout().epoch, replica.proof(), id).await
+            && selector.view().note_answer(&replica.layout().epoch, stamp)
+        {
+            return Ok(replica.into_answer(stamp, value));
+        }
         let ask = |replica: &ReplicaView| {
             let epoch = Arc::clone(&replica.layout().epoch);
             let proof = replica.proof();
-            Ok(async move { self.0.lookups.find(&epoch, proof, id).await })
+            Ok(async move { lookups.find(&epoch, proof, id).await })
         };
-        self.0.selector.read(wanted, ask).await
+        Box::pin(selector.read(wanted, ask)).await
     }
 
     /// The summaries of a program's highest-ranked groups. This too works through the loss of any one machine.

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_ok;
+use itertools::Itertools;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Host, race};
+use tidewater_host::{Address, Host, race};
 use tidewater_model::Rank;
+use tidewater_protocol::control::Completion;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::homes::Bucket;
 use tidewater_protocol::messages::to_worker;
@@ -43,11 +45,16 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
         // A worker that is draining will leave without a word of the supersteps that follow.
         let rank = epoch.staying_ranks().nth(attempt % epoch.staying_ranks().count()).unwrap_or(Epoch::LEADER);
         let address = &epoch.member(rank).address;
-        let ask_with =
-            |proof| async move { ask(host, address, &to_worker::Watch { after, proof }, LONG_POLL_LIMIT).await };
+        let ask_with = |worker: Address, proof| async move {
+            ask(host, &worker, &to_worker::Watch { after, proof }, LONG_POLL_LIMIT).await
+        };
         // Workers that have gone on to the next superstep learn from this proof that the last one is complete.
-        let proving = async { ask_with(Some(next_completion(control, proof).await)).await };
-        let asking = race(ask_with(proof), proving);
+        let proving = async {
+            let completion = next_completion(control, proof).await;
+            let announcer = completion.witnesses.iter().find_or_first(|&worker| worker == address)?;
+            ask_with(announcer.clone(), Some(completion.proof())).await
+        };
+        let asking = race(ask_with(address.clone(), proof), proving);
         let interrupted = async {
             superseded.await;
             Some(None)
@@ -69,10 +76,10 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
 }
 
 /// Waits until the control log has a later superstep of the same term as complete, which may be never.
-async fn next_completion(control: &Control, known: Option<Proof>) -> Proof {
-    let is_next = |proof: &Proof| known.is_some_and(|known| proof.has_layout_of(known) && *proof > known);
-    match control.until(|state| Some(state.completed()?.proof()).filter(is_next)).await {
-        Ok(proof) => proof,
+async fn next_completion(control: &Control, known: Option<Proof>) -> Completion {
+    let is_next = |proof: Proof| known.is_some_and(|known| proof.has_layout_of(known) && proof > known);
+    match control.until(|state| state.completed().filter(|it| is_next(it.proof())).cloned()).await {
+        Ok(completion) => completion,
         Err(_) => std::future::pending().await,
     }
 }

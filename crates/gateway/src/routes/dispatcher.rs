@@ -1,6 +1,6 @@
 //! Where each request goes: a single read straight to its handler, and any other through the router.
 //!
-//! Each of the router's layers clones those within it and boxes their future, which took a third of a single read's CPU.
+//! Each of the router's layers clones those within it and boxes their future.
 //! The shortcut calls the same middleware and the same handler, in the same order.
 
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use utoipa::openapi::OpenApi;
 
 use super::reads;
 use crate::http::{Query, parameters};
-use crate::reads::floors::Floored;
+use crate::reads::floors::{Asked, Floored};
 use crate::reads::numbers::{self, Id};
 use crate::refusal::Refusal;
 use crate::security::browsers::Hosts;
@@ -42,11 +42,14 @@ impl Dispatcher {
 
     async fn read(&self, request: Request) -> Result<Response, Refusal> {
         let state = &self.state;
-        let parts = &mut request.into_parts().0;
+        let (mut parts, _) = request.into_parts();
         let reading = numbers::read(state.numbering(), plain_number(&parts.uri).unwrap_or_default())?;
-        let id = Id::resolve(reading, parts, state).await?;
-        let choice = Query::from_request_parts(parts, state).await?;
-        let floored = Floored::from_request_parts(parts, state).await?;
+        let id = Id::resolve(reading, &mut parts, state).await?;
+        let choice = Query::from_request_parts(&mut parts, state).await?;
+        let asked = Asked::from_request_parts(&mut parts, state).await?;
+        // The head points into the connection's buffer, and hyper would allocate another while the read waits.
+        drop(parts);
+        let floored = Floored(asked.floored_unless(false).await?);
         reads::subscriber(State(Arc::from_ref(state)), State(Arc::from_ref(state)), id, choice, floored).await
     }
 
