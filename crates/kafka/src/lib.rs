@@ -7,6 +7,7 @@
 //! This crate knows nothing of what is in the topics. Reading and writing them is `tidewater-storage`'s job.
 
 mod admin;
+mod bootstrap_proxy;
 mod connections;
 mod election;
 mod ending;

@@ -14,6 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::bootstrap_proxy::BootstrapProxy;
 use crate::gate::Gate;
 use crate::{Error, Jars, at, listeners, run, sync_tree, zones};
 
@@ -32,6 +33,8 @@ const WARM_UP: [&str; 4] = [
     "-XX:Tier3MinInvocationThreshold=20",
     "-XX:+UseTransparentHugePages",
 ];
+
+const BOOTSTRAP_KEY: &str = "controller.quorum.bootstrap.servers";
 
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,6 +159,8 @@ impl Node {
         java.arg(format!("-Dtidewater.folder={}", self.folder.display()));
         java.arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
         java.arg("kafka.Kafka").arg(settings);
+        let proxy = self.bootstrap_proxy().transpose().map_err(at(&self.folder))?;
+        java.args(proxy.iter().map(|proxy| format!("--override={BOOTSTRAP_KEY}={}", proxy.address)));
 
         let errors = File::create(self.folder.join("stderr.log")).map_err(at(&self.folder))?;
         let mut shell = Command::new("sh");
@@ -164,7 +169,15 @@ impl Node {
             .arg(java.get_program())
             .args(java.get_args());
         let child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(errors).spawn();
-        child.map(|child| Process { child, gate: None }).map_err(at("sh".as_ref()))
+        child.map(|child| Process { child, gate: None, _proxy: proxy }).map_err(at("sh".as_ref()))
+    }
+
+    /// `None` unless this is a broker that reaches the controllers plainly, at the addresses that it was given.
+    fn bootstrap_proxy(&self) -> Option<io::Result<BootstrapProxy>> {
+        let is_wanted = self.role() == Role::Broker
+            && listeners::are_controllers_plain(&self.properties())
+            && !self.settings.iter().any(|line| line.starts_with(BOOTSTRAP_KEY));
+        is_wanted.then(|| BootstrapProxy::start(self.controllers.iter().map(|voter| voter.address.clone()).collect()))
     }
 
     /// They are written anew for each process.
@@ -205,7 +218,7 @@ impl Node {
             format!("process.roles={}", self.role().name()),
             format!("listeners={scheme}://{}", self.address()),
             format!("advertised.listeners={scheme}://{}", self.address()),
-            format!("controller.quorum.bootstrap.servers={}", controllers.join(",")),
+            format!("{BOOTSTRAP_KEY}={}", controllers.join(",")),
             format!("log.dirs={}", self.data().display()),
             if has_zone { zones::further_settings(self.role()).into() } else { String::new() },
         ];
@@ -253,6 +266,7 @@ pub struct Process {
     child: Child,
     /// While that is shut.
     gate: Option<Gate>,
+    _proxy: Option<BootstrapProxy>,
 }
 
 impl Process {
@@ -335,7 +349,7 @@ mod tests {
         shell.args(["-c", &format!("kill() {{ echo killed; }}; {DIE_WITH_PARENT}"), "kafka", "sh", "-c", command]);
         let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let said = child.stdout.take().unwrap();
-        (Process { child, gate: None }, said)
+        (Process { child, gate: None, _proxy: None }, said)
     }
 
     #[test]
