@@ -18,7 +18,7 @@ use tidewater_model::Position;
 use tokio::runtime::Handle;
 
 use super::description::{Question, describe};
-use super::leader_search::LeaderSearch;
+use super::leader_search::{LeaderNews, LeaderSearch};
 use super::topics::{IN_SYNC_MIN, ask_for_settings, check_settings};
 use super::{Context, KafkaSpec, QUESTION_LIMIT, RARE_REFRESH, misconfigured};
 use crate::on_thread;
@@ -48,17 +48,19 @@ pub(super) struct Durability {
     /// question would wait for the next batch.
     admin: OnceLock<Result<Admin, LogError>>,
     topic: String,
+    leader_news: LeaderNews,
     runtime: Handle,
     /// Why the topic could lose records, as of the last look.
     weakness: Mutex<Option<String>>,
 }
 
 impl Durability {
-    pub fn new(spec: &KafkaSpec, topic: &str, runtime: &Handle) -> Arc<Self> {
+    pub fn new(spec: &KafkaSpec, topic: &str, leader_news: &LeaderNews, runtime: &Handle) -> Arc<Self> {
         Arc::new(Self {
             config: spec.with_refresh(spec.client_config(), RARE_REFRESH),
             admin: OnceLock::new(),
             topic: topic.into(),
+            leader_news: leader_news.clone(),
             runtime: runtime.clone(),
             weakness: Mutex::default(),
         })
@@ -115,7 +117,10 @@ impl Durability {
     fn admin(&self) -> Result<&Admin, LogError> {
         let connect = || {
             let client = Arc::new(self.config.create_with_context(Context::default()).map_err(misconfigured)?);
-            Ok(Admin { search: LeaderSearch::start(&client, AdminClient::inner, &self.topic), client })
+            Ok(Admin {
+                search: LeaderSearch::start(&client, AdminClient::inner, &self.topic, &self.leader_news),
+                client,
+            })
         };
         self.admin.get_or_init(connect).as_ref().map_err(Clone::clone)
     }

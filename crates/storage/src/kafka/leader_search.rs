@@ -3,11 +3,14 @@
 //! A frozen leader keeps its connections open, and the library would wait over a second for its request to time out. But
 //! the library hangs up on any broker that an answer about the topic no longer lists, and sends its requests to the new
 //! leader under the same sequence numbers. So while the leader is overdue, the other replicas are asked about the topic.
+//!
+//! A log has several clients, which one write uses in turn. The first to find a new leader tells the others, or each would
+//! wait for the old one by itself.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rdkafka::client::Client;
 
 use super::Context;
@@ -32,14 +35,53 @@ struct State {
     known: Option<(Description, Instant)>,
 }
 
+/// The latest change of leader that any client of one log has found. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct LeaderNews(Arc<(Mutex<Option<LeaderChange>>, Condvar)>);
+
+#[derive(Clone, Copy, PartialEq)]
+struct LeaderChange {
+    /// A broker that knows of it. Others may not yet.
+    told_by: i32,
+    found_at: Instant,
+}
+
+impl LeaderNews {
+    fn publish(&self, told_by: i32) {
+        let (latest, changed) = &*self.0;
+        *latest.lock() = Some(LeaderChange { told_by, found_at: Instant::now() });
+        changed.notify_all();
+    }
+
+    /// Waits until the deadline for a change other than the one `seen`.
+    fn await_change(&self, seen: Option<LeaderChange>, deadline: Instant) -> Option<LeaderChange> {
+        let (latest, changed) = &*self.0;
+        let mut latest = latest.lock();
+        changed.wait_while_until(&mut latest, |latest| *latest == seen, deadline);
+        latest.filter(|&change| Some(change) != seen)
+    }
+}
+
 /// A wait for the leader, which ends when this is dropped.
 pub(super) struct Wait(Arc<Mutex<State>>);
 
 impl LeaderSearch {
-    pub fn start<T: Send + Sync + 'static>(owner: &Arc<T>, client: fn(&T) -> &Client<Context>, topic: &str) -> Self {
+    pub fn start<T: Send + Sync + 'static>(
+        owner: &Arc<T>,
+        client: fn(&T) -> &Client<Context>,
+        topic: &str,
+        news: &LeaderNews,
+    ) -> Self {
         let state = Arc::<Mutex<State>>::default();
-        let searcher = Searcher { owner: Arc::downgrade(owner), client, topic: topic.into(), state: state.clone() };
-        std::thread::spawn(move || searcher.run());
+        let searcher = Searcher {
+            owner: Arc::downgrade(owner),
+            client,
+            topic: topic.into(),
+            state: state.clone(),
+            news: news.clone(),
+        };
+        let seen = news.await_change(None, Instant::now());
+        std::thread::spawn(move || searcher.run(seen));
         Self(state)
     }
 
@@ -67,10 +109,11 @@ struct Searcher<T> {
     client: fn(&T) -> &Client<Context>,
     topic: String,
     state: Arc<Mutex<State>>,
+    news: LeaderNews,
 }
 
 impl<T> Searcher<T> {
-    fn run(&self) {
+    fn run(&self, mut seen: Option<LeaderChange>) {
         let mut refresh_due = Instant::now();
         let mut turn: usize = 0;
         while self.owner.strong_count() > 0 {
@@ -79,7 +122,7 @@ impl<T> Searcher<T> {
             match (step, self.follower(turn)) {
                 (Step::Ask(patience), Some(follower)) => {
                     turn += 1;
-                    self.ask(Question { patience, ..Question::to(Some(follower)) });
+                    self.search_at(follower, patience);
                 }
                 _ if now >= refresh_due => {
                     refresh_due = now + if self.ask(Question::to(None)) { REFRESH_INTERVAL } else { REFRESH_RETRY };
@@ -87,7 +130,24 @@ impl<T> Searcher<T> {
                 _ => {}
             }
             let (Step::Ask(length) | Step::Rest(length)) = step;
-            std::thread::sleep(length.saturating_sub(now.elapsed()));
+            self.rest(&mut seen, now + length);
+        }
+    }
+
+    fn search_at(&self, follower: i32, patience: Duration) {
+        let leader = || self.state.lock().known.as_ref().and_then(|(topic, _)| topic.leader);
+        let overdue = leader();
+        self.ask(Question { patience, ..Question::to(Some(follower)) });
+        if leader() != overdue {
+            self.news.publish(follower);
+        }
+    }
+
+    /// Sleeps until the deadline, unless a client finds a new leader. This one then hears of it from the same broker.
+    fn rest(&self, seen: &mut Option<LeaderChange>, deadline: Instant) {
+        if let Some(change) = self.news.await_change(*seen, deadline) {
+            *seen = Some(change);
+            self.ask(Question { patience: OVERDUE_MIN, ..Question::to(Some(change.told_by)) });
         }
     }
 
@@ -149,7 +209,43 @@ impl Waits {
 
 #[cfg(test)]
 mod tests {
+    use rdkafka::admin::AdminClient;
+    use rdkafka::mocking::MockCluster;
+
     use super::*;
+    use crate::KafkaSpec;
+
+    #[test]
+    fn a_client_that_waits_for_nothing_hears_of_the_leader_that_another_has_found() {
+        let kafka = MockCluster::new(3).unwrap();
+        kafka.create_topic("log", 1, 3).unwrap();
+        kafka.partition_leader("log", 0, Some(1)).unwrap();
+        let spec: KafkaSpec = format!("kafka://{}", kafka.bootstrap_servers()).parse().unwrap();
+        let clients: [Arc<AdminClient<Context>>; 2] =
+            std::array::from_fn(|_| Arc::new(spec.client_config().create_with_context(Context::default()).unwrap()));
+        let news = LeaderNews::default();
+        let [waiting, idle] = clients.each_ref().map(|client| Searcher {
+            owner: Arc::downgrade(client),
+            client: AdminClient::inner,
+            topic: "log".into(),
+            state: Arc::default(),
+            news: news.clone(),
+        });
+        // On a busy machine a question may time out.
+        let comes_to_know = |searcher: &Searcher<_>, leader: i32, step: &dyn Fn()| {
+            let began = Instant::now();
+            while searcher.state.lock().known.as_ref().is_none_or(|(topic, _)| topic.leader != Some(leader)) {
+                assert!(began.elapsed() < Duration::from_secs(300), "it never heard that broker {leader} leads");
+                step();
+            }
+        };
+        for searcher in [&waiting, &idle] {
+            comes_to_know(searcher, 1, &|| _ = searcher.ask(Question::to(Some(3))));
+        }
+        kafka.partition_leader("log", 0, Some(2)).unwrap();
+        comes_to_know(&waiting, 2, &|| waiting.search_at(3, SEARCH_LIMIT));
+        comes_to_know(&idle, 2, &|| idle.rest(&mut None, Instant::now() + OVERDUE_MIN));
+    }
 
     /// The times of the questions during the last of these waits. All are in milliseconds.
     fn questions(lengths: &[u64]) -> Vec<u128> {

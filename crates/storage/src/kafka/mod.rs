@@ -34,6 +34,7 @@ use description::{Question, describe};
 use durability::Durability;
 use failover::SILENCE_LIMIT;
 pub use failover::contact_all_brokers;
+use leader_search::LeaderNews;
 use producer::{Failure, Producer, UNANSWERED};
 use reader::KafkaCursor;
 use rights::{WriteRight, may_write};
@@ -56,6 +57,7 @@ pub(crate) struct KafkaLog {
     /// Made on first use, and again after it has failed.
     producer: Mutex<Option<Arc<Producer>>>,
     durability: Arc<Durability>,
+    leader_news: LeaderNews,
     /// A leader that has been deposed without knowing it reports an old end.
     end_seen: AtomicU64,
     /// When the last append ended, if it succeeded.
@@ -67,8 +69,10 @@ impl KafkaLog {
     pub fn open(spec: &KafkaSpec, name: &str, runtime: &Handle) -> Result<Self, OpenError> {
         spec.producer_config().create_native_config().map_err(|error| OpenError::new(spec, explain(error)))?;
         let (spec, topic, runtime) = (spec.clone(), spec.topic(name), runtime.clone());
+        let leader_news = LeaderNews::default();
         Ok(Self {
-            durability: Durability::new(&spec, &topic, &runtime),
+            durability: Durability::new(&spec, &topic, &leader_news, &runtime),
+            leader_news,
             spec,
             topic,
             runtime,
@@ -85,8 +89,8 @@ impl KafkaLog {
             return Ok(producer.clone());
         }
         let config = self.spec.with_refresh(self.spec.producer_config(), RARE_REFRESH);
-        let producer =
-            Producer::new(&config, &self.topic, self.durability.clone(), &self.runtime).map_err(misconfigured)?;
+        let producer = Producer::new(&config, &self.topic, self.durability.clone(), &self.leader_news, &self.runtime)
+            .map_err(misconfigured)?;
         Ok(slot.insert(Arc::new(producer)).clone())
     }
 
@@ -177,7 +181,7 @@ impl Log for KafkaLog {
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
         let config = self.spec.with_refresh(self.spec.consumer_config(), SILENCE_LIMIT);
-        tail::follow(KafkaCursor::new(config, self.topic.clone(), position))
+        tail::follow(KafkaCursor::new(config, self.topic.clone(), self.leader_news.clone(), position))
     }
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {

@@ -27,7 +27,7 @@ use tokio::task::JoinSet;
 
 use super::durability::{Appended, Durability};
 use super::failover::{SILENCE_LIMIT, Suspicion, contact_all_brokers};
-use super::leader_search::{LeaderSearch, Wait};
+use super::leader_search::{LeaderNews, LeaderSearch, Wait};
 use super::{Context, QUESTION_LIMIT};
 use crate::QUEUED_BYTES_MAX;
 
@@ -89,12 +89,13 @@ impl Producer {
         config: &ClientConfig,
         topic: &str,
         durability: Arc<Durability>,
+        leader_news: &LeaderNews,
         runtime: &Handle,
     ) -> Result<Self, KafkaError> {
         let library: Arc<ThreadedProducer<Context>> = Arc::new(config.create_with_context(Context::default())?);
         let linger_ms = config.get("linger.ms").and_then(|text| text.parse().ok()).unwrap_or(0.0);
         let dispatcher = Arc::new(Dispatcher {
-            search: LeaderSearch::start(&library, |library| library.client(), topic),
+            search: LeaderSearch::start(&library, |library| library.client(), topic, leader_news),
             library,
             topic: topic.into(),
             durability,

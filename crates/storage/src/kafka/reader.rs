@@ -18,7 +18,7 @@ use tidewater_host::{Entry, LogError};
 use tidewater_model::Position;
 
 use super::failover::{SILENCE_LIMIT, contact_all_brokers};
-use super::leader_search::{LeaderSearch, Wait};
+use super::leader_search::{LeaderNews, LeaderSearch, Wait};
 use super::markers::{is_marker, offset_reached};
 use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
 use crate::tail::Cursor;
@@ -33,6 +33,7 @@ const OPINION_PAUSE: Duration = Duration::from_millis(250);
 pub(super) struct KafkaCursor {
     config: ClientConfig,
     topic: String,
+    leader_news: LeaderNews,
     /// The last position that the reader has, or did not want.
     delivered: Position,
     /// The last record that a broker has sent. Only markers lie between it and `delivered`.
@@ -52,15 +53,24 @@ struct Connection {
 }
 
 impl KafkaCursor {
-    pub fn new(config: ClientConfig, topic: String, delivered: Position) -> Self {
-        Self { config, topic, delivered, last_record: None, connection: None, denied: None, deferred: None }
+    pub fn new(config: ClientConfig, topic: String, leader_news: LeaderNews, delivered: Position) -> Self {
+        Self {
+            config,
+            topic,
+            leader_news,
+            delivered,
+            last_record: None,
+            connection: None,
+            denied: None,
+            deferred: None,
+        }
     }
 
     fn connect(&self) -> Result<Connection, LogError> {
         let consumer: BaseConsumer<_> = self.config.create_with_context(Context::default()).map_err(misconfigured)?;
         self.seek(&consumer)?;
         let consumer = Arc::new(consumer);
-        let search = LeaderSearch::start(&consumer, |consumer| consumer.client(), &self.topic);
+        let search = LeaderSearch::start(&consumer, |consumer| consumer.client(), &self.topic, &self.leader_news);
         Ok(Connection { consumer, search, wait: None })
     }
 
@@ -202,7 +212,7 @@ mod tests {
         let refusals = vec![RDKafkaRespErr::RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED; 10_000];
         kafka.request_errors(RDKafkaApiKey::FindCoordinator, &refusals);
         let spec: KafkaSpec = format!("kafka://{}", kafka.bootstrap_servers()).parse().unwrap();
-        let mut cursor = KafkaCursor::new(spec.consumer_config(), "log".into(), 0);
+        let mut cursor = KafkaCursor::new(spec.consumer_config(), "log".into(), LeaderNews::default(), 0);
         let is_refusal = |it: &KafkaError| it.rdkafka_error_code() == Some(RDKafkaErrorCode::GroupAuthorizationFailed);
         let began = Instant::now();
         while !cursor.deferred.as_ref().is_some_and(is_refusal) {
