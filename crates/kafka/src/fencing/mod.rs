@@ -11,6 +11,7 @@
 mod detector;
 mod probe;
 mod rules;
+mod silence;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use crate::{Error, Jars, Node, listeners};
 use detector::{Backoff, Detector, Symptom};
 use probe::{Prober, Target};
 use rules::Opinion;
+use silence::Silence;
 
 /// How long the active controller may hold a request for news, in calm and while a probe is late.
 const CALM_TICK: Duration = Duration::from_millis(50);
@@ -40,8 +42,6 @@ const CONTROLLER_LIMIT: Duration = Duration::from_millis(200);
 const CONTROLLER_STAGGER: Duration = Duration::from_millis(100);
 /// After this much silence, the controllers call an election by themselves.
 const KAFKAS_LIMIT: Duration = Duration::from_secs(1);
-/// How long a watcher waits for the result of an election before it tries the old leader again.
-const ELECTION_PATIENCE: Duration = Duration::from_millis(400);
 /// How long an order that was not answered may still take effect. No other is given meanwhile.
 const ORDER_LIFE: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
@@ -81,6 +81,7 @@ impl Drop for Watcher {
 /// The active controller, as a watcher's own controller has named it.
 struct Active {
     id: i32,
+    address: String,
     quorum: Quorum,
     /// When it last answered in this epoch.
     heard: Option<Instant>,
@@ -95,6 +96,7 @@ struct Watch {
     listener: String,
     wire: Wire,
     active: Option<Active>,
+    silence: Option<Silence>,
     controller_backoff: Backoff,
     metadata: Follower,
     /// How far the metadata reached when the probers were last matched to it.
@@ -116,6 +118,7 @@ impl Watch {
             controller,
             wire,
             active: None,
+            silence: None,
             controller_backoff: Backoff::default(),
             metadata: Follower::new(cluster_id),
             matched_at: (0, 0),
@@ -129,6 +132,9 @@ impl Watch {
 
     /// Reads the news, and acts on it. Says how long to pause before the next step.
     fn step(&mut self) -> Duration {
+        if let Some(silence) = self.silence.take() {
+            return self.step_in_silence(silence);
+        }
         let mut active = match self.active.take().map_or_else(|| self.find_active(), |active| Ok(Some(active))) {
             Ok(Some(active)) => active,
             outcome => {
@@ -138,10 +144,11 @@ impl Watch {
             }
         };
         active.quorum.limit = self.silence_limit(&active);
-        let tick = if self.detector.is_alert(Instant::now()) { ALERT_TICK } else { CALM_TICK };
+        let asked = Instant::now();
+        let tick = if self.detector.is_alert(asked) { ALERT_TICK } else { CALM_TICK };
         if let Err(error) = self.metadata.await_news(&active.quorum, tick) {
             self.complain(Some(&error));
-            self.hasten_election(&active);
+            self.note_silence(&active, asked);
             return SEARCH_PAUSE;
         }
         active.heard = Some(Instant::now());
@@ -167,37 +174,49 @@ impl Watch {
     fn find_active(&self) -> Result<Option<Active>, Error> {
         let (id, epoch) = metadata::known_leader(&self.wire, &self.controller.address())?;
         let leader = self.controller.controllers.iter().find(|voter| voter.id == id);
-        Ok(leader.map(|leader| Active { id, quorum: Quorum::led_by(&self.wire, leader, epoch), heard: None }))
+        Ok(leader.map(|leader| Active {
+            id,
+            address: leader.address.clone(),
+            quorum: Quorum::led_by(&self.wire, leader, epoch),
+            heard: None,
+        }))
     }
 
     fn silence_limit(&self, active: &Active) -> Duration {
         if active.id == self.controller.id {
             return ORDER_LIMIT;
         }
-        let earlier = self.peers.iter().filter(|&&id| id != active.id && id < self.controller.id).count();
-        self.controller_backoff.apply(CONTROLLER_LIMIT + CONTROLLER_STAGGER * earlier as u32, Instant::now())
+        self.controller_backoff.apply(CONTROLLER_LIMIT, Instant::now())
     }
 
-    /// Has this watcher's controller stand for election, if a broker needs fencing and the active one is silent.
-    ///
-    /// That only cuts a timer short. Kafka's pre-vote keeps the leader unless most controllers have given up on it.
-    fn hasten_election(&mut self, silent: &Active) {
+    fn note_silence(&mut self, silent: &Active, asked: Instant) {
         // A newly elected controller refuses requests for a moment, which is no silence.
-        let Some(heard) = silent.heard.filter(|_| silent.id != self.controller.id) else { return };
+        let timed_out = (asked.elapsed() >= silent.quorum.limit).then_some(asked);
+        let Some(heard) = silent.heard.or(timed_out).filter(|_| silent.id != self.controller.id) else { return };
         sleep(silent.quorum.limit.min(KAFKAS_LIMIT).saturating_sub(heard.elapsed()));
         self.controller_backoff.raise(Instant::now());
+        tracing::info!("controller {} does not answer the watcher of controller {}", silent.id, self.controller.id);
+        self.silence = Some(Silence::begin(self.wire.clone(), silent.id, silent.address.clone(), silent.quorum.epoch));
+    }
+
+    /// Has this watcher's controller stand for election, as soon as a broker needs fencing while the active one is silent.
+    ///
+    /// That only cuts a timer short. Kafka's pre-vote keeps the leader unless most controllers have given up on it.
+    fn step_in_silence(&mut self, mut silence: Silence) -> Duration {
+        let named = self.find_active().ok().flatten();
+        if silence.is_over() || named.is_none_or(|active| active.quorum.epoch != silence.epoch) {
+            return Duration::ZERO;
+        }
         self.judge();
-        if !self.accused.iter().any(|&broker| rules::is_waited_for(&self.metadata.image, broker)) {
-            return;
+        let is_urgent = self.accused.iter().any(|&broker| rules::is_waited_for(&self.metadata.image, broker));
+        let earlier = self.peers.iter().filter(|&&id| id != silence.controller && id < self.controller.id).count();
+        if is_urgent && silence.is_election_due(CONTROLLER_STAGGER * earlier as u32) {
+            tracing::info!("controller {} calls an election, since a broker needs fencing", self.controller.id);
+            let outcome = end_epoch(&self.wire, &self.controller, silence.controller, silence.epoch);
+            self.complain(outcome.as_ref().err());
         }
-        tracing::info!("controller {} calls an election, since controller {} is silent", self.controller.id, silent.id);
-        let began = Instant::now();
-        let is_undecided = || self.find_active().is_ok_and(|it| it.is_none_or(|it| it.id == silent.id));
-        if end_epoch(&self.wire, &self.controller, silent.id, silent.quorum.epoch).is_ok() {
-            while began.elapsed() < ELECTION_PATIENCE && is_undecided() {
-                sleep(SEARCH_PAUSE);
-            }
-        }
+        self.silence = Some(silence);
+        SEARCH_PAUSE
     }
 
     /// Keeps one prober for each broker that holds a log, from when its process first serves.

@@ -80,3 +80,31 @@ fn a_frozen_hung_slow_or_dead_leader_is_fenced_though_kafka_would_wait() {
     goes_on_without(&kafka, broker, "dead");
     traffic.assert_nothing_lost();
 }
+
+#[test]
+fn a_broker_that_fails_while_the_active_controller_is_already_silent_is_fenced() {
+    let kafka = Machines::found(|_| {
+        let limits = ["broker.session.timeout.ms", "replica.lag.time.max.ms", "controller.quorum.fetch.timeout.ms"];
+        limits.map(|limit| format!("{limit}=3600000")).into()
+    });
+    let mut traffic = Traffic::start(&kafka.url("tidewater"));
+    traffic.flows("at first");
+    kafka.await_whole();
+    let broker = kafka.leader();
+    // Each line of Kafka's log begins with its time.
+    let active = CONTROLLERS.into_iter().max_by_key(|&controller| {
+        let log = fs::read_to_string(kafka.disk(controller).join("kafka.log")).unwrap();
+        log.lines().rfind(|line| line.contains("Becoming the active controller")).map(String::from)
+    });
+    let active = active.unwrap();
+    let words = format!("controller {active} does not answer");
+    let others = CONTROLLERS.into_iter().filter(|&other| other != active);
+    let others = Vec::from_iter(others.map(|other| (other, kafka.output(other).matches(&words).count())));
+
+    kafka.signal(active, "STOP");
+    others.iter().for_each(|&(other, said)| kafka.await_words(other, &words, said + 1));
+    kafka.signal(broker, "STOP");
+    traffic.flows("while both are frozen");
+    [active, broker].into_iter().for_each(|machine| kafka.signal(machine, "CONT"));
+    traffic.assert_nothing_lost();
+}
