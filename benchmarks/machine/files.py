@@ -62,7 +62,8 @@ def status(url: str, position: int) -> dict[str, Any]:
 
 def time_run(binary: str, file: Path, options: list[str]) -> str:
     out = file.with_name("scores.out")
-    seconds, _ = timed(binary, "run", f"--edges={file}", f"--out={out}", "--window=7d", *options)
+    window = ["--window=7d"] if "--duration" in options else []
+    seconds, _ = timed(binary, "run", f"--edges={file}", f"--out={out}", *window, *options)
     return f"run {seconds:.2f} [{hashlib.sha256(out.read_bytes()).hexdigest()[:4]}]"
 
 
@@ -78,7 +79,10 @@ def time_import(arguments: argparse.Namespace, file: Path, options: list[str], v
             durable, said = timed(binary, "import", str(file), f"--url={url}", *options)
             checksum = status(url, int(re.findall(r"position (\d+)", said)[0]))["checksum"]
             line = f"{durable:.2f}/{time.monotonic() - began:.2f} [{str(checksum)[:4]}]"
-            return f"{line} verify {timed(binary, 'verify', f'--url={url}')[0]:.2f}" if verifies else line
+            if verifies:
+                line += f" verify {timed(binary, 'verify', f'--url={url}')[0]:.2f}"
+                line += f" full-run {timed(binary, 'verify', f'--url={url}', '--full-run')[0]:.2f}"
+            return line
         finally:
             up.terminate()
             up.wait()

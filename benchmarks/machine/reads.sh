@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
-# reads.sh BINARY READS:FLOORLESS...: single reads under a stream, on Kafka, with both gateways held to eight cores in all.
-# BINARY runs the cluster, and may be of any release. Each later argument is one run, such as 200000:0.5, in which half
-# of the reads bring no floor. A tenth are of unknown numbers.
+# reads.sh BINARY READS[:FLOORLESS]...: single reads under a stream, on Kafka, with four cores for each of two gateways alone.
+# Each argument after the first is one run. In 200000:0.5, half of the reads bring no floor, and a tenth are of unknown
+# numbers. A bare rate has neither, and suits release 0.1.0 too.
 set -euo pipefail
 binary=$1
 shift
-bench=${TIDEWATER:-target/release/tidewater}
 port=${PORT:-7400} rate=${RATE:-200000} seconds=${SECONDS_EACH:-10}
 folder=$(mktemp -d)
-"$binary" up --dir "$folder" --port "$port" --log kafka --workers "${WORKERS:-20}" --window 7d --programs suspicion >/dev/null 2>&1 &
+taskset -cp "8-$(($(nproc) - 1))" $$ >/dev/null
+TOKIO_WORKER_THREADS=4 "$binary" up --dir "$folder" --port "$port" --log kafka --workers "${WORKERS:-20}" --window 7d --programs suspicion >/dev/null 2>&1 &
 up=$!
 trap 'kill $up; wait $up || true; rm -rf "$folder"' EXIT
 until curl -sf -o /dev/null "http://127.0.0.1:$((port + 1))/v1/status" && [ -e "$folder/cluster.json" ]; do
@@ -16,14 +16,18 @@ until curl -sf -o /dev/null "http://127.0.0.1:$((port + 1))/v1/status" && [ -e "
     sleep 0.2
 done
 options=(--url "http://127.0.0.1:$port,http://127.0.0.1:$((port + 1))" --dir "$folder" --writers 8 --rate "$rate"
-    --subscribers "${SUBSCRIBERS:-5000000}" --seed "${SEED:-$RANDOM}" --duration "$seconds" --unknown-reads 0.1 --out "$folder/report.json")
+    --subscribers "${SUBSCRIBERS:-5000000}" --seed "${SEED:-$RANDOM}" --duration "$seconds" --out "$folder/report.json")
+core=0
 for pid in $(python3 -c 'import json, sys; print(*(node["pid"] for node in json.load(sys.stdin)["nodes"] if "gateway" in node["name"]))' <"$folder/cluster.json"); do
-    taskset -acp "${GATEWAY_CORES:-0-7}" "$pid" >/dev/null
+    taskset -acp "$core-$((core + 3))" "$pid" >/dev/null
+    core=$((core + 4))
 done
 state=(--bulk --settle 15) earlier=
 while [ $# -gt 0 ]; do
     verify=$([ $# = 1 ] && echo sampled || echo none)
-    "$bench" bench "${options[@]}" "${state[@]}" --reads "${1%:*}" --floorless-reads "${1#*:}" --verify "$verify" >/dev/null 2>"$folder/errors" ||
+    mix=()
+    [[ $1 != *:* ]] || mix=(--floorless-reads "${1#*:}" --unknown-reads 0.1)
+    "$binary" bench "${options[@]}" "${state[@]}" --reads "${1%:*}" "${mix[@]}" --verify "$verify" >/dev/null 2>"$folder/errors" ||
         { tail -n 3 "$folder/errors"; exit 1; }
     python3 - "$1" "$folder/report.json" <<'PYTHON'
 import json, sys
