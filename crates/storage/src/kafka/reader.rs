@@ -146,6 +146,8 @@ impl KafkaCursor {
         let mut bytes = 0;
         while bytes < FETCH_BYTES_MAX && self.deferred.is_none() {
             match consumer.poll(if entries.is_empty() { SILENCE_LIMIT } else { Duration::ZERO }) {
+                // The question below goes through the library's main thread, and records must not wait for that.
+                None if !entries.is_empty() => break,
                 None => {
                     // A marker at the end of the log is a position too, and someone may be waiting for it.
                     let reached = offset_reached(consumer, &self.topic).unwrap_or(0);
