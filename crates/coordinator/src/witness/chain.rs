@@ -92,6 +92,11 @@ impl Chain {
         Some(if is_same { Ok(()) } else { Err(Objection::Differs) })
     }
 
+    /// Whether [`compare`](Self::compare) would pass over some of these records, and go by the last alone.
+    pub(super) fn lacks_start_of(&self, range: LogRange) -> bool {
+        range.after < self.exact_after() && range.after + 1 < range.until
+    }
+
     fn exact_after(&self) -> Position {
         self.origin.position.max(self.last_hole)
     }

@@ -112,6 +112,10 @@ impl Known {
             match self.logs[log].chain.compare(range)? {
                 Err(Objection::TooOld) if motion.may_be_old && log == LogName::Updates => {}
                 Err(objection) => return Some(Err(objection)),
+                // New writes share a vote, and each of them is acknowledged on it.
+                Ok(()) if !motion.may_be_old && self.logs[log].chain.lacks_start_of(range) => {
+                    return Some(Err(Objection::TooOld));
+                }
                 Ok(()) => {}
             }
         }
@@ -243,13 +247,30 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_control_record_from_before_all_that_it_remembers_gets_no_vote() {
+    fn starting_after(position: Position) -> Known {
         let mut known = Known::default();
         for log in LogName::BOTH {
-            known.logs[log].chain = Chain::after(Anchor { position: 100, checksum: 0 });
+            known.logs[log].chain = Chain::after(Anchor { position, checksum: 0 });
             known.logs[log].trust = Trust::Sound;
         }
+        known
+    }
+
+    #[test]
+    fn new_writes_get_no_vote_unless_it_has_read_every_one() {
+        let mut known = starting_after(100);
+        let writes = [100, 101, 102].map(|position| RecordId::new(position, b"write"));
+        writes[1..].iter().for_each(|&write| _ = known.logs.updates.chain.push(write));
+        for (first, outcome) in [(0, Err(Objection::TooOld)), (1, Ok(()))] {
+            let range = writes[first + 1..].iter().copied().fold(LogRange::of(writes[first]), LogRange::and);
+            let motion = Motion { may_be_old: false, ..Motion::on_updates(range, Depth::Read) };
+            assert_eq!(known.judge(motion), Some(outcome));
+        }
+    }
+
+    #[test]
+    fn a_control_record_from_before_all_that_it_remembers_gets_no_vote() {
+        let mut known = starting_after(100);
         let old = RecordId::new(7, b"logged in a copy that the cluster has left");
         assert_eq!(known.judge(Motion::on_control(old, Depth::Read)), Some(Err(Objection::TooOld)));
         assert_eq!(known.judge(Motion::on_updates(LogRange::of(old), Depth::Read)), Some(Ok(())));

@@ -31,7 +31,8 @@ impl LastWrite {
         if ranges(motion.last_write) != ranges(self.anchors) && majority.voters.is_disjoint(&self.majority.voters) {
             return false;
         }
-        let ranges = PerLog { updates: motion.ranges.updates.unwrap_or_default(), control: LogRange::default() };
+        let last = motion.ranges.updates.map(|range| LogRange::of(range.last_record()));
+        let ranges = PerLog { updates: last.unwrap_or_default(), control: LogRange::default() };
         let write = Anchors { cluster, losses_accepted: majority.losses_accepted, ranges };
         let order = |anchors: Anchors| (anchors.losses_accepted, anchors.ranges.updates.until);
         if self.anchors.is_none_or(|last| order(last) < order(write)) {

@@ -51,22 +51,23 @@ struct WriterState {
     updates: LogHandle,
 }
 
-/// The witnessed log, with the task that compares it with the witnesses' for as long as a reader or writer holds it.
+/// The witnessed log, with the task that runs it for as long as a reader or writer holds it.
 #[derive(Clone)]
 pub(crate) struct LogHandle {
     pub(crate) log: Arc<WitnessedLog>,
-    _comparing: Arc<Task>,
+    _task: Arc<Task>,
 }
 
 impl Writer {
     pub(crate) fn start(control: &Control) -> Self {
         let host = control.host();
         let store = SharedStore::following(host, control);
-        let log = Arc::new(WitnessedLog::new(control));
-        let compared = Arc::clone(&log);
+        let (log, queue) = WitnessedLog::new(control);
+        let log = Arc::new(log);
+        let running = Arc::clone(&log);
         // The control log remembers a failure, and the gateway ends on it.
-        let _comparing = Arc::new(Task::spawn(&*host.runtime, async move { drop(compared.run().await) }));
-        Self(Arc::new(WriterState { control: control.clone(), store, updates: LogHandle { log, _comparing } }))
+        let _task = Arc::new(Task::spawn(&*host.runtime, async move { drop(running.run(queue).await) }));
+        Self(Arc::new(WriterState { control: control.clone(), store, updates: LogHandle { log, _task } }))
     }
 
     pub(crate) fn log_handle(&self) -> LogHandle {

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::channel::{mpsc, oneshot};
+use futures::{FutureExt, StreamExt, stream};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::quorum::{await_majority, put_to_vote};
 use tidewater_host::{Log, LogError, LogReader, RETRY_PAUSE, Semaphore, Watched, race};
@@ -29,6 +31,8 @@ const LAG_MAX: Duration = Duration::from_secs(2);
 const MEMORY_LIMIT: Duration = Duration::from_millis(250);
 /// A look into the log takes a reader of its own, which is dear.
 const LOOK_UPS_MAX: usize = 2;
+/// The most records that share one vote.
+const RECORDS_PER_VOTE_MAX: usize = 128;
 const NO_MAJORITY: &str =
     "most witnesses do not answer: coordinators are down, or this gateway's logs are not the cluster's";
 
@@ -46,7 +50,13 @@ pub(crate) struct WitnessedLog {
     control: Control,
     known: Watched<Known>,
     look_ups: Semaphore,
+    appends: mpsc::UnboundedSender<(Bytes, Reply)>,
 }
+
+type Reply = oneshot::Sender<Result<Position, LogError>>;
+
+/// The records that writers have handed to a [`WitnessedLog`], for its task to append.
+pub(crate) struct AppendQueue(mpsc::UnboundedReceiver<(Bytes, Reply)>);
 
 #[derive(Default)]
 struct Known {
@@ -60,8 +70,10 @@ struct Known {
 }
 
 impl WitnessedLog {
-    pub(crate) fn new(control: &Control) -> Self {
-        Self { control: control.clone(), known: Watched::default(), look_ups: Semaphore::new(LOOK_UPS_MAX) }
+    pub(crate) fn new(control: &Control) -> (Self, AppendQueue) {
+        let (appends, queue) = mpsc::unbounded();
+        let look_ups = Semaphore::new(LOOK_UPS_MAX);
+        (Self { control: control.clone(), known: Watched::default(), look_ups, appends }, AppendQueue(queue))
     }
 
     pub(crate) fn is_foreign(&self) -> bool {
@@ -96,9 +108,38 @@ impl WitnessedLog {
     }
 
     /// Runs until the control log fails.
-    pub(crate) async fn run(&self) -> Result<(), ControlError> {
+    pub(crate) async fn run(&self, queue: AppendQueue) -> Result<(), ControlError> {
         self.control.until(|state| state.witnesses().first().map(drop)).await?;
-        race(self.keep_comparing_control_log(), self.keep_testing_witnesses()).await
+        let checking = race(self.keep_comparing_control_log(), self.keep_testing_witnesses());
+        race(checking, self.keep_appending(queue).map(Ok)).await
+    }
+
+    /// One task makes all appends, so it sees which of them the log has answered together. Those share a vote.
+    async fn keep_appending(&self, AppendQueue(queue): AppendQueue) {
+        let append = |(payload, reply): (Bytes, Reply)| async move {
+            let position = self.control.host().updates.append(payload.clone()).await;
+            (position.map(|position| RecordId::new(position, &payload)), reply)
+        };
+        let answered = queue.map(append).buffer_unordered(usize::MAX).ready_chunks(RECORDS_PER_VOTE_MAX);
+        let runs = answered.flat_map(|appends| stream::iter(consecutive_runs(appends)));
+        runs.for_each_concurrent(None, |(range, replies)| self.acknowledge(range, replies)).await;
+    }
+
+    /// Answers the writers of consecutive records that have just been appended.
+    async fn acknowledge(&self, range: LogRange, replies: Vec<Reply>) {
+        let outcome = self.control.host().runtime.within(WAIT, self.anchor(range)).await;
+        if outcome != Some(Ok(())) {
+            self.known.update(|known| known.unanchored = Some(range.last_record()));
+        }
+        for (reply, position) in replies.into_iter().zip(range.after + 1..) {
+            drop(reply.send(match outcome {
+                Some(Ok(())) => Ok(position),
+                Some(Err(_)) => Err(LogError::Unavailable(format!(
+                    "it gave this write position {position}, which the witnesses have seen given out before"
+                ))),
+                None => Err(LogError::Unavailable(NO_MAJORITY.into())),
+            }));
+        }
     }
 
     async fn keep_comparing_control_log(&self) -> Result<(), ControlError> {
@@ -158,10 +199,10 @@ impl WitnessedLog {
         Motion { last_write, ..Motion::on_updates(range, Depth::Disk) }
     }
 
-    /// Waits until a majority has anchored a record that has just been appended, in a log that has the earlier writes.
-    async fn anchor(&self, record: RecordId) -> Result<(), Objection> {
+    /// Waits until a majority has anchored records that have just been appended, in a log that has the earlier writes.
+    async fn anchor(&self, range: LogRange) -> Result<(), Objection> {
         loop {
-            let motion = Motion { may_be_old: false, ..self.motion_on(LogRange::of(record)) };
+            let motion = Motion { may_be_old: false, ..self.motion_on(range) };
             let majority = await_majority(&self.control, motion).await?;
             let cluster = self.control.read(ControlState::cluster);
             if self.known.with(|known| known.last_write.note(cluster, motion, majority)) {
@@ -183,24 +224,31 @@ impl WitnessedLog {
     }
 }
 
+/// Answers the appends that have failed, and divides the others into runs of consecutive positions.
+fn consecutive_runs(mut appends: Vec<(Result<RecordId, LogError>, Reply)>) -> Vec<(LogRange, Vec<Reply>)> {
+    appends.sort_by_key(|(outcome, _)| outcome.as_ref().ok().copied());
+    let mut runs: Vec<(LogRange, Vec<Reply>)> = Vec::new();
+    for (outcome, reply) in appends {
+        match (outcome, runs.last_mut()) {
+            (Err(error), _) => drop(reply.send(Err(error))),
+            (Ok(record), Some((range, replies))) if range.until + 1 == record.position => {
+                *range = range.and(record);
+                replies.push(reply);
+            }
+            (Ok(record), _) => runs.push((LogRange::of(record), vec![reply])),
+        }
+    }
+    runs
+}
+
 #[async_trait]
 impl Log for WitnessedLog {
     async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
         self.await_witnesses().await?;
-        let host = self.control.host();
-        let record = RecordId::new(host.updates.append(payload.clone()).await?, &payload);
-        let outcome = host.runtime.within(WAIT, self.anchor(record)).await;
-        if outcome != Some(Ok(())) {
-            self.known.update(|known| known.unanchored = Some(record));
-        }
-        match outcome {
-            Some(Ok(())) => Ok(record.position),
-            Some(Err(_)) => Err(LogError::Unavailable(format!(
-                "it gave this write position {}, which the witnesses have seen given out before",
-                record.position
-            ))),
-            None => Err(LogError::Unavailable(NO_MAJORITY.into())),
-        }
+        let (reply, outcome) = oneshot::channel();
+        // Once the control log has failed, the reply is dropped with the request.
+        drop(self.appends.unbounded_send((payload, reply)));
+        outcome.await.unwrap_or_else(|_| Err(LogError::Unavailable("this gateway is stopping".into())))
     }
 
     async fn end(&self) -> Result<Position, LogError> {
@@ -225,6 +273,7 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, Ordering};
 
+    use futures::future::join_all;
     use tidewater_host::{MemoryCluster, Service};
     use tidewater_protocol::anchor::Vote;
     use tidewater_protocol::control::ControlRecord;
@@ -238,6 +287,8 @@ mod tests {
     #[derive(Default)]
     struct Witness {
         is_far_ahead: AtomicBool,
+        /// The ranges of new writes that it has been asked to vote on.
+        writes: Watched<Vec<LogRange>>,
     }
 
     #[async_trait]
@@ -246,14 +297,46 @@ mod tests {
 
         async fn answer(&self, request: Bytes) -> Bytes {
             serve(request, async |request| match request {
-                ToCoordinator::Attest { reply, .. } => reply.with(match self.is_far_ahead.load(Ordering::Relaxed) {
-                    true => Err(Objection::TooOld),
-                    false => Ok(Vote { witness: 1, control_end: 0, losses_accepted: 0 }),
-                }),
+                ToCoordinator::Attest { motion, reply } => {
+                    self.writes.with(|writes| writes.extend(motion.ranges.updates.filter(|_| !motion.may_be_old)));
+                    reply.with(match self.is_far_ahead.load(Ordering::Relaxed) {
+                        true => Err(Objection::TooOld),
+                        false => Ok(Vote { witness: 1, control_end: 0, losses_accepted: 0 }),
+                    })
+                }
                 _ => std::future::pending().await,
             })
             .await
         }
+    }
+
+    async fn connect(cluster: &MemoryCluster) -> Control {
+        let control = Control::connect(&cluster.host()).await.unwrap();
+        let site = Site { coordinators: vec!["coordinator".into()], store: String::new() };
+        control.propose(&ControlRecord::Move(site)).await.unwrap();
+        control
+    }
+
+    #[test]
+    fn writes_that_are_logged_together_share_one_vote_which_covers_each() {
+        let (cluster, witness) = (MemoryCluster::default(), Arc::new(Witness::default()));
+        cluster.serve("coordinator".into(), witness.clone());
+        let payloads = ["first", "second", "third"].map(Bytes::from);
+        cluster.block_on(async {
+            let (log, queue) = WitnessedLog::new(&connect(&cluster).await);
+            let writing = join_all(payloads.clone().map(|payload| log.append(payload)));
+            assert_eq!(race(log.run(queue).map(|_| Vec::new()), writing).await, [Ok(1), Ok(2), Ok(3)]);
+        });
+        let records = payloads.iter().zip(1..).map(|(payload, position)| RecordId::new(position, payload));
+        assert_eq!(witness.writes.with(std::mem::take), [records.fold(LogRange::empty(0), LogRange::and)]);
+    }
+
+    #[test]
+    fn a_run_ends_at_a_gap_and_at_a_position_that_was_given_out_twice() {
+        let appended = |position| (Ok(RecordId::new(position, b"write")), oneshot::channel().0);
+        let runs = consecutive_runs([8, 5, 4, 7, 8].map(appended).into());
+        let runs = runs.iter().map(|(range, replies)| (range.after + 1..=range.until, replies.len()));
+        assert_eq!(Vec::from_iter(runs), [(4..=5, 2), (7..=8, 2), (8..=8, 1)]);
     }
 
     #[test]
@@ -261,10 +344,8 @@ mod tests {
         let (cluster, witness) = (MemoryCluster::default(), Arc::new(Witness::default()));
         cluster.serve("coordinator".into(), witness.clone());
         cluster.block_on(async {
-            let control = Control::connect(&cluster.host()).await.unwrap();
-            let site = Site { coordinators: vec!["coordinator".into()], store: String::new() };
-            control.propose(&ControlRecord::Move(site)).await.unwrap();
-            let log = WitnessedLog::new(&control);
+            let control = connect(&cluster).await;
+            let (log, queue) = WitnessedLog::new(&control);
             let checking = async {
                 for (is_far_ahead, outcome) in [(false, Ok(())), (true, Err(UnverifiedLogs::Unknown)), (false, Ok(()))]
                 {
@@ -274,7 +355,7 @@ mod tests {
                 }
                 Ok(())
             };
-            race(log.run(), checking).await.unwrap();
+            race(log.run(queue), checking).await.unwrap();
         });
     }
 }
