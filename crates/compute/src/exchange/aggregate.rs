@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use bytemuck::Pod;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use tidewater_model::format::{FormatError, take};
 
 /// A struct of `u64` fields, each of which is summed over all workers, modulo 2^64.
 ///
@@ -22,7 +23,7 @@ pub trait Aggregate: Pod {
 const LEAST_TAG: [u8; 4] = *b"less";
 
 /// The sums so far, by tag and instance. An aggregate that is all zeros is left out.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub(super) struct Aggregates(BTreeMap<([u8; 4], u8), Vec<u64>>);
 
 impl Aggregates {
@@ -47,6 +48,23 @@ impl Aggregates {
         other.0.into_iter().for_each(|(key, amounts)| self.add_fields(key, amounts));
     }
 
+    /// Merges sums that have been serialised, and takes them off `bytes`. A worker gets a set from every peer in every
+    /// exchange, so none is given memory of its own.
+    pub(super) fn merge_encoded(&mut self, bytes: &mut &[u8]) -> Result<(), FormatError> {
+        for _ in 0..take::<usize>(bytes)? {
+            let (key, fields): (_, usize) = take(bytes)?;
+            let totals = self.0.entry(key).or_default();
+            for field in 0..fields {
+                let amount = take(bytes)?;
+                match totals.get_mut(field) {
+                    Some(total) => *total = combine(key.0, *total, amount),
+                    None => totals.push(amount),
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn sum<A: Aggregate>(&self, instance: u8) -> A {
         let mut sum = A::zeroed();
         let totals = self.0.get(&(A::TAG, instance)).into_iter().flatten();
@@ -62,14 +80,16 @@ impl Aggregates {
     }
 
     fn add_fields(&mut self, key: ([u8; 4], u8), amounts: Vec<u64>) {
-        let add = |(total, amount): (&mut u64, &u64)| {
-            *total = if key.0 == LEAST_TAG { (*amount).max(*total) } else { total.wrapping_add(*amount) };
-        };
+        let add = |(total, amount): (&mut u64, &u64)| *total = combine(key.0, *total, *amount);
         match self.0.get_mut(&key) {
             Some(totals) => totals.iter_mut().zip(&amounts).for_each(add),
             None => drop(self.0.insert(key, amounts)),
         }
     }
+}
+
+fn combine(tag: [u8; 4], total: u64, amount: u64) -> u64 {
+    if tag == LEAST_TAG { amount.max(total) } else { total.wrapping_add(amount) }
 }
 
 #[cfg(test)]
@@ -89,6 +109,22 @@ mod tests {
             .for_each(|(instance, number)| there.propose_least(instance, number));
         here.merge(there);
         assert_eq!([0, 1, 2, 3].map(|instance| here.least(instance)), [Some(3), Some(0), Some(u32::MAX), None]);
+    }
+
+    #[test]
+    fn serialised_sums_merge_like_any_others_unless_they_are_cut_short() {
+        let [mut here, mut there] = [(); 2].map(|()| Aggregates::default());
+        here.add(0, [1, u64::MAX, 0]);
+        here.propose_least(0, 7);
+        there.add(0, [2, 5, 0]);
+        there.add(1, [7, 7, 7]);
+        there.propose_least(0, 3);
+        let mut bytes = Vec::new();
+        tidewater_model::format::append(&mut bytes, &there);
+        assert!((0..bytes.len()).all(|length| here.clone().merge_encoded(&mut &bytes[..length]).is_err()));
+        here.merge_encoded(&mut &bytes[..]).unwrap();
+        assert_eq!([0, 1].map(|instance| here.sum::<[u64; 3]>(instance)), [[3, 4, 0], [7; 3]]);
+        assert_eq!(here.least(0), Some(3));
     }
 
     #[test]

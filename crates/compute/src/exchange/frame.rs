@@ -24,18 +24,34 @@ impl Frame {
         self.messages.extend(other.messages);
         self.sums.merge(other.sums);
     }
+
+    /// Merges the contents of a [`Packet::Frame`], straight from their bytes.
+    pub(super) fn merge_encoded(&mut self, contents: &Bytes) -> Result<(), FormatError> {
+        let mut rest = &contents[..];
+        self.sums.merge_encoded(&mut rest)?;
+        while !rest.is_empty() {
+            let (channel, packed_item_bytes, count): (Channel, u8, usize) = take(&mut rest)?;
+            for _ in 0..count {
+                let (from, to, length): (Rank, Rank, usize) = take(&mut rest)?;
+                let body = contents.slice_ref(rest.split_off(..length).ok_or(FormatError::Malformed(MESSAGE.name))?);
+                self.messages.push(Message { channel, from, to: to.checked_sub(1), packed_item_bytes, body });
+            }
+        }
+        Ok(())
+    }
 }
 
 #[derive(Debug)]
 pub(super) enum Packet {
-    Frame(Hop, Rank, Frame),
+    /// The sums and messages have passed the checksum, and are still encoded.
+    Frame(Hop, Rank, Bytes),
     /// The sender has sent every frame up to this hop. One that has not arrived before this message never will.
     Progress(Hop, Rank),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Header {
-    Frame(Hop, Rank, Aggregates),
+    Frame(Hop, Rank),
     Progress(Hop, Rank),
 }
 
@@ -51,7 +67,7 @@ pub(super) fn encode_frame<'a>(
     messages.sort_by_key(|message| message.channel);
     let size = messages.iter().map(|message| message.body.len() + 12).sum::<usize>() + sums.size_hint() + 16;
     MESSAGE.seal(size, |bytes| {
-        append(bytes, &Header::Frame(hop, from, sums.clone()));
+        append(bytes, &(Header::Frame(hop, from), sums));
         for run in messages.chunk_by(|first, second| kind(first) == kind(second)) {
             append(bytes, &(kind(run[0]), run.len()));
             for message in run {
@@ -73,18 +89,8 @@ pub(super) fn decode(message: &Bytes) -> Result<Packet, FormatError> {
         Cow::Owned(converted) => converted.into(),
     };
     let mut rest = &message[..];
-    let (hop, sender, sums) = match take(&mut rest)? {
-        Header::Frame(hop, sender, sums) => (hop, sender, sums),
-        Header::Progress(hop, sender) => return Ok(Packet::Progress(hop, sender)),
-    };
-    let mut messages = Vec::new();
-    while !rest.is_empty() {
-        let (channel, packed_item_bytes, count): (Channel, u8, usize) = take(&mut rest)?;
-        for _ in 0..count {
-            let (from, to, length): (Rank, Rank, usize) = take(&mut rest)?;
-            let body = message.slice_ref(rest.split_off(..length).ok_or(FormatError::Malformed(MESSAGE.name))?);
-            messages.push(Message { channel, from, to: to.checked_sub(1), packed_item_bytes, body });
-        }
-    }
-    Ok(Packet::Frame(hop, sender, Frame { messages, sums }))
+    Ok(match take(&mut rest)? {
+        Header::Frame(hop, sender) => Packet::Frame(hop, sender, message.slice_ref(rest)),
+        Header::Progress(hop, sender) => Packet::Progress(hop, sender),
+    })
 }

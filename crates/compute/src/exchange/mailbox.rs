@@ -8,7 +8,7 @@ use tidewater_model::Rank;
 use tidewater_protocol::messages::Hop;
 use tidewater_protocol::route::Route;
 
-use super::frame::{Frame, Packet};
+use super::frame::Packet;
 use crate::exchange::frame;
 
 /// Every exchange is a barrier, so no peer can be further ahead than this. It bounds what the mailbox holds.
@@ -25,14 +25,14 @@ struct State {
     /// The hop being collected. Frames of earlier ones, and so of all earlier terms and epochs, are dropped.
     current: Hop,
     awaited_frames: usize,
-    frames: BTreeMap<Hop, BTreeMap<Rank, Frame>>,
+    frames: BTreeMap<Hop, BTreeMap<Rank, Bytes>>,
     /// The senders that have said that they are past the current hop.
     past_current: Vec<Rank>,
     /// The last sender of the first hop to be completed since this was taken.
     straggler: Option<Rank>,
     sent: Hop,
     /// The frames that may not have arrived yet, by hop and receiver.
-    kept: BTreeMap<(Hop, Rank), Bytes>,
+    kept: Vec<((Hop, Rank), Bytes)>,
 }
 
 impl Mailbox {
@@ -68,12 +68,12 @@ impl Mailbox {
     }
 
     pub(super) fn keep(&self, hop: Hop, to: Rank, frame: Bytes) {
-        self.0.with(|state| state.kept.insert((hop, to), frame));
+        self.0.with(|state| state.kept.push(((hop, to), frame)));
     }
 
     /// A recent frame, to be sent again.
     pub fn kept(&self, hop: Hop, to: Rank) -> Option<Bytes> {
-        self.0.with(|state| state.kept.get(&(hop, to)).cloned())
+        self.0.with(|state| state.kept.iter().rfind(|(key, _)| *key == (hop, to)).map(|(_, frame)| frame.clone()))
     }
 
     /// Forgets that a sender's frame is lost, since it is about to be sent again.
@@ -82,15 +82,15 @@ impl Mailbox {
     }
 
     /// Notes that this worker has sent its frames of `hop`, and waits for that many from others.
-    pub(super) async fn collect(&self, hop: Hop, count: usize) -> BTreeMap<Rank, Frame> {
+    pub(super) async fn collect(&self, hop: Hop, count: usize) -> BTreeMap<Rank, Bytes> {
         self.0.with(|state| {
             (state.sent, state.current, state.awaited_frames) = (hop, hop, count);
-            state.frames = state.frames.split_off(&hop);
+            state.frames.retain(|&filed, _| filed >= hop);
             state.past_current.clear();
             // As a term begins, a peer may still be waiting for one of the last frames of the term before.
             let term = if hop.number > HOPS_BEHIND_MAX { hop.term } else { 0 };
             let oldest = Hop { term, number: hop.number.saturating_sub(HOPS_BEHIND_MAX), ..hop };
-            state.kept = state.kept.split_off(&(oldest, 0));
+            state.kept.retain(|&((sent, _), _)| sent >= oldest);
         });
         let take_all = |state: &mut State| {
             state.awaited_frames = 0;
@@ -115,7 +115,7 @@ impl State {
     }
 
     /// Returns whether the frame completes the current hop.
-    fn file(&mut self, hop: Hop, from: Rank, frame: Frame) -> bool {
+    fn file(&mut self, hop: Hop, from: Rank, frame: Bytes) -> bool {
         let reached = if hop.is_in_term_of(self.current) { self.current.number } else { 0 };
         if hop < self.current || hop.number > reached + HOPS_AHEAD_MAX {
             return false;

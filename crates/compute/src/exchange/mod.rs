@@ -264,14 +264,15 @@ impl Peers {
         let arrivals = async { Ok(self.mailbox.collect(self.hop, awaited).await) };
         let frames = race(arrivals, async { Err(self.find_fault(&leg.senders).await) }).await?;
         self.waited += self.host.runtime.now() - began;
+        gathered.messages.reserve(frames.len());
         for (sender, frame) in frames {
             if leg.senders.binary_search(&sender).is_err() {
                 return Err(EpochError::Inconsistent("a frame from a worker that should not have sent one"));
             }
-            if frame.messages.iter().any(|message| !self.epoch.has_rank(message.from)) {
-                return Err(EpochError::Inconsistent("a message from nobody"));
-            }
-            gathered.merge(frame);
+            gathered.merge_encoded(&frame)?;
+        }
+        if gathered.messages.iter().any(|message| !self.epoch.has_rank(message.from)) {
+            return Err(EpochError::Inconsistent("a message from nobody"));
         }
         Ok(gathered)
     }
