@@ -35,7 +35,7 @@ use durability::Durability;
 use failover::SILENCE_LIMIT;
 pub use failover::contact_all_brokers;
 use leader_search::LeaderNews;
-use producer::{Failure, Pacing, Producer, UNANSWERED};
+use producer::{Failure, Producer, UNANSWERED};
 use reader::KafkaCursor;
 use rights::{WriteRight, may_write};
 pub use spec::{KafkaSpec, explain};
@@ -54,7 +54,6 @@ pub(crate) struct KafkaLog {
     spec: KafkaSpec,
     topic: String,
     runtime: Handle,
-    pacing: Pacing,
     /// Made on first use, and again after it has failed.
     producer: Mutex<Option<Arc<Producer>>>,
     durability: Arc<Durability>,
@@ -77,8 +76,6 @@ impl KafkaLog {
             spec,
             topic,
             runtime,
-            // Supersteps wait for the control log's records, which are few.
-            pacing: if name == "updates" { Pacing::AfterRest } else { Pacing::AtOnce },
             producer: Mutex::new(None),
             end_seen: AtomicU64::new(0),
             appended_at: Mutex::new(None),
@@ -92,7 +89,7 @@ impl KafkaLog {
             return Ok(producer.clone());
         }
         let config = self.spec.with_refresh(self.spec.producer_config(), RARE_REFRESH);
-        let producer = Producer::new(&config, &self.topic, self.pacing, self.durability.clone(), &self.leader_news, &self.runtime)
+        let producer = Producer::new(&config, &self.topic, self.durability.clone(), &self.leader_news, &self.runtime)
             .map_err(misconfigured)?;
         Ok(slot.insert(Arc::new(producer)).clone())
     }

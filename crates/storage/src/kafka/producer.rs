@@ -3,9 +3,6 @@
 //! A broker works on one request of a connection at a time. Left to itself, the library seals the next request while
 //! the last is still out, so a record waits for both of those before its own. It also spins while five records are out.
 //!
-//! Kafka's cost goes by the request, and each takes five syncs on every replica. So under a steady stream of small records,
-//! a [paced](Pacing) producer rests between batches. See `journal/cost-of-requests.md`.
-//!
 //! A batch's writers hear of it once its [copies are confirmed](super::durability). The next batch does not wait for that.
 
 use std::collections::BTreeMap;
@@ -41,30 +38,12 @@ const SUSPICION_TICK: Duration = Duration::from_millis(400);
 /// Time for the library to have spoken to the other brokers, so that it may choose one of them.
 const CONTACT_TIME: Duration = Duration::from_millis(100);
 
-/// The longest rest between two batches.
-const REST_MAX: Duration = Duration::from_millis(8);
-/// A batch of this size costs Kafka more for its bytes than for being a request, so no rest comes before it.
-const FULL_BATCH_BYTES: usize = 128 << 10;
-
-/// When the next batch leaves, if records have come while the last one was out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Pacing {
-    AtOnce,
-    /// After as long again as the last one took. A writer that is alone, and awaits each answer, never meets a rest.
-    AfterRest,
-}
-
-impl Pacing {
-    fn rest(self, last_batch: Duration, waiting_bytes: usize) -> Option<Duration> {
-        let is_worthwhile = self == Self::AfterRest && (1..FULL_BATCH_BYTES).contains(&waiting_bytes);
-        is_worthwhile.then(|| last_batch.min(REST_MAX))
-    }
-}
-
 /// The library's producer, a task that sends batches, and a thread for the calls that block.
 pub(super) struct Producer {
     dispatcher: Arc<Dispatcher>,
     waiting: UnboundedSender<QueuedRecord>,
+    /// In bytes.
+    room: Arc<Semaphore>,
     _task: JoinSet<()>,
 }
 
@@ -109,7 +88,6 @@ impl Producer {
     pub fn new(
         config: &ClientConfig,
         topic: &str,
-        pacing: Pacing,
         durability: Arc<Durability>,
         leader_news: &LeaderNews,
         runtime: &Handle,
@@ -121,8 +99,6 @@ impl Producer {
             library,
             topic: topic.into(),
             durability,
-            pacing,
-            room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
             linger: Duration::from_secs_f64(linger_ms / 1e3),
             suspicion: Mutex::new(Suspicion::new(Instant::now())),
         });
@@ -131,7 +107,8 @@ impl Producer {
         task.spawn_on(dispatcher.clone().dispatch(arrivals).map(|()| drop(in_use)), runtime);
         let last_handle = dispatcher.clone();
         std::thread::spawn(move || last_handle.maintain(&released));
-        Ok(Self { dispatcher, waiting, _task: task })
+        let room = Arc::new(Semaphore::new(QUEUED_BYTES_MAX));
+        Ok(Self { dispatcher, waiting, room, _task: task })
     }
 
     pub fn client(&self) -> &Client<impl ClientContext + use<>> {
@@ -151,7 +128,7 @@ impl Producer {
     /// Queues a record, unless too much is waiting already. The answer may never come.
     pub fn send(&self, payload: Bytes) -> Option<impl Future<Output = Result<Position, Failure>> + use<>> {
         let (room, (reply, answer)) =
-            (self.dispatcher.room.clone().try_acquire_many_owned(payload.len() as u32), oneshot::channel());
+            (self.room.clone().try_acquire_many_owned(payload.len() as u32), oneshot::channel());
         self.waiting.send(QueuedRecord { payload, reply, _room: room.ok()? }).ok()?;
         Some(answer.map(|answer| answer.unwrap_or(Err(UNANSWERED.into()))))
     }
@@ -162,9 +139,6 @@ struct Dispatcher {
     search: LeaderSearch,
     topic: String,
     durability: Arc<Durability>,
-    pacing: Pacing,
-    /// The bytes that may still be queued.
-    room: Arc<Semaphore>,
     /// How long the library holds a batch's first record, which is what keeps the others in the same request.
     linger: Duration,
     suspicion: Mutex<Suspicion>,
@@ -174,8 +148,7 @@ impl Dispatcher {
     async fn dispatch(self: Arc<Self>, mut arrivals: UnboundedReceiver<QueuedRecord>) {
         let mut next = arrivals.recv().await;
         while let Some(first) = next.take() {
-            let began = Instant::now();
-            let batch_closes = began + self.linger;
+            let batch_closes = Instant::now() + self.linger;
             let waiting = std::iter::from_fn(|| arrivals.try_recv().ok());
             let mut batch: FuturesUnordered<_> = [first].into_iter().chain(waiting).map(|it| self.submit(it)).collect();
             let mut by_broker: BTreeMap<i32, Vec<(Position, Reply)>> = BTreeMap::new();
@@ -194,9 +167,6 @@ impl Dispatcher {
             drop(wait);
             for (broker, delivered) in by_broker {
                 tokio::spawn(acknowledge(self.durability.clone(), broker, delivered));
-            }
-            if let Some(rest) = self.pacing.rest(began.elapsed(), QUEUED_BYTES_MAX - self.room.available_permits()) {
-                tokio::time::sleep(rest).await;
             }
             if next.is_none() {
                 next = arrivals.recv().await;
