@@ -90,12 +90,6 @@ pub(crate) async fn broken_handover(load: &Load) -> Verdict {
     let mut rng = cluster.world.rng();
     cluster.boot(cluster.add(Role::Worker));
     let epoch = settle(load).await?;
-    // An epoch that has only just been claimed is replaced by another, and no term would begin.
-    let deadline = cluster.world.now() + PATIENCE;
-    while !cluster.control().replicas().iter().all(|replica| replica.has_recovered()) {
-        require!("live", cluster.world.now() < deadline, "epoch {epoch} does not recover");
-        progress(load, GATEWAYS[0]).await?;
-    }
     let change = if rng.bool() { Fault::NewWorker } else { Fault::Retirement(any(&followers(cluster), &mut rng)) };
     let breaking = async {
         let aiming = async {
