@@ -89,6 +89,9 @@ impl KafkaLog {
             return Ok(producer.clone());
         }
         let config = self.spec.with_refresh(self.spec.producer_config(), RARE_REFRESH);
+        // Supersteps wait for control records, which come one or two at a time.
+        let is_control = self.topic == self.spec.topic("control");
+        let config = if is_control { self.spec.without_linger(config) } else { config };
         let producer = Producer::new(&config, &self.topic, self.durability.clone(), &self.leader_news, &self.runtime)
             .map_err(misconfigured)?;
         Ok(slot.insert(Arc::new(producer)).clone())

@@ -15,6 +15,7 @@ use crate::{OpenError, QUEUED_BYTES_MAX, RECORD_BYTES_MAX};
 /// The largest batch of records, with Kafka's own framing.
 pub(super) const BATCH_BYTES_MAX: usize = RECORD_BYTES_MAX + (64 << 10);
 const REFRESH_KEY: &str = "topic.metadata.refresh.interval.ms";
+const LINGER_KEY: &str = "linger.ms";
 
 /// A frozen broker keeps its connections open. With the library's defaults, a client waits a minute for it.
 const EVERY_CLIENT: &[(&str, &str)] = &[
@@ -35,7 +36,7 @@ const EVERY_CLIENT: &[(&str, &str)] = &[
 ];
 
 /// It lingers just long enough for records that are handed over together to share a request.
-const PRODUCER: &[(&str, &str)] = &[("linger.ms", "0.5"), ("request.timeout.ms", "1000")];
+const PRODUCER: &[(&str, &str)] = &[(LINGER_KEY, "0.5"), ("request.timeout.ms", "1000")];
 
 const PRODUCER_FIXED: &[(&str, &str)] = &[
     ("acks", "all"),
@@ -158,6 +159,15 @@ impl KafkaSpec {
         config
     }
 
+    /// Has a producer send each record at once, unless the user has said otherwise. The library rounds any wait up to a
+    /// millisecond.
+    pub(super) fn without_linger(&self, mut config: ClientConfig) -> ClientConfig {
+        if !self.properties.contains_key(LINGER_KEY) {
+            config.set(LINGER_KEY, "0");
+        }
+        config
+    }
+
     fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
         self.layered_config(&[EVERY_CLIENT, tuned].concat(), fixed)
     }
@@ -242,6 +252,14 @@ pub fn explain(error: KafkaError) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_users_own_linger_holds() {
+        let mut spec: KafkaSpec = "kafka://ash:9092".parse().unwrap();
+        assert_eq!(spec.without_linger(spec.producer_config()).get(LINGER_KEY), Some("0"));
+        spec.properties.insert(LINGER_KEY.into(), "3".into());
+        assert_eq!(spec.without_linger(spec.producer_config()).get(LINGER_KEY), Some("3"));
+    }
 
     #[test]
     fn a_users_own_refresh_interval_holds() {
