@@ -4,7 +4,9 @@
 //! declaration, whether or not that was completed. So the record that completes a superstep needs no vote of its own.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::channel::oneshot;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::quorum::{await_anchored, await_majority};
 use tidewater_host::{Task, Watched};
@@ -14,6 +16,30 @@ use tidewater_protocol::error::EpochError;
 
 use crate::timing::PhaseTimer;
 
+/// How long a completion waits for the next declaration. Sequencing a wave and the vote on it take about half of this.
+const PAIRING_WAIT_MAX: Duration = Duration::from_millis(3);
+
+/// One of the two ends at which a completion and the next declaration wait for each other, so that they are appended
+/// together. A log takes one request at a time, and the later record would otherwise wait for the whole of the earlier's.
+pub(super) struct Rendezvous {
+    own: oneshot::Sender<()>,
+    other: oneshot::Receiver<()>,
+}
+
+impl Rendezvous {
+    pub(super) fn pair() -> (Self, Self) {
+        let (first_sender, first_receiver) = oneshot::channel();
+        let (second_sender, second_receiver) = oneshot::channel();
+        (Self { own: first_sender, other: second_receiver }, Self { own: second_sender, other: first_receiver })
+    }
+
+    /// Waits until the other end has arrived too, or has been dropped.
+    async fn arrive(self) {
+        drop(self.own);
+        _ = self.other.await;
+    }
+}
+
 /// A declaration or a completion on its way into the control log.
 pub(super) struct PendingRecord {
     outcome: Arc<Watched<Option<Result<(), EpochError>>>>,
@@ -22,13 +48,23 @@ pub(super) struct PendingRecord {
 
 impl PendingRecord {
     /// Starts to log the declaration of a superstep that has taken these records, and to have both anchored.
-    pub(super) fn declaration(control: &Control, record: ControlRecord, taken: LogRange) -> Self {
-        Self::spawn(control, declare(control.clone(), record, taken))
+    pub(super) fn declaration(
+        control: &Control,
+        record: ControlRecord,
+        taken: LogRange,
+        pairing: Option<Rendezvous>,
+    ) -> Self {
+        Self::spawn(control, declare(control.clone(), record, taken, pairing))
     }
 
     /// Starts to log a superstep's completion, as soon as its declaration is anchored.
-    pub(super) fn completion(control: &Control, record: ControlRecord, declaration: Self) -> Self {
-        Self::spawn(control, complete(control.clone(), record, declaration))
+    pub(super) fn completion(
+        control: &Control,
+        record: ControlRecord,
+        declaration: Self,
+        pairing: Option<Rendezvous>,
+    ) -> Self {
+        Self::spawn(control, complete(control.clone(), record, declaration, pairing))
     }
 
     /// Waits until the record has been read back, and a declaration anchored too.
@@ -52,13 +88,22 @@ impl PendingRecord {
     }
 }
 
-async fn declare(control: Control, record: ControlRecord, taken: LogRange) -> Result<(), EpochError> {
+async fn declare(
+    control: Control,
+    record: ControlRecord,
+    taken: LogRange,
+    pairing: Option<Rendezvous>,
+) -> Result<(), EpochError> {
     let mut timer = PhaseTimer::start(&control.host().runtime);
     // A declaration binds every later epoch, so none may be made of records that have taken lost ones' places.
     if !taken.is_empty() {
         await_majority(&control, Motion::on_updates(taken, Depth::Read)).await.map_err(|_| EpochError::Unwitnessed)?;
     }
     timer.end("vote on records");
+    if let Some(pairing) = pairing {
+        pairing.arrive().await;
+        timer.end("await completion");
+    }
     let declared = control.log(&record).await?;
     timer.end("append declaration");
     if !await_anchored(&control, declared, taken).await? {
@@ -69,12 +114,63 @@ async fn declare(control: Control, record: ControlRecord, taken: LogRange) -> Re
     Ok(())
 }
 
-async fn complete(control: Control, record: ControlRecord, declaration: PendingRecord) -> Result<(), EpochError> {
+async fn complete(
+    control: Control,
+    record: ControlRecord,
+    declaration: PendingRecord,
+    pairing: Option<Rendezvous>,
+) -> Result<(), EpochError> {
     let mut timer = PhaseTimer::start(&control.host().runtime);
     declaration.outcome().await?;
     timer.end("await anchor");
+    if let Some(pairing) = pairing {
+        control.host().runtime.within(PAIRING_WAIT_MAX, pairing.arrive()).await;
+        timer.end("await declaration");
+    }
     control.propose(&record).await?;
     timer.end("append completion");
     timer.log_record();
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::MemoryCluster;
+
+    use super::*;
+
+    /// The milliseconds at which a completion and the next declaration are logged, if they are ready at these.
+    fn logged_at(anchored_ms: u64, declared_ms: u64) -> [u128; 2] {
+        let cluster = MemoryCluster::default();
+        cluster.block_on(async {
+            let control = Control::connect(&cluster.host()).await.unwrap();
+            let runtime = &control.host().runtime;
+            let began = runtime.now();
+            let start = control.last_record().position;
+            let (first, second) = Rendezvous::pair();
+            let anchoring = runtime.sleep(Duration::from_millis(anchored_ms));
+            let previous = PendingRecord::spawn(&control, async {
+                anchoring.await;
+                Ok(())
+            });
+            let _completion = PendingRecord::completion(&control, ControlRecord::Marker, previous, Some(first));
+            let declaring = async {
+                runtime.sleep(Duration::from_millis(declared_ms)).await;
+                PendingRecord::declaration(&control, ControlRecord::Marker, LogRange::empty(0), Some(second))
+            };
+            let time_of = async |record| {
+                control.read_until(start + record).await.unwrap();
+                (runtime.now() - began).as_millis()
+            };
+            let (_declaration, earlier, later) = futures::future::join3(declaring, time_of(1), time_of(2)).await;
+            [earlier, later]
+        })
+    }
+
+    #[test]
+    fn a_completion_is_logged_with_the_next_declaration_unless_that_is_late() {
+        assert_eq!(logged_at(1, 2), [2, 2]);
+        assert_eq!(logged_at(9, 2), [9, 9]);
+        assert_eq!(logged_at(1, 20), [1 + PAIRING_WAIT_MAX.as_millis(), 20]);
+    }
 }

@@ -37,7 +37,7 @@ use tidewater_protocol::results::{Stamp, Summary};
 
 use self::applier::{Applied, LogApplier};
 use self::cadence::Cadence;
-use self::declaring::PendingRecord;
+use self::declaring::{PendingRecord, Rendezvous};
 use self::log_end::LogEnd;
 pub use self::pacing::Placing;
 pub(crate) use self::plan::{Purpose, SuperstepPlan, Wave};
@@ -97,6 +97,8 @@ pub struct Leader {
     cutoffs: Option<SharedCutoffs>,
     declaring: Option<PendingRecord>,
     completing: Option<PendingRecord>,
+    /// Set while that completion expects the next declaration.
+    pairing: Option<Rendezvous>,
     /// The tasks that are logging the last checkpoint, meeting and hold for a leap.
     committing: Option<Task>,
     meeting: Option<Task>,
@@ -134,6 +136,7 @@ impl Leader {
             control,
             declaring: None,
             completing: None,
+            pairing: None,
             committing: None,
             meeting: None,
             holding: None,
@@ -203,11 +206,14 @@ impl Leader {
             superstep: self.scheduler.declared().superstep,
         };
         let declaration = self.declaring.take().expect(DECLARED);
-        self.completing = Some(PendingRecord::completion(&self.control, record, declaration));
+        let pairing;
+        (pairing, self.pairing) = self.has_batch().then(Rendezvous::pair).unzip();
+        self.completing = Some(PendingRecord::completion(&self.control, record, declaration, pairing));
     }
 
     /// Waits until any completion that was begun has been read back with no later claim before it.
     pub async fn await_completion(&mut self) -> Result<(), EpochError> {
+        self.pairing = None;
         if let Some(completing) = self.completing.take() {
             self.waited += self.unless_superseded(completing.outcome()).await?;
         }
@@ -316,6 +322,12 @@ impl Leader {
         Ok(())
     }
 
+    /// Whether enough updates are waiting for a superstep to begin at once.
+    fn has_batch(&self) -> bool {
+        let count = if self.cadence.delay(self.now()).is_zero() { 1 } else { self.cadence.full_batch() };
+        self.applier.await_updates(count).now_or_never().is_some()
+    }
+
     /// Under a thin stream, lets more updates gather. A pin does not wait for that, nor does a listed cutoff.
     async fn await_batch(&mut self) {
         let delay = self.cadence.delay(self.now());
@@ -341,7 +353,7 @@ impl Leader {
             term: self.epoch.term.number,
             declaration: self.scheduler.declared(),
         };
-        self.declaring = Some(PendingRecord::declaration(&self.control, record, taken));
+        self.declaring = Some(PendingRecord::declaration(&self.control, record, taken, self.pairing.take()));
         plan
     }
 
