@@ -24,6 +24,14 @@ pub trait Network: Send + Sync {
     /// that arrive do so in the order sent.
     fn send(&self, to: &Address, message: Bytes);
 
+    /// The same, except that the receiver may sleep on until [`wake`](Self::wake) is called for it.
+    fn send_without_waking(&self, to: &Address, message: Bytes) {
+        self.send(to, message);
+    }
+
+    /// Wakes a receiver if all the messages that it awaits have come, whoever sent the last.
+    fn wake(&self, _receiver: &Address) {}
+
     /// Asks and waits for the answer; a frozen peer makes that wait endless, so callers set their own limit by dropping
     /// the future. Calls do not queue behind messages or behind each other's answers being worked out.
     async fn call(&self, to: &Address, request: Bytes) -> Result<Bytes, Unreachable>;

@@ -41,11 +41,19 @@ impl Link {
         }
     }
 
+    /// [`wake`](Self::wake) must follow.
     pub fn send(&self, message: Bytes) {
         let SharedMemory { outlet, bypassed } = &mut *self.shared_memory.lock();
         if !outlet.as_mut().is_some_and(|outlet| outlet.send(&message, *bypassed)) {
             *bypassed += 1;
             self.outbox.write(Frame::message(message));
+        }
+    }
+
+    /// Wakes the receiver if shared memory has all the messages that it awaits. A socket wakes it by itself.
+    pub fn wake(&self) {
+        if let Some(outlet) = &self.shared_memory.lock().outlet {
+            outlet.wake_if_due();
         }
     }
 

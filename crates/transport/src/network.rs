@@ -84,7 +84,20 @@ impl NetworkState {
 #[async_trait]
 impl Network for TcpNetwork {
     fn send(&self, to: &Address, message: Bytes) {
+        let link = self.link(to, Traffic::Messages);
+        link.send(message);
+        link.wake();
+    }
+
+    fn send_without_waking(&self, to: &Address, message: Bytes) {
         self.link(to, Traffic::Messages).send(message);
+    }
+
+    fn wake(&self, receiver: &Address) {
+        let link = self.state.links[Traffic::Messages as usize].lock().get(receiver).cloned();
+        if let Some(link) = link {
+            link.wake();
+        }
     }
 
     async fn call(&self, to: &Address, request: Bytes) -> Result<Bytes, Unreachable> {

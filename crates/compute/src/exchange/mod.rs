@@ -259,10 +259,15 @@ impl Peers {
                 self.send(leg.receivers[index], &outgoing.sums, share.iter().chain(&common));
             }
         }
+        self.wake(&leg.receivers);
 
         let began = self.host.runtime.now();
         let arrivals = async { Ok(self.mailbox.collect(self.hop, awaited).await) };
         let frames = race(arrivals, async { Err(self.find_fault(&leg.senders).await) }).await?;
+        // The last worker to reach a barrier has all the others to wake, at a system call each. So those that are awake help.
+        if let [direct] = &*self.legs {
+            self.wake(&direct.receivers);
+        }
         self.waited += self.host.runtime.now() - began;
         gathered.messages.reserve(frames.len());
         for (sender, frame) in frames {
@@ -286,7 +291,13 @@ impl Peers {
         }
         self.bytes_sent[Traffic::Control as usize] += overhead as u64;
         self.mailbox.keep(self.hop, to, frame.clone());
-        self.host.network.send(&self.epoch.member(to).address, frame);
+        self.host.network.send_without_waking(&self.epoch.member(to).address, frame);
+    }
+
+    /// Wakes those of these workers that have all their frames. Each worker begins at another place in the list.
+    fn wake(&self, ranks: &[Rank]) {
+        let (earlier, later) = ranks.split_at(ranks.partition_point(|&rank| rank <= self.rank));
+        later.iter().chain(earlier).for_each(|&rank| self.host.network.wake(&self.epoch.member(rank).address));
     }
 
     /// Keeps asking whoever is late how far they are. A peer that is merely busy answers from its network thread, and

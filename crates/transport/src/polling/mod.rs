@@ -43,4 +43,9 @@ impl Outlet {
         }
         is_sent
     }
+
+    /// Wakes the receiver if all the messages that it awaits have come, and nobody else has done so.
+    pub fn wake_if_due(&self) {
+        self.doorbell.wake_if_due();
+    }
 }

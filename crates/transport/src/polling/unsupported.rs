@@ -30,6 +30,10 @@ impl Outlet {
     pub fn send(&mut self, _: &[u8], _: u64) -> bool {
         match *self {}
     }
+
+    pub fn wake_if_due(&self) {
+        match *self {}
+    }
 }
 
 #[allow(missing_docs)]
