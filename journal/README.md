@@ -59,6 +59,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore |
 | [routes](routes.md) | Direct, grid or porters: how letters get between hundreds of workers |
 | [exchanges](exchanges.md) | A least interval between supersteps, exchanges through the leader, and packed messages |
+| [cost-of-requests](cost-of-requests.md) | Where every role's CPU goes, shared votes, and why resting between appends lost |
 | [shared-memory-frames](shared-memory-frames.md) | Rings within a machine, one wake-up for each hop, and why threads lost |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [queries](queries.md) | SQL by batches of columns, turns and rests, rules, and snapshots |

@@ -8,7 +8,7 @@ A wait counts more than once, since the updates that gather during it make the n
 ## The timeline
 
 These are the leader's medians over 200 supersteps, in six runs with 20 workers and Kafka on one machine of 32 cores.
-**They are of an idle cluster, so they are lower bounds.** We took each run's last supersteps, which turned out to come after the stream. The links have yet to be timed under load.
+**They are of an idle cluster, so they are lower bounds.** We took each run's last supersteps, which turned out to come after the stream.
 
 | Link, in order | Milliseconds |
 |---|--:|
@@ -22,8 +22,6 @@ These are the leader's medians over 200 supersteps, in six runs with 20 workers 
 So when idle, the two appends are nearly all of it. The question to Kafka's leader about its copies is part of each, and was not timed apart.
 
 ## Beginning the next superstep before the last is complete
-
-**This is built and measured, and is not merged,** since it has passed only a part of the simulator's scenarios and no fault test on real processes.
 
 If records are waiting at the commit of S, the leader says so in that exchange. Once everyone has staged S, it waits for the anchor and logs `Complete` in the background, and the closing exchange is left out.
 It joins the commit of S + 1 only after reading that record back, so that exchange tells the workers. Before then, gateways bring them the proof from the control log.
@@ -48,8 +46,25 @@ One release build took turns with the overlap off and on. Every run passed its s
 The median and the number of supersteps are back to about those of `7669cd4`, which was not run beside it. **The price is a quarter more of the workers' CPU,** since twice as many supersteps each pay for their exchanges.
 A thin stream gains nothing, probably because the cadence sets its pace.
 
+## One request for a completion and the next declaration
+
+With the overlap, the control log set the pace. These are the leader's medians at 200,000 updates a second, in the three runs on disk of [the cost of requests](cost-of-requests.md) that had a quiet host.
+
+| Link | Milliseconds |
+|---|--:|
+| Apply; compute; commit; stage | 3.3 to 3.7; 12.8 to 13.6; 1.1 to 1.3; 1.5 to 1.6 |
+| Each vote | 0.3 |
+| The completion, appended and read back | 16 to 18 |
+| The declaration | 21 to 22 |
+| The commit's wait for the last completion, as a mean | 3.0 to 4.3 |
+
+One append takes about 12 ms. The two records came a millisecond or two apart, so the later waited for the whole of the earlier's request. They now wait for each other, the completion for at most 3 ms, and only if a superstep's worth of updates is waiting.
+
+## Waking the others together
+
+The last worker to reach a barrier wrote a frame and made a system call for each peer in turn, at about 18 µs a call. It now writes all frames first, and each worker that wakes helps to wake the rest. That is done only on the direct route.
+
 ## Not tried
 
 - **Showing a superstep before `Complete` is logged** would save an append at no cost in CPU. But [a read with no floor](bugs/superstep-goes-back-across-gateways.md) could not then tell what a lost leader had shown.
-- **One record for a completion and the next declaration.** It halves the appends, but makes either wait for the other's vote.
-- **A longer cadence with the overlap,** to give some of the CPU back; sequencing ahead; and cheaper witnesses, which still take 0.7 to 0.9 cores.
+- **A longer cadence with the overlap,** to give some of the CPU back.
