@@ -62,7 +62,9 @@ One append takes about 12 ms. The two records came a millisecond or two apart, s
 
 ## Waking the others together
 
-The last worker to reach a barrier wrote a frame and made a system call for each peer in turn, at about 18 µs a call. It now writes all frames first, and each worker that wakes helps to wake the rest. That is done only on the direct route.
+The last worker to reach a barrier wrote a frame and made a system call for each peer in turn, at about 18 µs a call (*estimated*). It now writes all frames first, and each worker that wakes helps to wake the rest. That is done only on the direct route.
+
+**Neither this nor the shared request has been timed by itself.** We expect 2 ms and 6 ms off a superstep (*estimated*).
 
 ## Not tried
 
