@@ -85,6 +85,9 @@ pub struct Status {
     pub memory_full: bool,
     /// Whether the store is refusing checkpoints. Results stay fresh, but a recovery would take ever longer.
     pub checkpoints_failing: bool,
+    /// How many workers' partitions the other workers hold a whole copy of, in pieces.
+    #[serde(default)]
+    pub protected_workers: u64,
     /// The furthest backup that has been made of this cluster, if any has.
     pub last_backup: Option<LastBackup>,
     /// The last position that came from a backup, if this cluster was restored from one.

@@ -14,6 +14,7 @@
 pub mod exchange;
 pub mod migrate;
 pub mod planning;
+pub mod protect;
 pub mod publish;
 pub mod rehearsal;
 pub mod rounds;

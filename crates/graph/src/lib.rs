@@ -29,6 +29,7 @@ mod pages;
 mod parity;
 mod partition;
 mod parts;
+pub mod pieces;
 mod prefetch;
 mod schedule;
 mod seals;

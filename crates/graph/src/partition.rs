@@ -4,6 +4,7 @@ mod activities;
 mod changes;
 mod compaction;
 mod expiry;
+mod pieces;
 mod scrub;
 mod staging;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use crate::clock::{Clock, TimedWeight};
 use crate::counts::Sign;
 use crate::journal::Entry;
 use crate::mirrors::MirrorIndex;
+use crate::pieces::PieceWriter;
 use crate::schedule::ExpirySchedule;
 use crate::seals::Seals;
 use crate::{Counts, EdgePair, Graph, Journal, MigratedVertex, Neighbour, PREFETCH_BATCH, Place, Slot};
@@ -67,6 +69,7 @@ pub struct Partition {
     seals: Seals,
     changes: Changes,
     journal: Journal,
+    pieces: PieceWriter,
     /// The load at the last compaction, and that of the vertices that have arrived since.
     ordered_load: u64,
     arrived_load: u64,
@@ -108,6 +111,7 @@ impl Partition {
             seals,
             changes,
             journal,
+            pieces: PieceWriter::default(),
             ordered_load: counts.load(),
             arrived_load: 0,
             highest_owner: 0,
@@ -219,6 +223,7 @@ impl Partition {
             self.changes.maybe_vanished.insert(slot);
             self.changes.reflagged.push(slot);
             self.journal.record(|| Entry::Mark(vertex, mark));
+            self.pieces.note_mark(slot, vertex.id, mark, self.counts.sum().wrapping_sub(sum));
             self.note_for_copy(|_| MissedChange::Mark((vertex, slot), mark));
         }
     }
@@ -276,6 +281,7 @@ impl Partition {
         self.highest_owner = self.highest_owner.max(place.owner());
         self.graph.set_place(slot, place);
         self.journal.record(|| Entry::Place(self.graph.vertex_ref(slot)));
+        self.pieces.note_place(slot, &self.graph);
         self.note_for_copy(|graph| MissedChange::Place(graph.vertex_ref(slot)));
     }
 
@@ -298,7 +304,9 @@ impl Partition {
             "a vertex departs once, when it is to move"
         );
         let neighbours: Vec<Neighbour> = self.edge_pairs(slot).collect();
+        let sum = self.counts.sum();
         self.count_moving_vertex(Sign::REMOVE, slot, &neighbours);
+        self.pieces.note_leaver(slot, &self.graph, self.counts.sum().wrapping_sub(sum));
         let (local, remote): (Vec<Slot>, Vec<Slot>) =
             neighbours.iter().map(|neighbour| neighbour.other).partition(|&to| self.owns(to));
         self.mirrors.make_mirror(slot, &local);
@@ -364,6 +372,7 @@ impl Partition {
             self.counts.vertices -= 1;
             if !self.is_remembered(slot) {
                 self.count_owned(Sign::REMOVE, slot);
+                self.pieces.note_leaver(slot, &self.graph, 0);
                 self.graph.set_owned(slot, false);
                 self.mirrors.make_mirror(slot, &[]);
             }
@@ -390,7 +399,7 @@ impl Partition {
         (self.mirrors, self.schedule) = Default::default();
         let slot_count = self.index().slot_count();
         let (copy, renumbering) = Compacted::new(std::mem::take(&mut self.graph), self.counts).finish(slot_count);
-        self.replace_with(copy);
+        self.replace_with(copy, &renumbering);
         renumbering
     }
 
@@ -436,10 +445,12 @@ impl Partition {
         let (mut copy, renumbering) = compacted.finish(self.index().slot_count());
         copy.graph.set_clock(self.clock());
         let contents = |partition: &Self| (partition.counts, partition.index().used_count());
-        (contents(&copy) == contents(self)).then(|| (self.replace_with(copy), renumbering))
+        (contents(&copy) == contents(self)).then(|| (self.replace_with(copy, &renumbering), renumbering))
     }
 
-    fn replace_with(&mut self, mut copy: Self) -> Self {
+    fn replace_with(&mut self, mut copy: Self, renumbering: &Renumbering) -> Self {
+        copy.pieces = std::mem::take(&mut self.pieces);
+        copy.pieces.renumber(&copy.graph, renumbering);
         (copy.journal, copy.highest_owner) = (std::mem::take(&mut self.journal), self.highest_owner);
         std::mem::replace(self, copy)
     }
@@ -496,6 +507,9 @@ impl Partition {
     fn count_owned(&mut self, sign: Sign, slot: Slot) {
         let id = self.id(slot);
         self.counts.count_owned(sign, id, self.graph.rank());
+        if sign == Sign::ADD {
+            self.pieces.note_newcomer(slot);
+        }
         if let Some(schedule) = &mut self.schedule {
             schedule.set(slot, id, sign == Sign::ADD);
         }
@@ -564,6 +578,8 @@ impl Partition {
         self.counts.replace_edges(vertex.id, neighbour.id, [before, after], is_cut);
         self.seals.note(slot, sum, self.counts.sum());
         self.journal.record(|| Entry::EdgePair(vertex, neighbour, after));
+        let seal_change = self.counts.sum().wrapping_sub(sum);
+        self.pieces.note_edges(slot, [vertex.id, neighbour.id], before.is_empty(), after, seal_change);
         self.note_for_copy(|_| MissedChange::EdgePair((vertex, slot), (neighbour, other), after));
         if is_cut && before.is_empty() {
             self.mirrors.add_neighbour(other, slot);

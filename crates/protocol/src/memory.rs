@@ -58,6 +58,12 @@ const COPY_CUT_BYTES: u64 = 16;
 pub const LOADED_BYTES_PER_STORED_BYTE: u64 = 4;
 /// and for each slot. Indexing it takes about as much again.
 pub const LOADED_SLOT_BYTES: u64 = 60;
+/// The pieces of other partitions that a worker comes to hold, with their tails, for each unit of its own load.
+const PIECE_LOAD_BYTES: u64 = 12;
+/// What pieces take at the least, in buffers that are partly filled.
+const PIECE_BUFFER_BYTES: u64 = 2 << 20;
+/// Sorting a piece's tail, for each of its bytes.
+const FOLD_BYTES_PER_TAIL_BYTE: u64 = 8;
 /// A vertex of a call graph, packed for another worker.
 pub const PACKED_VERTEX_BYTES: usize = 200;
 /// One step of computing or publishing, for each new vertex. A full run computes a slice at a step, and publishes all,
@@ -89,6 +95,10 @@ pub const SHORT_PERCENT: u64 = 75;
 /// A plan for a graph that is far from placed is begun only below this share. Making it and moving the vertices take up
 /// to half as much again, which must not make memory full.
 pub const PLAN_PERCENT: u64 = FULL_PERCENT * 2 / 3;
+/// Pieces are given up from this share, so that they keep no plan from being made and no insert from being taken,
+const PIECES_PERCENT: u64 = PLAN_PERCENT;
+/// and are made again once they would fit below this one.
+const PIECES_AGAIN_PERCENT: u64 = PIECES_PERCENT - 8;
 /// From this share, memory is full and inserts are refused. The rest is for what is in the log, and for a recovery.
 pub const FULL_PERCENT: u64 = 80;
 /// Inserts that wait for a superstep may take a worker up to this share.
@@ -409,6 +419,20 @@ impl MemoryGuard {
     /// A small step is left to the check in the next exchange, which spares an ordinary superstep the system calls.
     pub fn ensure_room_unless_small(&self, bytes: u64) -> Result<(), EpochError> {
         if bytes < SMALL_STEP_BYTES { Ok(()) } else { self.ensure_room(bytes) }
+    }
+
+    /// Whether this worker can go on holding pieces of the others' partitions or, if it `has_stopped`, begin again.
+    pub fn can_hold_pieces(&self, partition: &Partition, held_bytes: u64, has_stopped: bool) -> bool {
+        let counts = partition.counts();
+        let expected = counts.load() * PIECE_LOAD_BYTES + 2 * counts.activity_bytes;
+        let needed = expected.saturating_sub(held_bytes) + PIECE_BUFFER_BYTES;
+        let percent = if has_stopped { PIECES_AGAIN_PERCENT } else { PIECES_PERCENT };
+        self.limit_bytes.is_none_or(|limit| self.runtime.resident_bytes() + needed < limit / 100 * percent)
+    }
+
+    /// Whether a piece's tail can be folded into it. That can wait too.
+    pub fn can_fold(&self, folded_bytes: u64, tail_bytes: u64) -> bool {
+        self.room_bytes().is_none_or(|room| folded_bytes + tail_bytes * FOLD_BYTES_PER_TAIL_BYTE <= room / 2)
     }
 
     /// Whether a compacted copy fits beside the partition. Compaction can wait, so it never stops a worker.

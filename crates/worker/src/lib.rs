@@ -36,9 +36,11 @@ use tidewater_cluster::store::{MissingObjects, SharedStore};
 use tidewater_compute::Catalog;
 use tidewater_compute::exchange::{Mailbox, Peers};
 use tidewater_compute::migrate::LastPlan;
+use tidewater_compute::protect::Protector;
 use tidewater_compute::publish::{Pins, ResultVersions};
 use tidewater_graph::Partition;
 use tidewater_host::{Address, Host, Service, Store, Task, race};
+use tidewater_model::Superstep;
 use tidewater_model::{Position, Rank};
 use tidewater_placement::Policy;
 use tidewater_protocol::containment::contain_async;
@@ -64,6 +66,9 @@ const CONTROL_LOG_LIMIT: Duration = Duration::from_secs(5);
 /// Makes a worker's placement policy, given its rank and a seed.
 pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn Policy<Partition>> + Send + Sync>;
 
+/// Is shown a worker's partition, and the pieces that it holds of others, after each superstep.
+pub type PieceInspector = Arc<dyn Fn(&Peers, Superstep, &Partition, &Protector) + Send + Sync>;
+
 /// What is particular to one worker. Everything else comes with the epoch.
 #[derive(Clone)]
 pub struct WorkerConfig {
@@ -84,6 +89,8 @@ pub struct WorkerConfig {
     pub build: u64,
     /// A policy to use instead of the one that the settings name. Every worker must be given the same.
     pub policy: Option<PolicyMaker>,
+    /// For a simulator.
+    pub piece_inspector: Option<PieceInspector>,
 }
 
 impl WorkerConfig {
@@ -130,6 +137,7 @@ pub struct WorkerVitals {
 ///     catalog: Catalog::default().with("cdlp", |_| Ok(Cdlp { rounds: 3 })),
 ///     build: 0,
 ///     policy: None,
+///     piece_inspector: None,
 /// };
 /// let worker = Worker::new(cluster.host(), config);
 /// cluster.serve("third".into(), worker.service());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytemuck::{Pod, Zeroable};
 use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::Moves;
+use tidewater_compute::protect::Protection;
 use tidewater_compute::shard::{Checksums, CompactionVotes};
 use tidewater_placement::LoadReport;
 use tidewater_protocol::epoch::Epoch;
@@ -104,6 +105,8 @@ pub(crate) fn summarise(
         is_placing: !is_placement_settled
             || peers.epoch().term.resizing.is_some()
             || inbox.sum::<CompactionVotes>().is_pending(),
+        protected_workers: inbox.sum::<Protection>().protected(),
+        is_copying_pieces: inbox.sum::<Protection>().is_pending(),
         duration,
         workers,
     })

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::{Migration, Migrator};
+use tidewater_compute::protect::Protector;
 use tidewater_compute::publish::{Published, Publisher};
 use tidewater_compute::rounds::{Programs, Publication};
 use tidewater_compute::shard::{Checksums, CompactionVotes, Shard};
@@ -72,6 +73,7 @@ pub(crate) struct Driver<'a> {
     /// The migration step that ended the last superstep, which the next one publishes.
     migration: Migration,
     checkpointer: Checkpointer,
+    protector: Protector,
     scrubber: Scrubber,
     reporter: Reporter,
     settings_crc: CrcHasher,
@@ -102,6 +104,7 @@ impl<'a> Driver<'a> {
             migration: Migration::default(),
             completing: None,
             checkpointer: Checkpointer::new(peers),
+            protector: Protector::default(),
             scrubber: Scrubber::new(&*worker.host.runtime),
             settings_crc: settings_crc(peers, &shard),
             worker,
@@ -175,6 +178,7 @@ impl<'a> Driver<'a> {
         }
         plan.is_placement_paused |= inbox.sum::<Overdue>().0 > 0;
         inbox.sum::<Checksums>().verify()?;
+        self.protector.receive(self.peers, &mut self.shard, plan.superstep, &inbox)?;
         let unconverged = self.programs.unconverged();
         let summary =
             Arc::new(summarise(self.peers, &plan, &inbox, unconverged, self.migrator.is_settled(), timer.elapsed())?);
@@ -191,6 +195,10 @@ impl<'a> Driver<'a> {
         // A full run's rows are in the table already.
         self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created }, 0)?;
         self.publish(&plan, &summary, inbox, is_full_run).await?;
+        self.protector.complete(self.peers, plan.superstep)?;
+        if let Some(inspect) = &self.worker.config.piece_inspector {
+            inspect(self.peers, plan.superstep, self.shard.partition(), &self.protector);
+        }
         timer.end("publish");
 
         self.migration = self.migrate(&plan, &summary).await?;
@@ -254,6 +262,7 @@ impl<'a> Driver<'a> {
         );
         checkpointer.report(shard, &mut outbox);
         migrator.report(&mut outbox);
+        self.protector.send(peers, shard, &mut outbox)?;
         outbox.add(overdue);
         if leader.as_ref().is_some_and(|leader| leader.may_overlap(plan)) {
             outbox.add(Overlap(1));

@@ -56,6 +56,9 @@ struct Arguments {
     /// Loads the graph from this file if it exists, and otherwise saves it there after the import
     #[arg(long, value_name = "FILE")]
     saved: Option<PathBuf>,
+    /// Keeps no pieces of partitions on other workers
+    #[arg(long)]
+    no_pieces: bool,
     /// Each stage's updates in a superstep, and its number of supersteps
     #[arg(value_name = "UPDATES:SUPERSTEPS", value_parser = parse_stage, default_values = ["1000:400", "20000:40"])]
     stages: Vec<Stage>,
@@ -80,7 +83,7 @@ fn main() -> Result<()> {
 
 /// Returns the digest of every row that any superstep published.
 fn replay(arguments: Arguments) -> Result<u64> {
-    let Arguments { subscribers, workers, program, model, days, rate, seed, hub, clique, fields, saved, stages } =
+    let Arguments { subscribers, workers, program, model, days, rate, seed, hub, clique, fields, saved, no_pieces, stages } =
         arguments;
     let model = model.map(std::fs::read_to_string).transpose()?;
     let program = ProgramSpec { model: model.as_deref().map(ModelFile::new), ..program };
@@ -105,6 +108,7 @@ fn replay(arguments: Arguments) -> Result<u64> {
     let replay = Replay {
         catalog: tidewater_builtin::catalog(),
         starts: starts.into_iter().map(|start| Cell::new(Some(start))).collect(),
+        has_pieces: !no_pieces,
         is_saving: to_save.is_some(),
         import_time,
         import_waves: (subscribers as usize).div_ceil(125_000),

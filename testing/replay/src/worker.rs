@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidewater_compute::Catalog;
 use tidewater_compute::exchange::{Channel, Outbox, Peers, SendBuffers};
 use tidewater_compute::planning::Edges;
+use tidewater_compute::protect::Protector;
 use tidewater_compute::publish::Publisher;
 use tidewater_compute::rounds::{Programs, Publication};
 use tidewater_compute::shard::{Shard, address, send_call_record};
@@ -14,7 +15,7 @@ use tidewater_graph::Graph;
 use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Change, Edge, Time, VertexId};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::results::{Stamp, Summary};
+use tidewater_protocol::results::{Stamp, Summary, Traffic};
 use tidewater_workload::{Share, World};
 
 use crate::meters::{cpu_micros, resident_bytes};
@@ -28,6 +29,7 @@ pub struct Replay<'a> {
     /// By rank, until each worker has taken its own.
     pub starts: Vec<Cell<Option<Start>>>,
     pub is_saving: bool,
+    pub has_pieces: bool,
     pub import_time: Time,
     pub import_waves: usize,
     /// If calls have fields, how many earlier ones each imported row stands for.
@@ -47,6 +49,7 @@ pub struct Worker<'a> {
     shard: Shard,
     programs: Programs,
     publisher: Publisher,
+    protector: Protector,
     row_bytes: usize,
     superstep: u64,
     lap_began: f64,
@@ -62,6 +65,7 @@ impl<'a> Worker<'a> {
             programs: Programs::new(&replay.catalog, specs, peers.homes())?,
             row_bytes: size_of::<VertexId>() + schemas[0].row_bytes(),
             publisher: Publisher::new(&peers, schemas, &Arc::default()),
+            protector: Protector::default(),
             superstep: 0,
             lap_began: 0.0,
             peers,
@@ -86,7 +90,8 @@ impl<'a> Worker<'a> {
         let mut changes = &replay.changes[..];
         let mut time = replay.import_time;
         for &Stage { updates, supersteps } in &replay.stages {
-            let mut phases = [("apply", 0.0), ("compute", 0.0), ("publish", 0.0)];
+            let mut phases = [("apply", 0.0), ("compute", 0.0), ("publish", 0.0), ("pieces", 0.0), ("folds", 0.0)];
+            let sent_before = self.peers.bytes_sent(Traffic::Pieces);
             for _ in 0..supersteps {
                 let wave = changes.split_off(..updates).unwrap_or_default();
                 let before = time;
@@ -95,6 +100,17 @@ impl<'a> Worker<'a> {
                 phases.iter_mut().zip(spent).for_each(|((_, sum), micros)| *sum += micros);
             }
             self.print(&format!("an update, {updates} at a time"), (updates * supersteps) as f64, &phases);
+            if self.peers.is_leader() && replay.has_pieces {
+                let workers = self.peers.size() as f64;
+                let sent =
+                    (self.peers.bytes_sent(Traffic::Pieces) - sent_before) as f64 / (updates * supersteps) as f64;
+                let held = self.protector.held_bytes() as f64 / edges;
+                println!(
+                    "  pieces: about {:.1} bytes sent an update, and {:.1} held an edge",
+                    sent * workers,
+                    held * workers
+                );
+            }
         }
         if self.peers.is_leader() {
             println!("{:.1} resident bytes an edge", (resident_bytes() - replay.empty_bytes) / edges);
@@ -169,14 +185,27 @@ impl<'a> Worker<'a> {
         Ok([compute, self.commit(Outbox::default()).await?])
     }
 
-    async fn superstep(&mut self, wave: &[Change], times: Range<Time>) -> Result<[f64; 3], EpochError> {
+    async fn superstep(&mut self, wave: &[Change], times: Range<Time>) -> Result<[f64; 5], EpochError> {
         self.shard.journal().restart(usize::MAX);
         self.lap().await?;
         self.apply(if self.peers.is_leader() { wave } else { &[] }, None, times).await?;
         let apply = self.lap().await?;
         let (results, compute) = self.compute().await?;
         let outbox = self.publisher.send(self.shard.partition(), &[], results);
-        Ok([apply, compute, self.commit(outbox).await?])
+        let publish = self.commit(outbox).await?;
+        let [pieces, folds] = if self.replay.has_pieces { self.protect().await? } else { [0.0; 2] };
+        Ok([apply, compute, publish, pieces, folds])
+    }
+
+    /// The chunks have an exchange of their own here, so that they can be timed. Recording them is part of applying.
+    async fn protect(&mut self) -> Result<[f64; 2], EpochError> {
+        let mut outbox = Outbox::default();
+        self.protector.send(&self.peers, &mut self.shard, &mut outbox)?;
+        let inbox = self.peers.exchange(outbox).await?;
+        self.protector.receive(&self.peers, &mut self.shard, self.superstep, &inbox)?;
+        let sending = self.lap().await?;
+        self.protector.complete(&self.peers, self.superstep)?;
+        Ok([sending, self.lap().await?])
     }
 
     async fn apply(&mut self, wave: &[Change], rows: Option<Vec<Edge>>, times: Range<Time>) -> Result<(), EpochError> {

@@ -14,7 +14,7 @@ use tidewater_model::BulkChunk;
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::site::Site;
-use tidewater_worker::{Worker, WorkerConfig};
+use tidewater_worker::{PieceInspector, Worker, WorkerConfig};
 
 use crate::brittle::{Brittle, Crack};
 use crate::echo::{Echo, Flaw};
@@ -68,6 +68,7 @@ pub(crate) struct Cluster {
     pub setup: Mutex<Setup>,
     pub history: History,
     nodes: Mutex<Vec<Node>>,
+    piece_inspector: PieceInspector,
 }
 
 impl Cluster {
@@ -81,7 +82,9 @@ impl Cluster {
             (Role::Coordinator, setup.coordinators - COORDINATORS.len()),
         ];
         let (world, history) = (Arc::clone(world), History::default());
-        let cluster = Arc::new(Self { world, setup: Mutex::new(setup), history, nodes: Mutex::default() });
+        let piece_inspector = crate::checks::pieces::inspector(&world.observer);
+        let cluster =
+            Arc::new(Self { world, setup: Mutex::new(setup), history, nodes: Mutex::default(), piece_inspector });
         let roles = roles.into_iter().flat_map(|(role, count)| vec![role; count]);
         Vec::from_iter(roles.map(|role| cluster.add(role))).into_iter().for_each(|node| cluster.boot(node));
         cluster
@@ -290,6 +293,7 @@ impl Cluster {
                 .with(Echo::NAME, move |_| Ok(Echo::new(&flaw)))
                 .with(Poll::NAME, |_| Ok(Poll))
                 .with(Brittle::NAME, move |_| Ok(Brittle::new(&crack))),
+            piece_inspector: Some(Arc::clone(&self.piece_inspector)),
             policy: self.setup.lock().is_shuffled.then(|| Shuffler::maker(&self.world.observer)),
         };
         let worker = Worker::new(host, config);

@@ -57,6 +57,8 @@ fn storms_break_no_promise_and_are_recovered_from() {
     let reached = [
         "moves",
         "records trimmed",
+        "partitions rebuilt from pieces",
+        "pieces that were being copied",
         "exports abandoned",
         "reads from a later term",
         "fault: wrong clock",

@@ -95,6 +95,8 @@ pub enum Channel {
     HandsetUses(u8),
     /// Counts of the other users of vertices' handsets, for the vertices' owners.
     OtherUsers(u8),
+    /// What a superstep has changed in a piece of a partition, for the piece's holder.
+    Tails,
     /// A leading piece of a message that is too long for one frame. No inbox has these.
     Pieces,
 }
@@ -120,6 +122,7 @@ impl Channel {
             | Self::BucketRows
             | Self::History
             | Self::Partitioning => Traffic::Migration,
+            Self::Tails => Traffic::Pieces,
             Self::Plan | Self::Reports | Self::Pieces => Traffic::Control,
         }
     }

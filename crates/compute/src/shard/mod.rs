@@ -15,6 +15,7 @@ mod updates;
 
 use std::ops::Range;
 
+use tidewater_graph::pieces::{Chunk, PieceWriter};
 use tidewater_graph::{Graph, Journal, MigratedVertex, PREFETCH_BATCH, Partition, Renumbering, Slot, VertexRef};
 use tidewater_model::{Change, Inserts, Rank, Time, VertexId, Window};
 use tidewater_placement::partitioner::Hints;
@@ -108,6 +109,16 @@ impl Shard {
     /// What has changed since the last checkpoint barrier.
     pub fn journal(&mut self) -> &mut Journal {
         self.partition.journal()
+    }
+
+    /// See [`Partition::pieces`].
+    pub(crate) fn pieces(&mut self) -> &mut PieceWriter {
+        self.partition.pieces()
+    }
+
+    /// See [`Partition::take_chunks`].
+    pub(crate) fn take_chunks(&mut self, budget: u64) -> Result<Vec<Chunk>, EpochError> {
+        self.partition.take_chunks(budget).ok_or(EpochError::SpoiltGraph)
     }
 
     /// Applies every worker's `changes`, without a log or a leader, and at stream time zero.

@@ -118,6 +118,11 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summ
             "1 while the graph from before a leap is kept",
             summary.stream_time.kept_leap.is_some().into(),
         ),
+        (
+            "protected_workers",
+            "Workers of whose partitions the others hold a whole copy",
+            summary.protected_workers as f64,
+        ),
         ("checkpoints_failing", "1 while the store refuses checkpoints", summary.are_checkpoints_failing.into()),
     ] {
         registry.register(name, help, ConstGauge::new(value));

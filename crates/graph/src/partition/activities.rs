@@ -170,6 +170,7 @@ impl Partition {
         self.seals.note(slot, sum, self.counts.sum());
         let patch = ActivityPatch::between(old.bytes, &edited);
         self.note_for_copy(|_| MissedChange::Activity((vertex, slot), patch.clone()));
+        self.pieces.note_activity(slot, vertex.id, &patch, self.counts.sum().wrapping_sub(sum));
         self.journal.record(|| Entry::Activity(vertex, patch));
         self.graph.activities_mut().set(slot, new);
         // A slot that only its activity kept is freed as a vertex that came and went, so that its home hears of it.

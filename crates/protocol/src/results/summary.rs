@@ -87,6 +87,10 @@ pub struct Summary {
     pub are_checkpoints_failing: bool,
     /// Whether placement was still at work after the superstep before, or had yet to look at an import or a recovery.
     pub is_placing: bool,
+    /// How many workers' partitions could be rebuilt from the pieces that the others hold.
+    pub protected_workers: u64,
+    /// Whether more supersteps would protect more.
+    pub is_copying_pieces: bool,
     /// How long it took, on the worker that made this summary.
     pub duration: Duration,
     /// By rank.
@@ -151,14 +155,17 @@ pub enum Traffic {
     Migration,
     /// Plans, reports, and the frames around everything.
     Control,
+    /// Keeping each partition in pieces on other workers.
+    Pieces,
 }
 
 impl Traffic {
     /// Every kind, in the order of their numbers.
-    pub const ALL: [Self; 5] = [Self::Updates, Self::Values, Self::Results, Self::Migration, Self::Control];
+    pub const ALL: [Self; 6] =
+        [Self::Updates, Self::Values, Self::Results, Self::Migration, Self::Control, Self::Pieces];
 
     /// The kind as a word.
     pub fn name(self) -> &'static str {
-        ["updates", "values", "results", "migration", "control"][self as usize]
+        ["updates", "values", "results", "migration", "control", "pieces"][self as usize]
     }
 }

@@ -83,6 +83,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("workers", format!("{} in epoch {}{replica}{others}", status.worker_count, status.epoch)),
         ("epoch", epoch(status)),
         ("zones", zones(status)),
+        ("pieces", format!("{} of {} workers are protected", status.protected_workers, status.worker_count)),
         ("memory", BinaryBytes(status.resident_bytes).to_string()),
         ("cut", format!("{:.1}%, with an imbalance of {:.2}", 100.0 * status.cut, status.imbalance)),
         ("migration", format!("{}; {} moves", describe_cap(&status.orders), HumanCount(status.moves))),

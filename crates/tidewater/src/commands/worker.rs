@@ -97,6 +97,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         catalog,
         build: own_build().context("cannot read this program's own file")?,
         policy: None,
+        piece_inspector: None,
     };
     let host = node::host(settings, Some(&dir))?;
     crate::allocator::return_large_blocks_at_once();

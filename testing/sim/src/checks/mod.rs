@@ -3,6 +3,7 @@
 pub(crate) mod feed;
 mod liveness;
 mod oracle;
+pub(crate) mod pieces;
 mod promises;
 mod replicas;
 

@@ -23,7 +23,7 @@ pub fn is_in_node() -> bool {
 }
 
 /// Does some work on behalf of a node, or of the simulator.
-pub(super) fn attributing_to<T>(node: Option<usize>, work: impl FnOnce() -> T) -> T {
+pub(crate) fn attributing_to<T>(node: Option<usize>, work: impl FnOnce() -> T) -> T {
     let before = RUNNING_NODE.replace(node);
     let output = work();
     RUNNING_NODE.set(before);
