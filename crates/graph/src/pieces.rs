@@ -23,6 +23,7 @@
 //! ```
 
 mod fold;
+mod order;
 mod records;
 #[cfg(test)]
 mod tests;

@@ -64,6 +64,8 @@ const PIECE_LOAD_BYTES: u64 = 12;
 const PIECE_BUFFER_BYTES: u64 = 2 << 20;
 /// Sorting a piece's tail, for each of its bytes.
 const FOLD_BYTES_PER_TAIL_BYTE: u64 = 8;
+/// Adopting a piece, for each of its bytes: it is unpacked whole, and then becomes edges and mirrors.
+const ADOPTED_BYTES_PER_PIECE_BYTE: u64 = 16;
 /// A vertex of a call graph, packed for another worker.
 pub const PACKED_VERTEX_BYTES: usize = 200;
 /// One step of computing or publishing, for each new vertex. A full run computes a slice at a step, and publishes all,
@@ -428,6 +430,11 @@ impl MemoryGuard {
         let needed = expected.saturating_sub(held_bytes) + PIECE_BUFFER_BYTES;
         let percent = if has_stopped { PIECES_AGAIN_PERCENT } else { PIECES_PERCENT };
         self.limit_bytes.is_none_or(|limit| self.runtime.resident_bytes() + needed < limit / 100 * percent)
+    }
+
+    /// [`MemoryGuard::ensure_room`] before adopting a piece of this size.
+    pub fn ensure_room_to_adopt(&self, piece_bytes: u64) -> Result<(), EpochError> {
+        self.ensure_room(piece_bytes * ADOPTED_BYTES_PER_PIECE_BYTE)
     }
 
     /// Whether a piece's tail can be folded into it. That can wait too.

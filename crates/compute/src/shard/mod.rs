@@ -1,5 +1,6 @@
 //! One worker's share of the graph, and everything that changes it: updates, migrations and compaction.
 
+mod adoption;
 mod call_records;
 mod compaction;
 mod directory;
@@ -24,6 +25,7 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::results::WorkerReport;
 
+pub use self::adoption::Adoption;
 pub use self::call_records::send_call_record;
 pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;

@@ -12,6 +12,7 @@ use tidewater_model::hash::Map;
 use tidewater_model::{Mark, VertexId};
 
 use super::PieceVertex;
+use super::order::{self, key};
 use super::records::{self, Attribute, Code, Ends, MALFORMED, Rare, RecordWriter};
 use crate::activities::StoredActivity;
 use crate::counts::Sign;
@@ -31,7 +32,7 @@ pub struct Piece {
 /// A piece without a tail.
 #[derive(Debug, Default)]
 pub struct FoldedPiece {
-    /// A record for each edge pair, in the order of their ends.
+    /// A record for each edge pair, in [order].
     edges: Box<[u8]>,
     /// The [`Attributes`] of the vertices that have any, in order.
     attributes: Box<[u8]>,
@@ -112,14 +113,7 @@ impl Piece {
             edges.retain(|(ends, _)| stands(0, ends[0]));
             attributes.retain(|(id, _)| stands(1, *id));
         }
-        edges.sort_by_key(|&(ends, _)| key(ends));
-        edges.dedup_by(|later, earlier| {
-            let is_same = key(later.0) == key(earlier.0);
-            if is_same {
-                earlier.1 = later.1;
-            }
-            is_same
-        });
+        *edges = order::latest(edges);
         attributes.sort_by_key(|&(id, _)| id);
         Ok(tail)
     }
@@ -146,12 +140,6 @@ impl FoldedPiece {
         })?;
         Ok(vertices.into_values().collect())
     }
-}
-
-/// Ends as one number, which is compared without a branch.
-#[inline(always)]
-fn key([vertex, other]: Ends) -> u128 {
-    u128::from(vertex) << VertexId::BITS | u128::from(other)
 }
 
 fn large_pair(rare: &Rare) -> Result<EdgePair, FormatError> {
@@ -196,7 +184,7 @@ fn merge_edges(old: &[u8], tail: &SortedTail, counts: &mut Counts) -> Result<Vec
             {
                 changes = rest;
                 merged.push(*changed, *code, &tail.large);
-                if key(*changed) == key(ends) {
+                if *changed == ends {
                     return Ok(());
                 }
             }
