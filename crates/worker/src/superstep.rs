@@ -17,6 +17,7 @@ use tidewater_compute::shard::{Checksums, CompactionVotes, Shard};
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Renumbering, ensure_parity};
 use tidewater_host::race;
+use tidewater_model::Superstep;
 use tidewater_placement::MigrationStep;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::EpochError;
@@ -74,6 +75,8 @@ pub(crate) struct Driver<'a> {
     migration: Migration,
     checkpointer: Checkpointer,
     protector: Protector,
+    /// The last superstep whose commit exchange has ended.
+    committed: Superstep,
     scrubber: Scrubber,
     reporter: Reporter,
     settings_crc: CrcHasher,
@@ -105,6 +108,7 @@ impl<'a> Driver<'a> {
             completing: None,
             checkpointer: Checkpointer::new(peers),
             protector: Protector::default(),
+            committed: 0,
             scrubber: Scrubber::new(&*worker.host.runtime),
             settings_crc: settings_crc(peers, &shard),
             worker,
@@ -179,6 +183,8 @@ impl<'a> Driver<'a> {
         plan.is_placement_paused |= inbox.sum::<Overdue>().0 > 0;
         inbox.sum::<Checksums>().verify()?;
         self.protector.receive(self.peers, &mut self.shard, plan.superstep, &inbox)?;
+        // No superstep is committed before the last one is complete.
+        self.protector.complete(self.peers, std::mem::replace(&mut self.committed, plan.superstep))?;
         let unconverged = self.programs.unconverged();
         let summary =
             Arc::new(summarise(self.peers, &plan, &inbox, unconverged, self.migrator.is_settled(), timer.elapsed())?);
@@ -195,7 +201,6 @@ impl<'a> Driver<'a> {
         // A full run's rows are in the table already.
         self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created }, 0)?;
         self.publish(&plan, &summary, inbox, is_full_run).await?;
-        self.protector.complete(self.peers, plan.superstep)?;
         if let Some(inspect) = &self.worker.config.piece_inspector {
             inspect(self.peers, plan.superstep, self.shard.partition(), &self.protector);
         }

@@ -108,12 +108,12 @@ struct Fold {
 impl Protector {
     /// Sends what has changed since the last call. The shard must have just been committed.
     pub fn send(&mut self, peers: &Peers, shard: &mut Shard, outbox: &mut Outbox) -> Result<(), EpochError> {
+        self.follow_term(peers, shard);
         let is_short = !peers.memory().can_hold_pieces(shard.partition(), self.held_bytes(), self.is_suspended);
         if is_short || self.is_suspended {
             outbox.add(Protection { protected: 0, copying: (!is_short).into(), short: is_short.into() });
             return Ok(());
         }
-        self.follow_term(peers, shard);
         let budget = peers.epoch().settings.limits.instalment_bytes_max.div_ceil(INSTALMENT_BYTES_PER_COPIED).max(64);
         let mut buffers = SendBuffers::default();
         for chunk in shard.take_chunks(budget as u64)? {

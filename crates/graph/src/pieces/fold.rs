@@ -138,6 +138,7 @@ impl FoldedPiece {
             vertex.neighbours.push((other, body.map(Code::edges).or_else(|rare| large_pair(&rare))?));
             Ok(())
         })?;
+        vertices.values_mut().for_each(|vertex| vertex.neighbours.sort_unstable_by_key(|&(id, _)| id));
         Ok(vertices.into_values().collect())
     }
 }

@@ -18,7 +18,8 @@ const SECONDS_PER_SUPERSTEP: Time = 100;
 async fn apply(peers: &mut Peers, shard: &mut Shard, superstep: Superstep) -> Result<(), EpochError> {
     let time = superstep as Time * SECONDS_PER_SUPERSTEP;
     let mut buffers = SendBuffers::default();
-    for number in 0..if peers.is_leader() { 60 } else { 0 } {
+    let count = if superstep == 1 { 600 } else { 60 };
+    for number in 0..if peers.is_leader() { count } else { 0 } {
         let [src, distance, weight] = [0, 1, 2].map(|field| mix_all([superstep, number, field]) % 150);
         let change = match number {
             0 => Change::Flag(src),
