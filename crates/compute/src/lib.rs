@@ -17,6 +17,7 @@ pub mod planning;
 pub mod protect;
 pub mod publish;
 pub mod rehearsal;
+pub mod repair;
 pub mod rounds;
 pub mod shard;
 

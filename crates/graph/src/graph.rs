@@ -414,14 +414,27 @@ impl Graph {
 
     /// The slot of a vertex, made if need be, with its place brought up to date.
     pub(crate) fn admit(&mut self, vertex: VertexRef) -> Slot {
+        let (slot, _) = self.slot_for(vertex.id);
+        self.set_place(slot, vertex.place);
+        slot
+    }
+
+    /// Gives a vertex back the slot that it had, which must be free.
+    pub(crate) fn readmit(&mut self, slot: Slot, vertex: VertexRef) {
+        self.index.insert_at(slot, vertex.id);
+        self.set_place(slot, vertex.place);
+    }
+
+    /// The slot of an id, and whether it is new, in which case its place has yet to be set.
+    #[inline]
+    pub(crate) fn slot_for(&mut self, id: VertexId) -> (Slot, bool) {
         let slot_count = self.index.slot_count();
-        let (slot, _) = self.index.insert(vertex.id);
+        let (slot, is_new) = self.index.insert(id);
         if slot == slot_count {
             self.places.grow(slot as usize + 1);
             self.adjacency.grow(slot + 1);
         }
-        self.set_place(slot, vertex.place);
-        slot
+        (slot, is_new)
     }
 
     pub(crate) fn set_edge_pair(&mut self, slot: Slot, other: Slot, edges: EdgePair) {

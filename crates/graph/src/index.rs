@@ -182,10 +182,28 @@ impl IdIndex {
             return (slot, false);
         }
         let slot = self.take_free_slot();
+        self.fill(bucket, slot, id);
+        (slot, true)
+    }
+
+    /// Gives an id that has no slot a certain one, which must have been freed.
+    pub(crate) fn insert_at(&mut self, slot: Slot, id: VertexId) {
+        let (bucket, found) = self.probe(id);
+        assert!(
+            found.is_none() && slot < self.slot_count && !self.is_used(slot),
+            "a slot has one id, and an id one slot"
+        );
+        self.free[slot as usize / WORD_SLOTS].update(|word| word & !(1 << (slot as usize % WORD_SLOTS)));
+        self.length += 1;
+        self.layout_parity = self.folded_layout();
+        self.fill(bucket, slot, id);
+    }
+
+    #[inline]
+    fn fill(&mut self, bucket: usize, slot: Slot, id: VertexId) {
         self.ids.set(slot, id);
         self.buckets[bucket] = Checked::new(entry(self.key.hash(id), slot));
         self.reserve(self.length);
-        (slot, true)
     }
 
     /// Frees a slot that is in use.

@@ -34,6 +34,7 @@ mod prefetch;
 mod schedule;
 mod seals;
 mod slot_set;
+mod undo;
 
 pub use adjacency::NeighbourSlice;
 pub use base::Encoder;
@@ -51,6 +52,7 @@ pub use partition::{
 pub use prefetch::{PREFETCH_BATCH, prefetch, prefetch_all};
 pub use seals::SealedGraph;
 pub use slot_set::SlotSet;
+pub use undo::{CannotUndo, UndoLog, UndoStep};
 
 /// A worker's own dense number for a vertex that it owns or mirrors. It is reused once that vertex has gone.
 pub type Slot = u32;

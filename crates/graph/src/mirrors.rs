@@ -92,6 +92,11 @@ impl MirrorIndex {
         self.neighbours.replace(slot, &[]);
     }
 
+    /// Notes that no slot has fallen out of use after all.
+    pub(crate) fn forget_unused(&mut self) {
+        self.maybe_unused.clear();
+    }
+
     /// The slots that have fallen out of use since the last call, in order.
     pub(crate) fn take_unused(&mut self, is_owned: impl Fn(Slot) -> bool) -> Vec<Slot> {
         let mut unused = self.maybe_unused.take_sorted();

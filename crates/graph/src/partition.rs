@@ -4,11 +4,13 @@ mod activities;
 mod changes;
 mod compaction;
 mod expiry;
+mod migration;
 mod pieces;
 mod scrub;
 mod staging;
 #[cfg(test)]
 mod tests;
+mod undo;
 
 use std::ops::Deref;
 
@@ -21,6 +23,7 @@ pub use self::compaction::{Compacted, Renumbering};
 use self::compaction::{MissedChange, PendingChanges};
 pub use self::expiry::{EdgeExpiry, PendingExpiry};
 pub use self::staging::StagedCalls;
+use self::undo::{PartitionUndo, UndoRecord};
 use crate::clock::{Clock, TimedWeight};
 use crate::counts::Sign;
 use crate::journal::Entry;
@@ -28,7 +31,7 @@ use crate::mirrors::MirrorIndex;
 use crate::pieces::PieceWriter;
 use crate::schedule::ExpirySchedule;
 use crate::seals::Seals;
-use crate::{Counts, EdgePair, Graph, Journal, MigratedVertex, Neighbour, PREFETCH_BATCH, Place, Slot};
+use crate::{CannotUndo, Counts, EdgePair, Graph, Journal, Neighbour, PREFETCH_BATCH, Place, Slot};
 
 /// A vertex as workers name it to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +79,7 @@ pub struct Partition {
     highest_owner: Rank,
     /// Kept while a compacted copy is being made.
     pending: Option<PendingChanges>,
+    undo: PartitionUndo,
 }
 
 impl Deref for Partition {
@@ -116,6 +120,7 @@ impl Partition {
             arrived_load: 0,
             highest_owner: 0,
             pending: None,
+            undo: PartitionUndo::default(),
         }
     }
 
@@ -177,6 +182,7 @@ impl Partition {
     /// Counts every owned vertex as created in this superstep, which makes the details of what changes needless.
     /// Common neighbours are then to be counted anew, so no compaction may be under way.
     pub fn regard_all_as_created(&mut self) {
+        self.undo.log.give_up(CannotUndo::FullRun);
         let Self { graph, changes, counts, .. } = self;
         counts.vertices +=
             graph.owned().filter(|&slot| !graph.exists(slot) && !changes.touched.contains(slot)).count() as u64;
@@ -218,6 +224,7 @@ impl Partition {
             self.counts.count_mark(Sign::REMOVE, vertex.id, self.graph.mark(slot));
             self.counts.count_mark(Sign::ADD, vertex.id, mark);
             self.seals.note(slot, sum, self.counts.sum());
+            self.undo.log.record(|| UndoRecord::Mark(slot, self.graph.mark(slot)));
             self.graph.set_mark(slot, mark);
             self.changes.touched.insert(slot);
             self.changes.maybe_vanished.insert(slot);
@@ -242,6 +249,7 @@ impl Partition {
             self.graph.prefetch_for_recount(&slots[index..]);
             let note = |other, before: u8, after| {
                 lowest = lowest.min(before.min(after));
+                self.undo.log.record(|| UndoRecord::Common(slot, other, before));
                 if self.pending.is_some() {
                     for_copy.push((other, after));
                 }
@@ -270,6 +278,7 @@ impl Partition {
     pub fn restore_common(&mut self) {
         for (slot, other, count) in std::mem::take(&mut self.changes.dropped_common) {
             if self.are_neighbours(slot, other) {
+                self.undo.log.record(|| UndoRecord::Common(slot, other, self.graph.common(slot, other)));
                 self.graph.set_common(slot, other, count);
                 self.note_common_for_copy(slot, other, count);
             }
@@ -279,87 +288,10 @@ impl Partition {
     /// Notes where a vertex now is. If it changes hands here, [`Partition::depart`] or [`Partition::arrive`] follows.
     pub fn set_place(&mut self, slot: Slot, place: Place) {
         self.highest_owner = self.highest_owner.max(place.owner());
-        self.graph.set_place(slot, place);
+        self.replace_place(slot, place);
         self.journal.record(|| Entry::Place(self.graph.vertex_ref(slot)));
         self.pieces.note_place(slot, &self.graph);
         self.note_for_copy(|graph| MissedChange::Place(graph.vertex_ref(slot)));
-    }
-
-    /// Prepares for [`Graph::pack_vertex`] and [`Partition::depart`].
-    pub fn prefetch_for_departure(&self, slots: &[Slot]) {
-        slots.iter().for_each(|&slot| self.lists().prefetch_for_change(slot));
-        let neighbours = || slots.iter().flat_map(|&slot| self.neighbours(slot)).map(|(other, _)| other);
-        neighbours().for_each(|other| {
-            self.prefetch_place(other);
-            self.index().prefetch_id(other);
-            self.mirrors.prefetch_page(other);
-        });
-        neighbours().for_each(|other| self.mirrors.prefetch_for_change(other));
-    }
-
-    /// Lets go of a vertex whose place is now elsewhere. It stays as a mirror for as long as it has neighbours here.
-    pub fn depart(&mut self, slot: Slot) {
-        assert!(
-            self.owns(slot) && self.place(slot).owner() != self.rank(),
-            "a vertex departs once, when it is to move"
-        );
-        let neighbours: Vec<Neighbour> = self.edge_pairs(slot).collect();
-        let sum = self.counts.sum();
-        self.count_moving_vertex(Sign::REMOVE, slot, &neighbours);
-        self.pieces.note_leaver(slot, &self.graph, self.counts.sum().wrapping_sub(sum));
-        let (local, remote): (Vec<Slot>, Vec<Slot>) =
-            neighbours.iter().map(|neighbour| neighbour.other).partition(|&to| self.owns(to));
-        self.mirrors.make_mirror(slot, &local);
-        for mirror in remote {
-            self.mirrors.remove_neighbour(mirror, slot);
-        }
-        self.graph.disown(slot);
-    }
-
-    /// Prepares for [`Partition::arrive`].
-    pub fn prefetch_for_arrival(&self, vertices: &[MigratedVertex]) {
-        let named = vertices
-            .iter()
-            .flat_map(|migrated| migrated.neighbours.iter().map(|(other, _)| other).chain([&migrated.vertex]));
-        let mut slots = Vec::with_capacity(2 * PREFETCH_BATCH);
-        self.index().prefetch(named.map(|vertex| vertex.id), |slot| {
-            self.prefetch_place(slot);
-            self.mirrors.prefetch_page(slot);
-            slots.push(slot);
-        });
-        slots.into_iter().for_each(|slot| self.mirrors.prefetch_for_change(slot));
-    }
-
-    /// Takes in a vertex from another worker.
-    /// Returns its slot, or `None` if it is here already or is not meant for here.
-    pub fn arrive(&mut self, migrated: &MigratedVertex) -> Option<Slot> {
-        let slot = self.admit_as_mirror(migrated.vertex);
-        if self.owns(slot) || migrated.vertex.place.owner() != self.rank() {
-            return None;
-        }
-        let mut neighbours = Vec::with_capacity(migrated.neighbours.len());
-        for &(neighbour, edges) in &migrated.neighbours {
-            let other = self.admit_as_mirror(neighbour);
-            if !self.owns(other) {
-                self.mirrors.add_neighbour(other, slot);
-            }
-            self.journal.record(|| Entry::EdgePair(migrated.vertex, neighbour, edges));
-            neighbours.push(Neighbour { other, edges });
-        }
-        if migrated.mark.is_some() {
-            self.graph.set_mark(slot, migrated.mark);
-            self.journal.record(|| Entry::Mark(migrated.vertex, migrated.mark));
-        }
-        self.receive_activity(slot, &migrated.activity);
-        self.count_moving_vertex(Sign::ADD, slot, &neighbours);
-        self.mirrors.make_owned(slot);
-        self.graph.set_neighbours(slot, &neighbours);
-        for (neighbour, &count) in neighbours.iter().zip(&migrated.common) {
-            self.graph.set_common(slot, neighbour.other, count);
-        }
-        self.graph.set_owned(slot, true);
-        self.arrived_load += self.load(slot);
-        Some(slot)
     }
 
     /// Frees the vertices that no longer exist and the mirrors that have no owned neighbour, and forgets the changes.
@@ -371,13 +303,11 @@ impl Partition {
         for slot in vanished {
             self.counts.vertices -= 1;
             if !self.is_remembered(slot) {
-                self.count_owned(Sign::REMOVE, slot);
-                self.pieces.note_leaver(slot, &self.graph, 0);
-                self.graph.set_owned(slot, false);
-                self.mirrors.make_mirror(slot, &[]);
+                self.disown_empty(slot);
             }
         }
         let unused = self.mirrors.take_unused(|slot| self.graph.owns(slot));
+        unused.iter().for_each(|&slot| self.undo.log.record(|| UndoRecord::Freed(slot, self.graph.vertex_ref(slot))));
         self.graph.free(&unused);
         self.graph.defragment();
         self.note_for_copy(|_| MissedChange::Commit);
@@ -449,6 +379,8 @@ impl Partition {
     }
 
     fn replace_with(&mut self, mut copy: Self, renumbering: &Renumbering) -> Self {
+        copy.undo = std::mem::take(&mut self.undo);
+        copy.undo.note_compaction();
         copy.pieces = std::mem::take(&mut self.pieces);
         copy.pieces.renumber(&copy.graph, renumbering);
         (copy.journal, copy.highest_owner) = (std::mem::take(&mut self.journal), self.highest_owner);
@@ -476,13 +408,27 @@ impl Partition {
     fn admit(&mut self, vertex: VertexRef) -> Slot {
         let slot = self.admit_as_mirror(vertex);
         if vertex.place.owner() == self.rank() && !self.owns(slot) {
-            self.graph.set_owned(slot, true);
-            self.count_owned(Sign::ADD, slot);
+            self.own_empty(slot);
             self.create(slot);
         } else if self.outlasts_edges(slot) && !self.exists(slot) && !self.changes.touched.contains(slot) {
             self.create(slot);
         }
         slot
+    }
+
+    fn own_empty(&mut self, slot: Slot) {
+        self.undo.log.record(|| UndoRecord::Owned(slot));
+        self.graph.set_owned(slot, true);
+        self.count_owned(Sign::ADD, slot);
+    }
+
+    fn disown_empty(&mut self, slot: Slot) {
+        self.undo.log.record(|| UndoRecord::Disowned(slot));
+        self.undo.note_disowned(slot);
+        self.count_owned(Sign::REMOVE, slot);
+        self.pieces.note_leaver(slot, &self.graph, 0);
+        self.graph.set_owned(slot, false);
+        self.mirrors.make_mirror(slot, &[]);
     }
 
     /// The slot counts as a vertex until the commit, and after that if it exists.
@@ -495,12 +441,24 @@ impl Partition {
 
     fn admit_as_mirror(&mut self, vertex: VertexRef) -> Slot {
         self.highest_owner = self.highest_owner.max(vertex.place.owner());
-        let known = self.index().used_count();
-        let slot = self.graph.admit(vertex);
-        if self.index().used_count() > known {
+        let (slot, is_new) = self.graph.slot_for(vertex.id);
+        if is_new {
+            self.undo.log.record(|| UndoRecord::Admitted(slot));
+            self.graph.set_place(slot, vertex.place);
             self.mirrors.add_slot(slot);
+        } else {
+            self.replace_place(slot, vertex.place);
         }
         slot
+    }
+
+    #[inline]
+    fn replace_place(&mut self, slot: Slot, place: Place) {
+        let old = self.place(slot);
+        if old != place {
+            self.undo.log.record(|| UndoRecord::Place(slot, old));
+            self.graph.set_place(slot, place);
+        }
     }
 
     /// Accounts for a slot that comes to be owned here, or ceases to be.
@@ -513,22 +471,6 @@ impl Partition {
         if let Some(schedule) = &mut self.schedule {
             schedule.set(slot, id, sign == Sign::ADD);
         }
-    }
-
-    fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, neighbours: &[Neighbour]) {
-        let (id, sum) = (self.id(slot), self.counts.sum());
-        self.count_owned(sign, slot);
-        self.counts.count_mark(sign, id, self.graph.mark(slot));
-        self.counts.count_activity(sign, id, self.graph.activities().get(slot));
-        let exists = !neighbours.is_empty() || self.is_flagged(slot);
-        sign.apply(&mut self.counts.vertices, exists.into());
-        for neighbour in neighbours {
-            let (is_local, weights) = (self.owns(neighbour.other), neighbour.edges.weights());
-            self.counts.count_edges(sign, id, self.graph.id(neighbour.other), neighbour.edges, !is_local);
-            // A local neighbour's edge to this vertex is cut exactly when this vertex is away.
-            sign.apply(&mut self.counts.edges_cut, u64::from(is_local && weights.received > 0).wrapping_neg());
-        }
-        self.seals.note(slot, sum, self.counts.sum());
     }
 
     #[inline]
@@ -569,6 +511,7 @@ impl Partition {
         if after == before {
             return before;
         }
+        self.undo.log.record(|| UndoRecord::EdgePair(slot, other, before, common));
         let (vertex, neighbour, is_cut) = (self.vertex_ref(slot), self.vertex_ref(other), !self.owns(other));
         let change = WeightChange { slot, other, before: before.weights(), after: after.weights() };
         if after.is_empty() && common > 0 {

@@ -1,5 +1,6 @@
 //! Why a worker gives up an epoch.
 
+use tidewater_graph::CannotUndo;
 use tidewater_host::{LogError, StoreError};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Omission, Position, Rank};
@@ -47,6 +48,8 @@ pub enum EpochError {
          Add workers to its replica, or raise the limit"
     )]
     OutOfMemory { needed_mebibytes: u64, limit_mebibytes: u64 },
+    #[error("the epoch cannot be repaired: {0}")]
+    CannotUndo(#[from] CannotUndo),
     #[error(transparent)]
     Format(#[from] FormatError),
     #[error(transparent)]

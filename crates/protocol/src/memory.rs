@@ -121,6 +121,8 @@ const _: () = assert!(
 );
 /// The leader's read-ahead, and one instalment of an exchange, may each take this share. Each is copied about twice.
 const BUFFER_PERCENT: u64 = 2;
+/// The undo records of the graph may take this share, and so may those of each kind of the programs' state.
+const UNDO_PERCENT: u64 = 3;
 /// What the calls that end in an incremental superstep may take. Any more make it a full run.
 const EXPIRY_PERCENT: u64 = 10;
 /// Marks never leave the window, so they may take only this share.
@@ -391,6 +393,11 @@ impl MemoryGuard {
     /// The most that the leader's read-ahead, or one instalment of an exchange, may take.
     pub fn buffer_bytes_max(&self) -> u64 {
         self.limit_bytes.map_or(u64::MAX, |limit| limit / 100 * BUFFER_PERCENT)
+    }
+
+    /// The most that one kind of undo records may take. A superstep that needs more cannot be undone.
+    pub fn undo_bytes_max(&self) -> usize {
+        (self.limit_bytes().unwrap_or(ASSUMED_LIMIT_BYTES) / 100 * UNDO_PERCENT) as usize
     }
 
     /// How many edges may leave the window at one step.

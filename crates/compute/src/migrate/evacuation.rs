@@ -27,6 +27,12 @@ impl Evacuation {
         if staying == self.staying { self } else { Self { quotas: VecDeque::new(), staying, ..self } }
     }
 
+    /// Forgets its progress, since moves have been undone.
+    pub(super) fn restart(&mut self) {
+        self.quotas.clear();
+        self.forget_slots();
+    }
+
     pub(super) fn forget_slots(&mut self) {
         self.next_slot = 0;
     }

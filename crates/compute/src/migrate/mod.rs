@@ -72,6 +72,7 @@ pub struct Migrator {
     state: State,
     /// How many vertices have left this worker in this epoch.
     departures: u64,
+    settled_departures: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,7 +133,14 @@ impl Aggregate for Grants {
 impl Migrator {
     /// Every worker must have the same kind of policy.
     pub fn new(policy: Box<dyn Policy<Partition>>) -> Self {
-        Self { policy, rebuilder: Rebuilder::default(), evacuation: None, state: State::Undecided, departures: 0 }
+        Self {
+            policy,
+            rebuilder: Rebuilder::default(),
+            evacuation: None,
+            state: State::Undecided,
+            departures: 0,
+            settled_departures: 0,
+        }
     }
 
     /// The same, knowing what a plan in an earlier epoch came to.
@@ -152,6 +160,21 @@ impl Migrator {
         }
         let is_draining = !epoch.term.draining.is_empty();
         self.evacuation = is_draining.then(|| self.evacuation.take().unwrap_or_default().in_term(epoch));
+    }
+
+    /// Notes that the moves so far will not be undone.
+    pub fn settle(&mut self) {
+        self.settled_departures = self.departures;
+    }
+
+    /// Forgets the moves since then, and starts again with a new policy and no plan. Workers may have stopped at different
+    /// points of a step, so every one must do it.
+    pub fn undo(&mut self, policy: Box<dyn Policy<Partition>>) {
+        self.departures = self.settled_departures;
+        self.policy = policy;
+        self.rebuilder.restart();
+        self.state = State::Undecided;
+        self.evacuation.iter_mut().for_each(Evacuation::restart);
     }
 
     /// Counts the moves of workers that leave as this one's, so that the total does not fall.

@@ -5,8 +5,8 @@
 
 use std::marker::PhantomData;
 
-use tidewater_graph::{Checked, PREFETCH_BATCH};
-use tidewater_model::hash::Map;
+use tidewater_graph::{CannotUndo, Checked, PREFETCH_BATCH, UndoLog, UndoStep};
+use tidewater_model::hash::{Map, checksum};
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::Program;
 use tidewater_protocol::epoch::Homes;
@@ -18,7 +18,12 @@ use super::wire::Keyed;
 use crate::exchange::{Channel, Inbox, SendBuffers};
 
 /// The groups whose home is this worker, each with its members in the order of their ids.
-pub(super) struct Groups<P: Program>(Map<Checked<u64>, Members>, PhantomData<P>);
+pub(super) struct Groups<P: Program> {
+    by_key: Map<Checked<u64>, Members>,
+    /// The members that groups had, of which a new group had none.
+    undo: UndoLog<(Checked<u64>, Members)>,
+    program: PhantomData<P>,
+}
 
 /// A member's new outcome, or its leaving.
 struct MemberChange<Outcome> {
@@ -32,16 +37,29 @@ type Merged<Outcome> = (Keyed<Outcome>, Option<Outcome>);
 
 impl<P: Program> Groups<P> {
     pub(super) fn new() -> Self {
-        Self(Map::default(), PhantomData)
+        Self { by_key: Map::default(), undo: UndoLog::default(), program: PhantomData }
+    }
+
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        self.undo = std::mem::take(&mut self.undo).step(step, |(key, members)| match members.as_bytes() {
+            [] => _ = self.by_key.remove(&key),
+            _ => _ = self.by_key.insert(key, members),
+        })?;
+        Ok(())
+    }
+
+    /// A wrapping sum over the groups, for tests.
+    pub(super) fn digest(&self) -> u64 {
+        self.by_key.iter().map(|(key, members)| checksum(key.get(), members.as_bytes())).fold(0, u64::wrapping_add)
     }
 
     /// What a larger table would take, if the members in this inbox could make it outgrow the present one. Both are held
     /// while it grows, and no number of slices divides that.
     pub(super) fn growth_bytes(&self, number: u8, inbox: &Inbox) -> u64 {
         let arriving = inbox.plain_items::<Keyed<P::Outcome>>(Channel::Members(number)).flatten().map(<[_]>::len);
-        let groups = self.0.len() + arriving.sum::<usize>();
+        let groups = self.by_key.len() + arriving.sum::<usize>();
         // The table has a power of two of buckets, at most seven eighths of them full, and a control byte for each.
-        let buckets = if groups > self.0.capacity() { (groups * 8 / 7).next_power_of_two() } else { 0 };
+        let buckets = if groups > self.by_key.capacity() { (groups * 8 / 7).next_power_of_two() } else { 0 };
         (buckets * (size_of::<(Checked<u64>, Members)>() + 1)) as u64
     }
 
@@ -75,10 +93,11 @@ impl<P: Program> Groups<P> {
         let mut buffers = SendBuffers::default();
         let mut members = Vec::<Keyed<P::Outcome>>::new();
         let mut scratch = Vec::new();
-        for (key, packed) in self.0.extract_if(|key, _| homes.of_group(key.get()) != rank) {
+        for (key, packed) in self.by_key.extract_if(|key, _| homes.of_group(key.get()) != rank) {
             packed.unpack(&mut members, &mut scratch);
             let home = homes.of_group(key.get());
             members.iter().for_each(|member| buffers.write_plain(home, member));
+            self.undo.record_with_heap(packed.as_bytes().len(), || (key, packed));
         }
         buffers
     }
@@ -86,8 +105,8 @@ impl<P: Program> Groups<P> {
     /// Writes every member's row and every group's rank, as if all were new.
     pub(super) fn publish_all(&self, program: &P, writer: &mut PublicationWriter) {
         let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
-        let mut ahead = self.0.values().skip(PREFETCH_BATCH / 4);
-        for (key, packed) in &self.0 {
+        let mut ahead = self.by_key.values().skip(PREFETCH_BATCH / 4);
+        for (key, packed) in &self.by_key {
             ahead.next().into_iter().for_each(Members::prefetch);
             packed.unpack(&mut members, &mut buffer);
             merged.clear();
@@ -106,24 +125,28 @@ impl<P: Program> Groups<P> {
         let by_group: Vec<_> = changes.chunk_by(|first, second| first.key == second.key).collect();
         let (mut members, mut merged, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
         for batch in by_group.chunks(PREFETCH_BATCH) {
-            batch.iter().filter_map(|changes| self.0.get(&Checked::new(changes[0].key))).for_each(Members::prefetch);
+            batch
+                .iter()
+                .filter_map(|changes| self.by_key.get(&Checked::new(changes[0].key)))
+                .for_each(Members::prefetch);
             for &changes in batch {
                 let key = changes[0].key;
-                let packed = self.0.entry(Checked::new(key)).or_default();
+                let packed = self.by_key.entry(Checked::new(key)).or_default();
                 packed.unpack(&mut members, &mut buffer);
+                self.undo.record_with_heap(packed.as_bytes().len(), || (Checked::new(key), std::mem::take(packed)));
                 merge(&members, changes, &mut merged);
                 if let Some(writer) = &mut writer {
                     publish(program, key, &members, &merged, writer);
                 }
                 if merged.is_empty() {
-                    self.0.remove(&Checked::new(key));
+                    self.by_key.remove(&Checked::new(key));
                 } else {
                     packed.pack(merged.iter().map(|(member, _)| *member), &mut buffer);
                 }
             }
         }
-        if self.0.len() < self.0.capacity() / 4 {
-            self.0.shrink_to_fit();
+        if self.by_key.len() < self.by_key.capacity() / 4 {
+            self.by_key.shrink_to_fit();
         }
     }
 }
@@ -185,6 +208,6 @@ mod tests {
         assert_eq!(apply(&[(3, None), (2, Some(5))]), (vec![(2, 2)], vec![]), "the size is what it was");
         assert_eq!(apply(&[(1, None)]), (vec![(2, 1)], vec![(2, 1)]));
         assert_eq!(apply(&[(2, None)]), (vec![], vec![(1, 0)]));
-        assert!(groups.0.is_empty());
+        assert!(groups.by_key.is_empty());
     }
 }

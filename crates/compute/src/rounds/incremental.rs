@@ -1,18 +1,21 @@
 //! One program on one worker: the order of a round's steps, over parts that each keep their own state.
 
+mod repair;
+
 use std::hash::Hash;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, Partition, Renumbering, Slot};
+use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
-use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{ActivityParts, Program, Schema, Totals};
-use tidewater_protocol::epoch::{Epoch, Homes};
+use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
 use super::active::ActiveSet;
+use super::adoption::Repairable;
 use super::gather::{Changed, Gather};
 use super::groups::Groups;
 use super::handsets::{HandsetUsers, Handsets, uses_of};
@@ -27,7 +30,7 @@ use super::values::RoundValues;
 use super::visible::VisibleChanges;
 use super::wire::{Keyed, known_slot, take_plain};
 use super::{Computation, Slice};
-use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
+use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 
 pub(super) struct Incremental<P: Program> {
     program: P,
@@ -40,6 +43,7 @@ pub(super) struct Incremental<P: Program> {
     values: RoundValues<P::Value>,
     /// By round, over the whole graph.
     totals: Vec<Checked<Totals, u32>>,
+    settled_totals: Vec<Checked<Totals, u32>>,
     tallies: Tallies,
     margins: Margins,
     outcomes: Outcomes<P>,
@@ -74,6 +78,7 @@ impl<P: Program> Incremental<P> {
             workers: homes.count(),
             values: RoundValues::new(schema.rounds, P::HAS_FEW_VALUES),
             totals: vec![Checked::default(); schema.rounds],
+            settled_totals: Vec::new(),
             tallies: Tallies::new(schema.rounds),
             margins: Margins::new(schema.rounds, P::HAS_FEW_VALUES),
             outcomes: Outcomes::new(homes.clone()),
@@ -224,6 +229,7 @@ impl<P: Program> Incremental<P> {
             self.outcomes.update(&self.program, changed, &self.visible.vanished, partition, &mut self.writer);
         outbox.post(Channel::Members(self.number), messages.members);
         outbox.post(Channel::Leavers(self.number), messages.leavers);
+        outbox.add_for(self.number, messages.checksum_change);
     }
 
     fn gather<'a>(&'a self, round: usize, partition: &'a Partition) -> Gather<'a, P> {
@@ -308,6 +314,7 @@ impl<P: Program> Computation for Incremental<P> {
             self.absorb_backfill(partition, inbox)?;
             self.absorb_values(round, partition, inbox)?;
         } else if round == self.rounds {
+            self.outcomes.add_to_checksum(inbox.sum_for(self.number));
             self.groups.absorb(&self.program, self.number, inbox, Some(&mut self.writer))?;
         }
         Ok(())
@@ -362,6 +369,7 @@ impl<P: Program> Computation for Incremental<P> {
         if round < self.rounds {
             self.absorb_values(round, partition, inbox)?;
         } else if round == self.rounds {
+            self.outcomes.add_to_checksum(inbox.sum_for(self.number));
             self.groups.absorb(&self.program, self.number, inbox, None)?;
         }
         Ok(())
@@ -433,23 +441,34 @@ impl<P: Program> Computation for Incremental<P> {
         self.handsets.iter_mut().try_for_each(|handsets| handsets.absorb_moved(inbox))
     }
 
-    fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
+    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
+        let homes = &peers.homes();
         self.workers = homes.count();
         self.outcomes.set_homes(homes);
         self.writer.set_homes(homes);
-        outbox.post(Channel::Members(self.number), self.groups.hand_over(homes, rank));
-        self.handsets.iter_mut().for_each(|handsets| handsets.hand_over(homes, rank, outbox));
-        if rank == Epoch::LEADER {
+        self.handsets.iter_mut().for_each(|handsets| handsets.hand_over(homes, peers.rank(), outbox));
+        outbox.post(Channel::Members(self.number), self.groups.hand_over(homes, peers.rank()));
+        if peers.is_leader() {
+            outbox.add_for(self.number, self.outcomes.checksum());
             self.totals.iter().for_each(|totals| outbox.broadcast(Channel::Totals(self.number), &totals.get()));
         }
     }
 
     fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        self.outcomes.set_checksum(inbox.sum_for(self.number));
         for (totals, item) in self.totals.iter_mut().zip(inbox.items(Channel::Totals(self.number))) {
             *totals = Checked::new(item?.1);
         }
         self.handsets.iter_mut().try_for_each(|handsets| handsets.absorb_moved(inbox))?;
         self.groups.absorb(&self.program, self.number, inbox, None)
+    }
+
+    fn repairable(&self) -> Option<&dyn Repairable> {
+        Some(self)
+    }
+
+    fn repairable_mut(&mut self) -> Option<&mut dyn Repairable> {
+        Some(self)
     }
 
     fn compact(&mut self, renumbering: &Arc<Renumbering>, partition: &Partition) {
@@ -465,7 +484,7 @@ impl<P: Program> Computation for Incremental<P> {
     }
 
     fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
-        let (slot_count, is_owned) = (partition.index().slot_count(), |slot| partition.owns(slot));
+        let (slot_count, is_owned) = (partition.index().slot_count(), |slot| partition.owns_or_may_regain(slot));
         self.values.table().continue_compaction(slot_count, |_| true, budget);
         self.outcomes.column().continue_compaction(slot_count, is_owned, budget);
         self.margins.table().continue_compaction(slot_count, is_owned, budget);

@@ -89,7 +89,12 @@ impl Margins {
         );
     }
 
-    /// For following a compaction.
+    /// A vertex's margin in each round.
+    pub(super) fn of(&self, slot: Slot) -> Vec<Margin> {
+        (0..self.0.rounds()).map(|round| self.0.round(round).get(slot)).collect()
+    }
+
+    /// For undoing, and for following a compaction.
     pub(super) fn table(&mut self) -> &mut RoundTable<Margin> {
         &mut self.0
     }

@@ -17,6 +17,12 @@ const CRC_BYTES: usize = size_of::<u32>();
 pub(super) struct Members(Box<[u8]>);
 
 impl Members {
+    /// They are empty only if none were ever packed.
+    #[inline]
+    pub(super) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     #[inline]
     pub(super) fn prefetch(&self) {
         prefetch_all(&self.0);

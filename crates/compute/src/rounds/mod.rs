@@ -26,6 +26,7 @@
 //! - A tallied hub's tallies are the sums of its neighbours' votes, if its program reads them.
 
 mod active;
+mod adoption;
 mod blamed;
 mod catalog;
 mod common;
@@ -60,17 +61,17 @@ use std::sync::Arc;
 
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Partition, Renumbering, Slot};
-use tidewater_model::Rank;
 use tidewater_programs::Schema;
-use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
+use self::adoption::Repairable;
+pub use self::adoption::StateDigest;
 pub use self::catalog::Catalog;
 pub use self::handsets::HandsetUsers;
 pub use self::programs::Programs;
 pub(crate) use self::programs::slice_vertices;
 pub use self::publication::{Publication, RankChange};
-use crate::exchange::{Inbox, Outbox};
+use crate::exchange::{Inbox, Outbox, Peers};
 
 /// The vertices that one exchange of a full run is for.
 #[derive(Clone, Copy)]
@@ -174,11 +175,20 @@ trait Computation: Send {
     fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError>;
 
     /// Goes by a new term's homes from now on, and sends what other workers need for that.
-    fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox);
+    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox);
 
     /// Takes in what [`Computation::hand_over`] sent. A worker that has just joined has had nothing else.
     fn take_over(&mut self, _inbox: &Inbox) -> Result<(), EpochError> {
         Ok(())
+    }
+
+    /// Itself, if it can take part in a repair.
+    fn repairable(&self) -> Option<&dyn Repairable> {
+        None
+    }
+
+    fn repairable_mut(&mut self) -> Option<&mut dyn Repairable> {
+        None
     }
 
     /// Follows a compaction, without moving any value yet.

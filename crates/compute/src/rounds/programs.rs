@@ -1,5 +1,7 @@
 //! The loop of rounds, whose exchanges all programs share.
 
+mod repair;
+
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -7,7 +9,6 @@ use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Partition, Renumbering, Slot, ensure_parity};
-use tidewater_model::Rank;
 use tidewater_programs::ProgramSpec;
 use tidewater_protocol::control::{Cause, SwitchOff};
 use tidewater_protocol::epoch::Homes;
@@ -146,8 +147,8 @@ impl Programs {
     }
 
     /// Goes by a new term's homes from now on, and sends the groups whose home this worker no longer is.
-    pub fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
-        self.computations.iter_mut().for_each(|computation| computation.hand_over(homes, rank, outbox));
+    pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
+        self.computations.iter_mut().for_each(|computation| computation.hand_over(peers, outbox));
     }
 
     /// Takes in what [`Programs::hand_over`] sent.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::Pod;
-use tidewater_graph::{Renumbering, Slot};
+use tidewater_graph::{CannotUndo, Renumbering, Slot, UndoStep};
 
 use super::shared_rows::{SharedColumn, SharedRows};
 use super::slot_vec::{SlotVec, SlotView};
@@ -100,6 +100,14 @@ impl<T: Pod> RoundTable<T> {
         match self {
             Self::Packed(columns) => columns[round] = columns[round - 1].clone(),
             Self::Shared(rows) => rows.repeat_previous(round),
+        }
+    }
+
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        let rounds = self.rounds();
+        match self {
+            Self::Packed(columns) => columns.iter_mut().try_for_each(|it| it.undo_step(step.shared_by(rounds))),
+            Self::Shared(rows) => rows.undo_step(step),
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 use hashbrown::HashTable;
-use tidewater_graph::{Checked, Renumbering, Slot, check, ensure_parity, prefetch};
+use tidewater_graph::{CannotUndo, Checked, Renumbering, Slot, UndoLog, UndoStep, check, ensure_parity, prefetch};
 use tidewater_model::hash::{TableKey, checksum};
 use tidewater_protocol::containment::broken_rule;
 
@@ -97,6 +97,8 @@ pub(super) struct SharedRows<T> {
     /// The old row, the column and the new row of the last [`SharedRows::set`], while both rows stay as they are. In a full
     /// run nearly every slot takes the same step as the one before.
     last_step: Checked<[u32; 3]>,
+    /// The rows that slots had. Each record counts as a user of its row.
+    undo: UndoLog<(Slot, RowTag)>,
 }
 
 struct Unmoved {
@@ -156,6 +158,7 @@ impl<T: Pod> SharedRows<T> {
             seed: TableKey::default().hash(0),
             draft: Vec::new(),
             last_step: Checked::default(),
+            undo: UndoLog::default(),
         };
         rows.index_all();
         rows
@@ -197,8 +200,21 @@ impl<T: Pod> SharedRows<T> {
         self.index_all();
     }
 
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        let mut undo = std::mem::take(&mut self.undo);
+        if step != UndoStep::Undo {
+            undo.records_mut().iter().for_each(|&(_, old)| self.release(old));
+        }
+        self.undo = undo.step(step, |(slot, old)| {
+            self.assign(slot, old);
+            self.release(old);
+        })?;
+        Ok(())
+    }
+
     /// Follows a compaction, without moving any number yet.
     pub(super) fn compact(&mut self, renumbering: &Arc<Renumbering>) {
+        self.undo.note_compaction();
         self.unmoved.push(Unmoved { renumbering: Arc::clone(renumbering), by_slot: std::mem::take(&mut self.by_slot) });
     }
 
@@ -243,7 +259,9 @@ impl<T: Pod> SharedRows<T> {
             }
         }
         self.by_slot = old.by_slot;
-        self.by_slot.iter_mut().for_each(|row| *row = new_rows[row.number()]);
+        self.undo = old.undo;
+        let recorded = self.undo.records_mut().iter_mut().map(|(_, row)| row);
+        self.by_slot.iter_mut().chain(recorded).for_each(|row| *row = new_rows[row.number()]);
     }
 
     #[inline(never)]
@@ -270,7 +288,11 @@ impl<T: Pod> SharedRows<T> {
         if new != FIRST_ROW {
             self.states[new.number()].users.update(|users| users + 1);
         }
-        self.release(old);
+        if old != new && self.undo.is_recording() {
+            self.undo.record(|| (slot, old));
+        } else {
+            self.release(old);
+        }
     }
 
     #[inline]

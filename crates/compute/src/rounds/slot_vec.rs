@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, bytes_of, zeroed_vec};
-use tidewater_graph::{Renumbering, Slot, check, ensure_parity, prefetch};
+use tidewater_graph::{CannotUndo, Renumbering, Slot, UndoLog, UndoStep, check, ensure_parity, prefetch};
 
 use super::words::{difference, from_words, width, word};
 use crate::rounds::words;
@@ -31,6 +31,8 @@ pub(super) struct SlotVec<T> {
     pages: Vec<Page<T>>,
     /// While there is this, it stands for every slot beyond the pages.
     unmoved: Option<Box<Unmoved<T>>>,
+    /// The items that have been replaced.
+    undo: UndoLog<(Slot, WithParity<T>)>,
 }
 
 /// An item, or a difference of two, with the parity that it had when it was set.
@@ -76,12 +78,12 @@ pub(super) struct SlotView<'a, T> {
 
 impl<T: Pod> SlotVec<T> {
     pub(super) fn new() -> Self {
-        Self { base: None, pages: Vec::new(), unmoved: None }
+        Self { base: None, pages: Vec::new(), unmoved: None, undo: UndoLog::default() }
     }
 
     /// One in which a slot that was never set has zeros.
     pub(super) fn zeroed() -> Self {
-        Self { base: Some(WithParity::new(T::zeroed())), pages: Vec::new(), unmoved: None }
+        Self { base: Some(WithParity::new(T::zeroed())), ..Self::new() }
     }
 
     #[inline(always)]
@@ -93,10 +95,24 @@ impl<T: Pod> SlotVec<T> {
     /// Returns the old item.
     #[inline(always)]
     pub(super) fn set(&mut self, slot: Slot, item: T) -> T {
+        let old = self.replace(slot, item);
+        if bytes_of(&old.item) != bytes_of(&item) {
+            self.undo.record(|| (slot, old));
+        }
+        old.checked()
+    }
+
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        self.undo = std::mem::take(&mut self.undo).step(step, |(slot, old)| _ = self.set(slot, old.checked()))?;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn replace(&mut self, slot: Slot, item: T) -> WithParity<T> {
         let (number, position) = locate(slot);
         if number >= self.pages.len() {
             if let Some(unmoved) = &mut self.unmoved {
-                return unmoved.set(slot, item);
+                return unmoved.replace(slot, item);
             }
             self.pages.resize_with(number + 1, || Page::blank(0, &[]));
         }
@@ -105,7 +121,7 @@ impl<T: Pod> SlotVec<T> {
         if !self.pages[number].fits(position, &kept) {
             self.make_room(number, position, &kept);
         }
-        self.pages[number].set(position, &kept).difference(base).checked()
+        self.pages[number].set(position, &kept).difference(base)
     }
 
     /// Packs a page again. It gets the first page's widths at least, or it would find them out a bit at a time.
@@ -123,8 +139,10 @@ impl<T: Pod> SlotVec<T> {
 
     /// Follows a compaction, without moving any item yet.
     pub(super) fn compact(&mut self, renumbering: &Arc<Renumbering>) {
+        self.undo.note_compaction();
         if !self.pages.is_empty() || self.unmoved.is_some() {
-            let items = std::mem::replace(self, Self { base: self.base, pages: Vec::new(), unmoved: None });
+            let empty = Self { base: self.base, undo: std::mem::take(&mut self.undo), ..Self::new() };
+            let items = std::mem::replace(self, empty);
             self.unmoved = Some(Box::new(Unmoved { renumbering: Arc::clone(renumbering), items }));
         }
     }
@@ -185,8 +203,8 @@ impl<T: Pod> Unmoved<T> {
 
     #[cold]
     #[inline(never)]
-    fn set(&mut self, slot: Slot, item: T) -> T {
-        self.items.set(self.renumbering.old_slot(slot), item)
+    fn replace(&mut self, slot: Slot, item: T) -> WithParity<T> {
+        self.items.replace(self.renumbering.old_slot(slot), item)
     }
 }
 

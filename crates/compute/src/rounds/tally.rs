@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use tidewater_graph::{Checked, Graph, Renumbering, Slot};
+use tidewater_graph::{CannotUndo, Checked, Graph, Renumbering, Slot, UndoLog, UndoStep};
 use tidewater_model::VertexId;
 use tidewater_model::format::FormatError;
-use tidewater_model::hash::Map;
+use tidewater_model::hash::{Map, mix_all};
 use tidewater_programs::Vote;
 use tidewater_protocol::error::EpochError;
 
@@ -17,6 +17,18 @@ use crate::exchange::SendBuffers;
 pub(super) struct Tallies {
     rounds: usize,
     by_hub: Map<Checked<Slot>, Vec<Tally>>,
+    undo: UndoLog<(Slot, UndoRecord)>,
+}
+
+/// What was done to a hub's tallies.
+enum UndoRecord {
+    Added {
+        round: usize,
+        key: u64,
+        change: i64,
+    },
+    /// They were made, replaced or removed, and had been these.
+    Replaced(Option<Vec<Tally>>),
 }
 
 /// One hub's tallies as they travel: by round, each key and amount. It is empty for any other vertex.
@@ -28,7 +40,7 @@ pub(super) type VoteChange = (VertexId, u64, i64);
 
 impl Tallies {
     pub(super) fn new(rounds: usize) -> Self {
-        Self { rounds, by_hub: Map::default() }
+        Self { rounds, by_hub: Map::default(), undo: UndoLog::default() }
     }
 
     #[inline]
@@ -38,12 +50,62 @@ impl Tallies {
 
     /// Starts a hub's tallies, given all its votes in each round.
     pub(super) fn count<Votes: IntoIterator<Item = Vote>>(&mut self, hub: Slot, mut votes: impl FnMut(usize) -> Votes) {
-        self.by_hub
-            .insert(Checked::new(hub), (0..self.rounds).map(|round| votes(round).into_iter().collect()).collect());
+        self.replace(hub, Some((0..self.rounds).map(|round| votes(round).into_iter().collect()).collect()));
+    }
+
+    /// The same a round at a time, from round 0 on.
+    pub(super) fn count_round(&mut self, hub: Slot, round: usize, votes: impl Iterator<Item = Vote>) {
+        if round == 0 {
+            self.count(hub, |_| []);
+        }
+        self.by_hub.entry(Checked::new(hub)).and_modify(|tallies| tallies[round] = votes.collect());
     }
 
     pub(super) fn remove(&mut self, slot: Slot) {
-        self.by_hub.remove(&Checked::new(slot));
+        self.replace(slot, None);
+    }
+
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        self.undo = std::mem::take(&mut self.undo).step(step, |(hub, record)| match record {
+            UndoRecord::Added { round, key, change } => self.add(hub, round, key, change.wrapping_neg()),
+            UndoRecord::Replaced(old) => self.replace(hub, old),
+        })?;
+        if step == UndoStep::Undo {
+            self.by_hub.values_mut().flatten().for_each(Tally::settle);
+        }
+        Ok(())
+    }
+
+    /// A wrapping sum over the votes, for tests.
+    pub(super) fn digest(&self, graph: &Graph) -> u64 {
+        let mut digest = 0_u64;
+        for (hub, tallies) in &self.by_hub {
+            for (tally, round) in tallies.iter().zip(0..) {
+                let of_tally = mix_all([graph.id(hub.get()), round, tally.total(), tally.winner().unwrap_or(0)]);
+                digest = tally
+                    .amounts()
+                    .map(|(key, amount)| mix_all([of_tally, key, amount]))
+                    .fold(digest, u64::wrapping_add);
+            }
+        }
+        digest
+    }
+
+    fn replace(&mut self, hub: Slot, tallies: Option<Vec<Tally>>) {
+        let old = match tallies {
+            Some(tallies) => self.by_hub.insert(Checked::new(hub), tallies),
+            None => self.by_hub.remove(&Checked::new(hub)),
+        };
+        let votes: usize = old.iter().flatten().map(|tally| tally.amounts.capacity()).sum();
+        self.undo.record_with_heap(votes * size_of::<[Checked<u64>; 2]>(), || (hub, UndoRecord::Replaced(old)));
+    }
+
+    fn add(&mut self, hub: Slot, round: usize, key: u64, change: i64) {
+        if !self.by_hub.contains_key(&Checked::new(hub)) {
+            self.count(hub, |_| []);
+        }
+        self.by_hub.entry(Checked::new(hub)).and_modify(|tallies| tallies[round].add(key, change));
+        self.undo.record(|| (hub, UndoRecord::Added { round, key, change }));
     }
 
     /// Takes in a round's changes of votes. Returns the hubs that they were for.
@@ -59,8 +121,7 @@ impl Tallies {
             let slot = known_slot(graph.index(), id)?;
             // Votes may have been sent before the news that their hub is no longer one.
             if graph.place(slot).is_hub() {
-                let tallies = self.by_hub.entry(Checked::new(slot));
-                tallies.or_insert_with(|| vec![Tally::default(); self.rounds])[round].add(key, change);
+                self.add(slot, round, key, change);
                 hubs.push(slot);
             }
         }
@@ -72,8 +133,10 @@ impl Tallies {
 
     /// Gives up the tallies of a vertex that is leaving.
     pub(super) fn pack(&mut self, slot: Slot) -> PackedTallies {
-        let tallies = self.by_hub.remove(&Checked::new(slot)).unwrap_or_default();
-        PackedTallies(tallies.iter().map(|tally| tally.amounts().collect()).collect())
+        let Some(tallies) = self.by_hub.get(&Checked::new(slot)) else { return PackedTallies::default() };
+        let packed = PackedTallies(tallies.iter().map(|tally| tally.amounts().collect()).collect());
+        self.remove(slot);
+        packed
     }
 
     pub(super) fn unpack(&mut self, slot: Slot, PackedTallies(rounds): &PackedTallies) {

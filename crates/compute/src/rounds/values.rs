@@ -35,7 +35,7 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
         self.0.repeat_previous(round);
     }
 
-    /// For following a compaction.
+    /// For undoing, and for following a compaction.
     pub(super) fn table(&mut self) -> &mut RoundTable<Value> {
         &mut self.0
     }

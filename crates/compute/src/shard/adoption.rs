@@ -8,18 +8,10 @@ use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
-use super::{PREFETCH_VERTICES, Shard};
+use super::{Checksums, PREFETCH_VERTICES, Shard};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::protect::ForeignPiece;
-
-/// What an adoption has changed on one worker. The programs have yet to follow.
-#[derive(Debug)]
-pub struct Adoption {
-    /// The vertices that are now owned here. They have no values, and no counts of common neighbours.
-    pub adopted: Vec<Slot>,
-    /// The mirrors of vertices that other workers have adopted. Those need their owned neighbours' values.
-    pub moved_mirrors: Vec<Slot>,
-}
+use crate::repair::Adoption;
 
 impl Shard {
     /// Adopts the vertices of the workers of `before` whose ranks are vacant in the term that `peers` have just begun,
@@ -27,7 +19,7 @@ impl Shard {
     ///
     /// Every worker calls this with its shard, and all the pieces that it holds, as of one superstep. If a piece is
     /// missing they all fail, and only a new epoch can go on.
-    pub async fn adopt(
+    pub(crate) async fn adopt(
         &mut self,
         peers: &mut Peers,
         before: &Epoch,
@@ -52,8 +44,12 @@ impl Shard {
         let places = self.find_neighbours(peers, &vertices).await?;
         let mut announcements = SendBuffers::default();
         let adopted = self.take_in(vertices, &places, &mut announcements)?;
-        let inbox = peers.exchange(Outbox::of(Channel::Moves, announcements)).await?;
-        Ok(Adoption { adopted, moved_mirrors: self.absorb_places(Channel::Moves, &inbox)? })
+        let mut outbox = Outbox::of(Channel::Moves, announcements);
+        outbox.add(Checksums::of(&self.partition, &self.directory));
+        let inbox = peers.exchange(outbox).await?;
+        let checksums = inbox.sum::<Checksums>();
+        checksums.verify()?;
+        Ok(Adoption { adopted, checksums, moved_mirrors: self.absorb_places(Channel::Moves, &inbox)? })
     }
 
     /// Tells the homes what is being adopted here, and refills the directories that were lost.

@@ -1,6 +1,7 @@
 //! Who owns each of the vertices whose home is this worker. No node has a map of all of them.
 
-use tidewater_graph::{Checked, IdIndex, Place, VertexRef, owner_checksum, prefetch};
+use tidewater_graph::{CannotUndo, Checked, IdIndex, Place, UndoLog, UndoStep, VertexRef, owner_checksum, prefetch};
+use tidewater_model::hash::mix_all;
 use tidewater_model::{Rank, VertexId};
 use tidewater_placement::Strategy;
 use tidewater_placement::partitioner::Hints;
@@ -29,6 +30,8 @@ pub(super) struct Directory {
     vacancies: Vec<u64>,
     /// Set while an import that has been placed is being applied.
     hints: Option<Hints>,
+    /// The entries that have been replaced.
+    undo: UndoLog<(VertexId, Option<Place>)>,
 }
 
 impl Directory {
@@ -43,6 +46,7 @@ impl Directory {
             checksum: 0,
             vacancies: vec![0; if epoch.settings.placement == Strategy::Hash { 0 } else { epoch.rank_count() }],
             hints: None,
+            undo: UndoLog::default(),
         }
     }
 
@@ -140,10 +144,23 @@ impl Directory {
         Ok(())
     }
 
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        self.undo = std::mem::take(&mut self.undo).step(step, |(id, place)| self.set(id, place))?;
+        Ok(())
+    }
+
+    /// A hash of the entries, for tests.
+    pub(super) fn digest(&self) -> u64 {
+        let entries = self.index.slots_from(0).map(|slot| (self.index.id(slot), self.places[slot as usize].get()));
+        let hashes = entries.map(|(id, place)| mix_all([id, place.owner() as u64, place.is_hub().into()]));
+        hashes.fold(self.checksum, u64::wrapping_add)
+    }
+
     fn set(&mut self, id: VertexId, place: Option<Place>) {
         let (slot, is_new) = self.index.insert(id);
         self.places.resize(self.index.slot_count() as usize, Checked::default());
         let old = (!is_new).then(|| self.places[slot as usize].get());
+        self.undo.record(|| (id, old));
         match place {
             Some(place) => self.places[slot as usize] = Checked::new(place),
             None => self.index.remove(slot),

@@ -12,6 +12,7 @@ mod mark_notes;
 mod routed;
 mod staging;
 mod terms;
+mod undo;
 mod updates;
 
 use std::ops::Range;
@@ -25,7 +26,6 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::results::WorkerReport;
 
-pub use self::adoption::Adoption;
 pub use self::call_records::send_call_record;
 pub use self::compaction::CompactionVotes;
 use self::compaction::Compactor;

@@ -30,6 +30,19 @@ impl ActivityPatch {
         }
     }
 
+    /// The patch that leads back to the `old` bytes for which this one was made.
+    pub(crate) fn inverse(&self, old: &[u8]) -> Self {
+        let Self { kept_head, ref middle, ref kept_tail } = *self;
+        let is_suffix = usize::from(kept_tail.end) == old.len() && kept_head <= kept_tail.start;
+        let tail_bytes = if is_suffix { kept_tail.len() } else { 0 };
+        let tail_start = kept_head + middle.len() as u16;
+        Self {
+            kept_head,
+            middle: old[kept_head.into()..old.len() - tail_bytes].into(),
+            kept_tail: tail_start..tail_start + tail_bytes as u16,
+        }
+    }
+
     /// One that gives these bytes, whatever there was.
     pub(crate) fn whole(bytes: &[u8]) -> Self {
         Self { kept_head: 0, middle: bytes.into(), kept_tail: 0..0 }

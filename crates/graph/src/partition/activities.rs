@@ -10,6 +10,7 @@ use tidewater_model::{Activity, ActivityEditor, CallRecord, Edited, MarkNote, Ti
 
 use super::Partition;
 use super::compaction::MissedChange;
+use super::undo::UndoRecord;
 use crate::activities::{ActivityPatch, StoredActivity};
 use crate::counts::Sign;
 use crate::journal::Entry;
@@ -169,6 +170,7 @@ impl Partition {
         self.counts.count_activity(Sign::ADD, vertex.id, new);
         self.seals.note(slot, sum, self.counts.sum());
         let patch = ActivityPatch::between(old.bytes, &edited);
+        self.undo.log.record_with_heap(old.bytes.len(), || UndoRecord::Activity(slot, patch.inverse(old.bytes)));
         self.note_for_copy(|_| MissedChange::Activity((vertex, slot), patch.clone()));
         self.pieces.note_activity(slot, vertex.id, &patch, self.counts.sum().wrapping_sub(sum));
         self.journal.record(|| Entry::Activity(vertex, patch));

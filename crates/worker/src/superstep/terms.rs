@@ -55,7 +55,7 @@ impl Driver<'_> {
 
         let mut outbox = Outbox::default();
         shard.hand_over(peers, &mut outbox);
-        programs.hand_over(&peers.homes(), peers.rank(), &mut outbox);
+        programs.hand_over(peers, &mut outbox);
         publisher.hand_over(peers, &mut outbox);
         let inbox = peers.exchange(outbox).await?;
         shard.take_over(&inbox)?;

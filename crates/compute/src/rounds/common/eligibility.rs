@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_graph::{Partition, Renumbering, Slot};
+use tidewater_graph::{CannotUndo, Partition, Renumbering, Slot, UndoStep};
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::TRIANGLE_DEGREE_MAX;
 use tidewater_protocol::error::EpochError;
@@ -94,7 +94,7 @@ impl Eligibility {
         for item in inbox.items::<(VertexId, Vec<VertexId>)>(Channel::MigratedEligibility) {
             let (_, (id, large)) = item?;
             let slot = known_slot(partition.index(), id)?;
-            self.set(slot, if partition.degree(slot) > TRIANGLE_DEGREE_MAX { Presence::Never } else { Presence::Kept });
+            self.set_by_degree(slot, partition);
             partition.neighbours(slot).for_each(|(other, _)| self.set(other, Presence::Kept));
             for id in large {
                 self.set(known_slot(partition.index(), id)?, Presence::Never);
@@ -103,12 +103,28 @@ impl Eligibility {
         Ok(())
     }
 
+    /// Notes the degree of an adopted vertex. Its mirrors pass for eligible until their owners are heard.
+    pub(super) fn note_adopted(&mut self, slot: Slot, partition: &Partition) {
+        self.set_by_degree(slot, partition);
+        let neighbours = partition.neighbour_slice(slot);
+        neighbours.slots().filter(|&other| !partition.owns(other)).for_each(|other| self.set(other, Presence::Kept));
+    }
+
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        self.crossed.clear();
+        self.by_slot.undo_step(step)
+    }
+
     pub(super) fn compact(&mut self, renumbering: &Arc<Renumbering>) {
         self.by_slot.compact(renumbering);
     }
 
     pub(super) fn continue_compaction(&mut self, partition: &Partition, budget: &mut usize) {
         self.by_slot.continue_compaction(partition.index().slot_count(), |_| true, budget);
+    }
+
+    fn set_by_degree(&mut self, slot: Slot, partition: &Partition) {
+        self.set(slot, if partition.degree(slot) > TRIANGLE_DEGREE_MAX { Presence::Never } else { Presence::Kept });
     }
 
     #[inline]

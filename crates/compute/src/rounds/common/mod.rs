@@ -11,6 +11,7 @@
 //! migration and compaction, but are in no checkpoint: a full run starts from none, with every edge pair new.
 //! It uses lists only for the triangles whose corners are on three workers, and `local.rs` counts the rest.
 
+mod adoption;
 mod eligibility;
 mod intersect;
 mod local;

@@ -25,7 +25,7 @@ use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, PREFETCH_BATCH, Partition, Renumbering, Slot, SlotSet, WeightChange};
 use tidewater_model::{Rank, Weights};
 use tidewater_programs::{ConvergingProgram, Hubs, ROUND_LIMIT_MAX, Schema};
-use tidewater_protocol::epoch::{Epoch, Homes};
+use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::HISTORY_BYTES_PER_SENT_BYTE;
 
@@ -38,7 +38,7 @@ use super::routing::{Recipient, Router, needed_after_moving};
 use super::vertex::OwnedVertex;
 use super::visible::net_changes;
 use super::wire::{Keyed, known_slot};
-use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
+use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 
 /// How one exchange has changed the number of vertices whose values change in the round that is the limit.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -335,10 +335,11 @@ impl<P: ConvergingProgram> Computation for Converging<P> {
         self.read_histories(Channel::MigratedValues(self.number), partition, inbox)
     }
 
-    fn hand_over(&mut self, homes: &Homes, rank: Rank, outbox: &mut Outbox) {
+    fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
+        let homes = &peers.homes();
         self.workers = homes.count();
         self.writer.set_homes(homes);
-        if rank == Epoch::LEADER {
+        if peers.is_leader() {
             outbox.add_for(self.number, Restless(self.restless.get()));
         }
     }

@@ -32,7 +32,7 @@ use super::publication::{Publication, PublicationWriter};
 use super::slot_vec::SlotVec;
 use super::vertex::OwnedVertex;
 use super::wire::{Keyed, known_slot};
-use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
+use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 
 /// The stages, in their order. All workers are in the first that any has not finished.
 const SIZES: u32 = 0;
@@ -287,7 +287,8 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
         for_each_number(channel, partition, inbox, |slot, count| _ = self.counts.set(slot, count))
     }
 
-    fn hand_over(&mut self, homes: &Homes, _rank: Rank, _outbox: &mut Outbox) {
+    fn hand_over(&mut self, peers: &Peers, _outbox: &mut Outbox) {
+        let homes = &peers.homes();
         self.writer.set_homes(homes);
     }
 
