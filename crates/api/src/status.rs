@@ -85,9 +85,9 @@ pub struct Status {
     pub memory_full: bool,
     /// Whether the store is refusing checkpoints. Results stay fresh, but a recovery would take ever longer.
     pub checkpoints_failing: bool,
-    /// How many workers' partitions the other workers hold a whole copy of, in pieces.
+    /// Whether lost workers can be repaired in place, and how often they have been.
     #[serde(default)]
-    pub protected_workers: u64,
+    pub repairs: Repairs,
     /// The furthest backup that has been made of this cluster, if any has.
     pub last_backup: Option<LastBackup>,
     /// The last position that came from a backup, if this cluster was restored from one.
@@ -128,6 +128,19 @@ pub struct Status {
     /// Every worker as of now, at work or not, if `workers=true` was asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub roster: Vec<RosterEntry>,
+}
+
+/// What has become of the losses of workers, over the cluster's whole life.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Repairs {
+    /// How many workers could be rebuilt now, from the pieces that the others hold.
+    pub protected_workers: u64,
+    /// How many losses were repaired in place.
+    pub completed: u64,
+    /// How many took a new epoch instead.
+    pub fallbacks: u64,
+    /// Why the last of those did.
+    pub last_fallback: Option<String>,
 }
 
 /// A zone, and what the cluster would not survive of its loss.

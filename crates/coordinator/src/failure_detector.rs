@@ -35,11 +35,21 @@ pub(crate) struct FailureDetector {
 struct Heard {
     heartbeat: Heartbeat,
     at: Duration,
+    /// What has been found out about it since.
+    verdict: Option<Verdict>,
     /// When this run was first heard.
     since: Duration,
     /// The runs that had this name before it, by incarnation. They are not listened to while it is heard. One that has
     /// ended may have last heartbeats on their way, and one that has not is another worker with the same name.
     displaced: BTreeMap<u64, Displaced>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Verdict {
+    /// It has failed the coordinator's and its peers' probes. That is enough for a repair, but not for a new epoch.
+    Unreachable,
+    /// A repair has left it out, so it counts as silent without waiting for the timeout.
+    Lost,
 }
 
 #[derive(Debug)]
@@ -96,7 +106,7 @@ impl FailureDetector {
         }
         let same_run = self.heard.get(&name).filter(|known| known.heartbeat.member.incarnation == incarnation);
         let since = same_run.map_or(now, |known| known.since);
-        self.heard.insert(name, Heard { heartbeat, at: now, since, displaced });
+        self.heard.insert(name, Heard { heartbeat, at: now, verdict: None, since, displaced });
     }
 
     /// The heartbeat of each worker whose name a living one has too, with the address of that one.
@@ -160,6 +170,25 @@ impl FailureDetector {
     pub(crate) fn is_silent(&self, name: &str, now: Duration) -> bool {
         let (last_heard, grace) = self.heard.get(name).map(|heard| (heard.at, self.grace(heard))).unwrap_or_default();
         now - last_heard.max(self.listening_since) >= self.failure_timeout + grace
+            || self.verdict(name) == Some(Verdict::Lost)
+    }
+
+    /// It holds until this run of the worker is heard again.
+    pub(crate) fn note_verdict(&mut self, member: &Member, verdict: Verdict) {
+        if let Some(heard) = self.heard.get_mut(&member.name).filter(|heard| heard.heartbeat.member == *member) {
+            heard.verdict = heard.verdict.max(Some(verdict));
+        }
+    }
+
+    pub(crate) fn verdict(&self, name: &str) -> Option<Verdict> {
+        self.heard.get(name)?.verdict
+    }
+
+    /// Whether a worker has not been heard for this long, or for longer if its supersteps were slow.
+    pub(crate) fn is_overdue(&self, name: &str, limit: Duration, now: Duration) -> bool {
+        let grace =
+            |heard: &Heard| if heard.heartbeat.pace < SLOW_SUPERSTEP { Duration::ZERO } else { self.grace(heard) };
+        self.heard.get(name).is_some_and(|heard| now - heard.at.max(self.listening_since) > limit + grace(heard))
     }
 
     /// Whether most of a replica's own workers and the spares have only just been started.
@@ -177,7 +206,7 @@ impl FailureDetector {
     }
 
     fn is_recent(&self, heard: &Heard, now: Duration) -> bool {
-        now - heard.at < self.failure_timeout * 2 / 3 + self.grace(heard)
+        heard.verdict != Some(Verdict::Lost) && now - heard.at < self.failure_timeout * 2 / 3 + self.grace(heard)
     }
 
     /// Long supersteps mean full links, on which heartbeats get lost too, and a needless recovery would fill them

@@ -1,4 +1,4 @@
-//! A coordinator: it hears workers' heartbeats, resizes the present epoch, and claims a new one when that cannot go on.
+//! A coordinator: it hears workers' heartbeats, resizes or repairs the present epoch, and claims a new one when that cannot go on.
 //!
 //! Every coordinator hears every worker, so a standby is always ready. One is *active* only so that they do not work
 //! against each other; two that both think so can waste an epoch, and nothing worse. Each is a `Witness` too.
@@ -16,8 +16,10 @@ mod halts;
 mod meeting_scheduler;
 mod membership;
 mod outages;
+mod prober;
 mod provenance;
 mod quarantine;
+mod repairing;
 mod resizing;
 mod roster;
 mod service;
@@ -80,6 +82,8 @@ pub struct CoordinatorConfig {
     /// How long a worker may be silent before the cluster goes on without it. Two seconds suits most networks,
     /// and it must be at least [`FAILURE_TIMEOUT_MIN`].
     pub failure_timeout: Duration,
+    /// Whether the epochs that it claims for a lone replica are repaired in place when they lose workers.
+    pub repairs: bool,
     /// The settings for the epochs that it claims.
     pub settings: Settings,
     /// Any text that changes when an operator names other programs or another model, and not when a release has other
@@ -152,6 +156,7 @@ pub struct CoordinatorVitals {
 ///     replicas: 1,
 ///     expected_workers: 3,
 ///     failure_timeout: std::time::Duration::from_secs(2),
+///     repairs: true,
 ///     settings: Settings::default(),
 ///     programs_as_written: String::new(),
 ///     seed: 7,
@@ -226,6 +231,8 @@ impl Coordinator {
         let deciding =
             select_all((0..self.state.replicas()).map(|replica| Box::pin(self.decide_epochs(control, replica))));
         let deciding = race(async { deciding.await.0 }, race(self.notice_own_pauses(), self.try_failed_logs()));
+        let probing = Box::pin(prober::keep_probing(control, &self.state, || self.is_active(control)));
+        let deciding = race(deciding, async { Ok(probing.await) });
         let meetings = &Mutex::default();
         let deciding =
             race(deciding, race(self.call_meetings(control, meetings), self.follow_meetings(control, meetings)));
@@ -258,7 +265,7 @@ impl Coordinator {
         let mut membership = Membership::new(replica, target, self.created);
         let at_start = control.read(|state| (state.epoch_number(), state.declared()));
         loop {
-            runtime.sleep(TICK).await;
+            runtime.within(TICK, self.state.await_loss()).await;
             if !is_wanted && control.read(|state| replica >= state.replicas().len()) {
                 self.state.forget_replicas(replica);
                 return std::future::pending().await;
@@ -295,8 +302,9 @@ impl Coordinator {
                     }
                 }
                 Decision::Amend(amendment) => {
-                    let Amendment { term, joining, draining, resizing, .. } = &amendment;
+                    let Amendment { term, joining, draining, resizing, is_repair, .. } = &amendment;
                     match resizing {
+                        Some(reason) if *is_repair => tracing::info!(epoch, term, "repairing an epoch: {reason}"),
                         None => tracing::info!(epoch, term, replica, "finishing a resize"),
                         Some(_) if joining.is_empty() && draining.is_empty() => {}
                         Some(reason) => tracing::info!(epoch, term, replica, "resizing an epoch: {reason}"),
@@ -373,6 +381,7 @@ impl Coordinator {
             is_shadow,
             is_voluntary: self.state.stopped(state).get(replica) == Some(&false)
                 && state.required_change(replica).is_none(),
+            is_repairable: self.config.repairs && replicas == 1,
             nonce: mix_all([self.config.seed, number]),
             // It is kept, so that vertices which were placed at their homes are still there after a recovery.
             home_key: state.newest_epoch().map_or(self.config.seed, |epoch| epoch.home_key),

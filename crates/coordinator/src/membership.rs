@@ -3,7 +3,8 @@
 //! There are three questions: is there a *reason* for a new epoch, *who* would be in it (which `roster.rs` answers),
 //! and is it worth *waiting* for more of them. A recovery can take a minute, so one harm should cost one, and its end at
 //! most one more. Only the wait for enough workers to hold the graph has no bound. If the present epoch
-//! could go on, `resizing.rs` is asked first whether terms can bring in the same workers.
+//! could go on, `resizing.rs` is asked first whether terms can bring in the same workers. If it has lost some,
+//! `repairing.rs` is asked whether it can go on without them.
 
 #[cfg(test)]
 mod tests;
@@ -12,13 +13,14 @@ use std::time::Duration;
 
 use tidewater_protocol::control::{ControlState, Halt, ReplicaState, SwitchOff, WorkerStatus};
 use tidewater_protocol::epoch::Member;
-use tidewater_protocol::error::OUT_OF_MEMORY;
+use tidewater_protocol::error::{EpochError, OUT_OF_MEMORY};
 use tidewater_protocol::messages::{Ending, Trouble};
 use tidewater_protocol::term::Amendment;
 
 use crate::halts::{CACHES_ARE_BACK, reason_to_retry, regains_caches};
 use crate::outages::{can_repeat_recovery, with_leader_first};
 use crate::quarantine::Failure;
+use crate::repairing::{Plan, plan_repair};
 use crate::resizing::{Resizer, impasse, is_leaving, with_obstacle};
 use crate::roster::{Merit, Roster, Target};
 use crate::worker_pool::{GATHERING, WorkerPool};
@@ -35,6 +37,8 @@ const RECOVERY_YOUTH: Duration = Duration::from_secs(4);
 const RECOVERY_MAX: Duration = Duration::from_secs(300);
 /// A recovery without the store may replay the whole log. One that took longer than this is not repeated for a worker.
 const REPEATED_RECOVERY_MAX: Duration = Duration::from_secs(120);
+/// After a repair the survivors work off a backlog and copy their pieces again, and resizing waits this long for that.
+const CATCHING_UP: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Decision {
@@ -58,6 +62,8 @@ pub(crate) struct Membership {
     best_offer: Option<(Merit, Duration)>,
     /// Whether, in the present wait, there have been too few workers to hold the graph.
     was_short: bool,
+    /// No resize begins or goes on before this time.
+    resize_from: Duration,
 }
 
 /// When this coordinator saw the replica's steps in the control log, which has no clock.
@@ -101,6 +107,7 @@ impl Membership {
             progress: Progress::default(),
             best_offer: None,
             was_short: false,
+            resize_from: now,
         }
     }
 
@@ -143,7 +150,21 @@ impl Membership {
         }
 
         let is_halted = state.halt_of(self.replica).is_some();
-        let fault = self.fault(pool, state, is_last_in_step, now);
+        let obstacle = match plan_repair(pool, state, now) {
+            Plan::Repair { amendment, lost } => {
+                lost.iter().for_each(|member| pool.note_lost(member));
+                pool.blame(replica, &lost[0].name, Failure::Absence, now);
+                self.resize_from = now + CATCHING_UP;
+                self.best_offer = None;
+                return Decision::Amend(amendment);
+            }
+            Plan::Obstacle(obstacle) => Some(EpochError::CannotRepair(obstacle)),
+            Plan::Nothing => None,
+        };
+        let fault = self.fault(pool, state, is_last_in_step, now).map(|fault| match obstacle {
+            Some(obstacle) => format!("{fault}, and {obstacle}"),
+            None => fault,
+        });
         pool.excuse_shared_restart(now);
         let roster = Roster::new(pool, state, self.target, now);
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
@@ -164,8 +185,9 @@ impl Membership {
         self.waiting_since = now;
         self.was_short = false;
         let resizer = Resizer::new(pool, state, now);
+        let is_ready = |resizer: &Resizer| resizer.is_ready(now) && now >= self.resize_from;
         let Some(mut reason) = reason else {
-            let Some(resizer) = resizer.filter(|resizer| resizer.is_ready(now)) else { return Decision::Wait };
+            let Some(resizer) = resizer.filter(is_ready) else { return Decision::Wait };
             // Stand-ins that are no longer needed are not worth a new epoch.
             let has_surplus = !is_last_in_step && roster.has_surplus_over(&members);
             let release = has_surplus.then(|| resizer.begin(&members, "fewer workers are wanted")).flatten();
@@ -177,7 +199,7 @@ impl Membership {
         {
             match resizer.obstacle(&first) {
                 Some(obstacle) => reason = with_obstacle(&reason, obstacle),
-                None if !resizer.is_ready(now) => return Decision::Wait,
+                None if !is_ready(&resizer) => return Decision::Wait,
                 None => {
                     self.best_offer = None;
                     return Decision::Amend(first);
@@ -288,7 +310,7 @@ impl Membership {
         let silent =
             || members.iter().find(|member| detector.is_silent(&member.name, now)).map(|member| (member, "is silent"));
         if let Some((Member { name, .. }, what)) = restarted.or_else(silent) {
-            pool.blame(state.replica(self.replica).epoch_number(), name, Failure::Absence, now);
+            pool.blame(state.replica(self.replica), name, Failure::Absence, now);
             return Some(format!("{name} {what}"));
         }
         let mut retired = members.iter().filter(|member| state.orders().retired.contains(&member.name));
@@ -308,7 +330,7 @@ impl Membership {
         if let Some(suspect) =
             suspect.filter(|_| members.iter().all(|member| detector.is_responsive(&member.name, now)))
         {
-            pool.blame(state.replica(self.replica).epoch_number(), &suspect, Failure::Unreachable, now);
+            pool.blame(state.replica(self.replica), &suspect, Failure::Unreachable, now);
         }
         Some(reason)
     }

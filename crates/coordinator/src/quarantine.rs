@@ -23,7 +23,8 @@ pub(crate) enum Failure {
 #[derive(Debug, Default)]
 pub(crate) struct Quarantine {
     records: BTreeMap<String, Record>,
-    last_judged_epoch: u64,
+    /// The numbers of an epoch and its term.
+    last_judged: (u64, u64),
 }
 
 #[derive(Debug, Default)]
@@ -35,9 +36,9 @@ struct Record {
 }
 
 impl Quarantine {
-    /// Only the first word on each epoch counts: two workers that cannot reach each other blame each other.
-    pub(crate) fn blame(&mut self, epoch: u64, name: &str, failure: Failure, now: Duration) {
-        if std::mem::replace(&mut self.last_judged_epoch, epoch) == epoch {
+    /// Only the first word on each term counts: two workers that cannot reach each other blame each other.
+    pub(crate) fn blame(&mut self, term: (u64, u64), name: &str, failure: Failure, now: Duration) {
+        if std::mem::replace(&mut self.last_judged, term) == term {
             return;
         }
         self.records.retain(|_, record| now < record.free_from + FORGOTTEN_AFTER);

@@ -76,7 +76,7 @@ impl<'a> Resizer<'a> {
         // A worker drops the frames of every epoch that is older than the newest which it knows.
         let knows_later_epoch =
             |member: &Member| self.pool.detector().latest(&member.name).is_some_and(|it| it.epoch > epoch.number);
-        if first.draining.contains(&Epoch::LEADER) {
+        if first.draining.contains(&epoch.leader()) {
             Some("the leader is leaving")
         } else if epoch.members.len().min(staying) < 2 {
             Some("a lone worker keeps no second copies")
@@ -88,7 +88,7 @@ impl<'a> Resizer<'a> {
             Some("hash placement migrates no vertices")
         } else if !first.draining.is_empty() && is_migration_paused(self.state) {
             Some(MIGRATION_IS_PAUSED)
-        } else if self.report_of(epoch.member(Epoch::LEADER)).is_some_and(|report| report.is_memory_full) {
+        } else if self.report_of(epoch.member(epoch.leader())).is_some_and(|report| report.is_memory_full) {
             Some("memory is full")
         } else if first.joining.iter().any(knows_later_epoch) {
             Some("a worker comes from a later epoch of another replica")
@@ -101,7 +101,7 @@ impl<'a> Resizer<'a> {
     pub(crate) fn next_term(&self) -> Option<Amendment> {
         let epoch = self.epoch;
         epoch.term.resizing.as_ref()?;
-        let vertices = self.report_of(epoch.member(Epoch::LEADER))?.graph_vertices;
+        let vertices = self.report_of(epoch.member(epoch.leader()))?.graph_vertices;
         let buckets_max = (TERM_VERTICES_MAX * BUCKETS as u64 / vertices.max(1)).clamp(1, TERM_BUCKETS_MAX);
         let moves = next_moves(epoch, buckets_max as usize);
         if !moves.is_empty() {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::{Appends, is_free_of};
 use tidewater_cluster::store::SharedStore;
-use tidewater_host::{Address, Host, LogName, Service};
+use tidewater_host::{Address, Host, LogName, Service, Watched};
 use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{ControlState, EpochAssignment, REPLICAS_MAX, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::Member;
@@ -46,6 +46,8 @@ pub(crate) struct CoordinatorState {
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
     witness: Witness,
     is_collection_failing: AtomicBool,
+    /// Whether probes have found workers lost since the last decision.
+    has_loss: Watched<bool>,
     /// Set while it follows the control log.
     connected: Mutex<Option<(Control, Arc<SharedStore>)>>,
     /// The last assignment that a worker was given, with the revision of its state.
@@ -69,6 +71,7 @@ impl CoordinatorState {
             foreign_stores: Mutex::default(),
             witness,
             is_collection_failing: false.into(),
+            has_loss: Watched::default(),
             connected: Mutex::default(),
             assignment: Mutex::default(),
         }
@@ -109,6 +112,22 @@ impl CoordinatorState {
     /// later one.
     pub(crate) fn with_pool<R>(&self, replica: usize, use_pool: impl FnOnce(&mut WorkerPool, Duration) -> R) -> R {
         use_pool(&mut self.pools[replica].lock(), self.host.runtime.now())
+    }
+
+    /// How long apart a worker's heartbeats are.
+    pub(crate) fn heartbeat_hold(&self) -> Duration {
+        self.heartbeat_hold
+    }
+
+    /// Notes that probes have found these workers of a lone replica lost, and has that decided on at once.
+    pub(crate) fn note_unreachable(&self, members: &[&Member]) {
+        self.with_pool(0, |pool, _| members.iter().for_each(|member| pool.note_unreachable(member)));
+        self.has_loss.update(|has_loss| *has_loss = true);
+    }
+
+    /// Waits for the next call of [`CoordinatorState::note_unreachable`].
+    pub(crate) async fn await_loss(&self) {
+        self.has_loss.until(|has_loss| std::mem::take(has_loss).then_some(())).await;
     }
 
     /// By replica, whether something is known that stops its supersteps.

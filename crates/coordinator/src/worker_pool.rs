@@ -13,7 +13,7 @@ use tidewater_protocol::messages::{Heartbeat, Trouble};
 use tidewater_protocol::sickness::{FAILED, Sickness};
 
 use crate::diagnosis::{Diagnoses, Excuses, Report};
-use crate::failure_detector::FailureDetector;
+use crate::failure_detector::{FailureDetector, Verdict};
 use crate::quarantine::{Failure, Quarantine};
 use crate::roster::names;
 
@@ -101,9 +101,19 @@ impl WorkerPool {
             || self.detector.known().any(|heartbeat| self.detector.is_silent(&heartbeat.member.name, now))
     }
 
-    /// Notes that this worker ended an epoch.
-    pub(crate) fn blame(&mut self, epoch: u64, name: &str, failure: Failure, now: Duration) {
-        self.quarantine.blame(epoch, name, failure, now);
+    /// Notes that this worker ended a replica's newest term.
+    pub(crate) fn blame(&mut self, replica: &ReplicaState, name: &str, failure: Failure, now: Duration) {
+        self.quarantine.blame((replica.epoch_number(), replica.term_number()), name, failure, now);
+    }
+
+    /// Notes that neither this coordinator nor its peers get an answer from a worker.
+    pub(crate) fn note_unreachable(&mut self, member: &Member) {
+        self.detector.note_verdict(member, Verdict::Unreachable);
+    }
+
+    /// Notes that a repair leaves a worker out, so that it is not taken in again until it has been heard.
+    pub(crate) fn note_lost(&mut self, member: &Member) {
+        self.detector.note_verdict(member, Verdict::Lost);
     }
 
     /// What takes most workers down at once is not the fault of the one that was noticed first.

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tidewater_graph::pieces::PIECES_MAX;
 use tidewater_host::Address;
+use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Rank};
 use tidewater_placement::Strategy;
 
@@ -46,6 +48,8 @@ pub struct Epoch {
     pub is_shadow: bool,
     /// Whether the epoch that it ends could have gone on. Such a claim cannot end the last replica in step.
     pub is_voluntary: bool,
+    /// Whether it is to be repaired in place when workers are lost. Only a lone replica's epochs are.
+    pub is_repairable: bool,
     /// Random. It seeds the epoch's coin tosses, and keeps its checkpoints apart if its number is ever used again.
     pub nonce: u64,
     /// A secret that the first epoch draws and the others inherit. With it, nobody can choose numbers that all have one home.
@@ -62,8 +66,36 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// The worker that reads the update log and declares supersteps.
-    pub const LEADER: Rank = 0;
+    /// The leader's [position](Self::position) among the members.
+    pub const LEADER: usize = 0;
+
+    /// The worker that reads the update log and declares supersteps: the one with the lowest rank. No worker joins
+    /// below it, so only a repair changes it.
+    #[inline]
+    pub fn leader(&self) -> Rank {
+        self.term.vacant.iter().zip(0..).take_while(|&(&vacant, rank)| vacant == rank).count()
+    }
+
+    /// Whether its workers prepare for a repair. A lone survivor could take no other worker in, so it takes three.
+    pub fn keeps_pieces(&self) -> bool {
+        self.is_repairable && self.members.len() > 2
+    }
+
+    /// Who holds the pieces of a worker's partition: workers that are not draining, and as unlikely to be lost with it
+    /// as its backup is. They are chosen by rendezvous hashing, so a worker that comes or goes changes at most one.
+    pub fn piece_holders(&self, owner: Rank) -> Vec<Rank> {
+        let own = self.member(owner);
+        let has_other_zones = self.backup_in_another_zone(owner).is_some();
+        let is_near = |&rank: &Rank| match has_other_zones {
+            true => self.member(rank).zone == own.zone,
+            false => self.member(rank).machine == own.machine,
+        };
+        let (near, far): (Vec<Rank>, Vec<Rank>) = self.staying_ranks().filter(|&rank| rank != owner).partition(is_near);
+        let mut holders = if far.is_empty() { near } else { far };
+        holders.sort_by_cached_key(|&rank| mix_all([owner as u64, rank as u64]));
+        holders.truncate(PIECES_MAX);
+        holders
+    }
 
     /// Every rank is below this, and some may be vacant.
     #[inline]
@@ -126,7 +158,7 @@ impl Epoch {
             holders.ranks().count() == self.result_copies() && holders.ranks().all(|rank| self.has_rank(rank))
         };
         vacant.iter().copied().chain([self.rank_count()]).is_sorted_by(|rank, next| rank < next)
-            && self.staying_ranks().next() == Some(Self::LEADER)
+            && self.staying_ranks().next() == Some(self.leader())
             && buckets.as_ref().map_or(vacant.is_empty(), |table| table.runs().iter().all(|run| is_held(run.holders)))
     }
 
@@ -224,8 +256,9 @@ impl Epoch {
     /// The workers that must find what `rank` has stored: the leader, so that all use one store, and one on another
     /// machine, which may have mounted it differently. The leader has none, and asks for a vote on its objects.
     pub fn store_verifiers(&self, rank: Rank) -> impl Iterator<Item = Rank> {
-        let remote = self.backup(rank).filter(|&peer| peer != Self::LEADER);
-        [Self::LEADER].into_iter().chain(remote).filter(move |_| rank != Self::LEADER)
+        let leader = self.leader();
+        let remote = self.backup(rank).filter(|&peer| peer != leader);
+        [leader].into_iter().chain(remote).filter(move |_| rank != leader)
     }
 
     /// A first epoch with the default settings, and a nameless worker for each item.
@@ -240,6 +273,7 @@ impl Epoch {
             replicas: 1,
             is_shadow: false,
             is_voluntary: false,
+            is_repairable: true,
             nonce: 0,
             home_key: 0,
             members,

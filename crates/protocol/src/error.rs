@@ -14,6 +14,9 @@ use crate::results::ProgramSet;
 /// How the reason for an epoch shows that the one before it ran out of memory.
 pub const OUT_OF_MEMORY: &str = "it is out of memory";
 
+/// How the reason for an epoch shows that it takes the place of a repair.
+pub const CANNOT_REPAIR: &str = "the epoch cannot be repaired";
+
 /// Whatever goes wrong, the worker stops and reports it, and the coordinator starts a new epoch.
 #[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
@@ -34,6 +37,8 @@ pub enum EpochError {
     CopyOutOfReach(Position, LogError),
     #[error("the workers disagree: {0}")]
     Inconsistent(&'static str),
+    #[error("{CANNOT_REPAIR}: {0}")]
+    CannotRepair(&'static str),
     #[error("its graph has changed in memory; this machine may be faulty")]
     CorruptGraph,
     #[error(
@@ -48,7 +53,7 @@ pub enum EpochError {
          Add workers to its replica, or raise the limit"
     )]
     OutOfMemory { needed_mebibytes: u64, limit_mebibytes: u64 },
-    #[error("the epoch cannot be repaired: {0}")]
+    #[error("{CANNOT_REPAIR}: {0}")]
     CannotUndo(#[from] CannotUndo),
     #[error(transparent)]
     Format(#[from] FormatError),

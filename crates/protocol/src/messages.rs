@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_host::Address;
+use tidewater_host::{Address, Host};
 use tidewater_model::{Position, Superstep, VertexId};
 use tidewater_programs::Row;
 
@@ -15,7 +15,7 @@ use crate::epoch::Member;
 use crate::log_fault::LogFault;
 use crate::record_id::RecordId;
 use crate::results::{News, PinId, PinMoment, PinnedQuery, Proof, Stamped, Trigger, VertexResult};
-use crate::rpc::{Request, requests};
+use crate::rpc::{Request, ask, requests};
 use crate::sickness::CheckResults;
 use crate::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
 use crate::store::Finding;
@@ -107,7 +107,7 @@ pub struct Heartbeat {
     pub checks: CheckResults,
 }
 
-/// What a coordinator needs to know of a worker in order to resize its epoch.
+/// What a coordinator needs to know of a worker in order to resize or repair its epoch.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TermReport {
     /// The newest term that it knows.
@@ -118,6 +118,8 @@ pub struct TermReport {
     pub graph_vertices: u64,
     /// Whether any worker's memory was full then.
     pub is_memory_full: bool,
+    /// How many workers could have been rebuilt from pieces then. It is 0 while the worker could not undo.
+    pub protected_workers: u64,
 }
 
 impl Heartbeat {
@@ -221,6 +223,18 @@ requests! {
         StoreList { folder: String } -> Option<Vec<String>>;
         /// Saves an object in its store.
         StorePut { key: String, object: bytes::Bytes } -> Option<()>;
+        /// Answered after this long. The call fails at once if the worker dies meanwhile.
+        Hold { time: Duration } -> ();
+        /// Whether that run of a worker answers it within the limit.
+        Reach { member: Member, limit: Duration } -> bool;
+    }
+}
+
+impl Member {
+    /// Whether this run of a worker answers a probe within the limit.
+    pub async fn answers(&self, host: &Host, limit: Duration) -> bool {
+        let pulse = ask(host, &self.address, &to_worker::Probe {}, limit).await;
+        pulse.is_some_and(|pulse| pulse.incarnation == self.incarnation)
     }
 }
 

@@ -1,21 +1,25 @@
 //! The terms of an epoch. Its workers and its homes change from one term to the next, and nothing is loaded again.
 //!
 //! Ranks never shift, since every mirror and every directory entry names one. A worker that leaves makes its rank
-//! *vacant*, and the next worker to join takes that.
+//! *vacant*, and the next worker to join takes that, unless it is below the leader's.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Rank;
 
 use crate::epoch::{Epoch, Member};
-use crate::homes::{BucketRun, BucketTable};
+use crate::homes::{BucketRun, BucketTable, Holders};
 
 /// What the amendments so far have made of an epoch. The default is the term that a claim begins.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Term {
     /// Counted from 0 in each epoch.
     pub number: u64,
-    /// The last term in which workers joined or left.
+    /// The last term in which workers joined or left, or that a repair began.
     pub members_since: u64,
+    /// The last term that a repair began, or 0.
+    pub last_repair: u64,
     /// The ranks that have no worker, in ascending order.
     pub vacant: Vec<Rank>,
     /// The ranks that are giving up their buckets and vertices, in ascending order.
@@ -31,6 +35,17 @@ impl Term {
     pub fn has_new_members(&self) -> bool {
         self.members_since == self.number
     }
+
+    /// The number from which a leader that starts in this term counts its barriers and pins. A lost leader may have
+    /// used numbers that nobody else has heard of, so each term has a range of its own.
+    pub fn first_serial(&self) -> u64 {
+        self.number << 32
+    }
+
+    /// Whether a repair began this term.
+    pub fn is_repair(&self) -> bool {
+        self.number > 0 && self.last_repair == self.number
+    }
 }
 
 /// How a term differs from the one before it.
@@ -40,16 +55,19 @@ pub struct Amendment {
     pub epoch: u64,
     /// The number of the new term.
     pub term: u64,
-    /// The workers that join, with nothing. They take the lowest vacant ranks, and then new ones.
+    /// The workers that join, with nothing. They take the vacant ranks above the leader's, and then new ones.
     pub joining: Vec<Member>,
     /// The ranks that begin to drain.
     pub draining: Vec<Rank>,
-    /// The ranks whose workers leave. Each must have been drained.
+    /// The ranks whose workers leave. Each must have been drained, unless this is a repair.
     pub vacated: Vec<Rank>,
     /// The buckets that change hands, with their new holders.
     pub moves: Vec<BucketRun>,
     /// The new [`Term::resizing`].
     pub resizing: Option<String>,
+    /// Whether the old term ends at once, wherever its workers are. They undo what not all of them have staged, and
+    /// adopt the vacated ranks' vertices from their pieces.
+    pub is_repair: bool,
 }
 
 impl Amendment {
@@ -57,6 +75,31 @@ impl Amendment {
     pub fn after(epoch: &Epoch) -> Self {
         let resizing = epoch.term.resizing.clone();
         Self { epoch: epoch.number, term: epoch.term.number + 1, resizing, ..Self::default() }
+    }
+
+    /// One that repairs the loss of these ranks. A bucket that has lost a holder has the other as its home, and gets a
+    /// new backup. `None` if some bucket has lost both, or the survivors could not make a term.
+    ///
+    /// ```
+    /// use tidewater_protocol::epoch::Epoch;
+    /// use tidewater_protocol::term::Amendment;
+    ///
+    /// let epoch = Epoch::on_machines("aabb".chars());
+    /// let repaired = Amendment::repair(&epoch, vec![0, 1], "a is lost").unwrap().apply_to(&epoch).unwrap();
+    /// assert_eq!((repaired.leader(), repaired.holders(0).home, repaired.holders(0).backup), (2, 2, Some(3)));
+    /// assert_eq!(Amendment::repair(&epoch, vec![0, 2], "a home and its backup are lost"), None);
+    /// ```
+    pub fn repair(epoch: &Epoch, lost: Vec<Rank>, reason: &str) -> Option<Self> {
+        let mut repair = Self { vacated: lost, resizing: Some(reason.into()), is_repair: true, ..Self::after(epoch) };
+        let survivors = repair.apply_unchecked(epoch)?;
+        let backups = BTreeMap::from_iter(survivors.ranks().map(|home| (home, survivors.backup(home))));
+        for BucketRun { buckets, holders } in epoch.buckets().runs() {
+            if !holders.ranks().all(|rank| survivors.has_rank(rank)) {
+                let home = holders.ranks().find(|&rank| survivors.has_rank(rank))?;
+                repair.moves.push(BucketRun { buckets, holders: Holders { home, backup: backups[&home] } });
+            }
+        }
+        repair.apply_to(epoch).map(|_| repair)
     }
 
     /// The epoch in its next term. `None` if this amendment is not for that term, or breaks a rule.
@@ -74,40 +117,52 @@ impl Amendment {
     /// assert_eq!(amendment.apply_to(&grown), None);
     /// ```
     pub fn apply_to(&self, epoch: &Epoch) -> Option<Epoch> {
+        self.apply_unchecked(epoch).filter(Epoch::is_coherent)
+    }
+
+    /// The same, though buckets may be left with vacant ranks.
+    fn apply_unchecked(&self, epoch: &Epoch) -> Option<Epoch> {
         let is_allowed = self.epoch == epoch.number
             && self.term == epoch.term.number + 1
             && (self.joining.is_empty() || self.vacated.is_empty())
-            && self.draining.iter().all(|&rank| rank != Epoch::LEADER && epoch.has_rank(rank))
-            && self.vacated.iter().all(|&rank| epoch.is_draining(rank));
+            && self.draining.iter().all(|&rank| rank != epoch.leader() && epoch.has_rank(rank))
+            && self
+                .vacated
+                .iter()
+                .all(|&rank| if self.is_repair { epoch.has_rank(rank) } else { epoch.is_draining(rank) })
+            && (!self.is_repair || (epoch.keeps_pieces() && self.joining.is_empty()));
         if !is_allowed {
             return None;
         }
         let stays = |rank: Rank| epoch.has_rank(rank) && !self.vacated.contains(&rank);
         let mut joining = self.joining.iter();
-        let mut by_rank = Vec::from_iter(
-            (0..epoch.rank_count()).map(|rank| if stays(rank) { Some(epoch.member(rank)) } else { joining.next() }),
+        let mut by_rank = vec![None; epoch.leader()];
+        by_rank.extend(
+            (epoch.leader()..epoch.rank_count())
+                .map(|rank| if stays(rank) { Some(epoch.member(rank)) } else { joining.next() }),
         );
         by_rank.extend(joining.map(Some));
 
         let drains = |&rank: &Rank| stays(rank) && (epoch.is_draining(rank) || self.draining.contains(&rank));
-        let has_same_members = self.joining.is_empty() && self.vacated.is_empty();
+        let has_same_members = self.joining.is_empty() && self.vacated.is_empty() && !self.is_repair;
         let term = Term {
             number: self.term,
             members_since: if has_same_members { epoch.term.members_since } else { self.term },
+            last_repair: if self.is_repair { self.term } else { epoch.term.last_repair },
             vacant: (0..by_rank.len()).filter(|&rank| by_rank[rank].is_none()).collect(),
             draining: epoch.ranks().filter(drains).collect(),
             buckets: Some(epoch.buckets().with(&self.moves)?),
             resizing: self.resizing.clone(),
         };
         let members = by_rank.into_iter().flatten().cloned().collect();
-        Some(Epoch { members, term, ..epoch.clone() }).filter(Epoch::is_coherent)
+        Some(Epoch { members, term, ..epoch.clone() })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::homes::{BUCKETS, Holders};
+    use crate::homes::BUCKETS;
 
     impl Amendment {
         /// One with every field filled in, for the samples of the control log.
@@ -120,6 +175,7 @@ mod tests {
                 vacated: vec![4],
                 moves: all_to(5, Some(6)),
                 resizing: Some("w is retired".into()),
+                is_repair: true,
             }
         }
     }

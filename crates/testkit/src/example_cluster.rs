@@ -20,6 +20,7 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
         machine: "coordinator".into(),
         expected_workers: workers,
         replicas: 1,
+        repairs: true,
         failure_timeout: Duration::from_secs(2),
         settings: Settings { programs: vec!["cdlp".into()], ..Settings::default() },
         programs_as_written: String::new(),

@@ -253,7 +253,7 @@ impl SelfChecks {
 
     /// A leader that works alone asks the coordinators, since a spare could take its place.
     async fn is_any_peer_free_of(&self, fault: LogFault, epoch: &Epoch) -> bool {
-        let sample = epoch.addresses(epoch.sample(&[Epoch::LEADER]));
+        let sample = epoch.addresses(epoch.sample(&[epoch.leader()]));
         let answers = match sample.is_empty() {
             true => ask_all(&self.host, &self.coordinators, &to_coordinator::IsFreeOf { fault }, LIMIT).await,
             false => ask_all(&self.host, &sample, &to_worker::IsFreeOf { fault }, LIMIT).await,

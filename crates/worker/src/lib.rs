@@ -1,7 +1,7 @@
 //! A worker owns one partition and computes. It offers itself to the coordinators, and takes part in each epoch that
 //! names it.
 //!
-//! Start reading at `superstep.rs`, then `recovery.rs`. Worker 0 is also the [`Leader`]: it reads the update log, and
+//! Start reading at `superstep.rs`, then `recovery.rs`. The worker of the lowest rank is also the [`Leader`]: it reads the update log, and
 //! declares each superstep.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -89,7 +89,7 @@ pub struct WorkerConfig {
     pub build: u64,
     /// A policy to use instead of the one that the settings name. Every worker must be given the same.
     pub policy: Option<PolicyMaker>,
-    /// For a simulator.
+    /// For a simulator. A worker that has one also checks each undo against a digest.
     pub piece_inspector: Option<PieceInspector>,
 }
 
@@ -259,11 +259,11 @@ impl Worker {
         let state = &*self.state;
         let rank = epoch.rank_of(&state.config.member);
         // As a rule only a leader uses the logs. One that has been found with others looks again, in case it was not at fault.
-        if rank == Some(Epoch::LEADER) || state.status.has_foreign_logs() {
+        if rank == Some(epoch.leader()) || state.status.has_foreign_logs() {
             state.status.note_foreign_logs(!own_logs::has_claim(&state.host, &epoch, &control).await);
         }
         let Some(rank) = rank else { return };
-        if rank == Epoch::LEADER && state.status.has_foreign_logs() {
+        if rank == epoch.leader() && state.status.has_foreign_logs() {
             tracing::error!(epoch = epoch.number, "giving up the epoch: {}", EpochError::ForeignLogs);
             return state.status.give_up(&epoch, &EpochError::ForeignLogs);
         }
@@ -324,7 +324,9 @@ fn known_end(control: &ControlState) -> Position {
 
 /// False if the control log does not answer in time.
 async fn has_ended(host: &Host, epoch: &Epoch) -> bool {
-    connect(host).await.is_some_and(|it| it.read(|state| !state.replica(epoch.replica).is_running(epoch.number)))
+    let is_over =
+        |state: &ControlState| !state.replica(epoch.replica).is_running(epoch.number) || state.has_repaired(epoch);
+    connect(host).await.is_some_and(|control| control.read(is_over))
 }
 
 async fn connect(host: &Host) -> Option<Control> {

@@ -91,6 +91,11 @@ impl WorkerService {
             ToWorker::Checks { slow_asker, reply } => reply.with(self.worker.findings.lock().exchange(slow_asker)),
             ToWorker::IsFreeOf { fault, reply } => reply.with(is_free_of(host, fault).await),
             ToWorker::CallBack { asker, incarnation, reply } => reply.with(call_back(host, &asker, incarnation).await),
+            ToWorker::Hold { time, reply } => {
+                host.runtime.sleep(time).await;
+                reply.with(())
+            }
+            ToWorker::Reach { member, limit, reply } => reply.with(member.answers(host, limit).await),
             ToWorker::Watch { after, proof, reply } => reply.with(self.watch(after, proof).await),
             ToWorker::Completed { proof, reply } => {
                 reply.with(versions.at_least_in_any_term(proof).map(|published| published.news(None)))

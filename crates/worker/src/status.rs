@@ -37,6 +37,8 @@ struct State {
     epoch: Option<Arc<Epoch>>,
     /// The control log as of that epoch, until the computing thread has taken it up.
     assignment: Option<ControlState>,
+    /// The same, if the newest term is a repair that this worker has survived.
+    repair: Option<ControlState>,
     term: TermReport,
     /// Why this worker has given it up, if it has.
     trouble: Option<Trouble>,
@@ -83,26 +85,36 @@ impl EpochStatus {
         self.state.until(|state| Some((state.epoch.clone()?, state.assignment.take()?))).await
     }
 
+    /// Waits until a repair ends the term that this worker is at work in, and returns the same of the new term.
+    pub(crate) async fn next_repair(&self) -> (Arc<Epoch>, ControlState) {
+        self.state.until(|state| Some((state.epoch.clone()?, state.repair.take()?))).await
+    }
+
     /// Takes in a coordinator's view of the control log, if this replica has a newer epoch in it. A newer term of the same
-    /// epoch is news only to a worker that is not at work there.
+    /// epoch is news only to a worker that is not at work there, or if a repair has come in between.
     pub(crate) fn adopt(&self, replica: usize, control: ControlState) {
         let Some(epoch) = control.replica(replica).epoch.clone().filter(|epoch| epoch.is_coherent()) else { return };
         self.state.update(|state| {
-            let is_news = state.epoch.as_ref().is_none_or(|known| {
-                epoch.number > known.number
-                    || (epoch.version() > known.version() && !known.members.contains(&self.member))
-            });
-            if is_news {
+            if state.epoch.as_ref().is_some_and(|known| known.version() >= epoch.version()) {
+                return;
+            }
+            let at_work =
+                state.epoch.as_ref().filter(|it| it.number == epoch.number && it.members.contains(&self.member));
+            if at_work.is_some() && epoch.term.is_repair() && epoch.members.contains(&self.member) {
+                state.term = TermReport { number: epoch.term.number, is_empty: false, ..state.term };
+                state.epoch = Some(epoch);
+                state.repair = Some(control);
+            } else if at_work.is_none_or(|known| epoch.term.last_repair > known.term.number) {
                 let term = TermReport { number: epoch.term.number, ..TermReport::default() };
                 *state = State { epoch: Some(epoch), assignment: Some(control), term, ..State::default() };
             }
         });
     }
 
-    /// Notes the next term of the epoch in which this worker is at work, unless a newer epoch has come meanwhile.
+    /// Notes the next term of the epoch in which this worker is at work, unless there has been other news meanwhile.
     pub(crate) fn begin_term(&self, epoch: &Arc<Epoch>) {
         self.state.with(|state| {
-            if state.assignment.is_none() {
+            if state.assignment.is_none() && state.repair.is_none() {
                 state.epoch = Some(Arc::clone(epoch));
                 state.term = TermReport { number: epoch.term.number, is_empty: false, ..state.term };
             }
@@ -116,8 +128,14 @@ impl EpochStatus {
                 state.term.is_empty = owned_vertices == 0;
                 state.term.graph_vertices = summary.stamp.vertices;
                 state.term.is_memory_full = summary.is_memory_full;
+                state.term.protected_workers = summary.protected_workers;
             }
         });
+    }
+
+    /// Notes that the present superstep cannot be undone, so that no coordinator tries a repair.
+    pub(crate) fn note_unprotected(&self) {
+        self.state.with(|state| state.term.protected_workers = 0);
     }
 
     /// Notes why this worker has given up `epoch`, and whom it suspects, unless a newer one has come meanwhile.

@@ -2,12 +2,15 @@
 //!
 //! Only the driver sees all the parts. What one phase learns reaches the next as a value.
 
+mod repair;
 mod terms;
 
 use std::hash::Hash;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
+use futures::FutureExt;
 use tidewater_compute::exchange::{Aggregate, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::{Migration, Migrator};
 use tidewater_compute::protect::Protector;
@@ -17,16 +20,17 @@ use tidewater_compute::shard::{Checksums, CompactionVotes, Shard};
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Renumbering, ensure_parity};
 use tidewater_host::race;
-use tidewater_model::Superstep;
 use tidewater_placement::MigrationStep;
 use tidewater_protocol::control::ControlState;
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Summary;
 use tidewater_protocol::term::Amendment;
 
+use self::repair::Staged;
 use crate::WorkerState;
 use crate::checkpoint::Checkpointer;
-use crate::leader::{Leader, Placing, Purpose, SuperstepPlan};
+use crate::leader::{Leader, Placing, Purpose, SavedSequencer, SuperstepPlan};
 use crate::recovery::{Recovered, recover};
 use crate::report::{Reporter, loads_by_rank, summarise};
 use crate::scrubber::Scrubber;
@@ -60,7 +64,7 @@ fn settings_crc(peers: &Peers, shard: &Shard) -> CrcHasher {
     state
 }
 
-/// One worker's parts in one epoch. None of them survives a failure, and none needs to.
+/// One worker's parts in one epoch. They outlive the future of each term, which a repair drops wherever it waits.
 pub(crate) struct Driver<'a> {
     worker: &'a WorkerState,
     peers: &'a mut Peers,
@@ -75,12 +79,16 @@ pub(crate) struct Driver<'a> {
     migration: Migration,
     checkpointer: Checkpointer,
     protector: Protector,
-    /// The last superstep whose commit exchange has ended.
-    committed: Superstep,
+    /// The present superstep, from its staging here until every worker is known to have staged it.
+    staged: Option<Staged>,
+    /// The last that all have staged, if what has been done since can be undone.
+    settled: Option<Staged>,
+    settled_digest: Option<[u64; 3]>,
+    saved_sequencer: SavedSequencer,
     scrubber: Scrubber,
     reporter: Reporter,
     settings_crc: CrcHasher,
-    /// Only on worker 0.
+    /// Only on the leader.
     leader: Option<Leader>,
 }
 
@@ -108,7 +116,10 @@ impl<'a> Driver<'a> {
             completing: None,
             checkpointer: Checkpointer::new(peers),
             protector: Protector::default(),
-            committed: 0,
+            staged: None,
+            settled: None,
+            settled_digest: None,
+            saved_sequencer: SavedSequencer::default(),
             scrubber: Scrubber::new(&*worker.host.runtime),
             settings_crc: settings_crc(peers, &shard),
             worker,
@@ -121,15 +132,30 @@ impl<'a> Driver<'a> {
             driver.forget_results()?;
             driver.begin_term().await?;
         }
+        let mut repair = None;
         loop {
-            let amendment = driver.run_term().await?;
-            if driver.change_term(&amendment).await?.is_break() {
+            let news = worker.status.next_repair().map(ControlFlow::Continue);
+            match race(news, driver.run_terms(repair).map(ControlFlow::Break)).await {
+                ControlFlow::Continue(next) => repair = Some(next),
+                ControlFlow::Break(outcome) => return outcome,
+            }
+        }
+    }
+
+    /// Carries out a repair, if one is given, and runs terms from there until this worker has left.
+    async fn run_terms(&mut self, repair: Option<(Arc<Epoch>, ControlState)>) -> Result<(), EpochError> {
+        if let Some((epoch, control)) = repair {
+            Box::pin(self.repair(&epoch, control)).await?;
+        }
+        loop {
+            let amendment = self.run_term().await?;
+            if self.change_term(&amendment).await?.is_break() {
                 return Ok(());
             }
         }
     }
 
-    /// Runs the supersteps of one term, and returns the amendment that ends it. The parts outlive this future.
+    /// Runs the supersteps of one term, and returns the amendment that ends it.
     async fn run_term(&mut self) -> Result<Amendment, EpochError> {
         loop {
             if let Some(amendment) = self.superstep().await? {
@@ -155,6 +181,7 @@ impl<'a> Driver<'a> {
         if !is_full_run && self.shard.partition().changes().is_everything() {
             // Too many calls have left the window to follow them one by one.
             is_full_run = true;
+            self.stop_recording();
             self.forget_results()?;
         }
         timer.end("apply");
@@ -183,8 +210,6 @@ impl<'a> Driver<'a> {
         plan.is_placement_paused |= inbox.sum::<Overdue>().0 > 0;
         inbox.sum::<Checksums>().verify()?;
         self.protector.receive(self.peers, &mut self.shard, plan.superstep, &inbox)?;
-        // No superstep is committed before the last one is complete.
-        self.protector.complete(self.peers, std::mem::replace(&mut self.committed, plan.superstep))?;
         let unconverged = self.programs.unconverged();
         let summary =
             Arc::new(summarise(self.peers, &plan, &inbox, unconverged, self.migrator.is_settled(), timer.elapsed())?);
@@ -192,19 +217,21 @@ impl<'a> Driver<'a> {
         self.migrator.note_memory(&summary);
         timer.end("commit");
 
-        if !self.migrator.is_rebuilding() {
-            let compacted = self.shard.compact(inbox.sum()).await?;
-            self.follow_compaction(compacted);
-        }
-        timer.end("compact");
-
         // A full run's rows are in the table already.
         self.peers.memory().ensure_room_for_step(if is_full_run { 0 } else { created }, 0)?;
+        let compaction_votes = inbox.sum();
         self.publish(&plan, &summary, inbox, is_full_run).await?;
         if let Some(inspect) = &self.worker.config.piece_inspector {
             inspect(self.peers, plan.superstep, self.shard.partition(), &self.protector);
         }
         timer.end("publish");
+
+        // Adopting a compacted copy cannot be undone, so it comes straight after the superstep has been settled.
+        if !self.migrator.is_rebuilding() {
+            let compacted = self.shard.compact(compaction_votes).await?;
+            self.follow_compaction(compacted);
+        }
+        timer.end("compact");
 
         self.migration = self.migrate(&plan, &summary).await?;
         timer.end("migrate");
@@ -218,6 +245,7 @@ impl<'a> Driver<'a> {
 
     /// Forgets every result, so that this superstep computes all of them anew.
     async fn begin_full_run(&mut self) -> Result<(), EpochError> {
+        self.stop_recording();
         // Finish compacting first, so that an import need not be replayed into the copy.
         let compacted = self.shard.finish_compaction().await?;
         self.follow_compaction(compacted);
@@ -242,6 +270,7 @@ impl<'a> Driver<'a> {
     ) -> Result<Inbox, EpochError> {
         ensure_parity(settings_crc(self.peers, &self.shard) == self.settings_crc);
         let migration = std::mem::take(&mut self.migration);
+        let is_repairable = self.is_repairable();
         let Self { peers, shard, programs, publisher, migrator, checkpointer, reporter, leader, .. } = self;
         let mut outbox = if shard.partition().changes().is_everything() {
             publisher.deliver_all(peers, shard.partition(), results).await?;
@@ -267,7 +296,10 @@ impl<'a> Driver<'a> {
         );
         checkpointer.report(shard, &mut outbox);
         migrator.report(&mut outbox);
-        self.protector.send(peers, shard, &mut outbox)?;
+        match is_repairable {
+            true => self.protector.send(peers, shard, &mut outbox)?,
+            false => self.protector.stop(shard),
+        }
         outbox.add(overdue);
         if leader.as_ref().is_some_and(|leader| leader.may_overlap(plan)) {
             outbox.add(Overlap(1));
@@ -285,6 +317,7 @@ impl<'a> Driver<'a> {
             self.programs.compact(renumbering, self.shard.partition());
             self.migrator.forget_slots();
             self.migration.forget_slots();
+            self.settled_digest = self.digest();
         }
     }
 
@@ -298,6 +331,7 @@ impl<'a> Driver<'a> {
         is_full_run: bool,
     ) -> Result<(), EpochError> {
         let staged = self.publisher.stage(summary, &inbox)?;
+        self.staged = Some(Staged { results: Arc::clone(&staged), log_checksum: plan.log_checksum });
         let replaced = if is_full_run && !plan.pins.is_empty() { self.publisher.check_replaced(&staged) } else { None };
         self.worker.pins.update(&plan.pins, &staged, self.shard.partition(), self.programs.handset_users(), replaced);
         if let Some(leader) = &mut self.leader {
@@ -305,9 +339,11 @@ impl<'a> Driver<'a> {
         }
         let digest = self.publisher.await_staged(self.peers, &staged).await?;
         if let Some(leader) = &mut self.leader {
+            self.saved_sequencer.refresh(leader);
             // Once it is logged as complete, any gateway may show it.
             leader.begin_completion();
         }
+        self.settle()?;
         // A full run's table shares no pages with the one before it, which should be freed at once.
         if inbox.sum::<Overlap>().0 > 0 && !is_full_run {
             tracing::debug!(name: "overlapped supersteps", superstep = plan.superstep, "the next one begins at once");

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tidewater_compute::exchange::Peers;
 use tidewater_host::Runtime;
+use tidewater_model::Superstep;
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::results::Traffic;
 
 use crate::leader::SuperstepPlan;
@@ -40,6 +42,11 @@ impl PhaseTimer {
     pub(crate) fn log_placing(&self, peers: &Peers) {
         let (waited, bytes_sent) = (peers.waited(), peers.bytes_sent(Traffic::Migration));
         tracing::info!(name: "imports placed", ?waited, bytes_sent, "placed an import: {:.1?}", self.phases);
+    }
+
+    pub(crate) fn log_repair(&self, epoch: &Epoch, stable: Superstep, adopted: usize) {
+        let (epoch, term) = epoch.version();
+        tracing::info!(name: "repairs", epoch, term, stable, adopted, "repaired the epoch: {:.1?}", self.phases);
     }
 
     pub(crate) fn log_record(&self) {

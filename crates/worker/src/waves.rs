@@ -17,7 +17,7 @@ pub(crate) struct Received {
     inbox: Inbox,
 }
 
-/// Receives and applies the waves of one epoch. `leader` is `Some` only on worker 0.
+/// Receives and applies the waves of one epoch. `leader` is `Some` only on the leader.
 pub(crate) struct Waves {
     /// Only in the first superstep, and only if the recovery passed over a checkpoint for want of the store.
     fallback: Option<Fallback>,

@@ -22,10 +22,17 @@ pub(crate) async fn keep_amending(cluster: &Cluster) -> Infallible {
         cluster.world.sleep_between(PAUSES.0, PAUSES.1).await;
         let epochs = Vec::from_iter(cluster.control().epochs().cloned());
         if let Some(epoch) = rng.choice(epochs) {
+            let repair = epoch.keeps_pieces().then(|| needless_repair(&epoch)).filter(|_| rng.bool());
+            let amendment = repair.unwrap_or_else(|| draw(&epoch, &mut rng));
             // The control log refuses it if the epoch has ended, is recovering, or is between two terms.
-            drop(host.control.append(ControlRecord::Amend(Box::new(draw(&epoch, &mut rng))).encode()).await);
+            drop(host.control.append(ControlRecord::Amend(Box::new(amendment)).encode()).await);
         }
     }
+}
+
+/// It leaves nobody out, and has every worker undo.
+pub(crate) fn needless_repair(epoch: &Epoch) -> Amendment {
+    Amendment { is_repair: true, ..Amendment::after(epoch) }
 }
 
 fn draw(epoch: &Epoch, rng: &mut Rng) -> Amendment {

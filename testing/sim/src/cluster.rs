@@ -235,7 +235,7 @@ impl Cluster {
     }
 
     fn boot_coordinator(self: &Arc<Self>, number: usize, process: &Process, host: Host) {
-        let Setup { workers: expected_workers, replicas, settings, are_coordinators_told, .. } =
+        let Setup { workers: expected_workers, replicas, settings, are_coordinators_told, repairs, .. } =
             self.setup.lock().clone();
         let (address, seed) = (address(number, 0), self.world.rng().u64(..));
         let config = CoordinatorConfig {
@@ -244,6 +244,7 @@ impl Cluster {
             machine: self.node(number).machine.to_string(),
             replicas,
             expected_workers,
+            repairs,
             failure_timeout: FAILURE_TIMEOUT,
             programs_as_written: format!("{:?}", settings.programs),
             settings,

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -13,7 +14,7 @@ use tidewater_frontend::Wanted;
 use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::follower::keep_following;
-use crate::setup::pick;
+use crate::setup::{Setup, pick};
 use crate::stream::Stream;
 
 /// Most pauses are short, so clients come in bursts. The long ones let the cluster fall idle, and keep a run cheap.
@@ -24,6 +25,8 @@ const READ_LIMIT: Duration = Duration::from_secs(3);
 pub(crate) struct Load {
     pub cluster: Arc<Cluster>,
     pub stream: Mutex<Stream>,
+    /// Whether readers ask for full runs now and then. A loss during one cannot be repaired.
+    pub asks_for_full_runs: AtomicBool,
 }
 
 impl Load {
@@ -31,15 +34,15 @@ impl Load {
         let setup = cluster.setup.lock();
         let mut stream = Stream::new(cluster.world.rng(), setup.shape, setup.settings.window);
         stream.has_fields = setup.has_fields;
-        Self { cluster: Arc::clone(cluster), stream: Mutex::new(stream) }
+        Self { cluster: Arc::clone(cluster), stream: Mutex::new(stream), asks_for_full_runs: true.into() }
     }
 
-    /// Writes and reads while `meanwhile` runs. Where there can be several replicas, it follows a feed too.
+    /// Writes and reads while `meanwhile` runs. Where there can be several replicas, or repairs, it follows a feed too.
     pub(crate) async fn during<T>(&self, meanwhile: impl Future<Output = T>) -> T {
         let writers = [(); 2].map(|()| self.keep_writing().boxed());
         let readers = GATEWAYS.map(|gateway| self.keep_reading(gateway).boxed());
-        let is_replicated = self.cluster.setup.lock().is_replicated;
-        let feed = is_replicated.then(|| keep_following(&self.cluster, || true).boxed());
+        let Setup { is_replicated, repairs, .. } = *self.cluster.setup.lock();
+        let feed = (is_replicated || repairs).then(|| keep_following(&self.cluster, || true).boxed());
         let clients = writers.into_iter().chain(readers).chain([self.keep_wandering().boxed()]).chain(feed);
         match select(pin!(meanwhile), select_all(clients)).await {
             Either::Left((output, _)) => output,
@@ -81,8 +84,8 @@ impl Load {
             let (min_superstep, min_cutoff) = pick(&mut rng, [(0, 0), (0, 0), (seen, 0), (0, written)]);
             let wanted = Wanted { min_superstep, min_cutoff, wait: Duration::from_millis(pick(&mut rng, [0, 500])) };
             let question = match rng.u8(..60) {
-                0 => Question::ExportFullRun,
-                1..5 => Question::Export,
+                0 if self.asks_for_full_runs.load(Ordering::Relaxed) => Question::ExportFullRun,
+                0..5 => Question::Export,
                 5..15 => Question::Summary,
                 15..25 => Question::Ranking(pick(&mut rng, [2, usize::MAX])),
                 _ => Question::Vertex(Stream::subscriber(cluster.setup.lock().shape, &mut rng)),

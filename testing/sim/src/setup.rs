@@ -33,6 +33,8 @@ pub(crate) struct Setup {
     pub shape: Shape,
     /// Whether calls have fields.
     pub has_fields: bool,
+    /// Whether lost workers are repaired in place. Without it, every loss tests a whole recovery.
+    pub repairs: bool,
 }
 
 impl Setup {
@@ -62,6 +64,7 @@ impl Setup {
             is_shuffled,
             shape,
             has_fields: false,
+            repairs: false,
         }
     }
 }

@@ -57,8 +57,6 @@ fn storms_break_no_promise_and_are_recovered_from() {
     let reached = [
         "moves",
         "records trimmed",
-        "partitions rebuilt from pieces",
-        "pieces that were being copied",
         "exports abandoned",
         "reads from a later term",
         "fault: wrong clock",
@@ -680,6 +678,20 @@ fn a_node_that_is_lost_as_a_term_begins_fails_no_read() {
 #[test]
 fn a_feed_has_no_gap_for_a_worker_that_was_drained() {
     passes(Scenario::DrainedHistory, 20, &["crossings told"]);
+}
+
+#[test]
+fn lost_workers_are_repaired_with_no_new_epoch_and_no_failed_read() {
+    let reached = ["machines lost", "leaders lost", "losses between two terms", "activities checked", "compactions"];
+    passes(Scenario::RepairedLosses, 120, &reached);
+    passes(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
+    passes(Scenario::NeedlessRepairs, 60, &["repairs", "partitions rebuilt from pieces"]);
+}
+
+#[test]
+fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
+    passes(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
+    passes(Scenario::StormRepairs, 200, &["repairs", "repairs that fell back", "pieces that were being copied"]);
 }
 
 #[test]

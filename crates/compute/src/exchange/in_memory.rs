@@ -31,6 +31,7 @@ pub fn in_memory<T>(
         replicas: 1,
         is_shadow: false,
         is_voluntary: false,
+        is_repairable: true,
         nonce: 0,
         home_key: 0,
         members,

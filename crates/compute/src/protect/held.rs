@@ -41,6 +41,12 @@ impl HeldPiece {
         self.pending.push_back(PendingChunk { superstep, header, records: records.into() });
     }
 
+    /// Drops the pending chunks, and returns whether any came before them.
+    pub(super) fn undo(&mut self) -> bool {
+        self.pending.clear();
+        self.header.is_some()
+    }
+
     pub(super) fn complete(&mut self, superstep: Superstep) {
         while let Some(chunk) = self.pending.pop_front_if(|chunk| chunk.superstep <= superstep) {
             if chunk.header.is_first {

@@ -4,7 +4,6 @@
 //! superstep are the partition at its commit, before the migration that follows.
 
 mod held;
-mod holders;
 #[cfg(test)]
 mod tests;
 
@@ -14,10 +13,10 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tidewater_graph::pieces::{ChunkHeader, FoldedPiece, Piece};
+use tidewater_graph::pieces::{Chunk, ChunkHeader, FoldedPiece, Piece};
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::{Rank, Superstep};
-use tidewater_protocol::epoch::{Epoch, Member};
+use tidewater_protocol::epoch::Member;
 use tidewater_protocol::error::EpochError;
 
 use self::held::HeldPiece;
@@ -88,11 +87,15 @@ pub struct ForeignPiece {
 #[derive(Default)]
 pub struct Protector {
     /// The term for which the holders were chosen.
-    term: Option<Arc<Epoch>>,
+    term: Option<u64>,
     /// Who holds each of this worker's pieces.
     holders: Vec<(Rank, Member)>,
     /// By owner, of whose pieces a worker holds at most one.
     held: BTreeMap<Rank, HeldPiece>,
+    /// The term by which `held` was last rid of the pieces that are held elsewhere now.
+    pruned_in: u64,
+    /// The chunks that have been sent in a superstep that may yet be undone.
+    unsettled: Vec<Chunk>,
     completed: Superstep,
     fold: Option<Fold>,
     is_suspended: bool,
@@ -116,7 +119,8 @@ impl Protector {
         }
         let budget = peers.epoch().settings.limits.instalment_bytes_max.div_ceil(INSTALMENT_BYTES_PER_COPIED).max(64);
         let mut buffers = SendBuffers::default();
-        for chunk in shard.take_chunks(budget as u64)? {
+        self.unsettled = shard.take_chunks(budget as u64)?;
+        for chunk in &self.unsettled {
             let (holder, _) = self.holders[usize::from(chunk.header.number)];
             buffers.write(holder, &chunk.header);
             buffers.to(holder).extend_from_slice(&chunk.records);
@@ -141,8 +145,8 @@ impl Protector {
             if !self.is_suspended && peers.is_leader() {
                 tracing::info!("a worker is short of memory, so the workers keep no pieces of each other's partitions");
             }
-            shard.pieces().restart(0, 0);
-            *self = Self { is_suspended: true, completed: self.completed, ..Self::default() };
+            self.stop(shard);
+            self.is_suspended = true;
             return Ok(());
         }
         self.is_suspended = false;
@@ -156,9 +160,32 @@ impl Protector {
         Ok(())
     }
 
-    /// Notes that a superstep is complete, so that no earlier one will be asked for, and goes on with folding.
+    /// Drops all pieces, this worker's and the others'.
+    pub fn stop(&mut self, shard: &mut Shard) {
+        shard.pieces().restart(0, 0);
+        *self = Self { completed: self.completed, ..Self::default() };
+    }
+
+    /// Goes back to the last superstep that every worker staged. The shard must be undone afterwards, which records the
+    /// changes that correct the pieces.
+    pub fn undo(&mut self, shard: &mut Shard) -> Result<(), EpochError> {
+        if self.is_suspended {
+            return Err(EpochError::CannotRepair("memory is too short to keep pieces"));
+        }
+        self.held.retain(|_, held| held.undo());
+        shard.pieces().put_back(std::mem::take(&mut self.unsettled));
+        Ok(())
+    }
+
+    /// Notes that every worker has staged a superstep, so that no earlier one will be asked for, and goes on with folding.
     pub fn complete(&mut self, peers: &Peers, superstep: Superstep) -> Result<(), EpochError> {
         self.completed = superstep;
+        self.unsettled.clear();
+        // Until now, a second repair could have needed the pieces of the term before.
+        let epoch = peers.epoch();
+        if std::mem::replace(&mut self.pruned_in, epoch.term.number) != epoch.term.number {
+            self.held.retain(|&owner, _| epoch.has_rank(owner) && epoch.piece_holders(owner).contains(&peers.rank()));
+        }
         self.held.values_mut().for_each(|held| held.complete(superstep));
         if self.fold.is_none() {
             self.fold = self.next_fold(peers);
@@ -188,28 +215,27 @@ impl Protector {
     /// A piece stays with its holder for as long as that is among those that the term gives this worker.
     fn follow_term(&mut self, peers: &Peers, shard: &mut Shard) {
         let epoch = peers.epoch();
-        if self.term.as_ref().is_some_and(|term| term.version() == epoch.version()) {
+        if self.term.replace(epoch.term.number) == Some(epoch.term.number) {
             return;
         }
-        if let Some(old) = self.term.replace(Arc::clone(epoch)) {
-            self.held.retain(|&owner, _| {
-                let has_stayed = epoch.has_rank(owner) && epoch.member(owner) == old.member(owner);
-                has_stayed && holders::of(epoch, owner).contains(&peers.rank())
-            });
-        }
-        let ranks = holders::of(epoch, peers.rank());
+        let ranks = epoch.piece_holders(peers.rank());
         let wanted = Vec::from_iter(ranks.into_iter().map(|rank| (rank, epoch.member(rank).clone())));
-        if wanted.len() != self.holders.len() {
+        if self.holders.is_empty() {
             let chunks_bytes_max =
                 epoch.settings.limits.journal_bytes_min.min(peers.memory().buffer_bytes_max() as usize);
             shard.pieces().restart(wanted.len(), chunks_bytes_max / wanted.len().max(1));
             self.holders = wanted;
             return;
         }
-        let mut unused = Vec::from_iter(wanted.iter().filter(|holder| !self.holders.contains(holder)));
-        for (number, holder) in self.holders.iter_mut().enumerate().filter(|(_, holder)| !wanted.contains(holder)) {
-            holder.clone_from(unused.pop().expect("as many holders have come as have gone"));
-            shard.pieces().restart_one(number);
+        while let Some(number) = self.holders.iter().position(|holder| !wanted.contains(holder)) {
+            self.holders.swap_remove(number);
+            shard.pieces().remove(number);
+        }
+        for holder in wanted {
+            if !self.holders.contains(&holder) {
+                self.holders.push(holder);
+                shard.pieces().add();
+            }
         }
     }
 

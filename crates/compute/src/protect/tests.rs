@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use tidewater_graph::pieces::{PIECES_MAX, PieceVertex};
 use tidewater_model::{Change, Edge};
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::settings::Settings;
 
 use super::*;
@@ -105,15 +106,15 @@ fn all_pieces_go_while_any_worker_is_short_of_memory_and_then_come_back() {
 fn holders_are_on_other_machines_and_share_the_work() {
     let mut epoch =
         Epoch::clone(&in_memory(1, Settings::default(), async |peers| Ok(peers.epoch().clone())).unwrap()[0]);
-    assert_eq!(holders::of(&epoch, 0), [0; 0]);
+    assert_eq!(epoch.piece_holders(0), [0; 0]);
     let first = epoch.members[0].clone();
     epoch.members = vec![first.clone(); 2];
-    assert_eq!(holders::of(&epoch, 0), [1]);
+    assert_eq!(epoch.piece_holders(0), [1]);
 
     epoch.members = (0..600).map(|rank| Member { machine: (rank / 15).to_string(), ..first.clone() }).collect();
     let mut held = [0; 600];
     for owner in epoch.ranks() {
-        let holders = holders::of(&epoch, owner);
+        let holders = epoch.piece_holders(owner);
         assert!(holders.len() == PIECES_MAX && holders.iter().all(|holder| holder / 15 != owner / 15));
         holders.into_iter().for_each(|holder| held[holder] += 1);
     }

@@ -59,7 +59,7 @@ impl History {
         }
     }
 
-    /// Second copies are left out: once a home is lost, so is its epoch.
+    /// Second copies are left out, so the loss of a home leaves a gap.
     #[inline]
     pub(crate) fn note(&mut self, id: VertexId, program: usize, before: &[u8], after: &[u8]) {
         let schema = &self.layout.schemas[program];

@@ -95,6 +95,11 @@ impl Publisher {
         self.table = Table::new(&Arc::clone(self.table.layout()), self.rank);
     }
 
+    /// Goes on from results that this worker has staged, as if none had come after them.
+    pub fn go_back_to(&mut self, staged: &Published) {
+        self.table = staged.table.clone();
+    }
+
     /// Goes by the term that `peers` have just begun, and sends the results of buckets that change hands. Readers keep
     /// the old term's table until a superstep of the new one is complete.
     pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {

@@ -72,7 +72,7 @@ impl Shard {
 
     /// Asks the homes where these vertices' neighbours are, which also settles the edges between lost workers.
     async fn find_neighbours(
-        &self,
+        &mut self,
         peers: &mut Peers,
         vertices: &[PieceVertex],
     ) -> Result<Map<VertexId, Option<Place>>, EpochError> {

@@ -96,7 +96,7 @@ impl Pin {
         layout: Arc<Layout>,
         moment: PinMoment,
     ) -> Option<Self> {
-        let leader = &layout.epoch.member(Epoch::LEADER).address;
+        let leader = &layout.epoch.members[Epoch::LEADER].address;
         let request = to_worker::Pin { known: Proof::new(&layout.epoch, 0), moment };
         let limit = if moment == PinMoment::FullRun { FULL_RUN_LIMIT } else { PINNING_LIMIT };
         let superseded = control.until_claimed(|state| state.has_superseded(&layout.epoch).then_some(None));

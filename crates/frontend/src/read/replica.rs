@@ -33,8 +33,11 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
         let (claimed, is_dropped) =
             control.read(|state| (state.replica(replica).epoch.clone(), !state.replica_numbers().contains(&replica)));
         let known = view.of(replica).filter(|_| !is_dropped);
-        let number = claimed.as_ref().map_or(0, |epoch| epoch.number);
-        let superseded = control.until_claimed(|state| (state.replica(replica).epoch_number() != number).then_some(()));
+        // After a claim or a repair, the worker that is being asked may be one that was lost.
+        let last_loss = |epoch: &Option<Arc<Epoch>>| epoch.as_ref().map(|it| (it.number, it.term.last_repair));
+        let seen = last_loss(&claimed);
+        let superseded =
+            control.until_claimed(|state| (last_loss(&state.replica(replica).epoch) != seen).then_some(()));
         let epochs = claimed.into_iter().chain(known.as_ref().map(|known| Arc::clone(&known.layout().epoch)));
         let Some(epoch) = epochs.max_by_key(|epoch| epoch.version()) else {
             superseded.await;
@@ -43,7 +46,7 @@ pub(super) async fn watch(host: &Host, control: &Control, view: &View, replica: 
         let after = known.as_ref().map_or(0, ReplicaView::summarised);
         let proof = known.as_ref().map(ReplicaView::proof);
         // A worker that is draining will leave without a word of the supersteps that follow.
-        let rank = epoch.staying_ranks().nth(attempt % epoch.staying_ranks().count()).unwrap_or(Epoch::LEADER);
+        let rank = epoch.staying_ranks().nth(attempt % epoch.staying_ranks().count()).unwrap_or(epoch.leader());
         let address = &epoch.member(rank).address;
         let ask_with = |worker: Address, proof| async move {
             ask(host, &worker, &to_worker::Watch { after, proof }, LONG_POLL_LIMIT).await

@@ -174,6 +174,9 @@ fn label(name: &str) -> String {
 }
 
 fn describe_workers(registry: &mut Registry, state: &ControlState) {
+    let repairs = state.repairs();
+    registry.register("repairs", "Losses of workers that were repaired in place", ConstCounter::new(repairs.completed));
+    registry.register("repair_fallbacks", "Those that took a new epoch", ConstCounter::new(repairs.fallbacks));
     let sick = state.worker_statuses().values().filter(|worker| matches!(worker, WorkerStatus::Sick(_))).count();
     registry.register("workers_sick", "Workers that are sick, left out or not", ConstGauge::new(sick as f64));
     for (name, help, workers) in [

@@ -171,7 +171,12 @@ fn describe(
         placing: summary.is_placing && control.orders().migration_bytes_per_s != Some(0),
         placement_passes: summary.workers.iter().map(|worker| worker.share.signal.passes).min().unwrap_or(0),
         memory_full: false,
-        protected_workers: summary.protected_workers,
+        repairs: api::Repairs {
+            protected_workers: summary.protected_workers,
+            completed: control.repairs().completed,
+            fallbacks: control.repairs().fallbacks,
+            last_fallback: control.repairs().last_fallback.clone(),
+        },
         checkpoints_failing: summary.are_checkpoints_failing,
         last_backup: control.last_backup().map(|it| api::LastBackup { cutoff: it.cutoff, time: it.time }),
         restored_cutoff: control.restoration().map(|restoration| restoration.declared.cutoff),

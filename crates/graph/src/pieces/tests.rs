@@ -69,6 +69,15 @@ fn pieces_are_even_and_keep_neighbours_together_as_a_graph_grows() {
         assert!(ship(&mut partition, &mut pieces, 1_000));
     }
     assert_equal(&partition, &pieces);
+
+    // A holder is lost, and later another comes. Only the loss makes the copy incomplete.
+    partition.pieces().remove(2);
+    pieces.swap_remove(2);
+    while !ship(&mut partition, &mut pieces, 1_000) {}
+    partition.pieces().add();
+    pieces.push(Piece::default());
+    assert!((0..10).all(|_| ship(&mut partition, &mut pieces, 1_000)));
+    assert_equal(&partition, &pieces);
     for vertices in pieces.iter().map(vertices) {
         let is_inside = |id: VertexId| vertices.binary_search_by_key(&id, |vertex| vertex.id).is_ok();
         let inside = vertices.iter().flat_map(|vertex| &vertex.neighbours).filter(|(id, _)| is_inside(*id)).count();
@@ -127,7 +136,15 @@ fn take_step(partition: &mut Partition, kind: u8, id: VertexId, amount: u32) {
             partition.commit();
             partition.compact();
         }
-        (20, _) if amount < 30 => partition.pieces().restart_one(amount as usize % 3),
+        (20, _) if amount < 30 => {
+            partition.pieces().remove(2);
+            partition.pieces().add();
+        }
+        (20, _) if amount < 60 => {
+            partition.commit();
+            let chunks = partition.take_chunks(amount.into()).unwrap();
+            partition.pieces().put_back(chunks);
+        }
         _ => {}
     }
 }

@@ -14,6 +14,9 @@ use crate::{Counts, EdgePair, Graph, Renumbering, Slot};
 const NO_PIECE: u8 = u8::MAX;
 /// A piece takes its vertices' new neighbours until its load is this far above the mean.
 const SLACK_PERCENT: u64 = 20;
+/// Copying a vertex costs far less than its arrival did, and until it is copied the partition is unprotected. So
+/// newcomers may take this many times a superstep's budget.
+const NEWCOMER_BUDGETS: u64 = 32;
 
 #[derive(Debug, Default)]
 struct OpenPiece {
@@ -22,8 +25,10 @@ struct OpenPiece {
     seal: u32,
     /// Its vertices and their edge pairs.
     size: u64,
-    /// Whether its last chunk said that the copy is complete, if it has had one.
-    was_complete: Option<bool>,
+    /// Whether its holder has had a chunk of it.
+    has_begun: bool,
+    /// Its number, the count of pieces, and whether the copy was complete, as its holder last heard them.
+    announced: Option<(u8, u8, bool)>,
 }
 
 /// Records a partition's changes by piece. The default has no pieces, and records nothing.
@@ -39,6 +44,8 @@ pub struct PieceWriter {
     newcomers: Vec<Slot>,
     /// The piece that takes vertices with no neighbour in any, until it is full.
     filling: usize,
+    /// Where the search goes on for vertices to move into pieces that have been added, while there is one.
+    evening_from: Option<Slot>,
     chunk_bytes_max: usize,
 }
 
@@ -51,15 +58,38 @@ impl PieceWriter {
         *self = Self { pieces, chunk_bytes_max, ..Self::default() };
     }
 
-    /// Empties one piece, whose holder has gone. Its vertices will be copied again.
-    pub fn restart_one(&mut self, number: usize) {
-        self.pieces[number] = OpenPiece::default();
-        for piece in self.by_slot.iter_mut().filter(|piece| usize::from(**piece) == number) {
-            *piece = NO_PIECE;
-            self.copied_vertices -= 1;
+    /// Drops a piece whose holder has gone, and gives its number to the last. Its vertices will be copied again.
+    pub fn remove(&mut self, number: usize) {
+        self.pieces.swap_remove(number);
+        for piece in &mut self.by_slot {
+            if usize::from(*piece) == number {
+                *piece = NO_PIECE;
+                self.copied_vertices -= 1;
+            } else if usize::from(*piece) == self.pieces.len() {
+                *piece = number as u8;
+            }
         }
-        self.filling = number;
+        self.filling = 0;
         self.look_at_all_slots();
+    }
+
+    /// Adds an empty piece for a new holder. The others will give it its share.
+    pub fn add(&mut self) {
+        assert!(self.pieces.len() < PIECES_MAX);
+        self.pieces.push(OpenPiece::default());
+        self.evening_from = Some(0);
+    }
+
+    /// Takes back the last chunks, which their holders will drop or never got. The next chunks begin with their records.
+    /// Nothing may have been noted since they were taken.
+    pub fn put_back(&mut self, chunks: Vec<Chunk>) {
+        for Chunk { header, records } in chunks {
+            let piece = &mut self.pieces[usize::from(header.number)];
+            assert!(piece.records.bytes.is_empty(), "a partition does not change between its commit and its settling");
+            piece.records.bytes = records;
+            piece.has_begun = !header.is_first;
+            piece.announced = None;
+        }
     }
 
     /// How many owned slots are in a piece.
@@ -123,6 +153,7 @@ impl PieceWriter {
             }
         }
         self.by_slot = by_slot;
+        self.evening_from = self.evening_from.and(Some(0));
         self.look_at_all_slots();
     }
 
@@ -133,6 +164,8 @@ impl PieceWriter {
         }
         if self.copied_vertices < counts.owned_slots {
             self.copy_some(graph, counts, budget);
+        } else if let Some(first) = self.evening_from {
+            self.evening_from = self.even_out(graph, first, budget);
         }
         let is_complete = self.copied_vertices == counts.owned_slots;
         if is_complete {
@@ -145,11 +178,11 @@ impl PieceWriter {
         let count = self.pieces.len() as u8;
         let mut chunks = Vec::new();
         for (piece, number) in self.pieces.iter_mut().zip(0..) {
-            let was_complete = piece.was_complete.replace(is_complete);
+            let announced = piece.announced.replace((number, count, is_complete));
             let length = piece.records.bytes.len();
-            if length > 0 || was_complete != Some(is_complete) {
-                let header =
-                    ChunkHeader { number, count, is_first: was_complete.is_none(), is_complete, seal: piece.seal };
+            if length > 0 || announced != piece.announced {
+                let is_first = !std::mem::replace(&mut piece.has_begun, true);
+                let header = ChunkHeader { number, count, is_first, is_complete, seal: piece.seal };
                 let records = piece.records.bytes.drain(..).collect();
                 piece.records.bytes.shrink_to(4 * length);
                 chunks.push(Chunk { header, records });
@@ -184,7 +217,8 @@ impl PieceWriter {
     /// Newcomers join a neighbour's piece. The others go in runs of slots, which a compaction has made neighbours.
     fn copy_some(&mut self, graph: &Graph, counts: &Counts, mut budget: u64) {
         let size_of = |slot: Slot| 1 + graph.degree(slot) as u64;
-        while budget > 0
+        let mut newcomer_budget = budget.saturating_mul(NEWCOMER_BUDGETS);
+        while newcomer_budget > 0
             && let Some(slot) = self.newcomers.pop()
         {
             if graph.owns(slot) && self.piece_of(slot).is_none() {
@@ -193,7 +227,7 @@ impl PieceWriter {
                 let nearby = graph.neighbours(slot).filter_map(|(other, _)| self.piece_of(other)).find(has_room);
                 let number = nearby.unwrap_or_else(|| self.filling(mean));
                 self.copy(graph, slot, number);
-                budget = budget.saturating_sub(size_of(slot));
+                newcomer_budget = newcomer_budget.saturating_sub(size_of(slot));
             }
         }
         if !self.newcomers.is_empty() {
@@ -214,6 +248,28 @@ impl PieceWriter {
         }
     }
 
+    /// Moves runs of vertices from the pieces that are above the mean to those below. A vertex leaves one piece and
+    /// enters another in the same superstep, so the copy stays complete. Returns where to go on.
+    fn even_out(&mut self, graph: &Graph, first: Slot, mut budget: u64) -> Option<Slot> {
+        let mean = self.pieces.iter().map(|piece| piece.size).sum::<u64>().div_ceil(self.pieces.len() as u64);
+        for slot in first..self.by_slot.len() as Slot {
+            if budget == 0 {
+                return Some(slot);
+            }
+            let Some(from) = self.piece_of(slot).filter(|&from| self.pieces[from].size > mean) else { continue };
+            let size = 1 + graph.degree(slot) as u64;
+            let to = self.filling(mean);
+            let seal = self.copy(graph, slot, to);
+            self.copied_vertices -= 1;
+            let piece = &mut self.pieces[from];
+            piece.records.vertex(graph.id(slot), &Rare::Gone);
+            piece.size -= size;
+            piece.seal = piece.seal.wrapping_sub(seal);
+            budget = budget.saturating_sub(size);
+        }
+        None
+    }
+
     /// About the size that each piece would have if all were copied. The counts have edges and not pairs, so the
     /// vertices that have been copied stand for the rest, within the bounds that the edges set.
     fn mean_size(&self, counts: &Counts) -> u64 {
@@ -230,7 +286,8 @@ impl PieceWriter {
         self.filling
     }
 
-    fn copy(&mut self, graph: &Graph, slot: Slot, number: usize) {
+    /// Returns the vertex's share of the seal.
+    fn copy(&mut self, graph: &Graph, slot: Slot, number: usize) -> u32 {
         self.by_slot.resize(self.by_slot.len().max(slot as usize + 1), NO_PIECE);
         self.by_slot[slot as usize] = number as u8;
         self.copied_vertices += 1;
@@ -256,6 +313,7 @@ impl PieceWriter {
         });
         piece.size += 1 + graph.degree(slot) as u64;
         piece.seal = piece.seal.wrapping_add(counts.sum());
+        counts.sum()
     }
 }
 

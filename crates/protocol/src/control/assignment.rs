@@ -64,6 +64,7 @@ mod tests {
             replicas: 1,
             is_shadow: false,
             is_voluntary: false,
+            is_repairable: true,
             nonce: 0,
             home_key: 0,
             members,

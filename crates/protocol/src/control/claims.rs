@@ -216,6 +216,7 @@ impl ControlState {
         self.epochs_claimed = epoch.number;
         self.note_claim(&epoch);
         self.add_to_history(&epoch);
+        self.count_fallback(&epoch);
         if epoch.replicas == 1
             && let Some(replica) = self.replicas.first_mut()
             && replica.dispute.take().is_some()

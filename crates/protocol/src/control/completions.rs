@@ -8,7 +8,6 @@ use tidewater_host::Address;
 use tidewater_model::Superstep;
 
 use super::state::ControlState;
-use crate::epoch::Epoch;
 use crate::results::Proof;
 
 /// A superstep that every worker of its epoch has staged.
@@ -34,7 +33,7 @@ impl Epoch {
     /// The leader and its backup. One of them shows each superstep before any other worker does, so a gateway that has
     /// read of a completion in the control log must take the proof to no other.
     pub fn announcers(&self) -> Vec<Address> {
-        self.addresses([Self::LEADER].into_iter().chain(self.backup(Self::LEADER)))
+        self.addresses([self.leader()].into_iter().chain(self.backup(self.leader())))
     }
 }
 
@@ -70,6 +69,7 @@ mod tests {
     use super::*;
     use crate::control::replica::Declaration;
     use crate::control::state::ControlRecord;
+    use crate::epoch::Epoch;
 
     #[test]
     fn only_a_declared_superstep_of_a_running_epoch_completes() {

@@ -18,6 +18,7 @@ mod lost_writes;
 mod meetings;
 mod numbering;
 mod past_programs;
+mod repairs;
 mod replica;
 mod retention;
 #[cfg(test)]
@@ -45,6 +46,7 @@ pub use self::history::{EpochEvent, PastEpoch};
 pub use self::meetings::{Arrival, Meeting, Meetings};
 pub use self::numbering::{Numbering, REPLICAS_MAX};
 pub use self::past_programs::{PastError, PastPrograms};
+pub use self::repairs::Repairs;
 pub use self::replica::{Checkpoint, Declaration, Dismissal, Halt, ReplicaState};
 pub use self::retention::Retention;
 pub use self::shadows::{Promotion, Served, Trial, TrialError};

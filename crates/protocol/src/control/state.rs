@@ -27,6 +27,7 @@ use super::lost_writes::LostWrites;
 use super::meetings::{Arrival, Meetings};
 use super::numbering::{Leap, Numbering};
 use super::past_programs::PastPrograms;
+use super::repairs::Repairs;
 use super::replica::{Checkpoint, Declaration, Halt, ReplicaState};
 use super::retention::Retention;
 use super::shadows::{Served, Trial};
@@ -288,6 +289,8 @@ pub struct ControlState {
     pub(super) worker_statuses: WorkerStatuses,
     /// The latest epochs, oldest first.
     pub(super) history: Vec<PastEpoch>,
+    /// What has become of the losses of workers.
+    pub(super) repairs: Repairs,
 }
 
 impl ControlRecord {

@@ -3,6 +3,8 @@
 //! An amendment counts at once, so the coordinators watch the new term's workers from then on. The leader takes it up
 //! after a superstep of its choice. Until it declares a superstep in the new term the old term's records count, and from
 //! then on they do not. The next amendment must wait until a superstep of the new term is complete.
+//!
+//! A repair waits for neither: it may follow any term, and from then on no record of an earlier term counts.
 
 use std::sync::Arc;
 
@@ -22,7 +24,7 @@ pub struct Transition {
     pub amendment: Amendment,
     /// The workers of the term before, if some of them leave. Those are still needed, and are not free for other work.
     pub former_members: Option<Vec<Member>>,
-    /// Whether it has declared a superstep.
+    /// Whether it has declared a superstep, or is a repair. Either fences the earlier terms.
     pub is_declared: bool,
 }
 
@@ -32,18 +34,24 @@ impl ReplicaState {
         self.epoch.as_ref().map_or(0, |epoch| epoch.term.number)
     }
 
+    /// Whether a repair has begun the newest term, and that has yet to complete a superstep.
+    pub fn is_repairing(&self) -> bool {
+        self.transition.as_ref().is_some_and(|transition| transition.amendment.is_repair)
+    }
+
     /// Whether this worker joins in a term that has yet to complete a superstep.
     pub fn is_joining(&self, member: &Member) -> bool {
         self.transition.as_ref().is_some_and(|transition| transition.amendment.joining.contains(member))
     }
 
     /// Whether a coordinator must tell a worker of the newest epoch, or of its present members. A worker that is at
-    /// work in an epoch hears of its terms from the leader.
+    /// work in an epoch hears of its terms from the leader, unless a repair begins them.
     pub fn is_news_to(&self, worker: &Heartbeat) -> bool {
         let Some(epoch) = &self.epoch else { return false };
-        let is_outside = || self.is_joining(&worker.member) || !self.members().contains(&worker.member);
+        let is_unled =
+            || epoch.term.is_repair() || self.is_joining(&worker.member) || !self.members().contains(&worker.member);
         epoch.number > worker.epoch
-            || (epoch.number == worker.epoch && epoch.term.members_since > worker.term.number && is_outside())
+            || (epoch.number == worker.epoch && epoch.term.members_since > worker.term.number && is_unled())
     }
 
     /// The term of the newest declaration.
@@ -63,6 +71,12 @@ impl ControlState {
         })
     }
 
+    /// Whether a repair has ended this term of an epoch.
+    pub fn has_repaired(&self, epoch: &Epoch) -> bool {
+        let newest = self.replica(epoch.replica).epoch.as_ref();
+        newest.is_some_and(|newest| newest.number == epoch.number && newest.term.last_repair > epoch.term.number)
+    }
+
     pub(super) fn amend(&mut self, amendment: Amendment) {
         if amendment.joining.iter().any(|member| self.has_member(&member.name)) {
             return;
@@ -70,14 +84,17 @@ impl ControlState {
         let Some(replica) = self.replicas.iter_mut().find(|replica| replica.is_running(amendment.epoch)) else {
             return;
         };
-        let is_ready = replica.transition.is_none() && replica.has_recovered();
-        let Some(amended) = replica.epoch.as_ref().filter(|_| is_ready).and_then(|epoch| amendment.apply_to(epoch))
+        let is_repair = amendment.is_repair;
+        let is_ready = (is_repair || replica.transition.is_none()) && replica.has_recovered();
+        let amended = replica.epoch.as_ref().filter(|_| is_ready).and_then(|epoch| amendment.apply_to(epoch));
+        // A worker that is still joining may have no superstep to go back to, so a repair must leave it out.
+        let Some(amended) = amended.filter(|epoch| !epoch.members.iter().any(|member| replica.is_joining(member)))
         else {
             return;
         };
         self.worker_statuses.retain(|name, _| amendment.joining.iter().all(|member| member.name != *name));
-        let former_members = (!amendment.vacated.is_empty()).then(|| replica.members().to_vec());
-        replica.transition = Some(Transition { amendment, former_members, is_declared: false });
+        let former_members = (!is_repair && !amendment.vacated.is_empty()).then(|| replica.members().to_vec());
+        replica.transition = Some(Transition { amendment, former_members, is_declared: is_repair });
         replica.epoch = Some(Arc::new(amended));
         self.revision += 1;
     }
@@ -100,7 +117,8 @@ impl ControlState {
                 return replica.epoch.as_ref().is_some_and(|epoch| term >= epoch.term.members_since);
             }
             (ControlRecord::Declare { .. }, Some(transition)) if is_newest => transition.is_declared = true,
-            (ControlRecord::Complete { .. }, Some(Transition { is_declared: true, .. })) if is_newest => {
+            (ControlRecord::Complete { .. }, Some(Transition { is_declared: true, amendment, .. })) if is_newest => {
+                self.repairs.completed += u64::from(amendment.is_repair);
                 replica.transition = None;
                 self.revision += 1;
             }
@@ -162,6 +180,33 @@ mod tests {
             let found = (state.declared.superstep, state.highest_completed(), state.replica(0).term_number());
             assert_eq!(found, (declared, completed, term), "{record:?}");
         }
+    }
+
+    #[test]
+    fn a_repair_fences_the_old_term_at_once_and_counts_when_it_completes_or_falls_back() {
+        let mut state = ControlState::default();
+        let first = Epoch::on_machines("abcde".chars());
+        let repair = |state: &ControlState, lost| {
+            let epoch = state.replica(0).epoch.as_ref().unwrap();
+            ControlRecord::Amend(Box::new(Amendment::repair(epoch, lost, "").unwrap()))
+        };
+        let complete = |term, superstep| ControlRecord::Complete { epoch: 1, term, superstep };
+        for record in [ControlRecord::Claim(Arc::new(first.clone())), declare(0, 1), declare(0, 2), admit(1, "f")] {
+            log(&mut state, record);
+        }
+        for (lost, term) in [(vec![0], 1), (vec![0, 5], 2)] {
+            let record = repair(&state, lost);
+            log(&mut state, record);
+            assert_eq!(state.replica(0).term_number(), term, "the joining worker must be left out");
+        }
+        [complete(0, 2), declare(0, 3), declare(1, 3)].into_iter().for_each(|record| log(&mut state, record));
+        assert_eq!((state.declared.superstep, state.highest_completed(), state.has_repaired(&first)), (2, 0, true));
+
+        [declare(2, 5), complete(2, 5)].into_iter().for_each(|record| log(&mut state, record));
+        let second = ControlRecord::Claim(Arc::new(Epoch { number: 2, reason: "why".into(), ..first }));
+        [repair(&state, vec![2]), second].into_iter().for_each(|record| log(&mut state, record));
+        let repairs = state.repairs();
+        assert_eq!((repairs.completed, repairs.fallbacks, repairs.last_fallback.as_deref()), (1, 1, Some("why")));
     }
 
     #[test]

@@ -208,6 +208,7 @@ impl From<ControlState> for super::state::ControlState {
             claims: old.claims.into_iter().map(Into::into).collect(),
             revision: old.revision,
             configured: old.configured,
+            repairs: Default::default(),
             served: old.served,
             past_programs,
             meetings: old.meetings,

@@ -136,6 +136,11 @@ struct Entry {
 }
 
 impl Sources {
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
     /// Every run of ids that has been applied or closed, with its source.
     pub fn seen(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>)> {
         self.entries.iter().flat_map(|(source, entry)| {

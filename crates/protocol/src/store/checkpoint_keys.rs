@@ -61,8 +61,8 @@ pub fn probe_key(epoch: &Epoch) -> String {
 
 /// Objects by which to tell that a store holds a checkpoint: the leader's last delta, if there is one, and its base.
 pub fn identifying_keys(Checkpoint { epoch, base, head, .. }: &Checkpoint) -> impl Iterator<Item = String> {
-    let delta = (head > base).then(|| key(epoch, *head, Kind::Delta(Epoch::LEADER)));
-    delta.into_iter().chain([key(epoch, *base, Kind::Base(Epoch::LEADER, 0))])
+    let delta = (head > base).then(|| key(epoch, *head, Kind::Delta(epoch.leader())));
+    delta.into_iter().chain([key(epoch, *base, Kind::Base(epoch.leader(), 0))])
 }
 
 /// What an object's name says about it.
@@ -122,6 +122,7 @@ impl Checkpoint {
             replicas: 1,
             is_shadow: false,
             is_voluntary: false,
+            is_repairable: false,
             nonce: 0,
             home_key: 0,
             members: workers.iter().filter(|name| *name != VACANT).map(member).collect(),

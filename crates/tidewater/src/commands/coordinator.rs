@@ -62,6 +62,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
         expected_workers: own.workers.map_or(1, NonZero::get),
         failure_timeout,
         programs_as_written: settings.engine.programs_as_written(&engine.programs),
+        repairs: settings.engine.repairs.unwrap_or(true),
         settings: tidewater_protocol::settings::Settings { trim_after: settings.trim_after(), ..engine },
         seed: getrandom::u64()?,
     };

@@ -83,7 +83,7 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
         ("workers", format!("{} in epoch {}{replica}{others}", status.worker_count, status.epoch)),
         ("epoch", epoch(status)),
         ("zones", zones(status)),
-        ("pieces", format!("{} of {} workers are protected", status.protected_workers, status.worker_count)),
+        ("repairs", repairs(status)),
         ("memory", BinaryBytes(status.resident_bytes).to_string()),
         ("cut", format!("{:.1}%, with an imbalance of {:.2}", 100.0 * status.cut, status.imbalance)),
         ("migration", format!("{}; {} moves", describe_cap(&status.orders), HumanCount(status.moves))),
@@ -94,6 +94,13 @@ fn overview(Stamped { superstep, cutoff, value: status }: &Stamped<Status>) -> S
 fn epoch(status: &Status) -> String {
     let resizing = status.resizing.iter().map(|why| format!("; it is being resized, since {why}"));
     format!("began because {}{}", status.epoch_reason, resizing.format(""))
+}
+
+fn repairs(status: &Status) -> String {
+    let tidewater_api::Repairs { protected_workers, completed, fallbacks, last_fallback } = &status.repairs;
+    let why = last_fallback.iter().map(|why| format!(", the last because {why}"));
+    let protected = format!("{protected_workers} of {} workers are protected", status.worker_count);
+    format!("{protected}; {completed} repairs, and {fallbacks} fell back to a new epoch{}", why.format(""))
 }
 
 fn by_replica(replicas: &[ReplicaStatus]) -> String {

@@ -64,6 +64,9 @@ pub struct Engine {
     /// direct, grid (in two legs), relays (in three) or auto (by their number) [default: auto]
     #[arg(long, env = "TIDEWATER_ROUTE", value_parser = by_name::<Route>)]
     pub route: Option<Route>,
+    /// Whether a lone replica goes on without lost workers in place. It costs some CPU and memory [default: true]
+    #[arg(long, env = "TIDEWATER_REPAIRS", value_name = "BOOL")]
+    pub repairs: Option<bool>,
     /// How often a changing graph is checkpointed. A recovery replays about this much of the log [default: 3s]
     #[arg(long, env = "TIDEWATER_CHECKPOINT_INTERVAL", value_name = "DURATION")]
     pub checkpoint_interval: Option<Written<Period>>,
@@ -107,6 +110,7 @@ impl Engine {
             window: settings.window.map(|seconds| Written::of(format!("{seconds}s"))).transpose()?,
             placement: Some(Written::of(settings.placement)?),
             route: Some(settings.route),
+            repairs: None,
             checkpoint_interval: Some(Written::of(humantime::format_duration(settings.checkpoint_interval))?),
             trim_after: match settings.trim_after {
                 // The default depends on the store, and a restored cluster may have another.

@@ -122,8 +122,6 @@ async fn checkpoints_age_while_the_store_refuses_them_and_reads_stay_fresh() {
     let cluster = start(&["--workers", "2", "--checkpoint-interval", "100ms"]).await;
     let position = apply(&cluster, "a", &test_vector()).await as f64;
     await_metric(&cluster, "tidewater_checkpoint_cutoff", |cutoff| cutoff == position).await;
-    await_metric(&cluster, "tidewater_protected_workers", |workers| workers == 2.0).await;
-    assert!(run(&cluster, &["status"]).unwrap().contains("of 2 workers are protected"));
 
     // Nothing can be stored under a file.
     let (store, aside) = (cluster.dir().join("data/store"), cluster.dir().join("aside"));

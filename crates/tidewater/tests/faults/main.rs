@@ -14,6 +14,7 @@ mod kafka;
 mod nodes;
 mod overload;
 mod partitions;
+mod repairs;
 mod replicas;
 mod resizing;
 mod site;

@@ -18,7 +18,7 @@ fn add_worker(fixture: &Fixture, name: &str) -> (Process, TempDir) {
 }
 
 /// Waits for a status that is no older than any write so far, and passes this test.
-fn await_status(fixture: &Fixture, what: &str, test: impl Fn(&Value) -> bool) -> Value {
+pub fn await_status(fixture: &Fixture, what: &str, test: impl Fn(&Value) -> bool) -> Value {
     let cutoff = fixture.progress().acknowledged;
     let url = format!("{}/v1/status?workers=true&min_cutoff={cutoff}", fixture.cluster.gateways()[0]);
     wait_for(what, || get(&url).ok().filter(&test))

@@ -13,7 +13,7 @@ use super::checkpointer::SaveProgress;
 /// The end of a superstep at which every worker saves its state.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Barrier {
-    /// Counted from 1 in each epoch.
+    /// Counted from 1 in each epoch, and from far higher after each repair.
     pub number: u64,
     /// Set if each worker is to save a base besides its delta.
     pub base: Option<Urgency>,
@@ -58,19 +58,20 @@ pub(crate) struct Planner {
 
 impl Planner {
     pub(crate) fn new(epoch: &Epoch) -> Self {
+        let head = epoch.term.first_serial();
         Self {
             epoch: epoch.number,
             term: epoch.term.number,
             interval: epoch.settings.checkpoint_interval,
             deltas_max: epoch.settings.limits.deltas_max,
-            head: 0,
+            head,
             head_cutoff: 0,
             head_time: None,
             is_head_saved: true,
             base: 0,
             saved_base: 0,
             // No journal is kept until the first barrier.
-            last_gap: 1,
+            last_gap: head + 1,
             reach: (0, 0),
             has_import: false,
             is_base_urgent: false,

@@ -145,6 +145,24 @@ impl LogApplier {
         self.epoch = Arc::clone(epoch);
     }
 
+    /// Takes the log up to `cutoff` and sends nothing, since the workers have applied it.
+    pub(super) async fn pass_over(&mut self, cutoff: Position) -> Result<(), EpochError> {
+        self.cutoff = Some(cutoff);
+        while self.sequencer.position() < cutoff {
+            if self.backlog.is_empty() {
+                self.await_declared_records().await?;
+                self.await_record().await?;
+                self.fill_backlog();
+            }
+            self.examine_next_chunk().await?;
+            self.wave(&mut SendBuffers::default())?;
+            self.take_call_records();
+        }
+        self.phase = Phase::Idle;
+        self.cutoff = None;
+        Ok(())
+    }
+
     /// Its state as of the last record that has been sent.
     pub(super) fn sequencer(&self) -> &Sequencer {
         &self.sequencer

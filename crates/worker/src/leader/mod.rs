@@ -1,4 +1,4 @@
-//! What worker 0 does besides its share of the graph: it turns the update log into supersteps, and declares them.
+//! What the leader does besides its share of the graph: it turns the update log into supersteps, and declares them.
 //!
 //! The `LogApplier` decides which records a superstep takes, and the `Scheduler` what else it does. The [`Leader`]
 //! passes values between the two, and is alone in writing to the control log and in hearing from readers.
@@ -17,6 +17,7 @@ mod preview;
 mod read_ahead;
 mod replica_lag;
 mod requests;
+mod restart;
 mod scheduler;
 mod sequencer;
 mod shared_cutoffs;
@@ -43,6 +44,7 @@ pub use self::pacing::Placing;
 pub(crate) use self::plan::{Purpose, SuperstepPlan, Wave};
 use self::preview::Preview;
 pub use self::requests::LeaderRequests;
+pub(crate) use self::restart::SavedSequencer;
 use self::scheduler::Scheduler;
 pub use self::sequencer::Sequencer;
 use self::shared_cutoffs::SharedCutoffs;
@@ -119,7 +121,7 @@ impl Leader {
         requests.open_for(Some(epoch.number));
         let mut applier = LogApplier::start(host, epoch, &state, sequencer, peers.memory().buffer_bytes_max());
         let scheduler = Scheduler::new(epoch, &state, edges, host.runtime.now());
-        let follows_leap = state.follows_leap(epoch.number);
+        let follows_leap = state.follows_leap(epoch.number) && !epoch.term.is_repair();
         let control = Control::resume(host, state);
         if follows_leap {
             applier.take_whole_log(LogEnd::new(&control));
@@ -365,6 +367,10 @@ impl Leader {
         let began = self.now();
         let superseded = self.control.until(|state| state.has_superseded(&self.epoch).then_some(()));
         race(superseded.err_into(), wait).await?;
+        if self.control.read(|state| state.has_repaired(&self.epoch)) {
+            // The record may have been refused. A coordinator is about to tell this worker whether it has survived.
+            return std::future::pending().await;
+        }
         match self.control.read(|state| state.has_superseded(&self.epoch)) {
             true => Err(EpochError::Superseded),
             false => Ok(self.now() - began),

@@ -44,6 +44,8 @@ pub(crate) enum Purpose {
 pub(crate) struct SuperstepPlan {
     pub superstep: Superstep,
     pub cutoff: Position,
+    /// The running checksum of the log up to there.
+    pub log_checksum: u64,
     pub sources: SourceFigures,
     pub stream_time: StreamTime,
     /// Whether there is anything to apply or compute. If not, the exchanges for that are left out.

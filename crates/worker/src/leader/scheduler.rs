@@ -58,12 +58,21 @@ impl Scheduler {
             inherited_edges,
             pin_requests: Vec::new(),
             meeting_pin_requests: Vec::new(),
-            pins_granted: 0,
+            pins_granted: epoch.term.first_serial(),
             checkpoints: Planner::new(epoch),
             pacing: Pacing::new(now),
             replica_lag: ReplicaLag::default(),
             catch_up: CatchUp::default(),
         }
+    }
+
+    /// Goes on after a repair, from a superstep of an earlier term that every survivor has staged.
+    pub(super) fn resume(&mut self, summary: &Arc<Summary>, term: u64) {
+        // Each term since may have used one number that the control log never accepted.
+        self.leap = self.declared.superstep.max(summary.stamp.superstep) + (self.term - term);
+        self.previous = Some(Arc::clone(summary));
+        self.is_term_new = true;
+        self.catch_up = CatchUp::BEGUN;
     }
 
     pub(super) fn declared(&self) -> Declaration {
@@ -149,7 +158,7 @@ impl Scheduler {
             is_leap,
             taken: _,
         } = applied;
-        let has_news = is_full_run || cutoff > self.declared.cutoff;
+        let has_news = is_full_run || self.previous.as_ref().is_none_or(|previous| cutoff > previous.stamp.cutoff);
         // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
         let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
         let floors = [self.leap.max(control.declared().superstep), control.declared().superstep, 0];
@@ -181,6 +190,7 @@ impl Scheduler {
         SuperstepPlan {
             superstep: self.declared.superstep,
             cutoff,
+            log_checksum,
             sources,
             stream_time,
             has_news,

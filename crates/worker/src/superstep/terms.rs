@@ -7,18 +7,25 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use tidewater_compute::exchange::{Aggregate, Outbox};
+use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
 use tidewater_graph::ensure_parity;
+use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::Traffic;
 use tidewater_protocol::term::Amendment;
 
 use super::{Driver, settings_crc};
 
-/// What the workers that leave have sent in this epoch.
+/// What some workers have sent in this epoch.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct BytesSent([u64; Traffic::ALL.len()]);
+pub(super) struct BytesSent(pub [u64; Traffic::ALL.len()]);
+
+impl BytesSent {
+    pub(super) fn of(peers: &Peers) -> Self {
+        Self(Traffic::ALL.map(|kind| peers.bytes_sent(kind)))
+    }
+}
 
 impl Aggregate for BytesSent {
     const TAG: [u8; 4] = *b"sent";
@@ -37,22 +44,33 @@ impl Driver<'_> {
         if is_leaving {
             return Ok(ControlFlow::Break(()));
         }
-        ensure_parity(settings_crc(self.peers, &self.shard) == self.settings_crc);
-        self.peers.begin_term(&epoch);
-        self.settings_crc = settings_crc(self.peers, &self.shard);
+        self.enter_term(&epoch);
         self.begin_term().await.map(ControlFlow::Continue)
+    }
+
+    /// Exchanges are among this term's workers from now on.
+    pub(super) fn enter_term(&mut self, epoch: &Arc<Epoch>) {
+        ensure_parity(settings_crc(self.peers, &self.shard) == self.settings_crc);
+        self.peers.begin_term(epoch);
+        self.settings_crc = settings_crc(self.peers, &self.shard);
+    }
+
+    /// Tells the parts that have nothing to hand over.
+    pub(super) fn tell_parts_of_term(&mut self) {
+        let Self { worker, peers, migrator, checkpointer, leader, .. } = self;
+        let epoch = peers.epoch();
+        worker.store.rely_on(epoch.addresses(epoch.store_verifiers(peers.rank())));
+        migrator.begin_term(epoch, || worker.config.make_policy(peers));
+        checkpointer.begin_term(epoch);
+        leader.iter_mut().for_each(|leader| leader.begin_term(epoch));
     }
 
     /// The first exchange of a term, in which buckets change hands, and workers that join learn what all others know.
     pub(super) async fn begin_term(&mut self) -> Result<(), EpochError> {
-        let Self { worker, peers, shard, programs, publisher, migrator, checkpointer, leader, .. } = self;
+        let began = self.worker.host.runtime.now();
+        self.tell_parts_of_term();
+        let Self { worker, peers, shard, programs, publisher, .. } = self;
         let epoch = Arc::clone(peers.epoch());
-        let began = worker.host.runtime.now();
-        worker.store.rely_on(epoch.addresses(epoch.store_verifiers(peers.rank())));
-        migrator.begin_term(&epoch, || worker.config.make_policy(peers));
-        checkpointer.begin_term(&epoch);
-        leader.iter_mut().for_each(|leader| leader.begin_term(&epoch));
-
         let mut outbox = Outbox::default();
         shard.hand_over(peers, &mut outbox);
         programs.hand_over(peers, &mut outbox);
@@ -74,7 +92,7 @@ impl Driver<'_> {
             }
             self.publisher.pass_on_rest(&mut outbox);
             self.migrator.report(&mut outbox);
-            outbox.add(BytesSent(Traffic::ALL.map(|kind| self.peers.bytes_sent(kind))));
+            outbox.add(BytesSent::of(self.peers));
         }
         let inbox = self.peers.exchange(outbox).await?;
         if self.peers.is_leader() {

@@ -10,6 +10,7 @@ mod replicas;
 use std::fmt;
 
 use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::CANNOT_REPAIR;
 
 pub(crate) use self::liveness::{PATIENCE, litter, progress, recovery, surplus_anchors};
 pub(crate) use self::oracle::Oracle;
@@ -28,6 +29,7 @@ const EXCUSES: &[(&str, &str)] = &[
     ("does not answer", "epochs given up: a peer was silent"),
     ("cannot reach its peers", "epochs given up: cut off"),
     ("the control log has ended this epoch", "epochs given up: superseded"),
+    (CANNOT_REPAIR, "epochs given up: a repair fell back"),
     ("this leader cannot reach the logs", "leaders that made way"),
     ("was trimmed past this coordinator", "coordinators that started again"),
     ("could not read an import", "import reads retried"),

@@ -48,7 +48,7 @@ fn inspect(
     partition: &Partition,
     protector: &Protector,
 ) {
-    let moment = (peers.epoch().nonce, superstep);
+    let moment = (peers.epoch().nonce ^ peers.epoch().term.number, superstep);
     let mut note = |owner: Rank, add: &dyn Fn(&mut Sighting)| {
         let (seen_at, sighting) = sightings.entry((peers.epoch().replica, owner)).or_default();
         if std::mem::replace(seen_at, moment) != moment {

@@ -72,7 +72,7 @@ pub(super) fn kept(
     }
     let checkpoints = control.replicas().iter().flat_map(|replica| &replica.checkpoints);
     for (Checkpoint { epoch, base, head, .. }, store) in checkpoints.flat_map(|kept| Some(kept).zip(store)) {
-        for part in [format!("{base}.base-0"), format!("{head}.sequencer")] {
+        for part in [format!("{base}.base-{}", epoch.leader()), format!("{head}.sequencer")] {
             let key = folder(epoch) + &part;
             require!("kept", store.contains_key(&key), "{key} was deleted");
         }

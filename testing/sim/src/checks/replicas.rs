@@ -16,10 +16,11 @@ fn decode(logged: &Logged) -> ControlRecord {
 }
 
 /// The log without the claims and amendments that were refused, and without the declarations of epochs that had been ended by
-/// something other than a claim.
+/// something other than a claim. Nor has it the supersteps of terms that a repair had ended.
 pub(super) fn without_void_records(control_log: Vec<Logged>) -> Vec<Logged> {
     let mut state = ControlState::default();
     let mut replica_of = BTreeMap::new();
+    let mut last_repairs = BTreeMap::new();
     let counts = |(logged, position): &(Logged, u64)| {
         let (record, claimed_before) = (decode(logged), state.epoch_number());
         let revision_before = state.revision();
@@ -30,7 +31,16 @@ pub(super) fn without_void_records(control_log: Vec<Logged>) -> Vec<Logged> {
                 true
             }
             ControlRecord::Claim(_) => false,
-            ControlRecord::Amend(_) => state.revision() > revision_before,
+            ControlRecord::Amend(amendment) if state.revision() > revision_before => {
+                last_repairs.extend(amendment.is_repair.then_some((amendment.epoch, amendment.term)));
+                true
+            }
+            ControlRecord::Amend(_) => false,
+            ControlRecord::Declare { epoch, term, .. } | ControlRecord::Complete { epoch, term, .. }
+                if Some(&term) < last_repairs.get(&epoch) =>
+            {
+                false
+            }
             ControlRecord::Declare { epoch, .. } => replica_of.get(&epoch).is_none_or(|&replica| {
                 let ReplicaState { epoch, halted, dismissal, .. } = state.replica(replica);
                 epoch.is_some() && halted.is_none() && dismissal.is_none()

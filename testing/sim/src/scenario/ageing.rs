@@ -185,6 +185,7 @@ fn setup() -> Setup {
         ..Settings::default()
     };
     Setup {
+        repairs: false,
         has_fields: false,
         coordinators: 2,
         are_coordinators_told: true,

@@ -31,7 +31,7 @@ struct Progress {
 
 /// Each write of the `opening` gets a superstep to itself, before the random ones begin.
 pub(super) async fn run(load: &Load, opening: Vec<Write>) -> Verdict {
-    let Load { cluster, stream } = load;
+    let Load { cluster, stream, .. } = load;
     let (world, setup) = (&cluster.world, cluster.setup.lock().clone());
     let mut rng = world.rng();
     require!(

@@ -17,7 +17,7 @@ use tidewater_protocol::settings::Limits;
 
 use self::scripted::{
     feeds, floors, healing, health, late_losses, leaps, logs, mended_logs, misleading_stores, nodes, programs, readers,
-    replicas, sickness, stops, storage, terms, time, turns, witnesses,
+    repairs, replicas, sickness, stops, storage, terms, time, turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -307,6 +307,16 @@ pub enum Scenario {
     LongPatchyStore,
     /// A read with no floor does not go back on a gateway that polls nodes which are behind too
     PolledFloor,
+    /// Workers and machines are lost one after another, with no new epoch and no failed read
+    RepairedLosses,
+    /// The same when a machine's next worker is lost during the repair of its last
+    LossDuringRepair,
+    /// The same when terms end at random with nobody lost, so that every worker undoes
+    NeedlessRepairs,
+    /// A loss that cannot be repaired takes a new epoch, which says why
+    FailedRepair,
+    /// `import-storm` on a lone replica that repairs what it can
+    StormRepairs,
 }
 
 impl Scenario {
@@ -352,7 +362,7 @@ impl Scenario {
             Self::Promotion => turns::promotion(load).await,
             Self::DifferingReplica => turns::differing_replica(load).await,
             Self::AbandonedReplica => turns::abandoned_replica(load).await,
-            Self::ImportStorm => storm::with_imports(load).await,
+            Self::ImportStorm | Self::StormRepairs => storm::with_imports(load).await,
             Self::ReturningMachine => healing::returning_machine(load).await,
             Self::PatchyStore => healing::patchy_store(load).await,
             Self::ShortReplica => healing::short_replica(load).await,
@@ -455,6 +465,10 @@ impl Scenario {
             Self::BrokenHandover => terms::broken_handover(load).await,
             Self::DrainedHistory => terms::drained_history(load).await,
             Self::ReleasedSpare => terms::released_spare(load).await,
+            Self::RepairedLosses => repairs::repaired_losses(load).await,
+            Self::LossDuringRepair => repairs::loss_during_repair(load).await,
+            Self::NeedlessRepairs => repairs::needless_repairs(load).await,
+            Self::FailedRepair => repairs::failed_repair(load).await,
         };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.
@@ -469,6 +483,10 @@ impl Scenario {
             Self::CalmScoredFields => return fields::scored_setup(Self::Calm.setup(rng), rng),
             Self::StormScoredFields => return fields::scored_setup(Self::ImportStorm.setup(rng), rng),
             Self::ResizedScoredFields => return fields::scored_setup(Self::LiveResize.setup(rng), rng),
+            Self::StormRepairs => return repairs::setup(Self::ImportStorm.setup(rng), rng),
+            Self::RepairedLosses | Self::LossDuringRepair | Self::NeedlessRepairs | Self::FailedRepair => {
+                return repairs::setup_without_fallbacks(rng);
+            }
             Self::WaitingFields => return fields::setup(Self::WrongDates.setup(rng), rng),
             _ => {}
         }
@@ -667,6 +685,8 @@ impl Scenario {
 fn count_work(cluster: &Cluster) {
     let (observer, control, mut moves) = (&cluster.world.observer, cluster.control(), BTreeMap::new());
     observer.count("epochs", control.epoch_number());
+    observer.count("repairs", control.repairs().completed);
+    observer.count("repairs that fell back", control.repairs().fallbacks);
     observer.count("supersteps", control.replicas().iter().map(|replica| replica.declarations).sum::<u64>());
     observer.count("records acknowledged", cluster.history.acknowledgements.lock().len() as u64);
     for read in cluster.history.reads.lock().iter() {

@@ -12,6 +12,7 @@ use tidewater_protocol::results::Layout;
 
 use super::{Ranking, Table, checked_summary, is_sealed};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
+use crate::publish::history::History;
 use crate::rounds::RankChange;
 
 /// The buckets that a worker holds, if it is the backup of only some of a home's. It is sent all that the home is, so
@@ -46,12 +47,13 @@ impl Aggregate for LeftShares {
 }
 
 impl Table {
-    /// Goes by a new term from now on. A bucket's old home sends its results to each new holder, and a worker that no
-    /// longer holds a bucket drops them. No result changes by this, so the history and the digest note nothing.
+    /// Goes by a new term from now on. A bucket's old home, or its backup if that is lost, sends its results to each new
+    /// holder, and a worker that no longer holds a bucket drops them.
+    /// No result changes by this, so the history and the digest note nothing.
     pub(in crate::publish) fn hand_over(&mut self, epoch: &Arc<Epoch>, rank: Rank, outbox: &mut Outbox) {
         let before = self.layout.epoch.buckets();
         let after = epoch.buckets();
-        let receivers = |bucket: Bucket| new_holders(before.holders(bucket), after.holders(bucket), rank);
+        let receivers = |bucket: Bucket| new_holders(before.holders(bucket), after.holders(bucket), rank, epoch);
         let homes = epoch.homes();
         let is_moving =
             Vec::from_iter((0..BUCKETS).map(|bucket| {
@@ -81,7 +83,11 @@ impl Table {
         }
         self.layout = Arc::new(Layout { epoch: Arc::clone(epoch), ..Layout::clone(&self.layout) });
         self.filter = BucketFilter::new(epoch, rank);
-        self.history.begin_term(&self.layout);
+        match epoch.term.is_repair() {
+            // A lost home's recent changes had no second copy, so feeds are told of a gap.
+            true => self.history = History::new(&self.layout, rank),
+            false => self.history.begin_term(&self.layout),
+        }
         self.digest.begin_term(epoch);
     }
 
@@ -116,7 +122,7 @@ impl Table {
 
     /// Takes in what [`Table::pass_on_rest`] sent.
     pub(in crate::publish) fn adopt_rest(&mut self, inbox: &Inbox, rank: Rank) -> Result<(), EpochError> {
-        if rank == Epoch::LEADER {
+        if rank == self.layout.epoch.leader() {
             self.digest.add(inbox.sum::<LeftShares>().0);
         }
         self.history.adopt(inbox)
@@ -135,6 +141,7 @@ impl Table {
 }
 
 /// The workers to which `sender` must send a bucket.
-fn new_holders(before: Holders, after: Holders, sender: Rank) -> impl Iterator<Item = Rank> {
-    after.ranks().filter(move |&holder| before.home == sender && !before.contains(holder))
+fn new_holders(before: Holders, after: Holders, sender: Rank, epoch: &Epoch) -> impl Iterator<Item = Rank> {
+    let is_due = before.ranks().find(|&holder| epoch.has_rank(holder)) == Some(sender);
+    after.ranks().filter(move |&holder| is_due && !before.contains(holder))
 }

@@ -51,6 +51,7 @@ impl From<Epoch> for Arc<epoch::Epoch> {
             replicas: old.replicas,
             is_shadow: old.is_shadow,
             is_voluntary: old.is_voluntary,
+            is_repairable: false,
             nonce: old.nonce,
             home_key: old.home_key,
             members: old.members.into_iter().map(Into::into).collect(),

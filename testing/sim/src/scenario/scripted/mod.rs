@@ -13,6 +13,7 @@ pub(super) mod nodes;
 pub(super) mod polled_floors;
 pub(super) mod programs;
 pub(super) mod readers;
+pub(super) mod repairs;
 pub(super) mod replicas;
 pub(super) mod sickness;
 pub(super) mod stops;

@@ -213,7 +213,7 @@ fn switch_off(cluster: &Cluster, node: usize) {
 }
 
 /// Waits for the next amendment to reach the control log. Returns whether its resize goes on after it.
-async fn await_amendment(cluster: &Cluster) -> bool {
+pub(super) async fn await_amendment(cluster: &Cluster) -> bool {
     let mut position = cluster.world.control.end();
     loop {
         position += 1;
@@ -223,7 +223,7 @@ async fn await_amendment(cluster: &Cluster) -> bool {
     }
 }
 
-async fn while_answered(cluster: &Cluster, meanwhile: impl Future<Output = Verdict>) -> Verdict {
+pub(super) async fn while_answered(cluster: &Cluster, meanwhile: impl Future<Output = Verdict>) -> Verdict {
     let reading = answered(cluster, GATEWAYS[0]).map_ok(|never| match never {});
     select(pin!(meanwhile), pin!(reading)).await.factor_first().0
 }

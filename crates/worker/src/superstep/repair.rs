@@ -1,0 +1,162 @@
+//! Going on without lost workers, in the same epoch. `journal/repairs.md` has the reasons.
+//!
+//! A repair ends a term wherever its workers are. The *stable* superstep is the last that all survivors have staged.
+//! Nobody passes the barrier after staging until everybody has staged, so each survivor either has that superstep
+//! staged or is within the next, which it undoes. Only a staged superstep is ever shown, so none that was shown is undone.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use tidewater_compute::exchange::{Channel, Outbox};
+use tidewater_compute::migrate::{Migration, Moves};
+use tidewater_compute::publish::Published;
+use tidewater_compute::repair::adopt;
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::results::{Proof, Traffic};
+
+use super::Driver;
+use super::terms::BytesSent;
+use crate::checkpoint::Checkpointer;
+use crate::leader::Leader;
+use crate::timing::PhaseTimer;
+use crate::waves::Waves;
+
+/// A superstep that this worker has staged.
+#[derive(Clone)]
+pub(super) struct Staged {
+    pub results: Arc<Published>,
+    pub log_checksum: u64,
+}
+
+impl Driver<'_> {
+    /// Whether the parts are to keep pieces and undo records.
+    pub(super) fn is_repairable(&self) -> bool {
+        self.peers.epoch().keeps_pieces() && self.programs.can_repair()
+    }
+
+    /// Notes that every worker has staged the superstep that this one has, so that it will never be undone.
+    pub(super) fn settle(&mut self) -> Result<(), EpochError> {
+        let Some(staged) = self.staged.take() else { return Ok(()) };
+        let summary = &staged.results.summary;
+        self.protector.complete(self.peers, summary.stamp.superstep)?;
+        if summary.protected_workers > 0 || summary.is_copying_pieces {
+            self.shard.settle();
+            self.programs.settle(self.peers.memory());
+            self.migrator.settle();
+            self.settled = Some(staged);
+            self.settled_digest = self.digest();
+        } else {
+            self.stop_recording();
+        }
+        Ok(())
+    }
+
+    /// Hashes of all that undoing must bring back. They read everything, so only a simulated worker has them.
+    pub(super) fn digest(&self) -> Option<[u64; 3]> {
+        let is_inspected = self.worker.config.piece_inspector.is_some() && self.settled.is_some();
+        is_inspected.then(|| {
+            let programs = self.programs.digest(self.shard.partition());
+            [self.shard.undo_digest(), programs.results, programs.local]
+        })
+    }
+
+    /// No repair is possible from now until the next superstep is settled.
+    pub(super) fn stop_recording(&mut self) {
+        self.shard.stop_recording();
+        self.programs.stop_recording();
+        self.settled = None;
+        self.worker.status.note_unprotected();
+    }
+
+    /// Begins the term of a repair. Another repair may drop this future too, at any await.
+    pub(super) async fn repair(&mut self, epoch: &Arc<Epoch>, control: ControlState) -> Result<(), EpochError> {
+        let mut timer = PhaseTimer::start(&self.worker.host.runtime);
+        self.leader = None;
+        self.worker.leader_requests.open_for(None);
+        self.completing = None;
+        self.waves = Waves::new(None);
+        self.checkpointer = Checkpointer::new(self.peers);
+        self.enter_term(epoch);
+
+        let Staged { results: stable, log_checksum } = self.return_to_stable().await?;
+        self.publisher.go_back_to(&stable);
+        self.tell_parts_of_term();
+        timer.end("undo");
+
+        // The leader's readers start now, and fetch the log while the vertices are being adopted.
+        if self.peers.is_leader() {
+            let sequencer = self.saved_sequencer.or_checkpointed(self.peers, &control).await?;
+            let edges = stable.summary.edges();
+            self.leader = Some(Leader::new(self.peers, control, sequencer, edges, &self.worker.leader_requests));
+            timer.end("sequencer");
+        }
+        self.adopt_lost_vertices(&stable).await?;
+        timer.end("adopt");
+
+        let mut outbox = Outbox::default();
+        self.publisher.hand_over(self.peers, &mut outbox);
+        self.publisher.take_over(&self.peers.exchange_in_bulk(outbox).await?)?;
+        timer.end("results");
+
+        if let Some(leader) = &mut self.leader {
+            leader.resume(&stable, log_checksum).await?;
+            timer.end("log");
+        }
+        timer.log_repair(epoch, stable.summary.stamp.superstep, self.migration.arrived.len());
+        Ok(())
+    }
+
+    /// Agrees with the other survivors on the stable superstep, and settles it or undoes all that came after it.
+    async fn return_to_stable(&mut self) -> Result<Staged, EpochError> {
+        const UNRECORDED: EpochError = EpochError::CannotRepair("it was in a full run, or kept no pieces");
+        let proof = |staged: &Staged| staged.results.proof();
+        let mut outbox = Outbox::default();
+        outbox.broadcast(Channel::Plan, &self.staged.as_ref().or(self.settled.as_ref()).map(proof));
+        outbox.add(BytesSent::of(self.peers));
+        self.migrator.report(&mut outbox);
+        let inbox = self.peers.exchange(outbox).await?;
+        let newest: Vec<Option<Proof>> = inbox.items(Channel::Plan).map_ok(|(_, proof)| proof).try_collect()?;
+        let agreed = newest.into_iter().min().flatten().ok_or(UNRECORDED)?;
+
+        if self.staged.as_ref().map(proof) == Some(agreed) {
+            self.settle()?;
+        } else {
+            self.staged = None;
+            self.protector.undo(&mut self.shard)?;
+            self.shard.undo()?;
+            self.programs.undo()?;
+            self.migrator.undo(self.worker.config.make_policy(self.peers));
+            if self.digest() != self.settled_digest {
+                return Err(EpochError::Inconsistent("undoing has not brought back the settled state"));
+            }
+        }
+        let stable = self.settled.clone().filter(|settled| proof(settled) == agreed).ok_or(UNRECORDED)?;
+
+        // The leader takes over the lost workers' counts, so that the epoch's totals do not fall.
+        if self.peers.is_leader() {
+            let summary = &stable.results.summary;
+            let BytesSent(sent) = inbox.sum();
+            self.peers.adopt_bytes_sent(
+                Traffic::ALL.map(|kind| summary.bytes_sent[kind as usize].saturating_sub(sent[kind as usize])),
+            );
+            self.migrator.adopt(bytemuck::cast(summary.moves.saturating_sub(inbox.sum::<Moves>().into())));
+        }
+        Ok(stable)
+    }
+
+    /// The next superstep tells the homes of their new owners, as it does after a migration.
+    async fn adopt_lost_vertices(&mut self, stable: &Published) -> Result<(), EpochError> {
+        let summary = &stable.summary;
+        let pieces = self.protector.pieces_at(summary.stamp.superstep).into_iter().flatten();
+        let before = &stable.table.layout().epoch;
+        let adoption = adopt(self.peers, before, pieces, &mut self.shard, &mut self.programs).await?;
+        let checksums = [adoption.checksums.edges(), adoption.checksums.activities()];
+        if checksums != [summary.edge_checksum, summary.activity_checksum] {
+            return Err(EpochError::Inconsistent("the repaired graph is not the one that was lost"));
+        }
+        self.migration = Migration { arrived: adoption.adopted, ..Migration::default() };
+        Ok(())
+    }
+}
