@@ -79,10 +79,11 @@ impl<T: Item> LongList<T> {
     }
 }
 
-/// Keyed, since slots are given out in order, and so can be aimed at.
+/// Keyed, since slots are given out in order, and so can be aimed at. The count is hashed too, or items that come in the
+/// order of a longer list would all fall into the first bucket.
 #[inline]
 fn number(secret: TableKey, key: Slot, bucket_count: usize) -> usize {
-    below(secret.hash(key.into()), bucket_count)
+    below(secret.hash((bucket_count as u64) << Slot::BITS | u64::from(key)), bucket_count)
 }
 
 #[cfg(test)]
@@ -91,6 +92,14 @@ mod tests {
     use crate::parity::tests::{flip, is_noticed, one_or_two};
 
     #[test]
+fn a_list_can_be_filled_in_the_order_of_a_longer_one() {
+let keys = LongList::new(&Vec::from_iter(0..20_000_u32)).to_vec();
+let mut list = LongList::new(&keys[..129]);
+keys[129..].iter().for_each(|&key| _ = list.update(key, |_| Some(key)));
+assert_eq!(list.length(), keys.len());
+}
+
+#[test]
     fn an_item_that_has_changed_is_noticed_by_whoever_reads_its_bucket_and_only_that_is_read() {
         for bits in one_or_two(0..40) {
             let mut list = LongList::new(&Vec::from_iter(0..500_u32));
