@@ -181,9 +181,11 @@ impl Protector {
     pub fn complete(&mut self, peers: &Peers, superstep: Superstep) -> Result<(), EpochError> {
         self.completed = superstep;
         self.unsettled.clear();
-        // Until now, a second repair could have needed the pieces of the term before.
+        // A repair needs the pieces of the term before, until a superstep of its own term is settled.
         let epoch = peers.epoch();
-        if std::mem::replace(&mut self.pruned_in, epoch.term.number) != epoch.term.number {
+        if self.term == Some(epoch.term.number)
+            && std::mem::replace(&mut self.pruned_in, epoch.term.number) != epoch.term.number
+        {
             self.held.retain(|&owner, _| epoch.has_rank(owner) && epoch.piece_holders(owner).contains(&peers.rank()));
         }
         self.held.values_mut().for_each(|held| held.complete(superstep));

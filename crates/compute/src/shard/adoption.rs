@@ -152,7 +152,7 @@ fn ensure_all_pieces(lost: &[Rank], inbox: &Inbox) -> Result<(), EpochError> {
             && headers.iter().all(|header| header.is_complete && usize::from(header.count) == headers.len())
             && headers.iter().map(|header| header.number).all_unique()
     };
-    lost.iter().all(is_whole).then_some(()).ok_or(EpochError::Inconsistent("a piece of a lost partition is missing"))
+    lost.iter().all(is_whole).then_some(()).ok_or(EpochError::CannotRepair("a piece of a lost partition is missing"))
 }
 
 #[cfg(test)]

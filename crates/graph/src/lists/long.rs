@@ -92,14 +92,14 @@ mod tests {
     use crate::parity::tests::{flip, is_noticed, one_or_two};
 
     #[test]
-fn a_list_can_be_filled_in_the_order_of_a_longer_one() {
-let keys = LongList::new(&Vec::from_iter(0..20_000_u32)).to_vec();
-let mut list = LongList::new(&keys[..129]);
-keys[129..].iter().for_each(|&key| _ = list.update(key, |_| Some(key)));
-assert_eq!(list.length(), keys.len());
-}
+    fn a_list_can_be_filled_in_the_order_of_a_longer_one() {
+        let keys = LongList::new(&Vec::from_iter(0..20_000_u32)).to_vec();
+        let mut list = LongList::new(&keys[..129]);
+        keys[129..].iter().for_each(|&key| _ = list.update(key, |_| Some(key)));
+        assert_eq!(list.length(), keys.len());
+    }
 
-#[test]
+    #[test]
     fn an_item_that_has_changed_is_noticed_by_whoever_reads_its_bucket_and_only_that_is_read() {
         for bits in one_or_two(0..40) {
             let mut list = LongList::new(&Vec::from_iter(0..500_u32));

@@ -83,8 +83,11 @@ impl Partition {
         self.undo.log = std::mem::take(&mut self.undo.log).step(step, |record| self.restore(record))?;
         self.undo.formerly_owned.clear();
         match step {
-            UndoStep::Settle { .. } => {
-                assert!(self.changes.touched.as_slice().is_empty(), "only a committed partition is settled");
+            UndoStep::Settle { bytes_max } => {
+                assert!(
+                    bytes_max == 0 || self.changes.touched.as_slice().is_empty(),
+                    "only a committed partition is settled"
+                );
                 self.undo.counts = self.counts;
                 self.undo.clock = self.clock();
                 self.undo.arrived_load = self.arrived_load;
