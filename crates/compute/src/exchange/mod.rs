@@ -151,7 +151,7 @@ impl Peers {
 
     /// Whether this worker reads the update log and declares supersteps.
     pub fn is_leader(&self) -> bool {
-        self.rank == Epoch::LEADER
+        self.rank == self.epoch.leader()
     }
 
     /// Which worker is the home of what.

@@ -120,7 +120,7 @@ impl Shard {
 
     /// See [`Partition::take_chunks`].
     pub(crate) fn take_chunks(&mut self, budget: u64) -> Result<Vec<Chunk>, EpochError> {
-        self.partition.take_chunks(budget).ok_or(EpochError::SpoiltGraph)
+        self.partition.take_chunks(budget).ok_or(EpochError::CorruptGraph)
     }
 
     /// Applies every worker's `changes`, without a log or a leader, and at stream time zero.
