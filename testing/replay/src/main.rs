@@ -59,6 +59,12 @@ struct Arguments {
     /// Keeps no pieces of partitions on other workers
     #[arg(long)]
     no_pieces: bool,
+    /// Keeps no undo records
+    #[arg(long)]
+    no_undo: bool,
+    /// Ends by undoing the last superstep, and repairing the loss of the last worker
+    #[arg(long, conflicts_with_all = ["no_pieces", "no_undo"])]
+    repair: bool,
     /// Each stage's updates in a superstep, and its number of supersteps
     #[arg(value_name = "UPDATES:SUPERSTEPS", value_parser = parse_stage, default_values = ["1000:400", "20000:40"])]
     stages: Vec<Stage>,
@@ -83,7 +89,7 @@ fn main() -> Result<()> {
 
 /// Returns the digest of every row that any superstep published.
 fn replay(arguments: Arguments) -> Result<u64> {
-    let Arguments { subscribers, workers, program, model, days, rate, seed, hub, clique, fields, saved, no_pieces, stages } =
+    let Arguments { subscribers, workers, program, model, days, rate, seed, hub, clique, fields, saved, stages, .. } =
         arguments;
     let model = model.map(std::fs::read_to_string).transpose()?;
     let program = ProgramSpec { model: model.as_deref().map(ModelFile::new), ..program };
@@ -108,7 +114,9 @@ fn replay(arguments: Arguments) -> Result<u64> {
     let replay = Replay {
         catalog: tidewater_builtin::catalog(),
         starts: starts.into_iter().map(|start| Cell::new(Some(start))).collect(),
-        has_pieces: !no_pieces,
+        has_pieces: !arguments.no_pieces,
+        has_undo: !arguments.no_undo,
+        ends_in_repair: arguments.repair,
         is_saving: to_save.is_some(),
         import_time,
         import_waves: (subscribers as usize).div_ceil(125_000),

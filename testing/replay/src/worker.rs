@@ -9,6 +9,7 @@ use tidewater_compute::exchange::{Channel, Outbox, Peers, SendBuffers};
 use tidewater_compute::planning::Edges;
 use tidewater_compute::protect::Protector;
 use tidewater_compute::publish::Publisher;
+use tidewater_compute::repair::adopt;
 use tidewater_compute::rounds::{Programs, Publication};
 use tidewater_compute::shard::{Shard, address, send_call_record};
 use tidewater_graph::Graph;
@@ -16,6 +17,7 @@ use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Change, Edge, Time, VertexId};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Stamp, Summary, Traffic};
+use tidewater_protocol::term::Amendment;
 use tidewater_workload::{Share, World};
 
 use crate::meters::{cpu_micros, resident_bytes};
@@ -30,6 +32,8 @@ pub struct Replay<'a> {
     pub starts: Vec<Cell<Option<Start>>>,
     pub is_saving: bool,
     pub has_pieces: bool,
+    pub has_undo: bool,
+    pub ends_in_repair: bool,
     pub import_time: Time,
     pub import_waves: usize,
     /// If calls have fields, how many earlier ones each imported row stands for.
@@ -116,6 +120,9 @@ impl<'a> Worker<'a> {
             println!("{:.1} resident bytes an edge", (resident_bytes() - replay.empty_bytes) / edges);
         }
         self.lap().await?;
+        if replay.ends_in_repair {
+            self.repair().await?;
+        }
         Ok(base.unwrap_or_default())
     }
 
@@ -188,24 +195,51 @@ impl<'a> Worker<'a> {
     async fn superstep(&mut self, wave: &[Change], times: Range<Time>) -> Result<[f64; 5], EpochError> {
         self.shard.journal().restart(usize::MAX);
         self.lap().await?;
+        if self.replay.has_pieces {
+            self.protector.complete(&self.peers, self.superstep)?;
+        }
+        let folds = self.lap().await?;
+        if self.replay.has_undo {
+            self.shard.settle();
+            self.programs.settle(self.peers.memory());
+        }
         self.apply(if self.peers.is_leader() { wave } else { &[] }, None, times).await?;
         let apply = self.lap().await?;
         let (results, compute) = self.compute().await?;
         let outbox = self.publisher.send(self.shard.partition(), &[], results);
         let publish = self.commit(outbox).await?;
-        let [pieces, folds] = if self.replay.has_pieces { self.protect().await? } else { [0.0; 2] };
+        let pieces = if self.replay.has_pieces { self.protect().await? } else { 0.0 };
         Ok([apply, compute, publish, pieces, folds])
     }
 
     /// The chunks have an exchange of their own here, so that they can be timed. Recording them is part of applying.
-    async fn protect(&mut self) -> Result<[f64; 2], EpochError> {
+    async fn protect(&mut self) -> Result<f64, EpochError> {
         let mut outbox = Outbox::default();
         self.protector.send(&self.peers, &mut self.shard, &mut outbox)?;
         let inbox = self.peers.exchange(outbox).await?;
         self.protector.receive(&self.peers, &mut self.shard, self.superstep, &inbox)?;
-        let sending = self.lap().await?;
-        self.protector.complete(&self.peers, self.superstep)?;
-        Ok([sending, self.lap().await?])
+        self.lap().await
+    }
+
+    /// Undoes the last superstep, and has the others adopt the last worker's vertices.
+    async fn repair(&mut self) -> Result<(), EpochError> {
+        let before = Arc::clone(self.peers.epoch());
+        let amendment = Amendment::repair(&before, vec![before.rank_count() - 1], "a replay");
+        let epoch = amendment.and_then(|it| it.apply_to(&before)).ok_or(EpochError::CannotRepair("too few workers"))?;
+        if epoch.is_vacant(self.peers.rank()) {
+            return Ok(());
+        }
+        self.peers.begin_term(&Arc::new(epoch));
+        self.lap().await?;
+        self.protector.undo(&mut self.shard)?;
+        self.shard.undo()?;
+        self.programs.undo()?;
+        let undo = self.lap().await?;
+        let pieces = self.protector.pieces_at(self.superstep - 1).into_iter().flatten();
+        adopt(&mut self.peers, &before, pieces, &mut self.shard, &mut self.programs).await?;
+        let phases = [("undo", undo), ("adopt", self.lap().await?)];
+        self.print("a survivor", self.peers.worker_count() as f64, &phases);
+        Ok(())
     }
 
     async fn apply(&mut self, wave: &[Change], rows: Option<Vec<Edge>>, times: Range<Time>) -> Result<(), EpochError> {
