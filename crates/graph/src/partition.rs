@@ -267,9 +267,10 @@ impl Partition {
         true
     }
 
-    /// Sets all of an owned vertex's counts in a full run, given in the order of its neighbours.
+    /// Sets all of an owned vertex's counts, given in the order of its neighbours. It keeps no account of the change, and
+    /// so is only for a full run, or for a vertex that has just been adopted.
     pub fn set_all_common(&mut self, slot: Slot, counts: &[u8]) {
-        assert!(self.changes.is_everything() && self.pending.is_none(), "only a full run keeps no account of changes");
+        assert!(self.pending.is_none(), "a compacted copy would miss these counts");
         self.graph.set_all_common(slot, counts);
     }
 
@@ -557,6 +558,7 @@ impl Partition {
         if self.owns(slot) {
             self.lists().prefetch_page(slot);
             self.seals.prefetch(slot);
+            self.pieces.prefetch(slot);
         } else {
             self.mirrors.prefetch_page(slot);
         }

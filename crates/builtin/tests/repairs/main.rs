@@ -1,6 +1,6 @@
 //! Workers die at every hop, the survivors undo and adopt, and every later superstep equals that of one unharmed worker.
 //!
-//! Each undo is also held against a digest of the settled state, and each journal against its graph.
+//! Each undo is also held against a digest of the settled state.
 
 mod calls;
 mod network;
@@ -105,6 +105,16 @@ fn a_term_ends_at_every_hop_with_nobody_lost() {
             had_finished
         };
         assert!((0..).find(is_beyond) >= Some(16));
+        scene.complete(false);
+    }
+}
+
+#[test]
+fn one_leader_after_another_is_lost() {
+    let mut scene = Scene::new(WORKERS, settings(), 10);
+    for leader in 0..WORKERS - 1 {
+        assert!(!scene.run.interrupt(&[(leader, Death { hops: 4 * leader as u64, frames: 0 })]));
+        scene.run.repair(&[leader]);
         scene.complete(false);
     }
 }

@@ -93,7 +93,7 @@ impl Run {
                 coverage.borrow_mut().adopted_copies += usize::from(is_adopted);
             }
             node.settled = Graph::clone(node.worker.shard.partition());
-            node.worker.check_journal().map(|()| node.worker.shares())
+            Ok::<_, EpochError>(node.worker.shares())
         })));
         self.superstep += 1;
         self.settled_term = Arc::clone(&self.term);

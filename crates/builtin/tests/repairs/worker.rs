@@ -8,7 +8,7 @@ use tidewater_compute::protect::ForeignPiece;
 use tidewater_compute::rounds::{Programs, StateDigest};
 use tidewater_compute::shard::{Checksums, CompactionVotes, Shard, address, send_call_record};
 use tidewater_graph::pieces::Piece;
-use tidewater_graph::{Graph, Journal, Partition};
+use tidewater_graph::{Graph, Partition};
 use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, Superstep, Window};
 use tidewater_placement::{LoadReport, MigrationStep, Offer, Policy, Request};
@@ -22,8 +22,6 @@ pub struct Worker {
     pub shard: Shard,
     pub programs: Programs,
     migrator: Migrator,
-    /// The graph as a checkpoint's deltas would give it.
-    replayed: Graph,
     settled_digest: (u64, StateDigest),
     /// A sum over the rows that the last superstep published.
     rows_digest: u64,
@@ -35,11 +33,9 @@ impl Worker {
             shard: Shard::empty(peers),
             programs: Programs::new(&tidewater_builtin::catalog(), &peers.epoch().settings.programs, peers.homes())?,
             migrator: Migrator::new(Box::new(AtRandom(0))),
-            replayed: Graph::new(peers.rank()),
             settled_digest: Default::default(),
             rows_digest: 0,
         };
-        worker.shard.journal().restart(usize::MAX);
         worker.settle(peers);
         Ok(worker)
     }
@@ -127,19 +123,6 @@ impl Worker {
 
     fn digest(&self) -> (u64, StateDigest) {
         (self.shard.undo_digest(), self.programs.digest(self.shard.partition()))
-    }
-
-    /// Checks that the journal gives the graph, whatever has been undone meanwhile.
-    pub fn check_journal(&mut self) -> Result<(), EpochError> {
-        let mut parts = self.shard.journal().restart(usize::MAX).expect("it has no bound");
-        parts.push(Journal::closing_part(&self.shard.partition().counts()));
-        parts.iter().try_for_each(|part| self.replayed.replay(part))?;
-        let partition = self.shard.partition();
-        let replayed = self.replayed.clone().checked(partition.rank())?;
-        for vertex in partition.index().slots_from(0).map(|slot| partition.vertex_ref(slot)) {
-            assert_eq!(replayed.index().slot(vertex.id).map(|slot| replayed.vertex_ref(slot)), Some(vertex));
-        }
-        Ok(())
     }
 }
 

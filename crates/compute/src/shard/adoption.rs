@@ -1,21 +1,35 @@
 //! Taking in the partitions of lost workers from their pieces. It is a migration whose sender is a copy.
 
+use bytemuck::{Pod, Zeroable};
+use hashbrown::HashSet;
 use itertools::Itertools;
-use tidewater_graph::pieces::{ChunkHeader, PieceVertex};
-use tidewater_graph::{MigratedVertex, Place, Slot, VertexRef};
-use tidewater_model::hash::Map;
+use tidewater_graph::pieces::ChunkHeader;
+use tidewater_graph::{PREFETCH_BATCH, Slot, VertexRef};
+use tidewater_model::hash::TableKey;
 use tidewater_model::{Rank, VertexId};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
-use super::{Checksums, PREFETCH_VERTICES, Shard};
+use super::routed::PackedPlace;
+use super::{Checksums, Shard};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::protect::ForeignPiece;
 use crate::repair::Adoption;
 
+const UNOWNED: EpochError = EpochError::Inconsistent("a repair has left an edge to a vertex that nobody owns");
+
+/// A home's answer about a vertex.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Location {
+    id: VertexId,
+    place: PackedPlace,
+    is_adopted: u8,
+}
+
 impl Shard {
     /// Adopts the vertices of the workers of `before` whose ranks are vacant in the term that `peers` have just begun,
-    /// in four exchanges. It includes [`Shard::hand_over`].
+    /// in three exchanges. It includes [`Shard::hand_over`].
     ///
     /// Every worker calls this with its shard, and all the pieces that it holds, as of one superstep. If a piece is
     /// missing they all fail, and only a new epoch can go on.
@@ -27,120 +41,88 @@ impl Shard {
     ) -> Result<Adoption, EpochError> {
         let lost = Vec::from_iter(before.ranks().filter(|&rank| !peers.epoch().has_rank(rank)));
         let mut outbox = Outbox::default();
-        let mut vertices = Vec::new();
+        self.hand_over(peers, &mut outbox);
+        let mut adopted = Vec::new();
         for ForeignPiece { owner, header, piece } in pieces.filter(|foreign| lost.contains(&foreign.owner)) {
             self.memory.ensure_room_to_adopt((piece.folded.bytes() + piece.tail_bytes()) as u64)?;
-            vertices.append(&mut piece.fold()?.vertices()?);
+            let slots = self.partition.adopt_piece(owner, piece.fold()?.vertices()?);
+            adopted.extend(slots.ok_or(EpochError::Inconsistent("a vertex was adopted twice"))?);
             outbox.broadcast(Channel::Tails, &(owner, header));
         }
-        self.hand_over(peers, &mut outbox);
-        self.tell_homes(peers, before, &vertices, &mut outbox);
+        self.tell_homes(peers, before, &adopted, &mut outbox);
         let inbox = peers.exchange(outbox).await?;
         ensure_all_pieces(&lost, &inbox)?;
         self.take_over(&inbox)?;
         // An entry that another home has just handed over may name a lost owner, so these come last.
         self.directory.absorb(Channel::Moves, &inbox)?;
+        let homed = inbox.items::<VertexRef>(Channel::Moves).map_ok(|(_, vertex)| vertex.id).try_collect()?;
 
-        let places = self.find_neighbours(peers, &vertices).await?;
-        let mut announcements = SendBuffers::default();
-        let adopted = self.take_in(vertices, &places, &mut announcements)?;
-        let mut outbox = Outbox::of(Channel::Moves, announcements);
+        let mut outbox = Outbox::of(Channel::Places, self.ask_for_lost_mirrors(peers));
         outbox.add(Checksums::of(&self.partition, &self.directory));
-        let inbox = peers.exchange(outbox).await?;
-        let checksums = inbox.sum::<Checksums>();
+        let questions = peers.exchange(outbox).await?;
+        let checksums = questions.sum::<Checksums>();
         checksums.verify()?;
-        Ok(Adoption { adopted, checksums, moved_mirrors: self.absorb_places(Channel::Moves, &inbox)? })
+        let answers = self.locate(&questions, &homed)?;
+        let answers = peers.exchange(Outbox::of(Channel::Places, answers)).await?;
+        Ok(Adoption { adopted, checksums, moved_mirrors: self.place_mirrors(&answers)? })
     }
 
-    /// Tells the homes what is being adopted here, and refills the directories that were lost.
-    fn tell_homes(&self, peers: &Peers, before: &Epoch, vertices: &[PieceVertex], outbox: &mut Outbox) {
+    /// Tells the homes what has been adopted here, and refills the directories that were lost.
+    fn tell_homes(&self, peers: &Peers, before: &Epoch, adopted: &[Slot], outbox: &mut Outbox) {
+        let partition = &self.partition;
         let homes = peers.homes();
-        let mut adopted = SendBuffers::default();
-        vertices.iter().for_each(|vertex| adopted.write(homes.of(vertex.id), &owned_by(peers.rank(), vertex)));
-        outbox.post(Channel::Moves, adopted);
-
+        let mut post = |channel, slots: &mut dyn Iterator<Item = Slot>| {
+            let mut buffers = SendBuffers::default();
+            slots.for_each(|slot| buffers.write(homes.of(partition.id(slot)), &partition.vertex_ref(slot)));
+            outbox.post(channel, buffers);
+        };
+        post(Channel::Moves, &mut adopted.iter().copied());
         let old_homes = before.homes();
-        let mut homeless = SendBuffers::default();
-        for slot in self.partition.owned() {
-            let id = self.partition.id(slot);
-            if !peers.epoch().has_rank(old_homes.of(id)) {
-                homeless.write(homes.of(id), &self.partition.vertex_ref(slot));
-            }
-        }
-        outbox.post(Channel::Places, homeless);
+        let is_homeless = |&slot: &Slot| !peers.epoch().has_rank(old_homes.of(partition.id(slot)));
+        post(Channel::Places, &mut partition.owned().filter(is_homeless));
     }
 
-    /// Asks the homes where these vertices' neighbours are, which also settles the edges between lost workers.
-    async fn find_neighbours(
-        &mut self,
-        peers: &mut Peers,
-        vertices: &[PieceVertex],
-    ) -> Result<Map<VertexId, Option<Place>>, EpochError> {
+    /// Asks the homes of the mirrors that are placed on lost workers, as the adopted vertices' new ones are too.
+    fn ask_for_lost_mirrors(&self, peers: &Peers) -> SendBuffers {
+        let partition = &self.partition;
         let homes = peers.homes();
-        let known = vertices.iter().map(|vertex| (vertex.id, Some(owned_by(peers.rank(), vertex).place)));
-        let mut places = Map::from_iter(known);
         let mut questions = SendBuffers::default();
-        for &(id, _) in vertices.iter().flat_map(|vertex| &vertex.neighbours) {
-            places.entry(id).or_insert_with(|| {
-                questions.write(homes.of(id), &id);
-                None
-            });
+        for slot in partition.index().slots_from(0).filter(|&it| !peers.epoch().has_rank(partition.place(it).owner())) {
+            questions.write_plain(homes.of(partition.id(slot)), &partition.id(slot));
         }
-        let inbox = peers.exchange(Outbox::of(Channel::Places, questions)).await?;
-
-        let mut answers = SendBuffers::default();
-        for batch in inbox.batches::<VertexId>(Channel::Places) {
-            let (asker, ids) = batch?;
-            self.directory.prefetch(ids.iter().copied());
-            ids.into_iter().for_each(|id| answers.write(asker, &(id, self.directory.find(id))));
-        }
-        for item in peers.exchange(Outbox::of(Channel::Places, answers)).await?.items(Channel::Places) {
-            let (_, (id, place)) = item?;
-            places.insert(id, place);
-        }
-        Ok(places)
+        questions
     }
 
-    /// Adds the vertices to the partition, and tells their neighbours' owners.
-    fn take_in(
-        &mut self,
-        vertices: Vec<PieceVertex>,
-        places: &Map<VertexId, Option<Place>>,
-        announcements: &mut SendBuffers,
-    ) -> Result<Vec<Slot>, EpochError> {
-        let rank = self.partition.rank();
-        let mut adopted = Vec::with_capacity(vertices.len());
-        for batch in &vertices.into_iter().chunks(PREFETCH_VERTICES) {
-            let batch: Option<Vec<MigratedVertex>> = batch.map(|vertex| with_places(rank, vertex, places)).collect();
-            let batch = batch.ok_or(EpochError::Inconsistent("a piece has an edge to a vertex that nobody owns"))?;
-            self.partition.prefetch_for_arrival(&batch);
-            for migrated in &batch {
-                let owners = migrated.neighbours.iter().map(|(other, _)| other.place.owner());
-                for owner in owners.filter(|&owner| owner != rank).sorted_unstable().dedup() {
-                    announcements.write(owner, &migrated.vertex);
+    /// Answers those questions. `adopted` are the vertices of this home that any worker has adopted.
+    fn locate(&self, questions: &Inbox, adopted: &HashSet<VertexId, TableKey>) -> Result<SendBuffers, EpochError> {
+        let mut answers = SendBuffers::default();
+        for (asker, body) in questions.messages(Channel::Places) {
+            for batch in body.as_chunks().0.chunks(PREFETCH_BATCH) {
+                let ids = batch.iter().copied().map(VertexId::from_ne_bytes);
+                self.directory.prefetch(ids.clone());
+                for id in ids {
+                    let place = self.directory.find(id).ok_or(UNOWNED)?.into();
+                    answers.write_plain(asker, &Location { id, place, is_adopted: adopted.contains(&id).into() });
                 }
-                adopted.push(
-                    self.partition.arrive(migrated).ok_or(EpochError::Inconsistent("a vertex was adopted twice"))?,
-                );
             }
         }
-        Ok(adopted)
+        Ok(answers)
     }
-}
 
-fn owned_by(rank: Rank, vertex: &PieceVertex) -> VertexRef {
-    VertexRef { id: vertex.id, place: Place::new(rank, vertex.is_hub) }
-}
-
-fn with_places(rank: Rank, vertex: PieceVertex, places: &Map<VertexId, Option<Place>>) -> Option<MigratedVertex> {
-    let neighbours = vertex.neighbours.iter().map(|&(id, edges)| Some((VertexRef { id, place: places[&id]? }, edges)));
-    Some(MigratedVertex {
-        vertex: owned_by(rank, &vertex),
-        mark: vertex.mark,
-        neighbours: neighbours.collect::<Option<_>>()?,
-        common: Vec::new(),
-        activity: vertex.activity,
-    })
+    /// Takes in the answers. Returns the mirrors of the vertices that other workers have adopted.
+    fn place_mirrors(&mut self, answers: &Inbox) -> Result<Vec<Slot>, EpochError> {
+        let partition = &mut self.partition;
+        let mut moved = Vec::new();
+        for batch in answers.plain_batches::<Location>(Channel::Places)? {
+            partition.index().prefetch(batch.iter().map(|location| location.id), |slot| partition.prefetch_place(slot));
+            for Location { id, place, is_adopted } in batch {
+                let slot = partition.index().slot(id).filter(|&slot| !partition.owns(slot)).ok_or(UNOWNED)?;
+                partition.set_place(slot, place.into());
+                moved.extend((is_adopted > 0).then_some(slot));
+            }
+        }
+        self.check_owners().map(|()| moved)
+    }
 }
 
 fn ensure_all_pieces(lost: &[Rank], inbox: &Inbox) -> Result<(), EpochError> {

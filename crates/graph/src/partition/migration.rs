@@ -1,10 +1,13 @@
-//! Vertices that leave for other workers, and that arrive from them.
+//! Vertices that leave for other workers, and that arrive from them or are adopted from their pieces.
+
+use tidewater_model::Rank;
 
 use super::undo::UndoRecord;
 use super::{Partition, VertexRef};
 use crate::counts::Sign;
 use crate::journal::Entry;
-use crate::{EdgePair, MigratedVertex, Neighbour, PREFETCH_BATCH, Slot};
+use crate::pieces::PieceVertex;
+use crate::{EdgePair, Journal, MigratedVertex, Neighbour, PREFETCH_BATCH, Place, Slot, SlotSet};
 
 impl Partition {
     /// Prepares for [`Graph::pack_vertex`] and [`Partition::depart`].
@@ -94,6 +97,53 @@ impl Partition {
             self.graph.set_common(slot, neighbour.other, count);
         }
         self.graph.set_owned(slot, true);
+    }
+
+    /// Takes in a piece of the partition of the worker `lost`. Returns the vertices' slots, or `None` if one is here already.
+    ///
+    /// A piece has no places, so each new mirror is put on `lost` until [`Partition::set_place`] corrects that. A compaction
+    /// and the journal are abandoned.
+    pub fn adopt_piece(&mut self, lost: Rank, vertices: Vec<PieceVertex>) -> Option<Vec<Slot>> {
+        self.abandon_compaction();
+        self.journal = Journal::default();
+        // All are owned before any has edges, so that those among them never pass through the mirrors' lists.
+        let mut slots = SlotSet::default();
+        for batch in vertices.chunks(PREFETCH_BATCH) {
+            self.index().prefetch(batch.iter().map(|vertex| vertex.id), |slot| self.prefetch_place(slot));
+            for &PieceVertex { id, is_hub, .. } in batch {
+                let slot = self.admit_as_mirror(VertexRef { id, place: Place::new(self.rank(), is_hub) });
+                if self.owns(slot) {
+                    return None;
+                }
+                self.graph.set_owned(slot, true);
+                self.mirrors.make_owned(slot);
+                slots.insert(slot);
+            }
+        }
+        let mut neighbours = Vec::new();
+        for (vertex, &slot) in vertices.into_iter().zip(slots.as_slice()) {
+            self.index()
+                .prefetch(vertex.neighbours.iter().map(|&(id, _)| id), |other| self.mirrors.prefetch_page(other));
+            neighbours.clear();
+            for (id, edges) in vertex.neighbours {
+                let unknown = VertexRef { id, place: Place::new(lost, false) };
+                let other = self.index().slot(id).unwrap_or_else(|| self.admit_as_mirror(unknown));
+                if !self.owns(other) {
+                    self.mirrors.add_neighbour(other, slot);
+                } else if slots.contains(other) && edges.received > 0 {
+                    // The count below takes every owned neighbour's edge to have been cut until now.
+                    self.counts.edges_cut += 1;
+                }
+                neighbours.push(Neighbour { other, edges });
+            }
+            self.graph.set_mark(slot, vertex.mark);
+            self.receive_activity(slot, &vertex.activity);
+            self.count_moving_vertex(Sign::ADD, slot, &neighbours);
+            self.graph.set_neighbours(slot, &neighbours);
+            self.arrived_load += self.load(slot);
+        }
+        slots.as_slice().iter().for_each(|&adopted| self.undo.log.record(|| UndoRecord::Arrived(adopted)));
+        Some(slots.take_sorted())
     }
 
     fn count_moving_vertex(&mut self, sign: Sign, slot: Slot, neighbours: &[Neighbour]) {

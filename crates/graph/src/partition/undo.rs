@@ -1,7 +1,7 @@
 //! Taking a partition back to where it was last settled.
 //!
 //! Every vertex and mirror gets back the slot that it had, so whatever else is kept by slot can be undone by itself.
-//! Undoing goes through the ordinary edits, and so the counts, the seals, the journal and the pieces follow.
+//! Undoing goes through the ordinary edits, and so the counts, the seals and the pieces follow.
 
 use tidewater_model::Mark;
 use tidewater_model::hash::mix_all;
@@ -9,8 +9,7 @@ use tidewater_model::hash::mix_all;
 use super::{Partition, VertexRef};
 use crate::activities::ActivityPatch;
 use crate::clock::Clock;
-use crate::journal::Entry;
-use crate::{CannotUndo, Counts, EdgePair, MigratedVertex, Place, Slot, SlotSet, UndoLog, UndoStep};
+use crate::{CannotUndo, Counts, EdgePair, Journal, MigratedVertex, Place, Slot, SlotSet, UndoLog, UndoStep};
 
 /// What one change replaced.
 #[derive(Debug)]
@@ -58,7 +57,8 @@ impl PartitionUndo {
 }
 
 impl Partition {
-    /// Settles this partition, which must be committed, or takes it back. Undoing abandons a compaction.
+    /// Settles this partition, which must be committed, or takes it back. Undoing abandons a compaction, and also
+    /// the journal, since the first checkpoint after a repair is a base.
     ///
     /// ```
     /// # use tidewater_graph::{Graph, Partition, Place, UndoStep, VertexRef};
@@ -79,6 +79,7 @@ impl Partition {
     pub fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
         if step == UndoStep::Undo {
             self.abandon_compaction();
+            self.journal = Journal::default();
         }
         self.undo.log = std::mem::take(&mut self.undo.log).step(step, |record| self.restore(record))?;
         self.undo.formerly_owned.clear();
@@ -143,24 +144,8 @@ impl Partition {
             UndoRecord::Freed(slot, vertex) => self.graph.readmit(slot, vertex),
             UndoRecord::Owned(slot) => self.disown_empty(slot),
             UndoRecord::Disowned(slot) => self.own_empty(slot),
-            UndoRecord::Arrived(slot) => {
-                self.journal_emptying(slot);
-                self.remove_vertex(slot);
-            }
+            UndoRecord::Arrived(slot) => self.remove_vertex(slot),
             UndoRecord::Departed(slot, migrated) => self.insert_vertex(slot, &migrated),
-        }
-    }
-
-    /// An undone arrival has no other place to name, so the journal is told that the vertex has lost all that it had.
-    fn journal_emptying(&mut self, slot: Slot) {
-        let Self { graph, journal, .. } = self;
-        let vertex = graph.vertex_ref(slot);
-        for (other, _) in graph.neighbours(slot) {
-            journal.record(|| Entry::EdgePair(vertex, graph.vertex_ref(other), EdgePair::default()));
-        }
-        journal.record(|| Entry::Mark(vertex, None));
-        if graph.activities().has(slot) {
-            journal.record(|| Entry::Activity(vertex, ActivityPatch::whole(&[])));
         }
     }
 }

@@ -133,11 +133,26 @@ impl FoldedPiece {
             let Attributes { id, is_hub, mark, activity } = take(&mut attributes)?;
             vertices.insert(id, PieceVertex { id, is_hub, mark, activity, neighbours: Vec::new() });
         }
+        // A vertex's edge pairs nearly always come in one run, so its list is looked up and allocated once.
+        let mut end_run = |id: VertexId, run: &mut Vec<_>| {
+            if !run.is_empty() {
+                vertices
+                    .entry(id)
+                    .or_insert_with(|| PieceVertex { id, ..PieceVertex::default() })
+                    .neighbours
+                    .append(run);
+            }
+        };
+        let mut run = Vec::new();
+        let mut run_id = 0;
         records::read(&self.edges, &mut Ends::default(), |[id, other], body| {
-            let vertex = vertices.entry(id).or_insert_with(|| PieceVertex { id, ..PieceVertex::default() });
-            vertex.neighbours.push((other, body.map(Code::edges).or_else(|rare| large_pair(&rare))?));
+            if id != run_id {
+                end_run(std::mem::replace(&mut run_id, id), &mut run);
+            }
+            run.push((other, body.map(Code::edges).or_else(|rare| large_pair(&rare))?));
             Ok(())
         })?;
+        end_run(run_id, &mut run);
         vertices.values_mut().for_each(|vertex| vertex.neighbours.sort_unstable_by_key(|&(id, _)| id));
         Ok(vertices.into_values().collect())
     }

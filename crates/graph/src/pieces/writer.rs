@@ -9,7 +9,7 @@ use super::records::{Attribute, Ends, Rare, RecordWriter};
 use super::{Chunk, ChunkHeader, PIECES_MAX};
 use crate::activities::ActivityPatch;
 use crate::counts::Sign;
-use crate::{Counts, EdgePair, Graph, Renumbering, Slot};
+use crate::{Counts, EdgePair, Graph, Renumbering, Slot, prefetch};
 
 const NO_PIECE: u8 = u8::MAX;
 /// A piece takes its vertices' new neighbours until its load is this far above the mean.
@@ -95,6 +95,12 @@ impl PieceWriter {
     /// How many owned slots are in a piece.
     pub fn copied_vertices(&self) -> u64 {
         self.copied_vertices
+    }
+
+    /// Prepares for a change to an owned slot.
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        self.by_slot.get(slot as usize).into_iter().for_each(prefetch);
     }
 
     /// In these, `seal_change` is what the change has added to [`Counts::sum`].

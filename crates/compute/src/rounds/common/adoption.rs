@@ -8,7 +8,6 @@ use tidewater_model::VertexId;
 use tidewater_model::hash::mix_all;
 use tidewater_protocol::error::EpochError;
 
-use super::intersect::Difference;
 use super::presence::Presence;
 use super::{CommonNeighbours, receive_differences};
 use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
@@ -58,27 +57,44 @@ impl CommonNeighbours {
         let partition = shard.partition();
         let index = partition.index();
         self.eligibility.absorb(partition, inbox)?;
-        let mut counter =
-            Counter { adopted, partition, is_listed: vec![false; index.slot_count() as usize], counts: Vec::new() };
-        let mut eligible = Vec::new();
-        for &slot in adopted.vertices.iter().filter(|&&slot| self.is_eligible(slot)) {
-            eligible.clear();
-            eligible.extend(partition.neighbour_slice(slot).slots().filter(|&other| self.is_eligible(other)));
-            counter.copy_from_survivors(slot, &eligible);
-            counter.intersect(slot, &eligible);
-        }
+        let mut listed = Listed { is_listed: vec![false; index.slot_count() as usize], slots: Vec::new() };
+        let mut differences = Vec::new();
         for list in inbox.items::<(VertexId, Vec<VertexId>)>(Channel::Neighbours) {
             let (_, (sender, ids)) = list?;
             index.prefetch(ids.iter().copied().chain([sender]), drop);
-            eligible.clear();
+            let sender = known_slot(index, sender)?;
             // A vertex that is not known here is no neighbour of any vertex here.
-            eligible.extend(ids.into_iter().filter_map(|id| index.slot(id)).filter(|&other| self.is_eligible(other)));
-            counter.intersect(known_slot(index, sender)?, &eligible);
+            listed.fill(ids.into_iter().filter_map(|id| index.slot(id)).filter(|&other| self.is_eligible(other)));
+            let receivers = listed.slots.iter().filter(|&&slot| adopted.contains(slot));
+            differences.extend(receivers.map(|&slot| (slot, sender, listed.count_among(slot, partition).into())));
         }
-        let mut counts = counter.counts;
-        receive_differences(&mut counts, partition, inbox)?;
-        counts.sort_unstable_by_key(|&(slot, ..)| slot);
-        shard.add_common(&counts)
+        differences.retain(|&(.., count)| count > 0);
+        receive_differences(&mut differences, partition, inbox)?;
+        differences.sort_unstable_by_key(|&(slot, ..)| slot);
+
+        self.count_local_pairs(adopted, shard, &mut listed);
+        shard.add_common(&differences)
+    }
+
+    /// Sets the counts of the adopted vertices' edge pairs with other vertices here.
+    fn count_local_pairs(&self, adopted: &Adopted, shard: &mut Shard, listed: &mut Listed) {
+        let mut counts = Vec::new();
+        for &slot in adopted.vertices.iter().filter(|&&slot| self.is_eligible(slot)) {
+            let partition = shard.partition();
+            let neighbours = partition.neighbour_slice(slot);
+            listed.fill(neighbours.slots().filter(|&other| self.is_eligible(other)));
+            counts.clear();
+            counts.extend(neighbours.slots().map(|other| {
+                if !listed.is_listed[other as usize] || !partition.owns(other) {
+                    0
+                } else if other > slot && adopted.contains(other) {
+                    listed.count_among(other, partition)
+                } else {
+                    partition.common(other, slot)
+                }
+            }));
+            shard.set_all_common(slot, &counts);
+        }
     }
 
     pub(in crate::rounds) fn digest(&self, partition: &Partition) -> StateDigest {
@@ -100,33 +116,21 @@ impl CommonNeighbours {
     }
 }
 
-/// Collects the counts of the vertices that were adopted here. Each method takes an eligible adopted vertex, with its
-/// eligible neighbours.
-struct Counter<'a> {
-    adopted: &'a Adopted,
-    partition: &'a Partition,
-    /// By slot, and all false between two calls.
+/// The eligible neighbours of one eligible vertex.
+struct Listed {
+    /// By slot.
     is_listed: Vec<bool>,
-    counts: Vec<Difference>,
+    slots: Vec<Slot>,
 }
 
-impl Counter<'_> {
-    /// Gives a vertex the counts that its neighbours here have kept.
-    fn copy_from_survivors(&mut self, vertex: Slot, neighbours: &[Slot]) {
-        let survivors = neighbours.iter().filter(|&&other| self.partition.owns(other) && !self.adopted.contains(other));
-        let counts = survivors.map(|&other| (vertex, other, self.partition.common(other, vertex).into()));
-        self.counts.extend(counts.filter(|&(.., count)| count > 0));
+impl Listed {
+    fn fill(&mut self, slots: impl Iterator<Item = Slot>) {
+        self.slots.drain(..).for_each(|slot| self.is_listed[slot as usize] = false);
+        self.slots.extend(slots.inspect(|&slot| self.is_listed[slot as usize] = true));
     }
 
-    /// Counts for each of a vertex's neighbours that was adopted here. The vertex itself may be anywhere.
-    fn intersect(&mut self, vertex: Slot, neighbours: &[Slot]) {
-        neighbours.iter().for_each(|&other| self.is_listed[other as usize] = true);
-        for &other in neighbours.iter().filter(|&&other| self.adopted.contains(other)) {
-            let thirds = self.partition.neighbour_slice(other);
-            if let count @ 1.. = thirds.slots().filter(|&third| self.is_listed[third as usize]).count() {
-                self.counts.push((other, vertex, count as i32));
-            }
-        }
-        neighbours.iter().for_each(|&other| self.is_listed[other as usize] = false);
+    /// How many of them are neighbours of another eligible vertex, which is owned here.
+    fn count_among(&self, other: Slot, partition: &Partition) -> u8 {
+        partition.neighbour_slice(other).slots().filter(|&third| self.is_listed[third as usize]).count() as u8
     }
 }
