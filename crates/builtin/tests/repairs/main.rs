@@ -10,15 +10,17 @@ mod worker;
 use tidewater_compute::exchange::in_memory;
 use tidewater_graph::CannotUndo;
 use tidewater_model::Rank;
+use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::route::Route;
 use tidewater_protocol::settings::Settings;
+use tidewater_reference::model_of_every_field;
 
 use self::network::Death;
 use self::run::Run;
 use self::worker::Worker;
 
 const WORKERS: usize = 5;
-/// Between them they have both layouts of values, margins, totals, tallies, groups, activities and common neighbours.
+/// Between them they have both layouts of values, margins, totals, tallies, groups, activities, handsets and common neighbours.
 const PROGRAMS: [&str; 7] = ["suspicion", "fraud", "degrees", "activity", "recent", "pagerank:2", "cdlp:2"];
 /// A death that lets all the work finish.
 const AT_THE_END: Death = Death { hops: u64::MAX, frames: 0 };
@@ -51,7 +53,9 @@ impl Scene {
 }
 
 fn settings() -> Settings {
-    Settings { programs: PROGRAMS.map(Into::into).into(), window: Some(calls::WINDOW), ..Settings::default() }
+    let mut programs = PROGRAMS.map(ProgramSpec::from);
+    programs[0].model = Some(ModelFile::new(&model_of_every_field(2, 7)));
+    Settings { programs: programs.into(), window: Some(calls::WINDOW), ..Settings::default() }
 }
 
 /// Has `attempt` cause a death at one hop after another, before a hop's first frame and in its middle, until it says

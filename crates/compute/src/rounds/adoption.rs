@@ -57,6 +57,12 @@ impl Adopted {
         self.slots.contains(slot)
     }
 
+    /// Whether a handset's users were listed at a lost home.
+    #[inline]
+    pub(super) fn is_handset_lost(&self, handset: u64) -> bool {
+        self.is_lost[self.old_homes.of(handset)]
+    }
+
     /// Whether the group with this key was at a lost home.
     #[inline]
     pub(super) fn is_group_lost(&self, key: u64) -> bool {
@@ -101,6 +107,9 @@ pub(super) trait Repairable {
         partition: &Partition,
         inbox: &Inbox,
     ) -> Result<(), EpochError>;
+
+    /// Takes in the counts of handsets' other users. They end as they were, so no vertex becomes active.
+    fn refill_other_users(&mut self, inbox: &Inbox) -> Result<(), EpochError>;
 
     fn digest(&self, partition: &Partition) -> StateDigest;
 }

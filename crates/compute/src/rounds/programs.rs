@@ -301,13 +301,18 @@ impl Programs {
         peers: &mut Peers,
         partition: &Partition,
     ) -> Result<(), EpochError> {
+        let Some(inbox) = self.answer_uses(round, peers).await? else { return Ok(()) };
+        self.computations.iter_mut().try_for_each(|computation| computation.absorb_other_users(partition, &inbox))
+    }
+
+    /// That exchange, if it is made. Returns the homes' answers.
+    async fn answer_uses(&mut self, round: &Inbox, peers: &mut Peers) -> Result<Option<Inbox>, EpochError> {
         if round.sum::<ReportedUses>().0 == 0 {
-            return Ok(());
+            return Ok(None);
         }
         let mut outbox = Outbox::default();
         self.computations.iter_mut().try_for_each(|computation| computation.answer_uses(round, &mut outbox))?;
-        let inbox = peers.exchange(outbox).await?;
-        self.computations.iter_mut().try_for_each(|computation| computation.absorb_other_users(partition, &inbox))
+        peers.exchange(outbox).await.map(Some)
     }
 
     /// Sends former hubs the values of their neighbours, which they have not been getting.

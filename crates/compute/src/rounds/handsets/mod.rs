@@ -14,7 +14,8 @@ mod tests;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::{EitherOrBoth, Itertools};
-use tidewater_graph::{Partition, Slot};
+use tidewater_graph::{CannotUndo, Partition, Slot, UndoLog, UndoStep};
+use tidewater_model::hash::{checksum, mix_all};
 use tidewater_model::{Rank, VertexId};
 use tidewater_programs::{HANDSET_USERS_MAX, UserCounts};
 use tidewater_protocol::epoch::Homes;
@@ -22,6 +23,7 @@ use tidewater_protocol::error::EpochError;
 
 use self::filtered_table::FilteredTable;
 use self::pair_table::PairTable;
+use super::adoption::StateDigest;
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, SendBuffers};
 
 /// How many uses were reported in one exchange.
@@ -104,11 +106,18 @@ pub(super) struct Handsets {
     users: HandsetUsers,
     /// By owned vertex and handset, for the handsets that are shared.
     others: FilteredTable<UserCounts>,
+    undo: UndoLog<UndoRecord>,
+}
+
+/// An entry as it was before a write.
+enum UndoRecord {
+    Use(Use),
+    Notice(Notice),
 }
 
 impl Handsets {
     pub(super) fn new(number: u8, homes: Homes) -> Self {
-        Self { number, homes, users: HandsetUsers::default(), others: FilteredTable::default() }
+        Self { number, homes, users: HandsetUsers::default(), others: FilteredTable::default(), undo: UndoLog::default() }
     }
 
     pub(super) fn users(&self) -> &HandsetUsers {
@@ -217,14 +226,38 @@ impl Handsets {
         self.absorb_answers(inbox).map(drop)
     }
 
+    pub(super) fn undo_step(&mut self, step: UndoStep) -> Result<(), CannotUndo> {
+        self.undo = std::mem::take(&mut self.undo).step(step, |record| match record {
+            UndoRecord::Use(old) => self.store_use(old),
+            UndoRecord::Notice(old) => _ = self.store_notice(old),
+        })?;
+        Ok(())
+    }
+
+    pub(super) fn digest(&self) -> StateDigest {
+        let hash =
+            |(first, second), counts: UserCounts| checksum(mix_all([first, second]), bytemuck::bytes_of(&counts));
+        let users = self.users.0.iter().map(|(pair, user)| StateDigest {
+            results: hash(pair, user.counts()),
+            local: mix_all([pair.0, pair.1, user.owner() as u64]),
+        });
+        users
+            .chain(self.others.iter().map(|(pair, others)| StateDigest { results: hash(pair, others), local: 0 }))
+            .sum()
+    }
+
     fn store_use(&mut self, Use { handset, id, user, has_ended }: Use) {
-        self.users.0.replace((handset, id), (has_ended == 0).then_some(user));
+        let old = self.users.0.replace((handset, id), (has_ended == 0).then_some(user));
+        let old = Use { handset, id, user: old.unwrap_or(user), has_ended: old.is_none().into() };
+        self.undo.record(|| UndoRecord::Use(old));
     }
 
     /// Returns whether the counts are new.
     fn store_notice(&mut self, Notice { id, handset, others }: Notice) -> bool {
         let others = (others.sims > 0).then_some(others);
-        self.others.replace((id, handset), others) != others
+        let old = self.others.replace((id, handset), others);
+        self.undo.record(|| UndoRecord::Notice(Notice { id, handset, others: old.unwrap_or_default() }));
+        old != others
     }
 }
 

@@ -11,6 +11,7 @@ use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
 use crate::rounds::active::ActiveSet;
 use crate::rounds::adoption::{Adopted, Repairable, StateDigest};
 use crate::rounds::gather::Changed;
+use crate::rounds::handsets::{Handsets, uses_of};
 use crate::rounds::neighbour_changes::NeighbourChanges;
 use crate::rounds::round_table::RoundView;
 use crate::rounds::scatter::is_tallied;
@@ -34,6 +35,7 @@ impl<P: Program> Repairable for Incremental<P> {
         self.margins.table().undo_step(step)?;
         self.tallies.undo_step(step)?;
         self.outcomes.undo_step(step)?;
+        self.handsets.iter_mut().try_for_each(|handsets| handsets.undo_step(step))?;
         self.groups.undo_step(step)
     }
 
@@ -59,6 +61,7 @@ impl<P: Program> Repairable for Incremental<P> {
                 to_readers.write_plain(rank, &Keyed { id: partition.id(slot), data: values.get(slot) });
             }
             outbox.post(Channel::Values(self.number), to_readers);
+            self.report_adopted_uses(round, adopted, partition, outbox);
         } else if round == self.rounds {
             let changed = self.finish_all(slots, partition);
             for (slot, outcome) in all_results(slots, changed, self.outcomes.view()) {
@@ -97,6 +100,10 @@ impl<P: Program> Repairable for Incremental<P> {
         Ok(())
     }
 
+    fn refill_other_users(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
+        self.handsets.iter_mut().try_for_each(|handsets| handsets.absorb_answers(inbox).map(drop))
+    }
+
     fn digest(&self, partition: &Partition) -> StateDigest {
         let values = |slot: Slot| {
             let add = |hash, round| checksum(hash, bytes_of(&self.values.round(round).get(slot)));
@@ -114,7 +121,31 @@ impl<P: Program> Repairable for Incremental<P> {
             results: self.groups.digest().wrapping_add(self.tallies.digest(partition)),
             local: checksum(self.outcomes.checksum().0, bytemuck::cast_slice(&self.totals)),
         };
-        partition.index().slots_from(0).map(of_slot).chain([whole]).sum()
+        partition
+            .index()
+            .slots_from(0)
+            .map(of_slot)
+            .chain(self.handsets.as_ref().map(Handsets::digest))
+            .chain([whole])
+            .sum()
+    }
+}
+
+impl<P: Program> Incremental<P> {
+    /// Round 0 tells handsets' homes of their users' new owners, and refills the lost homes. An adopted vertex passes for no
+    /// suspect until its last value is known, which is in time, since only outcomes depend on that.
+    fn report_adopted_uses(&self, round: usize, adopted: &Adopted, partition: &Partition, outbox: &mut Outbox) {
+        let Some(handsets) = &self.handsets else { return };
+        let has_last_values = round + 1 == self.rounds;
+        let is_suspect = |slot| (has_last_values || !adopted.contains(slot)) && self.is_suspect(slot);
+        if round == 0 {
+            let uses = partition.owned().flat_map(|slot| uses_of(slot, partition));
+            let is_news = |&(slot, handset): &(Slot, u64)| adopted.contains(slot) || adopted.is_handset_lost(handset);
+            handsets.report(uses.filter(is_news), is_suspect, partition, outbox);
+        } else if has_last_values {
+            let suspects = adopted.vertices.iter().filter(|&&slot| is_suspect(slot));
+            handsets.report(suspects.flat_map(|&slot| uses_of(slot, partition)), is_suspect, partition, outbox);
+        }
     }
 }
 

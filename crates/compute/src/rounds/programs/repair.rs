@@ -68,6 +68,9 @@ impl Programs {
             self.repairables().for_each(|program| program.compute_adopted(round, &adopted, partition, &mut outbox));
             let inbox = peers.exchange(outbox).await?;
             self.repairables().try_for_each(|program| program.absorb_adopted(round, &adopted, partition, &inbox))?;
+            if let Some(answers) = self.answer_uses(&inbox, peers).await? {
+                self.repairables().try_for_each(|program| program.refill_other_users(&answers))?;
+            }
         }
         Ok(())
     }

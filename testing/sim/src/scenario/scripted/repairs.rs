@@ -32,9 +32,11 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 /// A lone replica that is large enough to repair, often with `suspicion` and with fields.
 pub(crate) fn setup(mut setup: Setup, rng: &mut Rng) -> Setup {
-    if rng.bool() {
-        setup = fields::setup(setup, rng);
-    }
+    setup = match rng.u8(..4) {
+        0 => fields::setup(setup, rng),
+        1 => fields::scored_setup(setup, rng),
+        _ => setup,
+    };
     if rng.bool() && setup.settings.programs.iter().all(|program| program.name != "suspicion") {
         setup.settings.programs[0] = "suspicion".into();
     }
