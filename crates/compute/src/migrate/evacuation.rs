@@ -91,7 +91,7 @@ fn quotas(epoch: &Epoch, rank: Rank, loads: &[LoadReport]) -> VecDeque<(Rank, u6
         quotas.extend((overlap > 0).then_some((receiver, overlap)));
     }
     // A worker with no load may still own numbers that are only marked as cleared.
-    quotas.extend(quotas.is_empty().then_some((Epoch::LEADER, 0)));
+    quotas.extend(quotas.is_empty().then_some((epoch.leader(), 0)));
     quotas
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use indicatif::{BinaryBytes, HumanCount};
 use itertools::Itertools;
-use tidewater_client::{ProgramInfo, ReplicaStatus, Stamped, State, Status, Wanted, WorkerStatus};
+use tidewater_client::{ProgramInfo, Repairs, ReplicaStatus, Stamped, State, Status, Wanted, WorkerStatus};
 
 use super::migration::describe_cap;
 use crate::connection::Connection;
@@ -97,7 +97,7 @@ fn epoch(status: &Status) -> String {
 }
 
 fn repairs(status: &Status) -> String {
-    let tidewater_api::Repairs { protected_workers, completed, fallbacks, last_fallback } = &status.repairs;
+    let Repairs { protected_workers, completed, fallbacks, last_fallback } = &status.repairs;
     let why = last_fallback.iter().map(|why| format!(", the last because {why}"));
     let protected = format!("{protected_workers} of {} workers are protected", status.worker_count);
     format!("{protected}; {completed} repairs, and {fallbacks} fell back to a new epoch{}", why.format(""))
