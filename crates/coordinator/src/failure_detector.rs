@@ -206,7 +206,7 @@ impl FailureDetector {
     }
 
     fn is_recent(&self, heard: &Heard, now: Duration) -> bool {
-        heard.verdict != Some(Verdict::Lost) && now - heard.at < self.failure_timeout * 2 / 3 + self.grace(heard)
+        now - heard.at < self.failure_timeout * 2 / 3 + self.grace(heard)
     }
 
     /// Long supersteps mean full links, on which heartbeats get lost too, and a needless recovery would fill them

@@ -9,7 +9,7 @@ use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::memory::FULL_PERCENT;
 use tidewater_protocol::term::Amendment;
 
-use crate::worker_pool::WorkerPool;
+use crate::worker_pool::{GATHERING, WorkerPool};
 
 /// The ranks below the leader's are not used again, and every table by rank keeps room for them.
 const LOST_LEADERS_MAX: Rank = 256;
@@ -33,7 +33,13 @@ pub(crate) fn plan_repair(pool: &WorkerPool, state: &ControlState, now: Duration
             || detector.is_silent(&member.name, now)
             || detector.verdict(&member.name).is_some()
     };
-    let lost = Vec::from_iter(epoch.members.iter().filter(|member| is_lost(member)).cloned());
+    if !epoch.members.iter().any(is_lost) {
+        return Plan::Nothing;
+    }
+    // A machine's workers fall silent a heartbeat apart.
+    let is_missing = |member: &&Member| is_lost(member) || !detector.is_responsive(&member.name, now);
+    let lost = Vec::from_iter(epoch.members.iter().filter(is_missing).cloned());
+    let has_listened = detector.listened_for(now) >= GATHERING || lost.iter().all(is_lost);
     let can_go_on = || {
         replica.is_running(epoch.number)
             && replica.has_recovered()
@@ -42,7 +48,7 @@ pub(crate) fn plan_repair(pool: &WorkerPool, state: &ControlState, now: Duration
             && state.required_change(epoch.replica).is_none()
     };
     // A coordinator that misses most workers may be cut off itself, or the whole cluster is being restarted.
-    if lost.is_empty() || lost.len() * 2 > epoch.members.len() || !can_go_on() {
+    if !has_listened || lost.len() * 2 > epoch.members.len() || !can_go_on() {
         return Plan::Nothing;
     }
     let is_left_out = |&rank: &Rank| lost.contains(epoch.member(rank)) || replica.is_joining(epoch.member(rank));

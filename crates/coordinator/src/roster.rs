@@ -14,6 +14,7 @@ use tidewater_protocol::epoch::Member;
 use tidewater_protocol::memory::FULL_PERCENT;
 use tidewater_protocol::messages::Heartbeat;
 
+use crate::failure_detector::Verdict;
 use crate::worker_pool::{Fitness, WorkerPool};
 
 /// How many replicas there should be, and how many workers in each.
@@ -66,6 +67,7 @@ impl<'a> Roster<'a> {
         let at_work = names(self.members());
         let is_willing = |member: &Member| {
             !self.state.orders().retired.contains(&member.name)
+                && self.pool.detector().verdict(&member.name) != Some(Verdict::Lost)
                 && (takes_unexamined || at_work.contains(&*member.name) || self.pool.is_examined(member))
         };
         let at_least = |fitness: Fitness| {

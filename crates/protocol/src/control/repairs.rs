@@ -24,7 +24,10 @@ impl ControlState {
     }
 
     pub(super) fn count_fallback(&mut self, claimed: &Epoch) {
-        if self.replica(claimed.replica).is_repairing() || claimed.reason.contains(CANNOT_REPAIR) {
+        let replica = self.replica(claimed.replica);
+        // While a whole cluster is being stopped, a coordinator may try to repair the loss of its first workers.
+        let has_survivors = || replica.members().iter().any(|member| claimed.members.contains(member));
+        if (replica.is_repairing() || claimed.reason.contains(CANNOT_REPAIR)) && has_survivors() {
             self.repairs.fallbacks += 1;
             self.repairs.last_fallback = Some(claimed.reason.clone());
         }
