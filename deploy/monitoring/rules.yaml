@@ -100,10 +100,10 @@ groups:
           summary: Calls are far ahead of stream time. They wait, or have ended most of the graph.
 
       - alert: TidewaterRecoveringOften
-        expr: max(delta(tidewater_epoch[15m])) > 5
+        expr: max(delta(tidewater_epoch[15m])) > 5 or max(delta(tidewater_repairs_total[15m])) > 5
         labels: { severity: warning }
         annotations:
-          summary: There have been over five recoveries in fifteen minutes.
+          summary: There have been over five recoveries, or five repairs, in fifteen minutes.
 
       # A dispute can be over between two scrapes, and somebody must still find out which machine was wrong.
       - alert: TidewaterReplicasDiffer

@@ -231,7 +231,8 @@ impl Coordinator {
         let deciding =
             select_all((0..self.state.replicas()).map(|replica| Box::pin(self.decide_epochs(control, replica))));
         let deciding = race(async { deciding.await.0 }, race(self.notice_own_pauses(), self.try_failed_logs()));
-        let probing = Box::pin(prober::keep_probing(control, &self.state, || self.is_active(control)));
+        let probing =
+            Box::pin(prober::keep_probing(control, &self.state, || self.config.repairs && self.is_active(control)));
         let deciding = race(deciding, async { Ok(probing.await) });
         let meetings = &Mutex::default();
         let deciding =
@@ -262,7 +263,7 @@ impl Coordinator {
         let is_wanted = replica < self.config.replicas;
         let replicas = if is_wanted { self.config.replicas } else { self.state.replicas() };
         let target = Target { replicas, workers: self.config.expected_workers };
-        let mut membership = Membership::new(replica, target, self.created);
+        let mut membership = Membership::new(replica, target, self.created).with_repairs(self.config.repairs);
         let at_start = control.read(|state| (state.epoch_number(), state.declared()));
         loop {
             runtime.within(TICK, self.state.await_loss()).await;

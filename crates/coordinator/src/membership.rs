@@ -62,6 +62,8 @@ pub(crate) struct Membership {
     best_offer: Option<(Merit, Duration)>,
     /// Whether, in the present wait, there have been too few workers to hold the graph.
     was_short: bool,
+    /// Whether lost workers are to be repaired in place, in an epoch that has prepared for that.
+    repairs: bool,
     /// No resize begins or goes on before this time.
     resize_from: Duration,
 }
@@ -107,8 +109,13 @@ impl Membership {
             progress: Progress::default(),
             best_offer: None,
             was_short: false,
+            repairs: false,
             resize_from: now,
         }
+    }
+
+    pub(crate) fn with_repairs(self, repairs: bool) -> Self {
+        Self { repairs, ..self }
     }
 
     /// The active coordinator calls this often, and a standby never does.
@@ -150,7 +157,8 @@ impl Membership {
         }
 
         let is_halted = state.halt_of(self.replica).is_some();
-        let obstacle = match plan_repair(pool, state, now) {
+        let plan = if self.repairs { plan_repair(pool, state, now) } else { Plan::Nothing };
+        let obstacle = match plan {
             Plan::Repair { amendment, lost } => {
                 lost.iter().for_each(|member| pool.note_lost(member));
                 pool.blame(replica, &lost[0].name, Failure::Absence, now);

@@ -190,7 +190,7 @@ async fn a_place_in_another_cluster_gets_a_gap_and_then_the_present() {
 
 #[tokio::test]
 async fn a_recovery_leaves_a_gap_in_the_feed_and_its_reason_in_the_timeline() {
-    let cluster = start(&["--workers", "3"]).await;
+    let cluster = start(&["--workers", "3", "--repairs", "false"]).await;
     apply(&cluster, "a", &test_vector()).await;
     let began = superstep(&cluster).await;
     let mut feed = cluster.client().alerts(1000, began);

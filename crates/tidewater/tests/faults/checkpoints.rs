@@ -7,7 +7,7 @@ use rustix::process::{Signal, kill_process};
 use tidewater_checker::Check;
 use tidewater_harness::{Node, Ports, Process, wait_for, weed_server};
 
-use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, agent, get};
+use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WHOLE_RECOVERIES, WINDOW, agent, get};
 use crate::site::with_credentials;
 
 /// What becomes of a file's bytes, given those of another. Nothing means that it is deleted.
@@ -15,7 +15,7 @@ type Rot = fn(Vec<u8>, &[u8]) -> Option<Vec<u8>>;
 
 #[test]
 fn checkpoints_are_corrupted_cut_short_mixed_up_and_deleted() {
-    let fixture = Fixture::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING]);
+    let fixture = Fixture::start(&["--workers=3", WHOLE_RECOVERIES, WINDOW, ALWAYS_CHECKPOINTING]);
     let flip: Rot = |mut bytes, _| {
         let middle = bytes.len() / 2;
         bytes.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
@@ -57,7 +57,7 @@ fn checkpoints_are_corrupted_cut_short_mixed_up_and_deleted() {
 
 #[test]
 fn a_trimmed_log_recovers_from_checkpoints_and_halts_without_them() {
-    let options = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING, "--trim-after=1s"];
+    let options = ["--workers=3", WHOLE_RECOVERIES, WINDOW, ALWAYS_CHECKPOINTING, "--trim-after=1s"];
     let mut fixture = Fixture::start(&options);
     // Reading the log from its start is refused once the start has gone.
     let log = format!("{}/v1/log?cutoff=1", fixture.cluster.gateways()[0]);
@@ -85,7 +85,7 @@ fn the_store_freezes_and_dies() {
         let (ports, disk) = (Ports::reserve(), tempfile::tempdir().unwrap());
         let server = start_seaweed(&ports, disk.path());
         let store = format!("--store=s3://tide/checkpoints?endpoints=http://127.0.0.1:{}", ports.at(6));
-        let fixture = Fixture::start(&["--workers=3", WINDOW, ALWAYS_CHECKPOINTING, &store]);
+        let fixture = Fixture::start(&["--workers=3", WHOLE_RECOVERIES, WINDOW, ALWAYS_CHECKPOINTING, &store]);
         let lose_a_disk = |when: &str| {
             fixture.end(&fixture.await_workers(3)[0], Node::wipe);
             fixture.carry_on(&format!("wiping the leader {when}"));

@@ -14,6 +14,8 @@ use crate::site::CoreShare;
 
 /// Checkpoints follow each other without a pause, so that every harm falls during one.
 pub const ALWAYS_CHECKPOINTING: &str = "--checkpoint-interval=100ms";
+/// Every lost worker takes a new epoch, which loads a checkpoint.
+pub const WHOLE_RECOVERIES: &str = "--repairs=false";
 /// Short enough that edges are leaving all through a test.
 pub const WINDOW: &str = "--window=12s";
 
