@@ -75,10 +75,10 @@ mod tests {
     #[test]
     fn a_quarantine_doubles_only_for_a_chance_that_came_after_its_end() {
         let (mut quarantine, at) = (Quarantine::default(), Duration::from_secs);
-        quarantine.blame(1, "a", Failure::Unreachable, at(0));
-        quarantine.blame(2, "a", Failure::Absence, at(20));
+        quarantine.blame((1, 0), "a", Failure::Unreachable, at(0));
+        quarantine.blame((2, 0), "a", Failure::Absence, at(20));
         assert_eq!([49, 50].map(|time| quarantine.holds("a", at(time))), [true, false]);
-        quarantine.blame(3, "a", Failure::Absence, at(55));
+        quarantine.blame((3, 0), "a", Failure::Absence, at(55));
         assert_eq!([114, 115].map(|time| quarantine.holds("a", at(time))), [true, false]);
     }
 }

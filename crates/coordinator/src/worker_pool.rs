@@ -277,7 +277,7 @@ mod tests {
         let epoch = Epoch { members: vec![member("well"), member("blamed")], ..Epoch::on_machines([0]) };
         state.apply(1, ControlRecord::Claim(epoch.into()));
         pool.examine(&state, false, SECOND, SECOND);
-        pool.blame(1, "blamed", Failure::Unreachable, SECOND);
+        pool.blame(state.replica(0), "blamed", Failure::Unreachable, SECOND);
         let fitness = networks.map(|(name, _)| pool.fitness(&member(name), SECOND));
         assert_eq!(fitness, [Fitness::Well, Fitness::Slow, Fitness::Unfit, Fitness::Unfit]);
     }

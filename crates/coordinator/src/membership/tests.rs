@@ -112,6 +112,7 @@ impl Scene {
             Decision::Amend(first) => self.resize_at_once(&first),
             Decision::Claim { members, reason } => {
                 let claim = Epoch {
+                    is_repairable: false,
                     cluster: Default::default(),
                     number: epoch + 1,
                     replica: 0,

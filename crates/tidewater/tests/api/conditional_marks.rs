@@ -18,7 +18,7 @@ async fn listed(cluster: &Cluster, table: Export) -> Vec<u64> {
 
 #[tokio::test]
 async fn a_condition_is_judged_in_the_order_of_the_log_and_again_so_after_a_recovery() {
-    let cluster = start(&["--workers", "3"]).await;
+    let cluster = start(&["--workers", "3", "--repairs", "false"]).await;
     let mut batches = [String::new(), String::new()];
     let mut outcomes = Vec::new();
     for (id, (has_calls, first_batch, (first_op, state), (op, _), (_, expected))) in
