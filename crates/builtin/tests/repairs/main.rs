@@ -1,6 +1,7 @@
 //! Workers die at every hop, the survivors undo and adopt, and every later superstep equals that of one unharmed worker.
 //!
 //! Each undo is also held against a digest of the settled state.
+#![cfg(test)]
 
 mod calls;
 mod network;

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use tidewater_graph::pieces::PieceVertex;
 use tidewater_model::hash::mix_all;
 use tidewater_model::{Change, Edge, Superstep, Time};
 use tidewater_protocol::homes::{BUCKETS, BucketRun, Holders};
