@@ -158,7 +158,9 @@ impl Scheduler {
             is_leap,
             taken: _,
         } = applied;
-        let has_news = is_full_run || self.previous.as_ref().is_none_or(|previous| cutoff > previous.stamp.cutoff);
+        // After a repair, the workers may be behind the last declaration.
+        let is_undone = self.previous.as_ref().is_some_and(|previous| previous.stamp.cutoff < self.declared.cutoff);
+        let has_news = is_full_run || cutoff > self.declared.cutoff || (self.is_term_new && is_undone);
         // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
         let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
         let floors = [self.leap.max(control.declared().superstep), control.declared().superstep, 0];
