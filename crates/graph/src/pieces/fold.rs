@@ -15,6 +15,7 @@ use super::PieceVertex;
 use super::order::{self, key};
 use super::records::{self, Attribute, Code, Ends, MALFORMED, Rare, RecordWriter};
 use crate::activities::StoredActivity;
+use crate::check::crc;
 use crate::counts::Sign;
 use crate::{Counts, EdgePair};
 
@@ -34,6 +35,9 @@ pub struct Piece {
 pub struct FoldedPiece {
     /// A record for each edge pair, in [order].
     edges: Box<[u8]>,
+    /// Their share of the seal. A fold hashes only the pairs that change, and checks the others by their bytes.
+    edges_seal: u32,
+    edges_crc: u32,
     /// The [`Attributes`] of the vertices that have any, in order.
     attributes: Box<[u8]>,
     /// The ends of the last record that was folded, from which the next one's differ.
@@ -68,13 +72,18 @@ impl Piece {
     /// The same piece without a tail. It fails unless that has the owner's seal.
     pub fn fold(&self) -> Result<FoldedPiece, FormatError> {
         let tail = self.sort_tail()?;
-        let mut counts = Counts::default();
-        let edges = merge_edges(&self.folded.edges, &tail, &mut counts)?;
-        let attributes = merge_attributes(&self.folded.attributes, &tail, &mut counts)?;
-        if counts.sum() != self.seal {
+        if crc(0, &self.folded.edges) != self.folded.edges_crc {
             return Err(FormatError::Checksum("piece"));
         }
-        Ok(FoldedPiece { edges: edges.into(), attributes: attributes.into(), last: tail.last })
+        let (edges, seal_change) = merge_edges(&self.folded.edges, &tail)?;
+        let edges_seal = self.folded.edges_seal.wrapping_add(seal_change);
+        let mut counts = Counts::default();
+        let attributes = merge_attributes(&self.folded.attributes, &tail, &mut counts)?;
+        if counts.sum().wrapping_add(edges_seal) != self.seal {
+            return Err(FormatError::Checksum("piece"));
+        }
+        let edges_crc = crc(0, &edges);
+        Ok(FoldedPiece { edges: edges.into(), edges_seal, edges_crc, attributes: attributes.into(), last: tail.last })
     }
 
     /// The size of the tail.
@@ -162,7 +171,7 @@ fn large_pair(rare: &Rare) -> Result<EdgePair, FormatError> {
     if let Rare::Edges(pair) = rare { Ok(*pair) } else { Err(MALFORMED) }
 }
 
-/// Writes the edge pairs that are left, and counts them.
+/// Writes the edge pairs that are left, and counts the difference from the old ones.
 struct MergedEdges {
     records: RecordWriter,
     counts: Counts,
@@ -186,8 +195,9 @@ impl MergedEdges {
     }
 }
 
-fn merge_edges(old: &[u8], tail: &SortedTail, counts: &mut Counts) -> Result<Vec<u8>, FormatError> {
-    let mut merged = MergedEdges { records: RecordWriter::default(), counts: *counts };
+/// Also returns what the tail adds to the seal.
+fn merge_edges(old: &[u8], tail: &SortedTail) -> Result<(Vec<u8>, u32), FormatError> {
+    let mut merged = MergedEdges { records: RecordWriter::default(), counts: Counts::default() };
     merged.records.bytes.reserve(old.len() + 4 * tail.edges.len());
     let mut changes = &tail.edges[..];
     records::read(
@@ -195,26 +205,27 @@ fn merge_edges(old: &[u8], tail: &SortedTail, counts: &mut Counts) -> Result<Vec
         &mut Ends::default(),
         #[inline(always)]
         |ends, body| {
+            let mut is_replaced = !tail.gone.is_empty() && tail.gone.contains_key(&ends[0]);
             while let [(changed, code), rest @ ..] = changes
                 && key(*changed) <= key(ends)
             {
                 changes = rest;
                 merged.push(*changed, *code, &tail.large);
-                if *changed == ends {
-                    return Ok(());
-                }
+                is_replaced |= *changed == ends;
             }
             match body {
-                _ if tail.gone.contains_key(&ends[0]) => {}
-                Ok(code) => merged.push(ends, code, &[]),
-                Err(rare) => merged.push_large(ends, large_pair(&rare)?),
+                _ if is_replaced => {
+                    let old = body.map(Code::edges).or_else(|rare| large_pair(&rare))?;
+                    merged.counts.count_edges(Sign::REMOVE, ends[0], ends[1], old, false);
+                }
+                Ok(code) => merged.records.code(ends, code),
+                Err(rare) => merged.records.edges(ends, large_pair(&rare)?),
             }
             Ok(())
         },
     )?;
     changes.iter().for_each(|&(ends, code)| merged.push(ends, code, &tail.large));
-    *counts = merged.counts;
-    Ok(merged.records.bytes)
+    Ok((merged.records.bytes, merged.counts.sum()))
 }
 
 fn merge_attributes(mut old: &[u8], tail: &SortedTail, counts: &mut Counts) -> Result<Vec<u8>, FormatError> {
