@@ -1,6 +1,7 @@
 //! Proof that the simulator's checks can fail: each of a list of bugs is planted in a scratch copy, and must be caught.
 
 mod bugs;
+mod undo_bugs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -10,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use xshell::{Shell, cmd};
 
 use self::bugs::{BUGS, Bug};
+use self::undo_bugs::UNDO_BUGS;
 use crate::parallel;
 
 const COPIES: &str = "target/mutants";
@@ -72,7 +74,12 @@ const SCENARIOS: &[(&str, u64)] = &[
 /// Checks that every bug still has its one place in the code.
 pub fn check(shell: &Shell) -> Result<()> {
     let fits = |bug: &Bug| shell.read_file(bug.file).is_ok_and(|code| code.matches(bug.find).count() == 1);
-    let stale: Vec<_> = BUGS.iter().filter(|bug| !fits(bug)).map(|bug| format!("{}: {}", bug.file, bug.name)).collect();
+    let stale: Vec<_> = BUGS
+        .iter()
+        .chain(UNDO_BUGS)
+        .filter(|bug| !fits(bug))
+        .map(|bug| format!("{}: {}", bug.file, bug.name))
+        .collect();
     ensure!(stale.is_empty(), "these planted bugs no longer fit their files:\n{}", stale.join("\n"));
     Ok(())
 }
@@ -82,10 +89,10 @@ pub fn run(shell: &Shell, names: &[String]) -> Result<()> {
     check(shell)?;
     let is_named = |bug: &Bug, name: &String| bug.name.to_lowercase().contains(&name.to_lowercase());
     for name in names {
-        ensure!(BUGS.iter().any(|bug| is_named(bug, name)), "no planted bug has {name:?} in its name");
+        ensure!(BUGS.iter().chain(UNDO_BUGS).any(|bug| is_named(bug, name)), "no planted bug has {name:?} in its name");
     }
-    let chosen: Vec<_> =
-        BUGS.iter().filter(|bug| names.is_empty() || names.iter().any(|name| is_named(bug, name))).collect();
+    let is_chosen = |bug: &&Bug| names.is_empty() || names.iter().any(|name| is_named(bug, name));
+    let [chosen, chosen_for_undo] = [BUGS, UNDO_BUGS].map(|bugs| Vec::from_iter(bugs.iter().filter(is_chosen)));
 
     // Read once, so that work in the repository meanwhile changes no result.
     let paths = cmd!(shell, "git ls-files --cached --others --exclude-standard").read()?;
@@ -97,8 +104,8 @@ pub fn run(shell: &Shell, names: &[String]) -> Result<()> {
     }
 
     println!("| Planted bug | Caught in | By these checks, in so many of up to {SEEDS_AT_ONCE} seeds |\n|---|---|---|");
-    let build =
-        |bug, thread: usize| Simulator::build(&write_copy(&copies.join(format!("{thread}/source")), &source, bug)?);
+    let copy = |bug, thread: usize| write_copy(&copies.join(format!("{thread}/source")), &source, bug);
+    let build = |bug, thread| Simulator::build(&copy(bug, thread)?);
     let outcomes = parallel::run(&chosen, CORES_PER_BUG, |&bug, thread| {
         let simulator = build(Some(bug), thread).context(bug.name)?;
         for &(scenario, seeds) in SCENARIOS {
@@ -121,6 +128,17 @@ pub fn run(shell: &Shell, names: &[String]) -> Result<()> {
             failures.push(format!("{scenario}, from seed {first}, fails with no bug planted: {checks}"));
         }
     }
+
+    let undo_outcomes = parallel::run(&chosen_for_undo, CORES_PER_BUG, |&bug, thread| {
+        let failed = failed_repair_tests(&copy(Some(bug), thread)?).context(bug.name)?;
+        ensure!(failed > 0, "NOT CAUGHT: {}", bug.name);
+        println!("| {} | the tests of repairs | {failed} of them |", bug.name);
+        Ok(())
+    })?;
+    failures.extend(undo_outcomes.iter().filter_map(|outcome| Some(format!("{:#}", outcome.as_ref().err()?))));
+    if !chosen_for_undo.is_empty() && failed_repair_tests(&copy(None, 0)?)? > 0 {
+        failures.push("the tests of repairs fail with no bug planted".into());
+    }
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
 }
@@ -140,6 +158,16 @@ fn write_copy(folder: &Path, source: &[(&str, Vec<u8>)], bug: Option<&Bug>) -> R
         }
     }
     Ok(copy)
+}
+
+/// Runs the tests that lose workers at every hop, and returns how many fail.
+fn failed_repair_tests(copy: &Shell) -> Result<usize> {
+    let test = || {
+        cmd!(copy, "cargo test -p tidewater-builtin --test repairs --target-dir .. --config profile.dev.debug=false")
+    };
+    parallel::output(&mut test().arg("--no-run").into())?;
+    let report = test().quiet().ignore_status().ignore_stderr().read()?;
+    Ok(report.lines().filter(|line| line.ends_with("... FAILED")).count())
 }
 
 /// The simulator's binary, as built from one copy of the source.

@@ -1,0 +1,205 @@
+//! The bugs to plant in undoing and adopting. `crates/builtin/tests/repairs` must catch them, since the simulator
+//! seldom loses a worker just as a hub changes or a compaction ends.
+
+use super::bugs::Bug;
+
+pub const UNDO_BUGS: &[Bug] = &[
+    Bug {
+        name: "No undo record is made of an edge pair",
+        file: "crates/graph/src/partition.rs",
+        find: "self.undo.log.record(|| UndoRecord::EdgePair(slot, other, before, common));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a mark",
+        file: "crates/graph/src/partition.rs",
+        find: "self.undo.log.record(|| UndoRecord::Mark(slot, self.graph.mark(slot)));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a count of common neighbours",
+        file: "crates/graph/src/partition.rs",
+        find: "self.undo.log.record(|| UndoRecord::Common(slot, other, before));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a place",
+        file: "crates/graph/src/partition.rs",
+        find: "self.undo.log.record(|| UndoRecord::Place(slot, old));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a new slot",
+        file: "crates/graph/src/partition.rs",
+        find: "self.undo.log.record(|| UndoRecord::Admitted(slot));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a freed slot",
+        file: "crates/graph/src/partition.rs",
+        find: "unused.iter().for_each(|&slot| self.undo.log.record(|| UndoRecord::Freed(slot, self.graph.vertex_ref(slot))));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a new vertex",
+        file: "crates/graph/src/partition.rs",
+        find: "self.undo.log.record(|| UndoRecord::Owned(slot));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a vanished vertex",
+        file: "crates/graph/src/partition.rs",
+        find: "self.undo.log.record(|| UndoRecord::Disowned(slot));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of an arrival",
+        file: "crates/graph/src/partition/migration.rs",
+        find: "self.undo.log.record(|| UndoRecord::Arrived(slot));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a departure",
+        file: "crates/graph/src/partition/migration.rs",
+        find: "self.undo.log.record_with_heap(heap_bytes, || UndoRecord::Departed(slot, self.graph.pack_vertex(slot).into()));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of an adoption",
+        file: "crates/graph/src/partition/migration.rs",
+        find: "slots.as_slice().iter().for_each(|&adopted| self.undo.log.record(|| UndoRecord::Arrived(adopted)));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of an activity",
+        file: "crates/graph/src/partition/activities.rs",
+        find: "self.undo.log.record_with_heap(old.bytes.len(), || UndoRecord::Activity(slot, patch.inverse(old.bytes)));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a directory's entry",
+        file: "crates/compute/src/shard/directory.rs",
+        find: "self.undo.record(|| (id, old));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a packed value",
+        file: "crates/compute/src/rounds/slot_vec.rs",
+        find: "self.undo.record(|| (slot, old));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a shared row",
+        file: "crates/compute/src/rounds/shared_rows.rs",
+        find: "self.undo.record(|| (slot, old));",
+        replace: "self.release(old);",
+    },
+    Bug {
+        name: "No undo record is made of a hub's vote",
+        file: "crates/compute/src/rounds/tally.rs",
+        find: "self.undo.record(|| (hub, UndoRecord::Added { round, key, change }));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a hub's whole tallies",
+        file: "crates/compute/src/rounds/tally.rs",
+        find: "self.undo.record_with_heap(votes * size_of::<[Checked<u64>; 2]>(), || (hub, UndoRecord::Replaced(old)));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a group",
+        file: "crates/compute/src/rounds/groups.rs",
+        find: "self.undo.record_with_heap(packed.as_bytes().len(), || (Checked::new(key), std::mem::take(packed)));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a group that is handed over",
+        file: "crates/compute/src/rounds/groups.rs",
+        find: "self.undo.record_with_heap(packed.as_bytes().len(), || (key, packed));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a handset's user",
+        file: "crates/compute/src/rounds/handsets/mod.rs",
+        find: "self.undo.record(|| UndoRecord::Use(old));",
+        replace: "",
+    },
+    Bug {
+        name: "No undo record is made of a count of a handset's other users",
+        file: "crates/compute/src/rounds/handsets/mod.rs",
+        find: "self.undo.record(|| UndoRecord::Notice(Notice { id, handset, others: old.unwrap_or_default() }));",
+        replace: "",
+    },
+    Bug {
+        name: "Undoing keeps stream time",
+        file: "crates/graph/src/partition/undo.rs",
+        find: "self.graph.set_clock(self.undo.clock);",
+        replace: "",
+    },
+    Bug {
+        name: "Undoing brings an edge pair back without its count",
+        file: "crates/graph/src/partition/undo.rs",
+        find: "self.graph.set_common(slot, other, common);",
+        replace: "",
+    },
+    Bug {
+        name: "Undoing keeps the totals",
+        file: "crates/compute/src/rounds/incremental/repair.rs",
+        find: "self.totals.clone_from(&self.settled_totals);",
+        replace: "",
+    },
+    Bug {
+        name: "Undoing keeps unsent rows",
+        file: "crates/compute/src/rounds/incremental/repair.rs",
+        find: "drop(self.writer.take());",
+        replace: "",
+    },
+    Bug {
+        name: "Undoing keeps the changes that margins were to absorb",
+        file: "crates/compute/src/rounds/incremental/repair.rs",
+        find: "self.neighbour_changes = NeighbourChanges::new();",
+        replace: "",
+    },
+    Bug {
+        name: "A compaction drops outcomes that undoing needs",
+        file: "crates/graph/src/partition/undo.rs",
+        find: "self.formerly_owned.insert(slot);",
+        replace: "",
+    },
+    Bug {
+        name: "An adopted vertex gets no backfill",
+        file: "crates/compute/src/rounds/incremental/repair.rs",
+        find: "outbox.post(Channel::Backfill(self.number), values);",
+        replace: "",
+    },
+    Bug {
+        name: "An adopted hub gets no tallies",
+        file: "crates/compute/src/rounds/incremental/repair.rs",
+        find: "self.tallies.count_round(hub, round, partition.neighbours(hub).map(vote));",
+        replace: "drop(partition.neighbours(hub).map(vote));",
+    },
+    Bug {
+        name: "An adopted vertex gets no counts from survivors",
+        file: "crates/compute/src/rounds/common/adoption.rs",
+        find: "outbox.post(Channel::Common, counts);",
+        replace: "",
+    },
+    Bug {
+        name: "An adopted vertex takes every neighbour for eligible",
+        file: "crates/compute/src/rounds/common/adoption.rs",
+        find: "outbox.post(Channel::Crossings, notices);",
+        replace: "",
+    },
+    Bug {
+        name: "An adopted vertex is no suspect to its handsets' homes",
+        file: "crates/compute/src/rounds/incremental/repair.rs",
+        find: "handsets.report(suspects.flat_map(|&slot| uses_of(slot, partition)), is_suspect, partition, outbox);",
+        replace: "",
+    },
+    Bug {
+        name: "Lost groups are not refilled",
+        file: "crates/compute/src/rounds/incremental/repair.rs",
+        find: "outbox.post(Channel::Members(self.number), members);",
+        replace: "",
+    },
+];
