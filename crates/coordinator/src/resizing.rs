@@ -56,15 +56,7 @@ impl<'a> Resizer<'a> {
         let wanted = names(chosen);
         let is_unwanted = |member: &Member| !wanted.contains(&*member.name);
         let joining = Vec::from_iter(chosen.iter().filter(|member| !present.contains(&*member.name)).cloned());
-        // A stand-in that a repair has made the leader stays as one worker too many, since leaving would end the epoch.
-        let is_kept = |rank| {
-            rank == epoch.leader()
-                && rank > 0
-                && !self.state.orders().retired.contains(&epoch.member(rank).name)
-                && epoch.members.iter().any(|member| chosen.contains(member))
-        };
-        let draining =
-            Vec::from_iter(epoch.staying_ranks().filter(|&rank| is_unwanted(epoch.member(rank)) && !is_kept(rank)));
+        let draining = Vec::from_iter(epoch.staying_ranks().filter(|&rank| is_unwanted(epoch.member(rank))));
         let is_any_sick =
             epoch.members.iter().any(|member| is_unwanted(member) && self.pool.sickness(member).is_some());
         let is_change = !joining.is_empty() || !draining.is_empty();

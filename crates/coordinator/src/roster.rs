@@ -189,6 +189,18 @@ impl<'a> Roster<'a> {
             at_work.contains(&*member.name) || (is_offered && !occupied.contains(&*member.machine))
         });
 
+        // A stand-in that a repair has made the leader keeps its place, since it could leave only with a new epoch.
+        let epoch = self.state.replica(self.pool.replica()).epoch.as_ref();
+        let leader = epoch.filter(|epoch| epoch.leader() > 0).map(|epoch| epoch.member(epoch.leader()));
+        if let Some(leader) = stand_ins.extract_if(.., |member| Some(*member) == leader).next() {
+            if chosen.len() >= self.wanted()
+                && let Some(idle) = chosen.iter().rposition(|member| !at_work.contains(&*member.name))
+            {
+                chosen.remove(idle);
+            }
+            chosen.push(leader);
+        }
+
         self.rank_stand_ins(&mut stand_ins);
         chosen.extend(stand_ins.into_iter().take(self.wanted().saturating_sub(chosen.len())));
         // Shorter names first puts worker-9 before worker-10.

@@ -279,7 +279,7 @@ fn is_link_at_fault(time: Duration, ends: [CheckResults; 2]) -> bool {
 /// Whether `me` is the end of a slow link that is left out. Every link between two machines takes the same one's
 /// workers, and never the leader's.
 fn gives_way(me: &Member, peer: &Member, epoch: &Epoch) -> bool {
-    let leader = epoch.member(Epoch::LEADER);
+    let leader = epoch.member(epoch.leader());
     let [own, theirs] = [me, peer].map(|end| (end.machine != leader.machine, &end.machine, end != leader, &end.name));
     epoch.rank_of(me).is_none() || own > theirs
 }

@@ -89,8 +89,9 @@ fn main() -> Result<()> {
 
 /// Returns the digest of every row that any superstep published.
 fn replay(arguments: Arguments) -> Result<u64> {
-    let Arguments { subscribers, workers, program, model, days, rate, seed, hub, clique, fields, saved, stages, .. } =
-        arguments;
+    let Arguments {
+        subscribers, workers, program, model, days, rate, seed, hub, clique, fields, saved, stages, ..
+    } = arguments;
     let model = model.map(std::fs::read_to_string).transpose()?;
     let program = ProgramSpec { model: model.as_deref().map(ModelFile::new), ..program };
     let window = (days > 0).then(|| Time::from(days) * DAY);
