@@ -15,8 +15,8 @@ for name in pair-0 pair-1; do
 done
 until curl -s "http://127.0.0.1:$PORT/metrics" | grep "^tidewater_workers ${WORKERS:-20}" >/dev/null; do sleep 0.5; done
 
-run calm "$rate" 20 "${load[@]}" --bulk --settle 15 --verify none
-run workers "$rate" 60 "${load[@]}" --verify none --faults kill:worker-9@4,freeze:worker-5@23+6,kill:leader@44
+run calm "$rate" 15 "${load[@]}" --bulk --settle 15 --verify none
+run workers "$rate" 42 "${load[@]}" --verify none --faults kill:worker-9@3,freeze:worker-5@17+4,kill:leader@32
 (
     # The stream has begun once the cutoff moves.
     cutoff() { curl -s "http://127.0.0.1:$PORT/metrics" | awk '$1 == "tidewater_cutoff" { print int($2) }'; }
@@ -24,4 +24,5 @@ run workers "$rate" 60 "${load[@]}" --verify none --faults kill:worker-9@4,freez
     until [ "$(cutoff)" -gt $((before + 100)) ]; do sleep 0.2; done
     sleep 3 && kill -KILL "${pair[@]}"
 ) &
-run machine "$rate" 15 "${load[@]}" --verify sampled
+run machine "$rate" 12 "${load[@]}" --verify sampled
+cp -r "$cluster/logs" "$RESULTS"
