@@ -265,7 +265,7 @@ impl Control {
     pub async fn promote(&self) -> Result<Result<Promotion, TrialError>, ControlError> {
         self.catch_up().await?;
         loop {
-            let epoch = match self.read(ControlState::may_promote) {
+            let epoch = match self.read(ControlState::may_order_promotion) {
                 Ok(epoch) => epoch,
                 Err(refusal) => return Ok(Err(refusal)),
             };

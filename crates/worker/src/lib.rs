@@ -10,6 +10,7 @@ pub mod checkpoint;
 mod checks;
 mod chunks;
 mod heartbeats;
+mod kept_graph;
 mod leader;
 mod log_watch;
 mod own_logs;
@@ -51,6 +52,7 @@ use tidewater_protocol::error::{EpochError, OUT_OF_MEMORY};
 pub use self::leader::{Leader, LeaderRequests, Placing, Sequencer};
 use crate::checks::{Findings, SelfChecks};
 use crate::heartbeats::Heartbeats;
+use crate::kept_graph::KeptGraph;
 use crate::service::WorkerService;
 use crate::status::EpochStatus;
 use crate::store_proxy::StoreProxy;
@@ -168,6 +170,8 @@ struct WorkerState {
     versions: Arc<ResultVersions>,
     pins: Arc<Pins>,
     last_plan: LastPlan,
+    /// From the end of one epoch until the next begins.
+    kept_graph: Mutex<Option<Box<KeptGraph>>>,
 }
 
 impl Worker {
@@ -183,6 +187,7 @@ impl Worker {
             leader_requests: Arc::default(),
             versions: Arc::default(),
             last_plan: LastPlan::default(),
+            kept_graph: Mutex::default(),
             pins: Arc::new(Pins::new(&host.runtime, config.memory_limit)),
             host: Host { store: store.clone(), ..host },
             store,
@@ -258,6 +263,7 @@ impl Worker {
     async fn take_part(&self, epoch: Arc<Epoch>, control: ControlState, store: Arc<dyn Store>) {
         let state = &*self.state;
         let rank = epoch.rank_of(&state.config.member);
+        let kept = state.kept_graph.lock().take().filter(|kept| kept.suits(&epoch, &control));
         // As a rule only a leader uses the logs. One that has been found with others looks again, in case it was not at fault.
         if rank == Some(epoch.leader()) || state.status.has_foreign_logs() {
             state.status.note_foreign_logs(!own_logs::has_claim(&state.host, &epoch, &control).await);
@@ -275,8 +281,12 @@ impl Worker {
         let began = state.host.runtime.now();
         let saved = control.replica(epoch.replica).checkpoints.first().map_or(0, |newest| newest.cutoff);
         let known = known_end(&control);
-        let outcome = contain_async(Driver::run(state, &mut peers, control)).await;
-        let Err(mut error) = outcome.unwrap_or_else(|failure| Err(failure.into())) else {
+        let outcome = contain_async(Driver::run(state, &mut peers, control, kept)).await;
+        let outcome = outcome.unwrap_or_else(|failure| Err(failure.into()));
+        if !matches!(outcome, Err(EpochError::Superseded | EpochError::Failed(_))) {
+            *state.kept_graph.lock() = None;
+        }
+        let Err(mut error) = outcome else {
             state.store.rely_on(Vec::new());
             return tracing::info!(epoch = epoch.number, "this worker has been drained, and has left the epoch");
         };

@@ -11,7 +11,6 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_cluster::control::Control;
 use tidewater_compute::exchange::{Aggregate, Outbox, Peers};
 use tidewater_compute::shard::Shard;
-use tidewater_graph::Graph;
 use tidewater_host::Host;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
@@ -19,6 +18,7 @@ use tidewater_protocol::error::EpochError;
 
 use crate::CONTROL_LOG_LIMIT;
 use crate::checkpoint::{Fallback, Loader, Restored};
+use crate::kept_graph::{KeptGraph, Resumed};
 use crate::leader::{Leader, LeaderRequests, Sequencer};
 use crate::timing::PhaseTimer;
 
@@ -70,17 +70,26 @@ async fn is_log_whole(peers: &mut Peers) -> Result<bool, EpochError> {
 pub(crate) async fn recover(
     peers: &mut Peers,
     control: ControlState,
+    kept_graph: Option<Box<KeptGraph>>,
     requests: &Arc<LeaderRequests>,
 ) -> Result<Recovered, EpochError> {
     let (host, epoch) = (peers.host().clone(), Arc::clone(peers.epoch()));
     let kept = &control.replica(epoch.replica).checkpoints;
     let (loader, mut timer) = (Loader::new(&host, peers.memory()), PhaseTimer::start(&host.runtime));
-    let start = |peers: &Peers, graph, sequencer| {
-        let shard = Shard::new(peers, graph);
+    let start = |peers: &Peers, shard: Shard, sequencer| {
         let edges = shard.partition().counts().edges_out * peers.size() as u64;
         let leader = peers.is_leader().then(|| Leader::new(peers, control.clone(), sequencer, edges, requests));
         (shard, leader)
     };
+    if let Some(Resumed { shard, point, sequencer }) = KeptGraph::resume(kept_graph, peers).await? {
+        let (mut shard, mut leader) = start(peers, shard, sequencer.unwrap_or_default());
+        shard.build_directory(peers).await?;
+        if let Some(leader) = &mut leader {
+            leader.pass_over(point.cutoff, point.log_checksum).await?;
+        }
+        tracing::info!(name: "graphs kept", cutoff = point.cutoff, took = ?timer.elapsed(), "kept the graph for other programs");
+        return Ok(Recovered { shard, leader, fallback: None });
+    }
 
     // The cutoff of the newest checkpoint that may well be sound, and the object that this worker lacked of it.
     let mut passed_over = None;
@@ -93,10 +102,12 @@ pub(crate) async fn recover(
                 loader.renew_patience();
                 continue;
             }
-            break (0, start(peers, Graph::new(peers.rank()), Sequencer::default()));
+            break (0, start(peers, Shard::empty(peers), Sequencer::default()));
         };
         let started = match Restored::read(&loader, checkpoint, peers, |stage| timer.end(stage)).await {
-            Ok(Restored { graph, handover, sequencer }) => Some((start(peers, graph, sequencer), handover)),
+            Ok(Restored { graph, handover, sequencer }) => {
+                Some((start(peers, Shard::new(peers, graph), sequencer), handover))
+            }
             // An older checkpoint and a longer replay would take no less.
             Err(error @ EpochError::OutOfMemory { .. }) => return Err(error),
             // A worker that was frozen in an epoch long gone finds its checkpoints collected, which is no damage.

@@ -30,6 +30,7 @@ use tidewater_protocol::term::Amendment;
 use self::repair::Staged;
 use crate::WorkerState;
 use crate::checkpoint::Checkpointer;
+use crate::kept_graph::KeptGraph;
 use crate::leader::{Leader, Placing, Purpose, SavedSequencer, SuperstepPlan};
 use crate::recovery::{Recovered, recover};
 use crate::report::{Reporter, loads_by_rank, summarise};
@@ -98,6 +99,7 @@ impl<'a> Driver<'a> {
         worker: &'a WorkerState,
         peers: &'a mut Peers,
         control: ControlState,
+        kept: Option<Box<KeptGraph>>,
     ) -> Result<(), EpochError> {
         worker.status.note_pace(Pace::begin);
         let schemas = worker.config.catalog.schemas(&peers.epoch().settings.programs)?;
@@ -105,7 +107,7 @@ impl<'a> Driver<'a> {
         let is_joining = peers.epoch().term.number > 0;
         let Recovered { shard, leader, fallback } = match is_joining {
             true => Recovered { shard: Shard::empty(peers), leader: None, fallback: None },
-            false => recover(peers, control, &worker.leader_requests).await?,
+            false => Box::pin(recover(peers, control, kept, &worker.leader_requests)).await?,
         };
         let mut driver = Self {
             waves: Waves::new(fallback),

@@ -689,6 +689,11 @@ fn lost_workers_are_repaired_with_no_new_epoch_and_no_failed_read() {
 }
 
 #[test]
+fn other_programs_cost_no_reload() {
+    passes(Scenario::KeptGraph, 40, &["graphs kept", "repairs"]);
+}
+
+#[test]
 fn a_repair_that_cannot_be_proved_falls_back_to_a_new_epoch() {
     passes(Scenario::FailedRepair, 20, &["epochs given up: a repair fell back"]);
     passes(Scenario::StormRepairs, 200, &["repairs", "repairs that fell back", "pieces that were being copied"]);

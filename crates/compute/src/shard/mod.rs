@@ -93,6 +93,17 @@ impl Shard {
         }
     }
 
+    /// The same for the graph of a committed shard of the last epoch, given each old rank's new one. `None` if that has
+    /// changed in memory.
+    pub fn into_epoch(self, peers: &Peers, new_ranks: &[Rank]) -> Option<Self> {
+        let seal = self.partition.counts().seal();
+        let mut graph = Graph::clone(&self.partition);
+        drop(self);
+        // A free slot may name a rank that is long gone.
+        graph.reassign(peers.rank(), |mirror| new_ranks.get(mirror.place.owner()).copied().unwrap_or(0));
+        Some(Self::new(peers, graph)).filter(|shard| shard.partition.counts().seal() == seal)
+    }
+
     /// Tells every vertex's home where it is.
     pub async fn build_directory(&mut self, peers: &mut Peers) -> Result<(), EpochError> {
         let (partition, homes, mut buffers) = (&self.partition, peers.homes(), SendBuffers::default());

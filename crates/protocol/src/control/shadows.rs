@@ -135,6 +135,15 @@ impl ControlState {
         }
     }
 
+    /// The same for an operator. A lone replica can be no shadow, so the programs that the settings ask for wait until an
+    /// operator chooses the moment of the pause, or until its next epoch.
+    pub fn may_order_promotion(&self) -> Result<u64, TrialError> {
+        match (&self.replicas[..], &self.served.trial) {
+            ([lone], Some(_)) => Ok(lone.epoch_number()),
+            _ => self.may_promote(),
+        }
+    }
+
     /// Whether the shadow had the serving replicas' digest, at the newest meeting that both reached.
     pub fn does_shadow_agree(&self) -> Option<bool> {
         self.meetings.does_shadow_agree(self.replica(self.served.trial.as_ref()?.replica).epoch_number())
@@ -158,8 +167,10 @@ impl ControlState {
 
     pub(super) fn promote(&mut self, epoch: u64) {
         let Some(trial) = self.served.trial.clone() else { return };
-        if self.may_promote() == Ok(epoch) {
-            self.replicas[trial.replica].promotion = Some(Promotion { epoch, boundary: self.declared.superstep });
+        if self.may_order_promotion() == Ok(epoch) {
+            let replica = &mut self.replicas[trial.replica];
+            let boundary = if replica.is_shadow() { self.declared.superstep } else { 0 };
+            replica.promotion = Some(Promotion { epoch, boundary });
             self.serve(trial.programs);
         }
     }

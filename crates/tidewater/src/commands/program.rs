@@ -16,7 +16,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub enum Arguments {
     /// Run a program again that was switched off, and wait until it can be read or has failed again
     On(Which),
-    /// Stop running a program. Reads of it are refused, and the others go on after one recovery
+    /// Stop running a program. Reads of it are refused, and the others go on after one full run
     Off(Which),
 }
 

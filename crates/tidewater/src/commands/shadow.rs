@@ -46,7 +46,7 @@ pub enum Arguments {
         #[command(flatten)]
         common: Common,
     },
-    /// Answer readers from the shadow, from one superstep on
+    /// Answer readers from the shadow, from one superstep on. With one replica, change to the settings' programs now
     Promote(Common),
     /// Give the trial up, and have the shadow serve the present programs again
     Stop(Common),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidewater_compute::exchange::Peers;
 use tidewater_compute::publish::Published;
+use tidewater_model::Position;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::EpochError;
 
@@ -32,6 +33,10 @@ impl SavedSequencer {
         }
     }
 
+    pub(crate) fn take(&mut self) -> Option<Sequencer> {
+        self.sequencer.take()
+    }
+
     /// A worker that has not led before takes the newest checkpoint's.
     pub(crate) async fn or_checkpointed(&self, peers: &Peers, control: &ControlState) -> Result<Sequencer, EpochError> {
         if let Some(sequencer) = &self.sequencer {
@@ -55,13 +60,19 @@ impl SavedSequencer {
 impl Leader {
     /// Reads the log up to the superstep that the workers have gone back to, whose records had this checksum.
     pub(crate) async fn resume(&mut self, stable: &Published, log_checksum: u64) -> Result<(), EpochError> {
-        self.applier.pass_over(stable.summary.stamp.cutoff).await?;
+        self.pass_over(stable.summary.stamp.cutoff, log_checksum).await?;
+        self.scheduler.resume(&stable.summary, stable.proof().term);
+        Ok(())
+    }
+
+    /// The same for a new epoch, whose first superstep is a full run as usual.
+    pub(crate) async fn pass_over(&mut self, cutoff: Position, log_checksum: u64) -> Result<(), EpochError> {
+        self.applier.pass_over(cutoff).await?;
         let sequencer = self.applier.sequencer();
         if sequencer.log_checksum() != log_checksum {
             return Err(EpochError::CannotRepair("the log has other records than the workers have applied"));
         }
         self.requests.show_sources(sequencer.position(), sequencer.sources());
-        self.scheduler.resume(&stable.summary, stable.proof().term);
         Ok(())
     }
 }

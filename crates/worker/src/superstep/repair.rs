@@ -11,6 +11,7 @@ use tidewater_compute::exchange::{Channel, Outbox};
 use tidewater_compute::migrate::{Migration, Moves};
 use tidewater_compute::publish::Published;
 use tidewater_compute::repair::adopt;
+use tidewater_compute::shard::Shard;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -19,6 +20,7 @@ use tidewater_protocol::results::{Proof, Traffic};
 use super::Driver;
 use super::terms::BytesSent;
 use crate::checkpoint::Checkpointer;
+use crate::kept_graph::{KeptGraph, Point};
 use crate::leader::Leader;
 use crate::timing::PhaseTimer;
 use crate::waves::Waves;
@@ -28,6 +30,31 @@ use crate::waves::Waves;
 pub(super) struct Staged {
     pub results: Arc<Published>,
     pub log_checksum: u64,
+}
+
+impl Staged {
+    fn point(&self) -> Point {
+        let Self { results, log_checksum } = self;
+        let epoch = Arc::clone(&results.table.layout().epoch);
+        Point { epoch, proof: results.proof(), cutoff: results.summary.stamp.cutoff, log_checksum: *log_checksum }
+    }
+}
+
+/// An epoch may end at any await, or by a program's panic, and the next may have a use for the graph.
+impl Drop for Driver<'_> {
+    fn drop(&mut self) {
+        *self.worker.kept_graph.lock() = self
+            .settled
+            .as_ref()
+            .map(|settled| KeptGraph {
+                shard: std::mem::replace(&mut self.shard, Shard::empty(self.peers)),
+                staged: self.staged.as_ref().map(Staged::point),
+                settled: settled.point(),
+                sequencer: self.saved_sequencer.take(),
+            })
+            .filter(|kept| kept.sequencer.is_some() == self.peers.is_leader())
+            .map(Box::new);
+    }
 }
 
 impl Driver<'_> {

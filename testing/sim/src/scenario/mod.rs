@@ -317,6 +317,8 @@ pub enum Scenario {
     FailedRepair,
     /// `import-storm` on a lone replica that repairs what it can
     StormRepairs,
+    /// A program fails, is switched on, and gives way to others, and no worker loads a checkpoint
+    KeptGraph,
 }
 
 impl Scenario {
@@ -469,6 +471,7 @@ impl Scenario {
             Self::LossDuringRepair => repairs::loss_during_repair(load).await,
             Self::NeedlessRepairs => repairs::needless_repairs(load).await,
             Self::FailedRepair => repairs::failed_repair(load).await,
+            Self::KeptGraph => Box::pin(programs::kept_graph(load)).await,
         };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.
@@ -483,6 +486,12 @@ impl Scenario {
             Self::CalmScoredFields => return fields::scored_setup(Self::Calm.setup(rng), rng),
             Self::StormScoredFields => return fields::scored_setup(Self::ImportStorm.setup(rng), rng),
             Self::ResizedScoredFields => return fields::scored_setup(Self::LiveResize.setup(rng), rng),
+            Self::KeptGraph => {
+                let mut setup = repairs::setup_without_fallbacks(rng);
+                setup.settings.programs.truncate(3);
+                setup.settings.programs.push(Brittle::NAME.into());
+                return setup;
+            }
             Self::StormRepairs => return repairs::setup(Self::ImportStorm.setup(rng), rng),
             Self::RepairedLosses | Self::LossDuringRepair | Self::NeedlessRepairs | Self::FailedRepair => {
                 return repairs::setup_without_fallbacks(rng);

@@ -1,9 +1,13 @@
 //! Scenarios in which a program is at fault.
 
+use std::sync::atomic::Ordering;
+
+use futures::FutureExt;
 use tidewater_frontend::{ReadError, Wanted};
 use tidewater_model::{Batch, Change, Edge, Record, Source};
 use tidewater_protocol::control::{Cause, ControlState, SwitchOff};
 
+use super::repairs::{aim, node_of, protected};
 use super::turns::until;
 use super::{A_WHILE, undisturbed, warm_up};
 use crate::brittle::Brittle;
@@ -13,7 +17,7 @@ use crate::cluster::{Cluster, GATEWAYS, Role};
 use crate::faults::{Disk, Fault};
 use crate::load::Load;
 use crate::operator;
-use crate::setup::pick;
+use crate::setup::{other_programs, pick};
 use crate::stream::Write;
 
 /// A program fails, in any of its methods and on some workers or all. It is switched off for every replica while the
@@ -45,6 +49,73 @@ pub(crate) async fn failing_shadow(load: &Load) -> Verdict {
     operator::stop_shadow(cluster).await;
     cluster.world.observer.take_warnings("the program \"brittle\"");
     recovery(load).await
+}
+
+/// The programs change in each way that a lone replica's can, at times after a repair has given the workers other ranks.
+pub(crate) async fn kept_graph(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    let mut rng = cluster.world.rng();
+    let all = cluster.nodes_where(|node| matches!(node.role, Role::Worker | Role::Spare));
+    load.asks_for_full_runs.store(false, Ordering::Relaxed);
+    prepare(load).await?;
+    if rng.bool() {
+        let epoch = protected(cluster).await?;
+        let leader = node_of(cluster, epoch.member(epoch.leader()));
+        load.during(Fault::Crash(vec![leader], Disk::Lost).during(cluster, progress(load, GATEWAYS[0]))).await?;
+    }
+
+    let switch = async |is_on| operator::switch(cluster, Brittle::NAME, is_on).await;
+    keeps_graph(load, switch(false).map(Ok)).await?;
+    keeps_graph(load, switch(true).map(Ok)).await?;
+    keeps_graph(load, async {
+        crack(cluster, &all, Some(pick(&mut rng, ["start", "finish"])));
+        let batch =
+            Batch::numbered(Source::new("tester").expect("it is a valid name"), 0, [Change::Flag(u64::MAX - 9)]);
+        client::write(cluster, &GATEWAYS, &Write { record: Record::Batch(batch), object: None }).await;
+        until(cluster, "switched off", "it failed", |it| why_off(it).is_some()).await
+    })
+    .await?;
+    cluster.world.observer.take_warnings("the program \"brittle\"");
+
+    let others = other_programs(&mut rng, &cluster.control().served().programs);
+    cluster.setup.lock().settings.programs = others;
+    let coordinators = cluster.nodes_where(|node| node.role == Role::Coordinator);
+    Fault::Crash(coordinators, Disk::Intact).during(cluster, async {}).await;
+    load.during(until(cluster, "progress", "the settings were logged", |it| it.served().trial.is_some())).await?;
+    keeps_graph(load, async {
+        let promotion = operator::promote(cluster).await;
+        require!("promoted", promotion.is_ok(), "{promotion:?}");
+        Ok(())
+    })
+    .await?;
+
+    load.asks_for_full_runs.store(true, Ordering::Relaxed);
+    recovery(load).await?;
+    Fault::Crash(cluster.workers(), Disk::Lost).during(cluster, async {}).await;
+    recovery(load).await
+}
+
+/// Makes a change of programs under load. It must take one epoch, for which every worker keeps its graph.
+async fn keeps_graph(load: &Load, change: impl Future<Output = Verdict>) -> Verdict {
+    let cluster = &load.cluster;
+    let before = protected(cluster).await?;
+    let kept_before = cluster.world.observer.times("graphs kept");
+    load.during(Box::pin(async {
+        aim(cluster, &mut cluster.world.rng()).await;
+        change.await?;
+        let has_recovered = |it: &ControlState| it.epoch_number() > before.number && it.replica(0).has_recovered();
+        until(cluster, "progress", "the next epoch recovered", has_recovered).await
+    }))
+    .await?;
+    progress(load, GATEWAYS[0]).await?;
+    let kept = cluster.world.observer.times("graphs kept") - kept_before;
+    let epochs = cluster.control().epoch_number() - before.number;
+    require!(
+        "no reload",
+        (kept, epochs) == (before.members.len() as u64, 1),
+        "{kept} graphs were kept in {epochs} epochs"
+    );
+    Ok(())
 }
 
 async fn fail_and_mend(load: &Load) -> Verdict {

@@ -180,7 +180,7 @@ async fn in_one_epoch(load: &Load, scene: impl Future<Output = Verdict>) -> Verd
 }
 
 /// Waits until the epoch has all its workers, and the coordinators have heard that each could be rebuilt from pieces.
-async fn protected(cluster: &Cluster) -> Result<Arc<Epoch>, Violation> {
+pub(super) async fn protected(cluster: &Cluster) -> Result<Arc<Epoch>, Violation> {
     let deadline = cluster.world.now() + PATIENCE;
     loop {
         let answer = cluster.reader(GATEWAYS[0]).await.summary(Wanted::default()).await;
@@ -198,7 +198,7 @@ async fn protected(cluster: &Cluster) -> Result<Arc<Epoch>, Violation> {
 }
 
 /// Waits for a moment that is likely to be within an exchange.
-async fn aim(cluster: &Cluster, rng: &mut Rng) {
+pub(super) async fn aim(cluster: &Cluster, rng: &mut Rng) {
     let most = 1 << rng.u32(2..10);
     cluster.world.within(A_WHILE / 8, cluster.world.activity(rng.usize(..most))).await;
 }
@@ -211,7 +211,7 @@ async fn await_repair(cluster: &Cluster) {
     }
 }
 
-fn node_of(cluster: &Cluster, member: &Member) -> usize {
+pub(super) fn node_of(cluster: &Cluster, member: &Member) -> usize {
     cluster.nodes_where(|_| true).into_iter().find(|&node| name(node) == member.name).expect("a member is a node")
 }
 

@@ -1,0 +1,109 @@
+//! Keeping the graph in memory from one epoch to the next, when only the programs change.
+//!
+//! Other programs need a new epoch, since readers and replicas rely on an epoch's having one list of them. But the graph
+//! does not depend on them. So the workers go back to the last superstep that any has settled, and load no checkpoint.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use itertools::Itertools;
+use tidewater_compute::exchange::{Aggregate, Channel, Outbox, Peers, SendBuffers};
+use tidewater_compute::shard::Shard;
+use tidewater_model::{Position, Rank};
+use tidewater_protocol::control::ControlState;
+use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::results::Proof;
+use tidewater_protocol::settings::Settings;
+
+use crate::leader::Sequencer;
+
+/// What a worker has left of an epoch that has ended.
+pub(crate) struct KeptGraph {
+    /// As it was when its work was dropped.
+    pub shard: Shard,
+    /// The superstep that the shard is at, if that was staged and not yet settled.
+    pub staged: Option<Point>,
+    /// The one to which it can be undone.
+    pub settled: Point,
+    /// Only on the leader. It is at the settled superstep, or before it.
+    pub sequencer: Option<Sequencer>,
+}
+
+/// A superstep from which a new epoch could go on.
+pub(crate) struct Point {
+    /// In that superstep's term.
+    pub epoch: Arc<Epoch>,
+    pub proof: Proof,
+    pub cutoff: Position,
+    pub log_checksum: u64,
+}
+
+/// A kept graph that every worker has fitted to the new epoch.
+pub(crate) struct Resumed {
+    pub shard: Shard,
+    pub point: Point,
+    /// Only on the new leader, which has yet to take it up to that point.
+    pub sequencer: Option<Sequencer>,
+}
+
+/// How many workers could not fit their graphs to the new epoch.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Unfit(u64);
+
+impl Aggregate for Unfit {
+    const TAG: [u8; 4] = *b"unft";
+}
+
+impl KeptGraph {
+    /// Whether `next` comes straight after the kept epoch, and its settings differ only in the programs.
+    /// Whatever else ends an epoch may be a reason to distrust what is in memory.
+    pub(crate) fn suits(&self, next: &Epoch, control: &ControlState) -> bool {
+        let Point { epoch, cutoff, .. } = &self.settled;
+        let programs = epoch.settings.programs.clone();
+        next.version() == (epoch.number + 1, 0)
+            && next.cluster == epoch.cluster
+            && next.settings.programs != programs
+            && Settings { programs, ..next.settings.clone() } == epoch.settings
+            && *cutoff <= control.declared().cutoff
+    }
+
+    /// Every worker calls this as an epoch begins. All get `None` unless they are the same workers, and each
+    /// can go on from the same superstep.
+    pub(crate) async fn resume(kept: Option<Box<Self>>, peers: &mut Peers) -> Result<Option<Resumed>, EpochError> {
+        let mut outbox = Outbox::default();
+        kept.iter().for_each(|kept| outbox.broadcast(Channel::Plan, &kept.settled.proof));
+        let inbox = peers.exchange(outbox).await?;
+        let proofs: Vec<Proof> = inbox.items(Channel::Plan).map_ok(|(_, proof)| proof).try_collect()?;
+        // A superstep that any worker has settled has been declared, and staged by all.
+        let stable = proofs.iter().max().filter(|_| proofs.len() == peers.worker_count());
+        let Some((mut kept, &stable)) = kept.zip(stable) else { return Ok(None) };
+
+        // After a repair, another worker may lead the new epoch.
+        let mut to_leader = SendBuffers::default();
+        kept.sequencer.take().inspect(|sequencer| to_leader.write(peers.epoch().leader(), sequencer));
+        let mut outbox = Outbox::of(Channel::Plan, to_leader);
+        let fitted = kept.go_to(stable, peers);
+        outbox.add(Unfit(fitted.is_none().into()));
+        let inbox = peers.exchange(outbox).await?;
+        let sequencer = inbox.items(Channel::Plan).next().transpose()?.map(|(_, sequencer)| sequencer);
+        Ok(fitted.filter(|_| inbox.sum::<Unfit>().0 == 0).map(|(shard, point)| Resumed { shard, point, sequencer }))
+    }
+
+    fn go_to(self, stable: Proof, peers: &Peers) -> Option<(Shard, Point)> {
+        let Self { mut shard, staged, settled, .. } = self;
+        let point = match staged.filter(|staged| staged.proof == stable) {
+            Some(staged) => staged,
+            None => (settled.proof == stable && shard.undo().is_ok()).then_some(settled)?,
+        };
+        let mut new_ranks: Vec<Rank> = vec![0; point.epoch.rank_count()];
+        for old in point.epoch.ranks() {
+            new_ranks[old] = peers.epoch().rank_of(point.epoch.member(old))?;
+        }
+        if point.epoch.members.len() != peers.worker_count() {
+            return None;
+        }
+        Some((shard.into_epoch(peers, &new_ranks)?, point))
+    }
+}
