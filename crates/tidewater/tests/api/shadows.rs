@@ -97,6 +97,29 @@ async fn programs_that_are_changed_in_the_settings_take_over_once_with_no_other_
 }
 
 #[tokio::test]
+async fn one_replica_takes_up_other_programs_when_it_is_told_to_and_loads_nothing() {
+    let cluster = start(&["--workers", "3", "--programs", "fraud"]).await;
+    apply(&cluster, "calls", &ring_and_victims()).await;
+    let file = cluster.dir().join("tidewater.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(r#"["fraud"]"#, r#"["suspicion"]"#)).unwrap();
+    cluster.coordinators().iter().for_each(|node| node.kill());
+    let waiting = async {
+        while cluster.client().serving().await.unwrap().shadow.is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, waiting).await.unwrap();
+    assert_eq!(programs_after_writes(&cluster, "before").await, ["fraud"]);
+
+    run(&cluster, &["shadow", "promote"]).unwrap();
+    assert_eq!(programs_after_writes(&cluster, "after").await, ["suspicion"]);
+    for worker in ["worker-0", "worker-1", "worker-2"] {
+        assert!(cluster.log(worker).contains("kept the graph"), "{}", cluster.log(worker));
+    }
+    assert!(run(&cluster, &["verify"]).unwrap().contains("suspicion"));
+}
+
+#[tokio::test]
 async fn a_feed_that_names_no_program_follows_the_score_that_reads_show() {
     let cluster = start(&["--workers", "1", "--replicas", "2", "--programs", "fraud"]).await;
     let client = cluster.client();
