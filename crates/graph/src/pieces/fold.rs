@@ -3,10 +3,11 @@
 //! Replaying a tail into a graph would cost what the owner paid to apply it. So the tail is sorted instead, and merged
 //! with the sorted piece in one pass.
 
+use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tidewater_model::format::{FormatError, append, take};
 use tidewater_model::hash::Map;
 use tidewater_model::{Mark, VertexId};
@@ -14,7 +15,7 @@ use tidewater_model::{Mark, VertexId};
 use super::PieceVertex;
 use super::order::{self, key};
 use super::records::{self, Attribute, Code, Ends, MALFORMED, Rare, RecordWriter};
-use crate::activities::StoredActivity;
+use crate::activities::{ActivityPatch, StoredActivity};
 use crate::check::crc;
 use crate::counts::Sign;
 use crate::{Counts, EdgePair};
@@ -35,21 +36,39 @@ pub struct Piece {
 pub struct FoldedPiece {
     /// A record for each edge pair, in [order].
     edges: Box<[u8]>,
-    /// Their share of the seal. A fold hashes only the pairs that change, and checks the others by their bytes.
-    edges_seal: u32,
-    edges_crc: u32,
     /// The [`Attributes`] of the vertices that have any, in order.
     attributes: Box<[u8]>,
+    /// A fold works out only how its tail changes the seal, and checks the rest by the CRC of its bytes.
+    seal: u32,
+    crc: u32,
     /// The ends of the last record that was folded, from which the next one's differ.
     last: Ends,
 }
 
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Attributes {
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Attributes<'a> {
     id: VertexId,
     is_hub: bool,
     mark: Option<Mark>,
-    activity: Vec<u8>,
+    activity: &'a [u8],
+}
+
+impl<'a> Attributes<'a> {
+    #[inline]
+    fn take(bytes: &mut &'a [u8]) -> Result<Self, FormatError> {
+        let (id, is_hub, mark, length): (_, _, _, usize) = take(bytes)?;
+        Ok(Self { id, is_hub, mark, activity: bytes.split_off(..length).ok_or(MALFORMED)? })
+    }
+
+    fn append_to(self, bytes: &mut Vec<u8>) {
+        append(bytes, &(self.id, self.is_hub, self.mark, self.activity.len()));
+        bytes.extend_from_slice(self.activity);
+    }
+
+    fn count(self, sign: Sign, counts: &mut Counts) {
+        counts.count_mark(sign, self.id, self.mark);
+        counts.count_activity(sign, self.id, StoredActivity::of(self.activity));
+    }
 }
 
 /// A [`Code`] with this bit is a position among [`SortedTail::large`].
@@ -72,18 +91,15 @@ impl Piece {
     /// The same piece without a tail. It fails unless that has the owner's seal.
     pub fn fold(&self) -> Result<FoldedPiece, FormatError> {
         let tail = self.sort_tail()?;
-        if crc(0, &self.folded.edges) != self.folded.edges_crc {
+        let mut change = Counts::default();
+        let old = &*self.folded;
+        let edges = merge_edges(&old.edges, &tail, &mut change)?;
+        let attributes = merge_attributes(&old.attributes, &tail, &mut change)?;
+        if crc(crc(0, &old.edges), &old.attributes) != old.crc || old.seal.wrapping_add(change.sum()) != self.seal {
             return Err(FormatError::Checksum("piece"));
         }
-        let (edges, seal_change) = merge_edges(&self.folded.edges, &tail)?;
-        let edges_seal = self.folded.edges_seal.wrapping_add(seal_change);
-        let mut counts = Counts::default();
-        let attributes = merge_attributes(&self.folded.attributes, &tail, &mut counts)?;
-        if counts.sum().wrapping_add(edges_seal) != self.seal {
-            return Err(FormatError::Checksum("piece"));
-        }
-        let edges_crc = crc(0, &edges);
-        Ok(FoldedPiece { edges: edges.into(), edges_seal, edges_crc, attributes: attributes.into(), last: tail.last })
+        let crc = crc(crc(0, &edges), &attributes);
+        Ok(FoldedPiece { edges: edges.into(), attributes: attributes.into(), seal: self.seal, crc, last: tail.last })
     }
 
     /// The size of the tail.
@@ -121,6 +137,9 @@ impl Piece {
             let mut stands = |kind: usize, id: VertexId| positions[kind].next() >= gone.get(&id).map(|read| read[kind]);
             edges.retain(|(ends, _)| stands(0, ends[0]));
             attributes.retain(|(id, _)| stands(1, *id));
+            let resets =
+                || [Attribute::Mark(None), Attribute::IsHub(false), Attribute::Activity(ActivityPatch::whole(&[]))];
+            attributes.splice(..0, gone.keys().flat_map(|&id| resets().map(|reset| (id, reset))));
         }
         *edges = order::latest(edges);
         attributes.sort_by_key(|&(id, _)| id);
@@ -139,8 +158,8 @@ impl FoldedPiece {
         let mut vertices = BTreeMap::new();
         let mut attributes = &*self.attributes;
         while !attributes.is_empty() {
-            let Attributes { id, is_hub, mark, activity } = take(&mut attributes)?;
-            vertices.insert(id, PieceVertex { id, is_hub, mark, activity, neighbours: Vec::new() });
+            let Attributes { id, is_hub, mark, activity } = Attributes::take(&mut attributes)?;
+            vertices.insert(id, PieceVertex { id, is_hub, mark, activity: activity.into(), neighbours: Vec::new() });
         }
         // A vertex's edge pairs nearly always come in one run, so its list is looked up and allocated once.
         let mut end_run = |id: VertexId, run: &mut Vec<_>| {
@@ -195,9 +214,8 @@ impl MergedEdges {
     }
 }
 
-/// Also returns what the tail adds to the seal.
-fn merge_edges(old: &[u8], tail: &SortedTail) -> Result<(Vec<u8>, u32), FormatError> {
-    let mut merged = MergedEdges { records: RecordWriter::default(), counts: Counts::default() };
+fn merge_edges(old: &[u8], tail: &SortedTail, change: &mut Counts) -> Result<Vec<u8>, FormatError> {
+    let mut merged = MergedEdges { records: RecordWriter::default(), counts: *change };
     merged.records.bytes.reserve(old.len() + 4 * tail.edges.len());
     let mut changes = &tail.edges[..];
     records::read(
@@ -225,32 +243,40 @@ fn merge_edges(old: &[u8], tail: &SortedTail) -> Result<(Vec<u8>, u32), FormatEr
         },
     )?;
     changes.iter().for_each(|&(ends, code)| merged.push(ends, code, &tail.large));
-    Ok((merged.records.bytes, merged.counts.sum()))
+    *change = merged.counts;
+    Ok(merged.records.bytes)
 }
 
-fn merge_attributes(mut old: &[u8], tail: &SortedTail, counts: &mut Counts) -> Result<Vec<u8>, FormatError> {
-    let mut merged = Vec::with_capacity(old.len());
-    let mut changes = tail.attributes.iter().peekable();
-    let mut next_old: Option<Attributes> = None;
-    loop {
-        while next_old.is_none() && !old.is_empty() {
-            next_old = Some(take::<Attributes>(&mut old)?).filter(|vertex| !tail.gone.contains_key(&vertex.id));
+fn merge_attributes(mut old: &[u8], tail: &SortedTail, change: &mut Counts) -> Result<Vec<u8>, FormatError> {
+    let mut merged = Vec::with_capacity(old.len() + old.len() / 4);
+    for changes in tail.attributes.chunk_by(|one, next| one.0 == next.0) {
+        let id = changes[0].0;
+        let mut vertex = Attributes { id, ..Attributes::default() };
+        while !old.is_empty() {
+            let mut rest = old;
+            let next = Attributes::take(&mut rest)?;
+            match next.id.cmp(&id) {
+                Ordering::Less => merged.extend_from_slice(&old[..old.len() - rest.len()]),
+                Ordering::Equal => vertex = next,
+                Ordering::Greater => break,
+            }
+            old = rest;
         }
-        let ids = next_old.iter().map(|vertex| vertex.id).chain(changes.peek().map(|(id, _)| *id));
-        let Some(id) = ids.min() else { return Ok(merged) };
-        let mut vertex =
-            next_old.take_if(|vertex| vertex.id == id).unwrap_or(Attributes { id, ..Attributes::default() });
-        while let Some((_, change)) = changes.next_if(|(changed, _)| *changed == id) {
-            match change {
+        vertex.count(Sign::REMOVE, change);
+        let mut activity = Cow::Borrowed(vertex.activity);
+        for (_, attribute) in changes {
+            match attribute {
                 Attribute::Mark(mark) => vertex.mark = *mark,
                 Attribute::IsHub(is_hub) => vertex.is_hub = *is_hub,
-                Attribute::Activity(patch) => vertex.activity = patch.apply(&vertex.activity).ok_or(MALFORMED)?,
+                Attribute::Activity(patch) => activity = patch.apply(&activity).ok_or(MALFORMED)?.into(),
             }
         }
+        let vertex = Attributes { activity: &activity, ..vertex };
+        vertex.count(Sign::ADD, change);
         if vertex != (Attributes { id, ..Attributes::default() }) {
-            counts.count_mark(Sign::ADD, id, vertex.mark);
-            counts.count_activity(Sign::ADD, id, StoredActivity::of(&vertex.activity));
-            append(&mut merged, &vertex);
+            vertex.append_to(&mut merged);
         }
     }
+    merged.extend_from_slice(old);
+    Ok(merged)
 }
