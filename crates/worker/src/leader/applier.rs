@@ -156,7 +156,7 @@ impl LogApplier {
             }
             self.examine_next_chunk().await?;
             self.wave(&mut SendBuffers::default())?;
-            self.take_call_records();
+            self.send_details(&mut Outbox::default());
         }
         self.phase = Phase::Idle;
         self.cutoff = None;
