@@ -8,6 +8,7 @@ use tidewater_host::Address;
 use tidewater_model::Superstep;
 
 use super::state::ControlState;
+use crate::epoch::Epoch;
 use crate::results::Proof;
 
 /// A superstep that every worker of its epoch has staged.

@@ -117,7 +117,13 @@ enum UndoRecord {
 
 impl Handsets {
     pub(super) fn new(number: u8, homes: Homes) -> Self {
-        Self { number, homes, users: HandsetUsers::default(), others: FilteredTable::default(), undo: UndoLog::default() }
+        Self {
+            number,
+            homes,
+            users: HandsetUsers::default(),
+            others: FilteredTable::default(),
+            undo: UndoLog::default(),
+        }
     }
 
     pub(super) fn users(&self) -> &HandsetUsers {
