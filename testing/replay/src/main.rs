@@ -3,7 +3,6 @@
 //! There are no sockets, logs, checkpoints or migration, so the CPU time compares two builds even on a busy machine,
 //! and the digest shows that they compute the same. `MALLOC_CONF=thp:always` gives it the huge pages that a worker has.
 
-mod fields;
 mod meters;
 mod shape;
 mod start;
@@ -19,7 +18,7 @@ use tidewater_compute::exchange::in_memory;
 use tidewater_model::Time;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::settings::Settings;
-use tidewater_workload::{Model, Share, Traffic, World};
+use tidewater_workload::{CallFields, Model, Share, Traffic, World};
 
 use crate::worker::{Replay, Worker};
 
@@ -44,9 +43,9 @@ struct Arguments {
     rate: f64,
     #[arg(long, default_value_t = 4711)]
     seed: u64,
-    /// Gives every call fields, and begins with the activities of so many calls for each imported row
-    #[arg(long, value_name = "CALLS", conflicts_with = "saved")]
-    fields: Option<u64>,
+    /// Replays the workload whose calls have fields. Dropping those shows what they cost
+    #[arg(long, value_enum, conflicts_with = "saved")]
+    fields: Option<FieldUse>,
     /// Sends every second call to one number
     #[arg(long)]
     hub: bool,
@@ -68,6 +67,12 @@ struct Arguments {
     /// Each stage's updates in a superstep, and its number of supersteps
     #[arg(value_name = "UPDATES:SUPERSTEPS", value_parser = parse_stage, default_values = ["1000:400", "20000:40"])]
     stages: Vec<Stage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum FieldUse {
+    Sent,
+    Dropped,
 }
 
 /// A run of supersteps of one size, which is reported by itself.
@@ -95,10 +100,11 @@ fn replay(arguments: Arguments) -> Result<u64> {
     let model = model.map(std::fs::read_to_string).transpose()?;
     let program = ProgramSpec { model: model.as_deref().map(ModelFile::new), ..program };
     let window = (days > 0).then(|| Time::from(days) * DAY);
-    let world = World::new(Model { window, ..Model::new(subscribers, seed) })?;
+    let call_fields = fields.map(|_| CallFields { camouflage: None, time_zones: 24 });
+    let world = World::new(Model { window, fields: call_fields, ..Model::new(subscribers, seed) })?;
     let stream = world.stream(Traffic::new(rate), Share::WHOLE)?.filter(|sent| !sent.is_retry);
     let count = stages.iter().map(|stage| stage.updates * stage.supersteps).sum();
-    let mut changes = Vec::from_iter(stream.map(|sent| sent.change).take(count));
+    let (mut changes, of_changes): (Vec<_>, Vec<_>) = stream.map(|sent| (sent.change, sent.fields)).take(count).unzip();
     if hub {
         shape::redirect_to_hub(&mut changes);
     }
@@ -122,7 +128,7 @@ fn replay(arguments: Arguments) -> Result<u64> {
         import_time,
         import_waves: (subscribers as usize).div_ceil(125_000),
         empty_bytes,
-        fields,
+        fields: (fields == Some(FieldUse::Sent)).then_some(&of_changes),
         world: &world,
         changes,
         stages,

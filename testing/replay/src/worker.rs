@@ -13,16 +13,16 @@ use tidewater_compute::repair::adopt;
 use tidewater_compute::rounds::{Programs, Publication};
 use tidewater_compute::shard::{Shard, address, send_call_record};
 use tidewater_graph::Graph;
-use tidewater_model::hash::{checksum, mix_all};
-use tidewater_model::{Change, Edge, Time, VertexId};
+use tidewater_model::hash::checksum;
+use tidewater_model::{CallRecord, Change, Edge, Fields, Time, VertexId};
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::{Stamp, Summary, Traffic};
 use tidewater_protocol::term::Amendment;
 use tidewater_workload::{Share, World};
 
+use crate::Stage;
 use crate::meters::{cpu_micros, resident_bytes};
 use crate::start::{Base, Start};
-use crate::{Stage, fields};
 
 /// What all workers share.
 pub struct Replay<'a> {
@@ -36,8 +36,8 @@ pub struct Replay<'a> {
     pub ends_in_repair: bool,
     pub import_time: Time,
     pub import_waves: usize,
-    /// If calls have fields, how many earlier ones each imported row stands for.
-    pub fields: Option<u64>,
+    /// If calls have fields, those of each change.
+    pub fields: Option<&'a [Option<Fields>]>,
     pub changes: Vec<Change>,
     pub stages: Vec<Stage>,
     /// What was resident before there was a graph.
@@ -57,6 +57,7 @@ pub struct Worker<'a> {
     row_bytes: usize,
     superstep: u64,
     lap_began: f64,
+    unsent_fields: &'a [Option<Fields>],
 }
 
 impl<'a> Worker<'a> {
@@ -72,6 +73,7 @@ impl<'a> Worker<'a> {
             protector: Protector::default(),
             superstep: 0,
             lap_began: 0.0,
+            unsent_fields: replay.fields.unwrap_or_default(),
             peers,
         })
     }
@@ -155,12 +157,10 @@ impl<'a> Worker<'a> {
             self.apply(&[], Some(part.to_vec()), import_time..import_time).await?;
         }
         self.shard.end_placed_import()?;
-        for number in 0..self.replay.fields.unwrap_or(0) {
-            for wave in 0..import_waves {
-                self.add_earlier_calls(rows.iter().skip(wave).step_by(import_waves), number).await?;
-            }
-        }
         drop(rows);
+        if self.replay.fields.is_some() {
+            self.import_fields(share).await?;
+        }
         let load = self.lap().await?;
 
         self.shard.compact_before_full_run(&mut self.peers).await?;
@@ -168,21 +168,22 @@ impl<'a> Worker<'a> {
         Ok([plan, load, self.lap().await?])
     }
 
-    /// Adds a call at some time in the window to the activity of each row's caller. The edges stay as they are.
-    async fn add_earlier_calls(&mut self, rows: impl Iterator<Item = &Edge>, number: u64) -> Result<(), EpochError> {
-        let now = self.replay.import_time;
-        let window = self.peers.epoch().settings.window.unwrap_or(1);
-        let calls =
-            rows.map(|&row| Edge { time: now - mix_all([row.dst, row.time.into(), number]) as Time % window, ..row });
-        let inbox = self.peers.exchange(Outbox::of(Channel::CallRecords, self.address_fields(calls))).await?;
-        self.shard.apply(&mut self.peers, inbox, None, now..now).await
+    /// Adds the fields of the imported rows to their callers' activities.
+    async fn import_fields(&mut self, share: Share) -> Result<(), EpochError> {
+        let Replay { world, import_time, import_waves, .. } = *self.replay;
+        for part in share.split(import_waves as u32) {
+            let records = self.address_fields(world.base_inserts(part));
+            let inbox = self.peers.exchange(Outbox::of(Channel::CallRecords, records)).await?;
+            self.shard.apply(&mut self.peers, inbox, None, import_time..import_time).await?;
+        }
+        Ok(())
     }
 
-    fn address_fields(&self, calls: impl Iterator<Item = Edge>) -> SendBuffers {
+    fn address_fields(&self, calls: impl Iterator<Item = (Edge, Option<Fields>)>) -> SendBuffers {
         let mut buffers = SendBuffers::default();
         let homes = self.peers.homes();
-        let subscribers = self.replay.world.model().subscribers;
-        calls.for_each(|call| send_call_record(fields::record_of(call, subscribers), homes.of(call.src), &mut buffers));
+        let records = calls.filter_map(|(call, fields)| Some(CallRecord::new(call, fields?)));
+        records.filter(|it| it.src != it.dst).for_each(|it| send_call_record(it, homes.of(it.src), &mut buffers));
         buffers
     }
 
@@ -247,8 +248,12 @@ impl<'a> Worker<'a> {
         let has_effect = |change: &&Change| !matches!(change, Change::Insert(call) if call.src == call.dst);
         wave.iter().filter(has_effect).for_each(|&change| address(change, &mut buffers, &self.peers.homes()));
         let mut outbox = Outbox::of(Channel::Updates, buffers);
-        if self.replay.fields.is_some() {
-            outbox.post(Channel::CallRecords, self.address_fields(wave.iter().filter(has_effect).filter_map(call_of)));
+        // The waves of the first superstep are the import's.
+        if self.superstep > 0
+            && let Some(fields) = self.unsent_fields.split_off(..wave.len())
+        {
+            let calls = wave.iter().zip(fields).filter_map(|(change, &fields)| Some((call_of(change)?, fields)));
+            outbox.post(Channel::CallRecords, self.address_fields(calls));
         }
         let inbox = self.peers.exchange(outbox).await?;
         self.shard.apply(&mut self.peers, inbox, rows.map(Into::into), times).await
