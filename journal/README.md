@@ -83,7 +83,8 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [training](training.md) | A learned score that travels: its generator, learning from flags, real labels, and dense rings |
 | [reasons](reasons.md) | Where a cluster keeps its model, how a learned score is explained, and sentences that can be counted |
 | [scoring-hubs](scoring-hubs.md) | A score that does not jump at 1,025 contacts, and the steps that remain |
-| [call-fields](call-fields.md) | What is kept of durations, handsets and cells, and how shared handsets could reach the score |
+| [call-fields](call-fields.md) | What is kept of durations, handsets and cells |
+| [scoring-fields](scoring-fields.md) | The features of fields, the lists of handsets' users, and what both cost |
 | [mass-callers](mass-callers.md) | Why a caller's alert ended at 544 victims, and the cap and the monotone constraints on what calling more can change |
 | [failing-programs](failing-programs.md) | Switching off a program that panics, and telling its panic from the engine's |
 | [testing-programs](testing-programs.md) | A plain run of any program, and a randomised test that shows its author a small failing history |

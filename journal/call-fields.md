@@ -50,14 +50,4 @@ Every caller here has eight cells. Cells that are hashed from text take about 10
 
 Not measured: the three programs, a real cluster, and a build from before activities against this one without fields.
 
-## Bringing shared handsets to the score
-
-None of this is built. The score is to see how many SIMs use a subscriber's handset, and how many of those are flagged or suspect.
-
-1. **A handset has a home,** by the hash that vertices use, and the home keeps its users: each one's id, and whether it is flagged. This is derived, like counts of common neighbours. It is never saved, a full run makes it from the links, and it moves with its bucket.
-2. **Owners send differences before round 1.** `Partition::replace_activity` sees the old and new links, and most calls change none. A changed mark, or a vertex that comes or goes, sends its 16 at most. A capped list is still a function of the log, so the index is too.
-3. **The home answers with saturated counts,** on the features' logarithmic scale, and only when one changes. It sends them to each user's home, which knows the owner, so migration need not tell handsets. That takes the two exchanges of common neighbours and one more. A vertex keeps two bytes for each link, and the score takes the greatest.
-4. **Suspects come a round later.** A user whose level changes tells its handsets' homes, and the count is read two rounds on. So no count depends on itself.
-5. **A handset with over 64 users is junk,** and counts as unknown. Crossing that limit costs 65 messages, and later changes none. The home must still know who is left when it falls back, at 9 bytes a user. An exact and cheaper way is to keep only a count above the limit, and ask the owners to scan their links on the rare way down.
-
-Nearly every handset has one user, and the index would take about 25 bytes for each, or 3 an edge. A SIM box that rotates several hundred SIMs through one modem would pass for junk under a limit of 64, so the limit should be chosen on data, and "junk" should be a value that the trees can see.
+[Scoring by fields](scoring-fields.md) has what the score adds, and shared handsets.

@@ -77,6 +77,28 @@ the test that holds every feature against the table found it. The rate was chose
 The constraint holds for one round's trees, given the contacts' levels. Up to 64 contacts, 29 of 414 alerts still end, against 59 of 423, and with three quarters strangers 6 of 284, against 20 of 292. The rest end from the 65th contact
 on, where triangles cease to count. That limit is part of the definition.
 
+### The 65th contact
+
+A large subscriber's contacts have `common` 0, which reads as "outside its group" and not as "unknown". We tried to mend that in the features, and in the training data. About 2,450 alerts of 72 societies, alone and forty at a time,
+rang strangers up to 600 contacts. Each model is one training, on 960 networks unless it says otherwise. Recall is at precision 0.9 in rings with a flag, on 100 societies.
+
+| Option | Alerts lost at the 65th | Of those, fraud | Lost at any size | A lone fraudster's mean fall there | Recall |
+|---|--:|--:|--:|--:|--:|
+| Nothing | 84 | 51 | 159 | 41 | .507 |
+| A large subscriber's warm suspects are taken to know each other | 133 | 95 | 192 | 43 | .499 |
+| All its warm contacts are | 52 | 17 | 98 | 33 | .513 |
+| **In every fourth society, fraud rings strangers until it is large** | 29 | 12 | 79 | 0 | .512 |
+| That, and the warm suspects | 38 | 15 | 92 | 2 | .512 |
+| Nothing, on 2,400 networks | 41 | 14 | 78 | 25 | |
+| The warm suspects, with those same trees | 71 | 33 | 115 | 32 | |
+| Fraud rings strangers, in two candidates for the built-in model | 51, 47 | 15, 22 | 111, 106 | 6, 2 | .555, .532 |
+
+The features stay as they were, and the built-in model learns from fraud that rings strangers. That removes the usual fall, but **no fewer alerts end under those candidates than under the model before them.** That number differs as much between
+trainings as between options. Most return by the 100th contact, and under the candidates all but one had by the 200th. The guess about warm suspects looked good on the first 24 societies, through one dense group, and lost on these.
+
+No feature can close the gap. Above the limit the score is not told of triangles, so it cannot tell a ring's member from an honest caller with the same other features, and keeping every such alert would raise all of theirs.
+Counting triangles among a large subscriber's warm contacts would move the limit and not remove it, since a caller can ring each stranger three times. Models of version 3 and other programs would still need today's counts.
+
 ### Three tests claim less
 
 The constrained trees did not pass these as they stood. The next model should.

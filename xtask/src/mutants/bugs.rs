@@ -215,6 +215,36 @@ pub const BUGS: &[Bug] = &[
         replace: "let neighbours",
     },
     Bug {
+        name: "A handset's home does not hear that a user was flagged",
+        file: "crates/compute/src/rounds/incremental.rs",
+        find: ".chain(&changes.reflagged)",
+        replace: "",
+    },
+    Bug {
+        name: "A handset's home does not hear that a user has left the graph",
+        file: "crates/compute/src/rounds/incremental.rs",
+        find: ".chain(&self.visible.vanished)",
+        replace: "",
+    },
+    Bug {
+        name: "A handset's home does not hear that a user has become a suspect",
+        file: "crates/compute/src/rounds/incremental.rs",
+        find: "self.report_suspects(changed, partition, outbox);",
+        replace: "self.report_suspects(&changed[..0], partition, outbox);",
+    },
+    Bug {
+        name: "A handset's home does not hear that a user has moved",
+        file: "crates/compute/src/rounds/handsets/mod.rs",
+        find: "uses.write_plain(self.homes.of(handset), &Use { handset, id, user, has_ended: 0 });",
+        replace: "_ = (&mut uses, handset);",
+    },
+    Bug {
+        name: "A handset's users do not follow its bucket",
+        file: "crates/compute/src/rounds/handsets/mod.rs",
+        find: "buffers.write_plain(homes.of(handset), &Use { handset, id, user, has_ended: 0 });",
+        replace: "_ = &mut buffers;",
+    },
+    Bug {
         name: "A new hub keeps its margins",
         file: "crates/compute/src/rounds/incremental.rs",
         find: "self.margins.forget(vertex);",

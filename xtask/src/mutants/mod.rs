@@ -68,6 +68,8 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("replicated-storm", 300),
     ("calm-fields", 80),
     ("waiting-fields", 15),
+    ("calm-scored-fields", 40),
+    ("resized-scored-fields", 10),
     ("remembering-gateway", 15),
 ];
 
