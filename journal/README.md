@@ -49,6 +49,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [drift](drift.md) | Following communities that change, and why building under a stream is slow |
 | [files-and-imports](files-and-imports.md) | One reader of call records, knowing a file by its rows, and declaring an import |
 | [numbers-and-saved-files](numbers-and-saved-files.md) | Digits with two readings, numbers that are no Unix times, and files as people save them |
+| [files-on-all-cores](files-on-all-cores.md) | Decoding in blocks, a cache of phone numbers, and the reference in shards |
 | [exact-imports](exact-imports.md) | A key for every row, claims in the log, and taking a silent importer's turn away |
 | [placed-imports](placed-imports.md) | Partitioning an import before it is loaded, and where to do that |
 | [planning](planning.md) | A partitioner that sends a tenth of the bytes, and building under the stream by its plan |
@@ -64,6 +65,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [shared-memory-frames](shared-memory-frames.md) | Rings within a machine, one wake-up for each hop, and why threads lost |
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [queries](queries.md) | SQL by batches of columns, turns and rests, rules, and snapshots |
+| [single-reads](single-reads.md) | Calls that reads share, and a floor without an append |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
 | [truthful-console](truthful-console.md) | Marks that cannot undo a colleague's, a history that outlives gateways, the cluster's rate of arrivals, and whom an address names |
 | [console](console.md) | Drawing a ring of 500, whose rules read a phone number, reasons for flags, evidence, and files that we did not design for |
