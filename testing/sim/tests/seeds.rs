@@ -580,7 +580,7 @@ fn a_later_write_does_not_hide_a_lost_one_while_the_workers_are_away() {
 
 #[test]
 fn a_loss_halts_the_cluster_however_late_its_witness_returns() {
-    passes(Scenario::LateWitness, 10, &["losses behind a checkpoint"]);
+    passes(Scenario::LateWitness, 20, &["losses behind a checkpoint"]);
 }
 
 #[test]
