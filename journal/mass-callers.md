@@ -101,7 +101,7 @@ Counting triangles among a large subscriber's warm contacts would move the limit
 
 ### Three tests claim less
 
-The constrained trees did not pass these as they stood. The next model should.
+The constrained trees did not pass these as they stood. [The next model](fields-training.md#the-trees-without-fields) does.
 
 | Test | Before | Now |
 |---|---|---|

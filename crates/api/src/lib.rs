@@ -36,8 +36,8 @@ pub use reads::{
     Wanted,
 };
 pub use shadows::{
-    BUILT_IN_MODEL, ColumnDifference, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Shift, Trust,
-    ValueChange,
+    BUILT_IN_MODEL, ColumnDifference, Comparison, ComparisonWanted, Detection, OUTCOMES_MAX, Serving, Shadow,
+    ShadowOrder, Shift, Side, Trust, ValueChange, Verdict,
 };
 pub use sources::{Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus};
 pub use status::{

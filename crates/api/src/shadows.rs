@@ -47,13 +47,19 @@ pub struct Shadow {
     pub agrees: Option<bool>,
 }
 
-/// How much of a shadow's results to compare.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// How much of a shadow's results to compare, and what to judge them by.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, default)]
 pub struct ComparisonWanted {
     /// The most subscribers to look at. By default it is a million.
     pub subscribers: Option<u64>,
+    /// All the numbers that are known to be fraud, at most 150,000. Everyone else counts as honest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outcomes: Option<Vec<u64>>,
 }
+
+/// The most outcomes that a comparison takes.
+pub const OUTCOMES_MAX: usize = 150_000;
 
 /// How a shadow's results differ from the served ones, at one cutoff.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -70,6 +76,42 @@ pub struct Comparison {
     pub columns: Vec<ColumnDifference>,
     /// The programs of either side that have reached their limits on rounds, so that their results are not final.
     pub unconverged: Vec<String>,
+    /// Which score is better, if outcomes were given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verdict: Option<Verdict>,
+}
+
+/// How well each side's first `score` finds the outcomes. Flagged subscribers are left out, since they are known.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Verdict {
+    /// How many of the outcomes are in the graph, and not flagged.
+    pub fraud: u64,
+    /// By the served score.
+    pub served: Detection,
+    /// By the shadow's.
+    pub shadow: Detection,
+    /// The side that finds more, unless chance could explain its lead.
+    pub better: Option<Side>,
+}
+
+/// How well one score finds fraud.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Detection {
+    /// The lowest score that at most one in a thousand of the honest reach.
+    pub threshold: u64,
+    /// How much of the fraud reaches it.
+    pub found: u64,
+    /// The mean, over the fraud, of the share of fraud among all who score as high.
+    pub average_precision: f64,
+}
+
+/// One of the two that are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Side {
+    Served,
+    Shadow,
 }
 
 /// How one column differs.

@@ -224,7 +224,12 @@ impl Client {
 
     /// How the shadow's results differ from the served ones, among at most so many subscribers.
     pub async fn compare_shadow(&self, subscribers: Option<u64>) -> Result<Comparison, Error> {
-        self.session.post_json("/v1/admin/shadow/compare", &ComparisonWanted { subscribers }, RECOMPUTATION_LIMIT).await
+        self.compare_shadow_by(&ComparisonWanted { subscribers, outcomes: None }).await
+    }
+
+    /// The same, and with outcomes, which of the two scores is better.
+    pub async fn compare_shadow_by(&self, wanted: &ComparisonWanted) -> Result<Comparison, Error> {
+        self.session.post_json("/v1/admin/shadow/compare", wanted, RECOMPUTATION_LIMIT).await
     }
 
     /// Has a replica served again although its results have differed from another's.

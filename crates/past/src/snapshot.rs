@@ -12,7 +12,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::SerializedFileWriter;
-use parquet::record::Field;
+use parquet::record::{Field, RowAccessor};
 use parquet::schema::types::Type;
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -87,6 +87,14 @@ pub struct Column {
     pub values: Vec<u64>,
 }
 
+/// What one row says of an alert.
+#[allow(missing_docs)]
+pub struct Scored {
+    pub id: VertexId,
+    pub score: u64,
+    pub is_flagged: bool,
+}
+
 impl Moment {
     /// The name of its file.
     pub fn key(self) -> String {
@@ -154,17 +162,7 @@ pub fn encode(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
 /// A file's metadata, and one number's row if it has that.
 pub fn find(file: Bytes, id: VertexId) -> Result<(Metadata, Option<Map<String, Value>>)> {
     let reader = SerializedFileReader::new(file)?;
-    let entry = |key: &str| {
-        let mut entries = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-        let found = entries.find(|entry| entry.key == key).and_then(|entry| entry.value.clone());
-        found.with_context(|| format!("it is not a snapshot, since its metadata has no {key}"))
-    };
-    let metadata = Metadata {
-        cluster: entry("cluster")?.parse()?,
-        cutoff: entry("cutoff")?.parse()?,
-        model: Some(entry("model")?).filter(|digest| !digest.is_empty()),
-        min_score: entry("min_score")?.parse()?,
-    };
+    let metadata = metadata_of(&reader)?;
     for group in (0..reader.num_row_groups()).filter(|&group| may_have(reader.metadata().row_group(group), id)) {
         for row in reader.get_row_group(group)?.get_row_iter(None)? {
             let cells = row?.into_columns();
@@ -175,6 +173,35 @@ pub fn find(file: Bytes, id: VertexId) -> Result<(Metadata, Option<Map<String, V
         }
     }
     Ok((metadata, None))
+}
+
+/// A file's metadata, and every row's score.
+pub fn scores(file: Bytes) -> Result<(Metadata, Vec<Scored>)> {
+    let reader = SerializedFileReader::new(file)?;
+    let metadata = metadata_of(&reader)?;
+    let columns = reader.metadata().file_metadata().schema_descr().columns();
+    let position = |name| columns.iter().position(|it| it.name() == name).with_context(|| format!("it has no {name}"));
+    let score = position("score")?;
+    let flagged = position("flagged")?;
+    let rows = reader.get_row_iter(None)?.map(|row| {
+        let row = row?;
+        Ok(Scored { id: row.get_ulong(0)?, score: row.get_ulong(score)?, is_flagged: row.get_bool(flagged)? })
+    });
+    Ok((metadata, rows.collect::<Result<_>>()?))
+}
+
+fn metadata_of(reader: &SerializedFileReader<Bytes>) -> Result<Metadata> {
+    let entry = |key: &str| {
+        let mut entries = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let found = entries.find(|entry| entry.key == key).and_then(|entry| entry.value.clone());
+        found.with_context(|| format!("it is not a snapshot, since its metadata has no {key}"))
+    };
+    Ok(Metadata {
+        cluster: entry("cluster")?.parse()?,
+        cutoff: entry("cutoff")?.parse()?,
+        model: Some(entry("model")?).filter(|digest| !digest.is_empty()),
+        min_score: entry("min_score")?.parse()?,
+    })
 }
 
 fn may_have(group: &RowGroupMetaData, id: VertexId) -> bool {

@@ -41,4 +41,7 @@ pub use network::Network;
 pub use program::Suspicion;
 pub use scorer::SuspicionScorer;
 pub use standing::ALERT_SCORE;
-pub use training::{AlertChanges, Evidence, FOLDS, Labelled, NewAlert, Passes, Quality, Recall, Signs, train_anew};
+pub use training::{
+    Activities, ActivitiesBuilder, AlertChanges, Evidence, FOLDS, Input, Labelled, NewAlert, Passes, Quality, Recall,
+    Signs, train_anew, train_for_fields,
+};

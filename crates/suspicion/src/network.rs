@@ -115,6 +115,12 @@ impl Network {
         (0..self.ids.len()).filter(|&subscriber| self.fields.has_activity(subscriber)).count()
     }
 
+    /// The other users of the handsets that a subscriber shares, once for each such handset.
+    pub(crate) fn handset_mates(&self, subscriber: usize) -> impl Iterator<Item = usize> {
+        let users = self.fields.shared_handsets(subscriber).flatten();
+        users.map(|&user| user as usize).filter(move |&user| user != subscriber)
+    }
+
     /// Those with many contacts have none in common with anyone, and are nobody's.
     fn common(&self, one: usize, other: usize) -> u8 {
         let is_small = |subscriber| self.links(subscriber).len() <= TRIANGLE_DEGREE_MAX;

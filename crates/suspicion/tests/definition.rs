@@ -31,8 +31,14 @@ fn scores_equal_the_reference() {
     }
 }
 
+/// The built-in trees for calls without fields.
 fn version_3() -> String {
-    Model::built_in().encode().replacen("\"version\":4", "\"version\":3", 1)
+    let mut file: serde_json::Value = Model::built_in().encode().parse().expect("a model is JSON");
+    file["version"] = 3.into();
+    for trees in file["rounds"].as_array_mut().into_iter().flatten().filter_map(|round| round.as_array_mut()) {
+        trees.retain_mut(|tree| tree["fields"].take() != true);
+    }
+    file.to_string()
 }
 
 /// The same, with nobody above the splits that the caps of version 4 put out of reach.
@@ -105,7 +111,7 @@ fn no_alert_ends_because_a_number_becomes_a_hub() {
         let scores = [1_024, 1_025, 5_000].map(|contacts| score(size, callers, contacts, flagged));
         assert!(scores.iter().all(|&it| it >= ALERT_SCORE), "{callers} of {size}, with flags {flagged:?}: {scores:?}");
     }
-    assert_eq!([1_024, 1_025, 5_000].map(|contacts| score(1, 1, contacts, &[])), [595; 3]);
+    assert_eq!([1_024, 1_025, 5_000].map(|contacts| score(1, 1, contacts, &[])), [699; 3]);
 }
 
 #[test]
@@ -117,5 +123,5 @@ fn the_built_in_model_finds_the_rest_of_flagged_rings() {
     };
     // A network has only a few rings, so one of them moves its recall by a tenth.
     let recalls = Vec::from_iter((1..=8).map(recall));
-    assert!(recalls.iter().sum::<f64>() / 8.0 > 0.85, "{recalls:?}");
+    assert!(recalls[0] > 0.85 && recalls.iter().sum::<f64>() / 8.0 > 0.9, "{recalls:?}");
 }

@@ -2,7 +2,7 @@
 
 use tidewater_model::hash::mix;
 use tidewater_model::{Edge, VertexId};
-use tidewater_suspicion::{ALERT_SCORE, Evidence, Labelled, Model, Network, Passes, Signs};
+use tidewater_suspicion::{ALERT_SCORE, Evidence, Input, Labelled, Model, Network, Passes, Signs};
 
 const PEOPLE: u64 = 6_000;
 
@@ -94,10 +94,10 @@ fn cleared_numbers_teach_and_earn_the_model_no_credit() {
 
 #[test]
 fn hubs_are_learned_from() {
-    // Fraud rings each stranger three times and lawful mass callers once, which nobody below a hub's size does.
+    // Fraud rings each stranger twice and lawful mass callers once, which no subscriber below a hub's size does.
     let week = |seed| {
         let mut scene = Scene::new(seed);
-        let [fraud, lawful] = [3, 1].map(|calls| {
+        let [fraud, lawful] = [2, 1].map(|calls| {
             let hubs = scene.group(12, 0, 0, 0);
             for &hub in &hubs {
                 let first = scene.below(PEOPLE - 1_100);
@@ -161,7 +161,7 @@ fn ruin_by_flagged_look_alikes_shows_in_the_trial_and_a_review_cures_it() {
 }
 
 #[test]
-fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_clearances_alone_help() {
+fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_review_alone_helps() {
     let mut scene = Scene::new(1);
     let (_, mut flags, _) = rings_and_clubs(&mut scene);
     // They are wired exactly as the rings are, and each has one flag.
@@ -174,8 +174,8 @@ fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_clearances_alone_he
     let model = evidence.tune(&built_in, Passes::First, &|| {}).unwrap();
     assert!(alerts(&network, &model, &staff) < alerts(&network, &built_in, &staff));
 
-    // An analyst clears one unflagged member of every other office, and leaves the flags.
-    let cleared = Vec::from_iter(offices.iter().step_by(2).map(|office| office[1]));
+    let reviewed = evidence.new_alerts(&built_in, &model).into_iter().map(|alert| alert.subscriber);
+    let cleared = Vec::from_iter(reviewed.filter(|id| staff.contains(id)));
     let cured = Evidence::new(scene.edges, &flags, &cleared).tune(&built_in, Passes::First, &|| {}).unwrap();
     assert!(alerts(&network, &cured, &staff) < alerts(&network, &model, &staff));
 }
@@ -186,11 +186,11 @@ fn flagged_numbers_without_calls_are_not_learned_from() {
     let (_, mut flags, _) = rings_and_clubs(&mut scene);
     let with_calls = flags.len();
     flags.extend(1_000_000..1_000_200);
-    let read = |visit: &mut dyn FnMut(Edge)| {
-        scene.edges.iter().copied().for_each(visit);
+    let read = |visit: &mut dyn FnMut(Input)| {
+        scene.edges.iter().copied().map(Input::from).for_each(visit);
         Ok::<_, ()>(())
     };
-    assert_eq!(Evidence::sample(10_000, [&flags, &[]], read).unwrap().counts()[1], with_calls);
+    assert_eq!(Evidence::sample(10_000, [&flags, &[]], None, read).unwrap().counts()[1], with_calls);
     assert_eq!(Evidence::new(scene.edges, &flags, &[]).counts()[1], with_calls);
 }
 

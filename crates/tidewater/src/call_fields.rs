@@ -1,4 +1,4 @@
-//! The options that name a call's duration, kind, answer, handset and cell, which `import`, the feed and `run` share.
+//! The options that name a call's duration, kind, answer, handset and cell, for every command that reads calls.
 
 use tidewater_records::FieldMapping;
 

@@ -16,6 +16,7 @@ use crate::commands::RowsLeftOut;
 use crate::fields::{Fields, Region, stop_at_row};
 use crate::inputs::{files_in, skipped_lines_note};
 use crate::rejects::{self, Rejects};
+use crate::settings::Window;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -69,11 +70,12 @@ impl BadRows {
 }
 
 impl GraphFiles {
-    /// The same files for a graph with a window, whose calls need times and may have fields.
-    pub fn with_window(self, of_call: FieldMapping) -> Self {
+    /// The same files for a graph that may have a window. Its calls then need times, and may have fields.
+    pub fn with_window(self, window: Option<Window>, of_call: FieldMapping) -> Result<Self> {
+        ensure!(of_call.is_empty() || window.is_some(), "the fields of calls are counted over a window; give --window");
         let mut fields = self.fields;
         fields.of_call = of_call;
-        Self { fields, needs_times: true, ..self }
+        Ok(Self { fields, needs_times: window.is_some(), ..self })
     }
 
     pub fn read(&self) -> Result<(MarkedGraph, BadRows)> {

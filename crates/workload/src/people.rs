@@ -44,7 +44,7 @@ pub(crate) enum Special {
 
 /// Numbers have twelve digits, unless calls have fields, for which all need the same country code.
 /// Before shuffling, the lower half are people's and each kind of special has an eighth.
-const NUMBER_FIRST: u64 = 440_000_000_000;
+pub(crate) const NUMBER_FIRST: u64 = 440_000_000_000;
 const NUMBERS: u64 = 1 << 36;
 const SPECIALS_OF_A_KIND: u64 = NUMBERS / 8;
 

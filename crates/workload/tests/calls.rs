@@ -73,7 +73,7 @@ fn each_fraud_shows_in_its_fields_and_less_so_when_it_is_careful() {
         }
         by_trade
     });
-    assert_eq!(bold.len(), 15, "{:?}", bold.keys());
+    assert_eq!(bold.len(), 16, "{:?}", bold.keys());
     let distinct = |calls: &[Call], key: fn(&Call) -> (u64, u64)| {
         BTreeSet::from_iter(calls.iter().filter(|call| call.fields.imei != 0).map(key)).len() as f64
     };
@@ -108,6 +108,17 @@ fn honest_handsets_are_unknown_shared_or_junk_now_and_then() {
     assert!(sims.remove(&0).unwrap().len() > 6_000);
     let count = |sizes: std::ops::Range<usize>| sims.values().filter(|it| sizes.contains(&it.len())).count();
     assert!((500..3_000).contains(&count(2..8)) && count(8..100) == 0 && count(100..1_000) == 1);
+}
+
+#[test]
+fn most_private_calls_of_a_society_are_domestic_and_many_name_a_handset() {
+    for seed in 0..8 {
+        let Records { mut calls, roles, .. } = Records::new(Survey::new(2_000, seed)).unwrap();
+        calls.retain(|call| !roles.contains_key(&call.src));
+        let share = |test: fn(&&Call) -> bool| calls.iter().filter(test).count() as f64 / calls.len() as f64;
+        assert!(share(|call| call.record().is_international()) < 0.3, "seed {seed}");
+        assert!(share(|call| call.fields.imei != 0) > 0.35, "seed {seed}");
+    }
 }
 
 #[test]

@@ -7,5 +7,6 @@ pub mod numbers;
 pub mod past;
 pub mod pins;
 pub mod table;
+pub mod verdict;
 pub mod view;
 pub mod watch;

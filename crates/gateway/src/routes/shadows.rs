@@ -6,7 +6,9 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use futures::TryStreamExt;
-use tidewater_api::{BUILT_IN_MODEL, Comparison, ComparisonWanted, Serving, Shadow, ShadowOrder, Trust};
+use tidewater_api::{
+    BUILT_IN_MODEL, Comparison, ComparisonWanted, LOOKUP_IDS_MAX, OUTCOMES_MAX, Serving, Shadow, ShadowOrder, Trust,
+};
 use tidewater_cluster::control::Control;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::control::{ControlState, Trial, TrialError};
@@ -17,6 +19,7 @@ use crate::http::{Upload, offload};
 use crate::limits::{BATCH_BODY, ORDER_LIMIT};
 use crate::programs::ResolvePrograms;
 use crate::reads::comparison::Differences;
+use crate::reads::verdict::Judge;
 use crate::refusal::Refusal;
 
 const COMPARED_BY_DEFAULT: u64 = 1_000_000;
@@ -114,7 +117,7 @@ pub async fn promote(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving
 
 /// Compare the shadow's results with the served ones
 ///
-/// Both are held at one cutoff, so writers need not stop.
+/// Both are held at one cutoff, so writers need not stop. Given outcomes, it also says which score finds more of them.
 #[utoipa::path(post, path = "/v1/admin/shadow/compare", tag = "Administration", request_body = ComparisonWanted,
     responses((status = OK, description = "How they differ", body = Comparison)),
 )]
@@ -123,7 +126,11 @@ pub async fn compare(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Comparison>, Refusal> {
-    let ComparisonWanted { subscribers } = body.json(&headers).await?;
+    let ComparisonWanted { subscribers, outcomes } = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let refuse = |why: &str| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why);
+    if outcomes.as_ref().is_some_and(|ids| ids.len() > OUTCOMES_MAX) {
+        return Err(refuse(&format!("a comparison takes at most {OUTCOMES_MAX} outcomes")));
+    }
     let reader = cluster.reader(ORDER_LIMIT).await?;
     in_time(reader.control().catch_up()).await?;
     let replica = reader.control().read(ControlState::shadow_in_step)?;
@@ -131,15 +138,36 @@ pub async fn compare(
 
     let limit = subscribers.unwrap_or(COMPARED_BY_DEFAULT);
     let mut differences = Differences::between(&served.layout().schemas, &shadow.layout().schemas);
+    let judge =
+        outcomes.map(|ids| Judge::new(ids.into_iter().collect(), &served.layout().schemas, &shadow.layout().schemas));
+    let mut judge =
+        judge.map(|it| it.ok_or_else(|| refuse("outcomes judge scores, and one side has none"))).transpose()?;
     let mut pages = served.results();
     while differences.count() < limit
         && let Some(mut page) = pages.try_next().await?
     {
         page.truncate((limit - differences.count()).try_into().unwrap_or(usize::MAX));
         let found = shadow.lookup(&Vec::from_iter(page.iter().map(|result| result.id))).await?;
-        for (old, new) in page.iter().zip(found) {
-            new.inspect(|new| differences.add(old, new));
+        for (old, new) in page.iter().zip(found).filter_map(|(old, new)| Some((old, new?))) {
+            differences.add(old, &new);
+            judge.iter_mut().for_each(|judge| judge.add_sampled(old, &new));
         }
+    }
+    let mut verdict = None;
+    if let Some(mut judge) = judge {
+        for ids in judge.outcomes().chunks(LOOKUP_IDS_MAX) {
+            let (old, new) = futures::try_join!(served.lookup(ids), shadow.lookup(ids))?;
+            old.into_iter()
+                .zip(new)
+                .filter_map(|(old, new)| old.zip(new))
+                .for_each(|(old, new)| judge.add_fraud(&old, &new));
+        }
+        let found = judge.finish(served.stamp().vertices as f64 / differences.count().max(1) as f64);
+        verdict = Some(found.ok_or_else(|| {
+            refuse(
+                "a verdict needs outcomes that are in the graph and not flagged, and other subscribers to compare with",
+            )
+        })?);
     }
     let [graph, shadow_graph] = [&served, &shadow].map(|pin| (pin.stamp().vertices, pin.summary().edge_checksum));
     let unconverged = [("served", &served), ("shadow's", &shadow)].into_iter().flat_map(|(side, pin)| {
@@ -154,6 +182,7 @@ pub async fn compare(
         compared: differences.count(),
         columns: differences.finish(),
         unconverged: unconverged.collect(),
+        verdict,
     }))
 }
 

@@ -13,6 +13,7 @@ use crate::Network;
 /// Blocks stop growing at this share of the network, so that there are enough of them to draw from.
 const BLOCKS_MIN: usize = 64;
 const MEMBERS_MAX: usize = 2_048;
+const MATES_MAX: usize = 8;
 
 /// Disjoint sets of subscribers.
 pub(super) struct Blocks {
@@ -21,16 +22,20 @@ pub(super) struct Blocks {
 }
 
 impl Blocks {
-    /// Joins subscribers along their contacts, the closest first, until the blocks are full. Contacts who are both
+    /// Joins subscribers along their handsets and contacts, the closest first, until the blocks are full. Contacts who are both
     /// `is_fraud` are joined whatever the size, so no ring is divided.
     pub fn new(network: &Network, is_fraud: impl Fn(usize) -> bool + Sync) -> Self {
         let count = network.ids().len();
         let mut blocks = Self { parents: (0..count as u32).collect(), sizes: vec![1; count] };
         let of_subscriber = |own: usize| {
             let is_fraud = &is_fraud;
-            network.links(own).iter().filter(move |link| own < link.other()).map(move |link| {
-                let is_in_ring = is_fraud(own) && is_fraud(link.other());
-                (Reverse((is_in_ring, link.closeness())), own as u32, link.other() as u32)
+            let contacts = network.links(own).iter().map(|link| (link.other(), link.closeness()));
+            // A crew's members need not call each other. A few of a handset's users are enough to chain them all.
+            let mates = network.handset_mates(own).filter(move |&mate| own < mate).take(MATES_MAX);
+            let ties =
+                contacts.filter(move |&(other, _)| own < other).chain(mates.map(|mate| (mate, (u8::MAX, u8::MAX))));
+            ties.map(move |(other, closeness)| {
+                (Reverse((is_fraud(own) && is_fraud(other), closeness)), own as u32, other as u32)
             })
         };
         let mut contacts: Vec<_> = (0..count).into_par_iter().flat_map_iter(of_subscriber).collect();

@@ -12,13 +12,13 @@ use crate::forest::{Audience, DEPTH, LEAVES, Split, Tree};
 use crate::network::TASK_MIN;
 use crate::standing::POINTS_PER_LOG_ODDS;
 
-/// Added to each leaf's curvature, so that a leaf with little evidence gives few points.
-const RIDGE: f32 = 20.0;
 /// The most that a Newton step may be, in log odds. Far from the optimum it would overshoot.
 const STEP_MAX: f32 = 2.5;
 /// An example that may be fraud counts as having at least so many points. Otherwise a flag on someone whom the model
 /// thinks plainly honest would pass for a mistake, and a new kind of fraud would never be learned.
 const POINTS_FLOOR: i32 = -640;
+/// So many features are summed in one pass. Most examples have the same value, so with one each sum waits for the last.
+const LANES: usize = 4;
 /// A split that nobody is above.
 const NO_SPLIT: Split = Split { feature: 0, threshold: u8::MAX };
 
@@ -55,6 +55,12 @@ pub(super) struct Pace {
     pub rate: f32,
     /// How many of its splits a tree uses.
     pub depth: usize,
+    /// Added to each leaf's curvature, so that a leaf with little evidence gives few points.
+    pub ridge: f32,
+}
+
+impl Pace {
+    pub const USUAL: Self = Self { rate: 0.3, depth: 4, ridge: 20.0 };
 }
 
 /// The loss's slope and curvature, summed over some examples.
@@ -80,13 +86,13 @@ impl Derivatives {
         Self { slope: self.slope - part.slope, curvature: self.curvature - part.curvature }
     }
 
-    fn step(self) -> f32 {
-        (-self.slope / (self.curvature + RIDGE)).clamp(-STEP_MAX, STEP_MAX)
+    fn step(self, ridge: f32) -> f32 {
+        (-self.slope / (self.curvature + ridge)).clamp(-STEP_MAX, STEP_MAX)
     }
 
     /// How much a step lowers the loss.
-    fn gain(self, step: f32) -> f32 {
-        -step * (self.slope + step * (self.curvature + RIDGE) / 2.0)
+    fn gain(self, step: f32, ridge: f32) -> f32 {
+        -step * (self.slope + step * (self.curvature + ridge) / 2.0)
     }
 }
 
@@ -95,16 +101,27 @@ pub(super) fn chance(points: i32) -> f32 {
     (1.0 / (1.0 + libm::expf(-points as f32 / POINTS_PER_LOG_ODDS))).clamp(1e-7, 1.0 - 1e-6)
 }
 
+/// The sums for each value of a feature.
+type Histogram = [Derivatives; 256];
+
 /// One feature of every example.
 struct Column {
     values: Vec<u8>,
     highest: u8,
 }
 
-/// Adds trees to `trees` until there are `count`.
-pub(super) fn boost(mut examples: Vec<Example>, trees: &mut Vec<Tree>, count: usize, pace: Pace) {
+/// Adds trees to `trees` until there are `count`. They ask about a feature only if it `is_allowed`.
+pub(super) fn boost(
+    mut examples: Vec<Example>,
+    trees: &mut Vec<Tree>,
+    count: usize,
+    pace: Pace,
+    audience: Audience,
+    is_allowed: &[bool],
+) {
     let column = |feature: usize| {
-        let values = Vec::from_iter(examples.iter().map(|example| example.features[feature]));
+        let values =
+            Vec::from_iter(examples.iter().map(|example| example.features[feature] * u8::from(is_allowed[feature])));
         Column { highest: values.iter().copied().max().unwrap_or(0), values }
     };
     let columns: Vec<_> = (0..FEATURES).into_par_iter().map(column).collect();
@@ -112,7 +129,7 @@ pub(super) fn boost(mut examples: Vec<Example>, trees: &mut Vec<Tree>, count: us
         let derivatives: Vec<_> = examples.par_iter().with_min_len(TASK_MIN).map(Derivatives::of).collect();
         let (tree, leaf_of) = grow(&columns, &derivatives, pace, mix_all([trees.len() as u64, examples.len() as u64]));
         examples.iter_mut().zip(leaf_of).for_each(|(it, leaf)| it.points += i32::from(tree.leaves[usize::from(leaf)]));
-        trees.push(tree);
+        trees.push(Tree { audience, ..tree });
     }
 }
 
@@ -123,8 +140,12 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
     for depth in 0..pace.depth {
         let is_drawn = |feature: usize| mix_all([seed, depth as u64, feature as u64]).is_multiple_of(2);
         let features = Vec::from_iter((0..FEATURES).filter(|&it| columns[it].highest > 0 && is_drawn(it)));
-        let best_of = |&feature: &usize| best_split(feature as u8, &columns[feature], &chosen, &leaf_of, derivatives);
-        let candidates: Vec<_> = features.par_iter().map(best_of).collect();
+        let best_of = |features: &[usize]| {
+            let together = std::array::from_fn(|lane| &columns[features[lane % features.len()]]);
+            let each = features.iter().zip(histograms(together, 1 << depth, &leaf_of, derivatives));
+            Vec::from_iter(each.map(|(&it, sums)| best_split(it as u8, &columns[it], &chosen, sums, pace.ridge)))
+        };
+        let candidates: Vec<_> = features.par_chunks(LANES).flat_map_iter(best_of).collect();
         let split = candidates.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map_or(NO_SPLIT, |(_, split)| split);
         for (leaf, &value) in leaf_of.iter_mut().zip(&columns[usize::from(split.feature)].values) {
             *leaf = 2 * *leaf + u8::from(value > split.threshold);
@@ -133,7 +154,8 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
     }
     let mut sums = [Derivatives::default(); LEAVES];
     leaf_of.iter().zip(derivatives).for_each(|(&leaf, &example)| sums[usize::from(leaf)].add(example));
-    let leaves = monotone_steps(&chosen, sums).map(|step| (pace.rate * POINTS_PER_LOG_ODDS * step).round() as i16);
+    let leaves =
+        monotone_steps(&chosen, sums, pace.ridge).map(|step| (pace.rate * POINTS_PER_LOG_ODDS * step).round() as i16);
     let mut splits = [NO_SPLIT; DEPTH];
     splits[DEPTH - pace.depth..].copy_from_slice(&chosen);
     (Tree { audience: Audience::Everyone, splits, leaves }, leaf_of)
@@ -141,11 +163,11 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
 
 /// Each leaf's step, such that none of [`monotone::moves`] loses points. Leaves whose own steps would break that rule
 /// are pooled and take one step together, the worst pair first.
-fn monotone_steps(splits: &[Split], mut sums: [Derivatives; LEAVES]) -> [f32; LEAVES] {
+fn monotone_steps(splits: &[Split], mut sums: [Derivatives; LEAVES], ridge: f32) -> [f32; LEAVES] {
     let moves = monotone::moves(splits);
     let mut pool_of: [usize; LEAVES] = std::array::from_fn(|leaf| leaf);
     loop {
-        let steps = pool_of.map(|pool| sums[pool].step());
+        let steps = pool_of.map(|pool| sums[pool].step(ridge));
         let losses = moves.iter().map(|&(from, to)| (steps[from] - steps[to], pool_of[from], pool_of[to]));
         let Some((_, kept, merged)) = losses.filter(|it| it.0 > 0.0).max_by(|a, b| a.0.total_cmp(&b.0)) else {
             return steps;
@@ -155,18 +177,31 @@ fn monotone_steps(splits: &[Split], mut sums: [Derivatives; LEAVES]) -> [f32; LE
     }
 }
 
+/// For each column, the histogram of each leaf.
+fn histograms(
+    columns: [&Column; LANES],
+    leaves: usize,
+    leaf_of: &[u8],
+    derivatives: &[Derivatives],
+) -> [Vec<Histogram>; LANES] {
+    let values = columns.map(|column| &column.values[..leaf_of.len()]);
+    let mut sums = vec![[[Derivatives::default(); 256]; LANES]; leaves];
+    for (index, (&leaf, &example)) in leaf_of.iter().zip(derivatives).enumerate() {
+        for (histogram, values) in sums[usize::from(leaf)].iter_mut().zip(&values) {
+            histogram[usize::from(values[index])].add(example);
+        }
+    }
+    std::array::from_fn(|lane| sums.iter().map(|of_leaf| of_leaf[lane]).collect())
+}
+
 /// The most that can be gained by splitting each leaf of the `earlier` splits on one feature, and the split that does.
 fn best_split(
     feature: u8,
     column: &Column,
     earlier: &[Split],
-    leaf_of: &[u8],
-    derivatives: &[Derivatives],
+    mut histograms: Vec<Histogram>,
+    ridge: f32,
 ) -> (f32, Split) {
-    let mut histograms = vec![[Derivatives::default(); 256]; 1 << earlier.len()];
-    for ((&value, &leaf), &example) in column.values.iter().zip(leaf_of).zip(derivatives) {
-        histograms[usize::from(leaf)][usize::from(value)].add(example);
-    }
     let highest = usize::from(column.highest);
     for histogram in &mut histograms {
         (1..=highest).for_each(|value| histogram[value].add(histogram[value - 1]));
@@ -180,7 +215,7 @@ fn best_split(
         sums
     };
     // Constraints can only lower a gain, so most thresholds are ruled out by their gain without any.
-    let bound = |threshold| sums_at(threshold).iter().map(|sum| sum.gain(sum.step())).sum::<f32>();
+    let bound = |threshold| sums_at(threshold).iter().map(|sum| sum.gain(sum.step(ridge), ridge)).sum::<f32>();
     let mut bounds = Vec::from_iter((0..=column.highest).map(|threshold| (bound(threshold), threshold)));
     // The sort is stable, so the first of equal thresholds wins, which is a value that was seen.
     bounds.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -191,8 +226,8 @@ fn best_split(
         }
         let split = Split { feature, threshold };
         let sums = sums_at(threshold);
-        let steps = monotone_steps(&[earlier, &[split]].concat(), sums);
-        let gain = sums.iter().zip(steps).map(|(sum, step)| sum.gain(step)).sum();
+        let steps = monotone_steps(&[earlier, &[split]].concat(), sums, ridge);
+        let gain = sums.iter().zip(steps).map(|(sum, step)| sum.gain(step, ridge)).sum();
         if gain > best.0 {
             best = (gain, split);
         }
@@ -212,7 +247,8 @@ mod tests {
             Example { features, label: Label::certain(features[3] > 200 && features[40] <= 90, 1.0), points: 0 }
         };
         let mut trees = Vec::new();
-        boost((0..4_000).map(example).collect(), &mut trees, 10, Pace { rate: 0.4, depth: DEPTH });
+        let pace = Pace { rate: 0.4, depth: DEPTH, ..Pace::USUAL };
+        boost((0..4_000).map(example).collect(), &mut trees, 10, pace, Audience::Everyone, &[true; FEATURES]);
         let unseen = (4_000..5_000).map(example);
         assert!(
             unseen.filter(|it| (forest::points(&trees, &it.features) > 0) != it.label.suggests_fraud()).count() < 5

@@ -46,8 +46,8 @@ impl Cases {
     }
 }
 
-/// A subscriber and the suspects near it. Only each one's closest contacts are followed, since a chance call between
-/// two groups would make them one.
+/// A subscriber and the suspects near it. Only each one's closest contacts and its handsets are followed, since a
+/// chance call between two groups would make them one.
 pub(super) fn group_of(network: &Network, scores: &[u16], first: usize) -> Vec<usize> {
     let (mut group, mut hops) = (vec![first], Map::from_iter([(first, 0)]));
     let mut visited = 0;
@@ -56,10 +56,12 @@ pub(super) fn group_of(network: &Network, scores: &[u16], first: usize) -> Vec<u
     {
         let suspects = || network.links(member).iter().filter(|link| scores[link.other()] >= MEMBER_SCORE);
         let most = suspects().map(|link| link.common).max().unwrap_or(0);
-        for link in suspects().filter(|link| (link.common > 0 || is_warm(link.weights())) && link.common >= most / 2) {
-            if !hops.contains_key(&link.other()) {
-                hops.insert(link.other(), hops[&member] + 1);
-                group.push(link.other());
+        let closest = suspects().filter(|link| (link.common > 0 || is_warm(link.weights())) && link.common >= most / 2);
+        let mates = network.handset_mates(member).filter(|&mate| scores[mate] >= MEMBER_SCORE);
+        for other in closest.map(|link| link.other()).chain(mates) {
+            if !hops.contains_key(&other) {
+                hops.insert(other, hops[&member] + 1);
+                group.push(other);
             }
         }
         visited += 1;

@@ -8,20 +8,21 @@
 //! 2. The second takes the suspects around flags as further examples, hides all of a case's flags together, and so
 //!    learns the shape of rings that have none. If honest groups have flags, it learns theirs too.
 
+use rayon::prelude::*;
 use tidewater_model::hash::mix;
 
 use super::blocks::Blocks;
 use super::boosting::{Label, Pace, chance};
 use super::cases::Cases;
-use super::fitting::{Recipe, View, fit};
+use super::fitting::{Progress, Recipe, View, fit};
 use super::quality::{Tally, share};
 use super::{Evidence, FOLDS};
 use crate::{ALERT_SCORE, Model, ModelError};
 
 /// The last round gets most, since it has the last word, and the built-in trees there may have to be undone.
-const FIRST_PASS: Recipe =
-    Recipe { trees: &[32, 32, 24, 24, 48], pace: Pace { rate: 0.3, depth: 4 }, easy_examples: 100_000, redraws: &[12] };
-const SECOND_PASS: Recipe = Recipe { trees: &[24, 24, 16, 16, 24], pace: Pace { rate: 0.2, depth: 3 }, ..FIRST_PASS };
+const FIRST_PASS: Recipe = Recipe { trees: &[32, 32, 24, 24, 48], ..Recipe::TUNING };
+const SECOND_PASS: Recipe =
+    Recipe { trees: &[24, 24, 16, 16, 24], pace: Pace { rate: 0.2, depth: 3, ..Pace::USUAL }, ..Recipe::TUNING };
 /// Flags are hidden in so many parts. Each subscriber is seen in the view that hides their own part.
 const PARTS: u64 = 3;
 /// The share of flags that the loss takes to be mistaken.
@@ -34,7 +35,7 @@ const CASE_FLAGS_MIN: usize = 2;
 /// A pass does harm if it keeps less than this share of [`Signs::finds_flags_near_flags`], which is that noisy.
 const NEAR_FLAGS_KEPT_MIN: f64 = 0.8;
 /// Less than this is worth a warning.
-const NEAR_FLAGS_KEPT_SURE: f64 = 0.92;
+const NEAR_FLAGS_KEPT_SURE: f64 = 0.95;
 /// The same for [`Signs::finds_flags`]. It is lower, since finding the rings that have no flag lowers that figure too.
 const FLAGS_KEPT_MIN: f64 = 0.5;
 /// With fewer flags near flags than this, their figure means nothing.
@@ -137,7 +138,7 @@ impl Tallies {
 
 impl Evidence {
     /// Adds trees to a model, and calls `progress` after each round of each pass.
-    pub fn tune(&self, base: &Model, passes: Passes, progress: &dyn Fn()) -> Result<Model, ModelError> {
+    pub fn tune(&self, base: &Model, passes: Passes, progress: Progress) -> Result<Model, ModelError> {
         let mut model = base.clone();
         for pass in Passes::ALL.into_iter().filter(|&pass| pass <= passes) {
             model = self.pass(pass, model, &|_| true, progress)?;
@@ -147,15 +148,19 @@ impl Evidence {
 
     /// The signs of each of [`Passes::ALL`]. Each fold of the network is scored by models that learned from the others.
     /// It calls `progress` after each round of both passes, for each of [`FOLDS`].
-    pub fn trial(&self, base: &Model, progress: &dyn Fn()) -> Result<[Signs; 3], ModelError> {
+    pub fn trial(&self, base: &Model, progress: Progress) -> Result<[Signs; 3], ModelError> {
         let folds = Blocks::new(&self.network, |_| false).folds(FOLDS);
+        let without = |fold: u8| {
+            let is_taught = |subscriber: usize| folds[subscriber] != fold;
+            let first = self.pass(Passes::First, base.clone(), &is_taught, progress)?;
+            Ok([first.clone(), self.pass(Passes::Both, first, &is_taught, progress)?])
+        };
+        let by_fold = (0..FOLDS).into_par_iter().map(without).collect::<Result<Vec<_>, ModelError>>()?;
         let mut tallies: [Tallies; 3] = Default::default();
         self.tally(base, |_| true, &mut tallies[0]);
-        for fold in 0..FOLDS {
-            let mut model = base.clone();
-            for pass in [Passes::First, Passes::Both] {
-                model = self.pass(pass, model, &|subscriber| folds[subscriber] != fold, progress)?;
-                self.tally(&model, |subscriber| folds[subscriber] == fold, &mut tallies[pass as usize]);
+        for (fold, models) in (0..).zip(by_fold) {
+            for (model, tallies) in models.iter().zip(&mut tallies[1..]) {
+                self.tally(model, |subscriber| folds[subscriber] == fold, tallies);
             }
         }
         Ok(tallies.map(Tallies::signs))
@@ -187,7 +192,7 @@ impl Evidence {
         pass: Passes,
         model: Model,
         is_taught: &(dyn Fn(usize) -> bool + Sync),
-        progress: &dyn Fn(),
+        progress: Progress,
     ) -> Result<Model, ModelError> {
         if pass == Passes::None {
             return Ok(model);

@@ -14,8 +14,10 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod activities;
 mod blocks;
 mod boosting;
+mod built_in;
 mod cases;
 mod fitting;
 mod flags;
@@ -26,9 +28,12 @@ mod sample;
 
 use tidewater_model::hash::Map;
 use tidewater_model::{Edge, VertexId};
+use tidewater_programs::Prefixes;
 
+pub use self::activities::{Activities, ActivitiesBuilder, Input};
+pub use self::built_in::{train_anew, train_for_fields};
 pub use self::flags::{Passes, Signs};
-pub use self::outcomes::{Labelled, train_anew};
+pub use self::outcomes::Labelled;
 pub use self::quality::{Quality, Recall};
 use crate::{ALERT_SCORE, Model, Network};
 
@@ -91,6 +96,18 @@ impl Evidence {
         }
         let flagged = Vec::from_iter(flagged.iter().copied().filter(|id| has_calls[id]));
         Network::new(edges, &flagged, cleared).into()
+    }
+
+    /// The same with the activities of a builder, if there is one. Only a model with these costly ranges may learn from it.
+    pub fn with_fields(self, fields: Option<(ActivitiesBuilder, &Prefixes)>) -> Self {
+        let Some((builder, costly)) = fields else { return self };
+        let activities = builder.finish();
+        Self { network: self.network.with_activities(costly, |id| activities.get(id)), ..self }
+    }
+
+    /// Whether any subscriber has an activity.
+    pub fn has_fields(&self) -> bool {
+        self.network.activities() > 0
     }
 
     /// How many subscribers it has, and how many of them are flagged and are cleared.

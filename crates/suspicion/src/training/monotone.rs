@@ -11,6 +11,24 @@ use std::sync::LazyLock;
 use crate::features::{self, REACH};
 use crate::forest::Split;
 
+/// The features of an activity that rise when a number makes more of the same calls in the same hours.
+const VOLUMES: [&str; 12] = [
+    "voice_calls",
+    "seconds",
+    "texts",
+    "unanswered",
+    "busiest_day",
+    "busiest_hour",
+    "hourly_records",
+    "hourly_seconds",
+    "abroad_calls",
+    "abroad_seconds",
+    "abroad_busiest_day",
+    "costly_seconds",
+];
+/// Nor may a flag or a suspect among the users of its handsets speak for a number.
+const ACCOMPLICES: [&str; 3] = ["handset_flagged", "handset_suspects", "handset_suspect_share"];
+
 /// How a feature of a mass caller moves as it rings more strangers.
 struct Trend {
     /// The values that a mass caller can have.
@@ -39,6 +57,9 @@ fn trend(feature: &str) -> Option<Trend> {
         "other_common" => (0..=124, 0, false),
         // The caller's own level rises because the round before is constrained.
         _ if feature == "level" || REACH.contains(&feature) => (0..=u8::MAX, u8::MAX, false),
+        _ if VOLUMES.contains(&feature) || ACCOMPLICES.contains(&feature) => (0..=u8::MAX, u8::MAX, false),
+        // Far more SIMs than a gang has are the sign of an id that a factory gave to many handsets.
+        "handset_sims" | "handset_all_sims" => (0..=16, 16, false),
         _ => return None,
     };
     Some(Trend { range, limit, frees_leaves })
@@ -73,11 +94,13 @@ fn is_free(splits: &[Split], leaf: usize) -> bool {
 mod tests {
     use std::iter::repeat_n;
 
-    use tidewater_model::Weights;
     use tidewater_model::hash::mix_all;
+    use tidewater_model::{Activity, ActivityEditor, Weights, Window};
+    use tidewater_workload::{Records, START_TIME, Survey};
 
     use super::*;
     use crate::features::{Contact, Features};
+    use crate::fields::{Calling, FieldFeatures};
     use crate::standing::Standing;
     use crate::{Model, forest};
 
@@ -116,6 +139,30 @@ mod tests {
                     trend.range.contains(&before) && towards_limit.contains(&after)
                 });
                 assert!(is_expected, "{} went from {before} to {after}", names[feature]);
+            }
+        }
+    }
+
+    #[test]
+    fn no_round_of_the_built_in_model_takes_points_for_more_of_the_same_calls() {
+        let model = Model::built_in();
+        let Records { mut calls, roles, .. } = Records::new(Survey::new(5_000, 1)).unwrap();
+        calls.retain(|call| roles.contains_key(&call.src));
+        calls.sort_unstable();
+        let window = Window::new(7 * 86_400);
+        for calls in calls.chunk_by(|one, next| one.src == next.src) {
+            let caller = calls[0].src;
+            let records = Vec::from_iter(calls.iter().map(|call| call.record()));
+            let of_contacts = attack(caller)[0];
+            let repeated = [1, 2, 3, 10].map(|times| {
+                let mut editor = ActivityEditor::default();
+                let edited = editor.edit(Activity::new(caller, window, &[]), START_TIME, &records.repeat(times));
+                let calling = Calling::of(Activity::new(caller, window, edited.bytes), model.costly()).unwrap();
+                features::with_fields(of_contacts, &FieldFeatures::of(&calling))
+            });
+            for round in 1..=model.rounds() {
+                let points = repeated.each_ref().map(|it| forest::points(model.trees(round), it));
+                assert!(points.is_sorted(), "caller {caller}, round {round}: {points:?}");
             }
         }
     }

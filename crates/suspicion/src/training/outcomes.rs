@@ -1,21 +1,17 @@
 //! Learning from networks whose fraud is all known.
 
+use rayon::prelude::*;
 use tidewater_model::VertexId;
 
 use super::blocks::Blocks;
-use super::boosting::{Label, Pace};
-use super::fitting::{Recipe, View, fit};
+use super::boosting::Label;
+use super::fitting::{Progress, Recipe, View, fit};
 use super::quality::{Quality, Tally};
 use super::{Evidence, FOLDS};
-use crate::forest::{Audience, DEPTH, LEAVES, Split, Tree};
-use crate::model::Version;
 use crate::{Model, ModelError};
 
 /// What one network's outcomes add to a model.
-const TUNING: Recipe =
-    Recipe { trees: &[48, 32, 24, 24, 32], pace: Pace { rate: 0.3, depth: 4 }, easy_examples: 100_000, redraws: &[8] };
-/// Before its first tree, a new model gives everyone these points in the first round, and in the later ones.
-const PRIOR_POINTS: [i16; 2] = [-400, -240];
+const TUNING: Recipe = Recipe { trees: &[48, 32, 24, 24, 32], redraws: &[8], ..Recipe::TUNING };
 
 /// A network with its outcomes. Its *rings* are the connected parts of the graph of its fraud.
 pub struct Labelled {
@@ -48,25 +44,30 @@ impl Labelled {
 
     /// How well [`Labelled::tune`] does on groups that it has not been told about. Each fold of the network is scored
     /// by a model that learned from the others. It calls `progress` after each round of each of [`FOLDS`] models.
-    pub fn trial(&self, base: &Model, progress: &dyn Fn()) -> Result<Quality, ModelError> {
+    pub fn trial(&self, base: &Model, progress: Progress) -> Result<Quality, ModelError> {
         let blocks = Blocks::new(&self.evidence.network, |subscriber| self.is_fraud[subscriber]);
-        let (folds, mut scores) = (blocks.folds(FOLDS), vec![0; self.is_fraud.len()]);
-        for fold in 0..FOLDS {
+        let folds = blocks.folds(FOLDS);
+        let without = |fold: u8| {
             let is_taught = |subscriber: usize| folds[subscriber] != fold;
-            let of_fold = self.scores(&fit(self.views(1.0, &is_taught), base, TUNING, progress)?);
-            (0..scores.len()).filter(|&it| !is_taught(it)).for_each(|it| scores[it] = of_fold[it]);
-        }
+            Ok(self.scores(&fit(self.views(1.0, &is_taught), base, TUNING, progress)?))
+        };
+        let by_fold = (0..FOLDS).into_par_iter().map(without).collect::<Result<Vec<_>, ModelError>>()?;
+        let scores = Vec::from_iter(folds.iter().enumerate().map(|(it, &fold)| by_fold[usize::from(fold)][it]));
         Ok(self.quality_of(&scores))
     }
 
     /// Adds trees to a model, and calls `progress` after each round.
-    pub fn tune(&self, base: &Model, progress: &dyn Fn()) -> Result<Model, ModelError> {
+    pub fn tune(&self, base: &Model, progress: Progress) -> Result<Model, ModelError> {
         fit(self.views(1.0, &|_| true), base, TUNING, progress)
     }
 
     /// The network as it is, and with some weight as it would be without its true flags, where every ring is an
     /// example of an unflagged one.
-    fn views<'a>(&'a self, unflagged_weight: f32, is_taught: &'a (dyn Fn(usize) -> bool + Sync)) -> Vec<View<'a>> {
+    pub(super) fn views<'a>(
+        &'a self,
+        unflagged_weight: f32,
+        is_taught: &'a (dyn Fn(usize) -> bool + Sync),
+    ) -> Vec<View<'a>> {
         let network = &self.evidence.network;
         let view = |(hides_flags, weight): (bool, f32)| View {
             network,
@@ -108,22 +109,4 @@ impl Labelled {
         }
         is_reached
     }
-}
-
-/// Makes a model from nothing, with so many trees in each round, and calls `progress` after each round. It needs
-/// hundreds of different networks. The same arguments give the same model on any machine.
-///
-/// The model scores hubs but does not learn from them, since the few in synthetic networks are all honest.
-pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: &dyn Fn()) -> Result<Model, ModelError> {
-    let prior = |round: usize| Tree {
-        audience: Audience::Everyone,
-        splits: [Split::default(); DEPTH],
-        leaves: [PRIOR_POINTS[round.min(1)]; LEAVES],
-    };
-    let base = Model::new(Version::Three, (0..trees.len()).map(|round| vec![prior(round)]).collect())?;
-    let trees = Vec::from_iter(trees.iter().map(|count| count.saturating_sub(1)));
-    let pace = Pace { rate: 0.5, depth: DEPTH };
-    let views = networks.iter().flat_map(|labelled| labelled.views(0.25, &|_| true)).collect();
-    let recipe = Recipe { trees: &trees, pace, easy_examples: 300_000, redraws: &[4, 24] };
-    Ok(fit(views, &base, recipe, progress)?.issued_as(Version::Four))
 }

@@ -14,6 +14,8 @@ pub struct Quality {
     pub alert_precision: Option<f64>,
     /// The share of all fraud that scores so much, if there is any.
     pub alert_recall: Option<f64>,
+    /// The share of it that reaches the lowest score which at most one in a thousand of the honest reach.
+    pub recall_at_few_false_alarms: Option<f64>,
 }
 
 /// How much of some fraud can be found.
@@ -74,11 +76,20 @@ impl Tally {
 impl Quality {
     pub(super) fn new(honest: &Tally, with_flag: &Tally, without_flag: &Tally) -> Self {
         let hits = with_flag.alerts() + without_flag.alerts();
+        let false_alarms_max = honest.total() / 1_000.0;
+        let found = |fraud: &Tally| {
+            fraud
+                .thresholds(honest)
+                .filter(|&(.., false_alarms)| false_alarms <= false_alarms_max)
+                .fold(0.0, |_, (_, hits, _)| hits)
+        };
+        let fraud = with_flag.total() + without_flag.total();
         Self {
             with_flag: Recall::new(honest, with_flag),
             without_flag: Recall::new(honest, without_flag),
             alert_precision: share(hits, hits + honest.alerts()),
-            alert_recall: share(hits, with_flag.total() + without_flag.total()),
+            alert_recall: share(hits, fraud),
+            recall_at_few_false_alarms: share(found(with_flag) + found(without_flag), fraud),
         }
     }
 }
@@ -118,5 +129,7 @@ mod tests {
             (quality.alert_precision, quality.alert_recall, quality.without_flag.found),
             (Some(0.9), Some(0.9), None)
         );
+        let among = |zeros| Quality::new(&tally(&[vec![950, 400], vec![0; zeros]].concat()), &fraud, &tally(&[]));
+        assert_eq!([997, 998, 1_998].map(|zeros| among(zeros).recall_at_few_false_alarms), [0.0, 0.9, 1.0].map(Some));
     }
 }

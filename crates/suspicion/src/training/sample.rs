@@ -4,14 +4,16 @@
 //! *subjects*, each with all its calls and all its contacts' calls, which makes its first round exact and its later
 //! ones nearly so. The subjects are some marked numbers, their contacts, and people at random. Each has a weight, so
 //! that together they stand for the whole network. Everyone else in the sample is only someone's contact. A hub is a
-//! subject with all its own calls, but not with its contacts'.
+//! subject with all its own calls, but not with its contacts'. With shared handsets, a fourth reading finds the
+//! other users of the subjects' handsets, who then count as contacts do.
 
 use std::collections::BTreeSet;
 
 use tidewater_model::hash::{Map, mix};
 use tidewater_model::{Edge, VertexId};
+use tidewater_programs::{HANDSET_USERS_MAX, Prefixes};
 
-use super::Evidence;
+use super::{ActivitiesBuilder, Evidence, Input};
 use crate::standing::HUB_DEGREE;
 
 /// One marked number is drawn for so many people at random. With its contacts, it makes about a dozen subjects.
@@ -20,12 +22,14 @@ const PEOPLE_PER_MARK: usize = 25;
 const SUBJECT_DEGREE_MAX: usize = 8 * HUB_DEGREE;
 
 impl Evidence {
-    /// A sample with about `people` subjects at random, and half as many again around marks. `read` shows every call
-    /// to the function that it is given, and is called three times. The memory needed depends only on `people`.
+    /// A sample with about `people` subjects at random, and half as many again around marks. `read` shows all the input
+    /// to the function that it is given, and is called three or four times. The memory needed depends only on `people`.
+    /// Fields count only if `fields` gives a builder of activities, and the model's costly ranges.
     pub fn sample<Error>(
         people: usize,
         [flagged, cleared]: [&[VertexId]; 2],
-        mut read: impl FnMut(&mut dyn FnMut(Edge)) -> Result<(), Error>,
+        mut fields: Option<(ActivitiesBuilder, &Prefixes)>,
+        mut read: impl FnMut(&mut dyn FnMut(Input)) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         let marks = BTreeSet::from_iter(flagged.iter().chain(cleared).copied());
         let mut drawn = Vec::from_iter(marks.iter().copied());
@@ -34,7 +38,8 @@ impl Evidence {
         let marks_share = if marks.is_empty() { 1.0 } else { drawn.len() as f64 / marks.len() as f64 };
 
         let (mut around_marks, mut random) = (Contacts::of(drawn), LowestHashes::new(people));
-        read(&mut |edge| {
+        read(&mut |input| {
+            let Input::Call(edge, _) = input else { return };
             around_marks.add(edge);
             [edge.src, edge.dst].into_iter().for_each(|id| random.add(id));
         })?;
@@ -45,14 +50,29 @@ impl Evidence {
         weights.retain(|id, _| !marks.contains(id) || around_marks.0.contains_key(id));
 
         let mut around_subjects = Contacts::of(weights.keys().copied());
-        read(&mut |edge| around_subjects.add(edge))?;
+        let mut users = HandsetUsers::default();
+        read(&mut |input| {
+            input.edge().into_iter().for_each(|edge| around_subjects.add(edge));
+            if weights.contains_key(&input.caller()) {
+                users.watch(input);
+            }
+        })?;
+        if !users.0.is_empty() {
+            read(&mut |input| users.add(input))?;
+        }
         weights.retain(|id, _| around_subjects.0[id].len() <= SUBJECT_DEGREE_MAX);
-        let mut calls = Calls::of(around_subjects.with_contacts(), weights.keys().copied());
+        let near = around_subjects.with_contacts().into_iter().chain(users.0.into_values().flatten());
+        let mut calls = Calls::of(near, weights.keys().copied());
         drop(around_subjects);
-        read(&mut |edge| calls.add(edge))?;
+        read(&mut |input| {
+            input.edge().into_iter().for_each(|edge| calls.add(edge));
+            if let Some((activities, _)) = fields.as_mut().filter(|_| calls.room.contains_key(&input.caller())) {
+                activities.add(input);
+            }
+        })?;
 
         let edges = calls.weights.into_iter().map(|((src, dst), weight)| Edge { src, dst, weight, time: 0 });
-        let Self { network, .. } = Self::new(edges.collect(), flagged, cleared);
+        let Self { network, .. } = Self::new(edges.collect(), flagged, cleared).with_fields(fields);
         let weights = network.ids().iter().map(|id| weights.get(id).copied().unwrap_or(0.0)).collect();
         Ok(Self { network, weights: Some(weights) })
     }
@@ -80,6 +100,24 @@ impl Contacts {
     }
 }
 
+/// The users of some handsets, until one turns out to have so many that it is junk.
+#[derive(Default)]
+struct HandsetUsers(Map<u64, BTreeSet<VertexId>>);
+
+impl HandsetUsers {
+    fn watch(&mut self, input: Input) {
+        input.for_each_handset(|handset| _ = self.0.entry(handset).or_default());
+    }
+
+    fn add(&mut self, input: Input) {
+        input.for_each_handset(|handset| {
+            if let Some(users) = self.0.get_mut(&handset).filter(|users| users.len() <= HANDSET_USERS_MAX) {
+                users.insert(input.caller());
+            }
+        });
+    }
+}
+
 /// The calls of some numbers. Of a hub that is no subject, only enough are kept to show that it is one.
 struct Calls {
     /// How many more contacts each number takes.
@@ -88,8 +126,8 @@ struct Calls {
 }
 
 impl Calls {
-    fn of(ids: Vec<VertexId>, subjects: impl Iterator<Item = VertexId>) -> Self {
-        let room = ids.into_iter().map(|id| (id, HUB_DEGREE + 1)).chain(subjects.map(|id| (id, usize::MAX)));
+    fn of(ids: impl Iterator<Item = VertexId>, subjects: impl Iterator<Item = VertexId>) -> Self {
+        let room = ids.map(|id| (id, HUB_DEGREE + 1)).chain(subjects.map(|id| (id, usize::MAX)));
         Self { room: room.collect(), weights: Map::default() }
     }
 
@@ -138,10 +176,12 @@ impl LowestHashes {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_workload::{Model, Share, World};
+    use tidewater_model::Window;
+    use tidewater_workload::{CallFields, Model, Share, World};
 
     use super::*;
     use crate::Network;
+    use crate::features::CONTACT_FEATURES;
     use crate::model::Version;
     use crate::network::Rule;
 
@@ -153,24 +193,55 @@ mod tests {
             let others = move |way: u64| (0..each_way).map(move |other| hub << 32 | way << 31 | other);
             others(0).map(move |dst| call(hub, dst)).chain(others(1).map(move |src| call(src, hub)))
         };
-        let read = |visit: &mut dyn FnMut(Edge)| {
-            of_hub(1, 2_000).chain(of_hub(2, 5_000)).for_each(visit);
+        let read = |visit: &mut dyn FnMut(Input)| {
+            of_hub(1, 2_000).chain(of_hub(2, 5_000)).map(Input::from).for_each(visit);
             Ok::<_, ()>(())
         };
-        let sample = Evidence::sample(2 * PEOPLE_PER_MARK, [&[1, 2], &[]], read).unwrap();
+        let sample = Evidence::sample(2 * PEOPLE_PER_MARK, [&[1, 2], &[]], None, read).unwrap();
         assert_eq!(sample.network.ids()[..2], [1, 2]);
         assert_eq!((sample.weight(0), sample.network.links(0).len(), sample.weight(1)), (Some(1.0), 4_000, None));
+    }
+
+    #[test]
+    fn subjects_have_the_fields_and_the_shared_handsets_that_they_have_in_the_whole_network() {
+        let fields = Some(CallFields { camouflage: None, time_zones: 1 });
+        let world = World::new(Model { window: Some(7 * 86_400), fields, ..Model::new(40_000, 1) }).unwrap();
+        let calls = Vec::from_iter(world.base_inserts(Share::WHOLE));
+        let flags = world.flags(Share::WHOLE);
+        let costly = "882".parse().unwrap();
+        let builder = || ActivitiesBuilder::new(Window::new(7 * 86_400), world.base_end().unwrap());
+        let read = |visit: &mut dyn FnMut(Input)| {
+            calls.iter().for_each(|&(edge, fields)| visit(Input::Call(edge, fields)));
+            Ok::<_, ()>(())
+        };
+        let sample = Evidence::sample(1_000, [&flags, &[]], Some((builder(), &costly)), read).unwrap();
+        let mut all = builder();
+        read(&mut |input| all.add(input)).unwrap();
+        let whole = Evidence::new(calls.iter().map(|it| it.0).collect(), &flags, &[]).with_fields(Some((all, &costly)));
+
+        let rule = Rule { notable: 0, version: Version::Four, suspects_round: None };
+        let networks = [&sample.network, &whole.network].map(|network| (network, network.standings(|_| false)));
+        let mut sharing = 0;
+        for subject in (0..sample.network.ids().len()).filter(|&it| sample.weight(it).is_some()) {
+            let [found, expected] = networks.each_ref().map(|(network, standings)| {
+                let subscriber = network.ids().binary_search(&sample.network.ids()[subject]).unwrap();
+                network.features(1, rule, subscriber, standings).unwrap()
+            });
+            assert_eq!(found[CONTACT_FEATURES..], expected[CONTACT_FEATURES..]);
+            sharing += usize::from(sample.network.handset_mates(subject).next().is_some());
+        }
+        assert!(sharing > 30 && 2 * sample.network.activities() < whole.network.activities(), "{sharing}");
     }
 
     #[test]
     fn subjects_have_the_features_that_they_have_in_the_whole_network_and_stand_for_it() {
         let world = World::new(Model::new(100_000, 1)).unwrap();
         let (edges, flags) = (Vec::from_iter(world.base(Share::WHOLE)), world.flags(Share::WHOLE));
-        let read = |visit: &mut dyn FnMut(Edge)| {
-            edges.iter().copied().for_each(visit);
+        let read = |visit: &mut dyn FnMut(Input)| {
+            edges.iter().copied().map(Input::from).for_each(visit);
             Ok::<_, ()>(())
         };
-        let sample = Evidence::sample(flags.len() * PEOPLE_PER_MARK / 2, [&flags, &[]], read).unwrap();
+        let sample = Evidence::sample(flags.len() * PEOPLE_PER_MARK / 2, [&flags, &[]], None, read).unwrap();
         let (part, whole) = (&sample.network, Network::new(edges, &flags, &[]));
         let standings = [part, &whole].map(|network| network.standings(|_| false));
 

@@ -80,6 +80,8 @@ pub enum Command {
     Snapshot(past::snapshot::Arguments),
     /// Show a number's results in past snapshots
     History(past::history::Arguments),
+    /// Choose the score at which to alert, by how many alerts a day a team can review
+    Threshold(past::threshold::Arguments),
     /// Save a ring as a case, and follow it through changes of label
     #[command(subcommand)]
     Case(past::case::Arguments),
@@ -166,6 +168,7 @@ impl Command {
             Self::Mark(arguments) => block_on(mark::run(arguments)),
             Self::Query(arguments) => block_on(query::run(arguments)),
             Self::Snapshot(arguments) => block_on(past::snapshot::run(arguments)),
+            Self::Threshold(arguments) => block_on(past::threshold::run(arguments)),
             Self::History(arguments) => block_on(past::history::run(arguments)),
             Self::Case(arguments) => block_on(past::case::run(arguments)),
             Self::Export(arguments) => block_on(export::run(arguments)),

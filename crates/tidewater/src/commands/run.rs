@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -12,7 +12,6 @@ use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::{Change, VertexId};
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
-use tidewater_records::FieldMapping;
 use tidewater_reference::Graph;
 
 use crate::activity_file::ActivityFile;
@@ -49,9 +48,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result<()> {
     let Arguments { graph, programs, model, out, window, activity, call_fields } = arguments;
-    let of_call = FieldMapping::from(call_fields);
-    ensure!(of_call.is_empty() || window.is_some(), "the fields of calls are counted over a window; give --window");
-    let graph = if window.is_some() { graph.with_window(of_call) } else { graph };
+    let graph = graph.with_window(window, call_fields.into())?;
     let programs = with_source_as_id(programs, graph.region())?;
     let program = match model {
         Some(path) => OneMachine::new(catalog, ProgramSpec { model: Some(read_model_file(&path)?), ..programs })

@@ -3,11 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
-use tidewater_client::{BUILT_IN_MODEL, Client, ColumnDifference, Comparison, Serving, ShadowOrder};
+use tidewater_client::{
+    BUILT_IN_MODEL, Client, ColumnDifference, Comparison, ComparisonWanted, Detection, OUTCOMES_MAX, Serving,
+    ShadowOrder, Side, Verdict,
+};
 
 use crate::connection::Connection;
+use crate::fields::Region;
 use crate::output::{Output, table};
 use crate::settings::read_model_option;
 
@@ -43,6 +47,12 @@ pub enum Arguments {
         /// The most subscribers to look at [default: 1000000]
         #[arg(long, value_name = "N")]
         subscribers: Option<u64>,
+        /// Say which score better finds these: all the numbers that are known to be fraud, with a header and then one a
+        /// line. Those that are flagged in the cluster are left out
+        #[arg(long, value_name = "FILE")]
+        outcomes: Option<PathBuf>,
+        #[command(flatten)]
+        region: Region,
         #[command(flatten)]
         common: Common,
     },
@@ -72,8 +82,20 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Arguments::Status(Common { output, connection }) => {
             output.print(&connection.client()?.serving().await?, describe)
         }
-        Arguments::Compare { subscribers, common: Common { output, connection } } => {
-            output.print(&connection.client()?.compare_shadow(subscribers).await?, describe_comparison)
+        Arguments::Compare { subscribers, outcomes, region, common: Common { output, connection } } => {
+            let client = connection.client()?;
+            let outcomes = match outcomes {
+                Some(path) => Some(region.subscribers(&client, &[], Some(&path)).await?),
+                None => None,
+            };
+            ensure!(
+                outcomes.iter().all(|ids| ids.len() <= OUTCOMES_MAX),
+                "a comparison takes at most {OUTCOMES_MAX} outcomes"
+            );
+            output.print(
+                &client.compare_shadow_by(&ComparisonWanted { subscribers, outcomes }).await?,
+                describe_comparison,
+            )
         }
         Arguments::Promote(Common { output, connection }) => {
             output.print(&connection.client()?.promote_shadow().await?, describe)
@@ -123,7 +145,7 @@ fn describe(Serving { programs, boundary, shadow }: &Serving) -> String {
 }
 
 fn describe_comparison(comparison: &Comparison) -> String {
-    let Comparison { cutoff, same_graph, vertices, compared, columns, unconverged } = comparison;
+    let Comparison { cutoff, same_graph, vertices, compared, columns, unconverged, verdict } = comparison;
     let name = |it: &ColumnDifference| match it.served_program == it.shadow_program {
         true => format!("{} {}", it.served_program, it.column),
         false => format!("{} to {} {}", it.served_program, it.shadow_program, it.column),
@@ -152,5 +174,24 @@ fn describe_comparison(comparison: &Comparison) -> String {
             ));
         }
     }
+    parts.extend(verdict.map(describe_verdict));
     parts.join("\n\n")
+}
+
+fn describe_verdict(Verdict { fraud, served, shadow, better }: Verdict) -> String {
+    let row = |(side, Detection { threshold, found, average_precision }): (&str, Detection)| {
+        let recall = format!("{:.3}", found as f64 / fraud as f64);
+        [side.into(), threshold.to_string(), HumanCount(found).to_string(), recall, format!("{average_precision:.3}")]
+    };
+    let rows = [("served", served), ("shadow", shadow)].map(row);
+    format!(
+        "Of {} unflagged outcomes, at one false alarm in a thousand:\n{}\n{}",
+        HumanCount(fraud),
+        table(["score", "threshold", "found", "recall", "average precision"], rows),
+        match better {
+            Some(Side::Shadow) => "The shadow's score is better.",
+            Some(Side::Served) => "The served score is better.",
+            None => "Neither score is better by more than chance could explain.",
+        }
+    )
 }

@@ -1,16 +1,24 @@
 //! `tidewater train`: a model for `suspicion`, from a team's calls, flags and outcomes.
 
+mod files;
+
 use std::collections::HashSet;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{HumanCount, ProgressBar};
+use tidewater_model::Window;
+use tidewater_programs::Prefixes;
 use tidewater_suspicion::{ALERT_SCORE, AlertChanges, Evidence, FOLDS, Labelled, Model, Passes, Quality, Signs};
 
+use self::files::TrainingFiles;
 use super::import::progress_bar;
-use crate::files::{BadRows, GraphFiles, LeftOut, MarkedGraph};
+use crate::activity_file::ActivityFile;
+use crate::call_fields::CallFields;
+use crate::files::GraphFiles;
 use crate::output::table;
+use crate::settings;
 
 /// So many new alerts are about a day's work for an analyst.
 const REVIEW_ROWS_MAX: usize = 200;
@@ -29,7 +37,7 @@ pub struct Arguments {
     #[arg(long, value_name = "1|2", value_parser = 1..=2, conflicts_with = "outcomes")]
     passes: Option<i64>,
     /// For a network that is too large to hold: learn from so many subscribers at random, and from some of the flagged
-    /// and cleared. The calls are read three times
+    /// and cleared. The calls are read three to five times
     #[arg(long, value_name = "SUBSCRIBERS", value_parser = 1_000..)]
     sample: Option<i64>,
     /// The file to write
@@ -38,70 +46,71 @@ pub struct Arguments {
     /// Where to list the new alerts that are least sure, and some dropped ones [default: MODEL with .review.csv for its extension]
     #[arg(long, value_name = "FILE")]
     review: Option<PathBuf>,
+    /// The cluster's window, as in 7d. Calls that are older than this by the time of the latest are left out
+    #[arg(long, value_name = "DURATION")]
+    window: Option<settings::Window>,
+    /// The leading digits of the numbers that are costly to call, as in 371209+88216 [default: the built-in model's]
+    #[arg(long, value_name = "DIGITS+...")]
+    costly: Option<Prefixes>,
+    #[command(flatten)]
+    activity: ActivityFile,
+    #[command(flatten)]
+    call_fields: CallFields,
 }
 
-pub fn run(Arguments { graph, outcomes, passes, sample, out, review }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { graph, outcomes, passes, sample, out, review, window, costly, activity, call_fields } = arguments;
+    let graph = graph.with_window(window, call_fields.into())?;
+    let built_in = &costly.into_iter().fold(Model::built_in(), Model::with_costly);
     let review = review.unwrap_or_else(|| out.with_extension("review.csv"));
     // An analyst's verdicts may well be in the last review's file, and nothing could bring them back.
-    let inputs = Vec::from_iter(graph.paths()?.iter().chain(&outcomes).filter_map(|path| path.canonicalize().ok()));
+    let inputs = graph.paths()?.into_iter().chain(outcomes.clone()).chain(activity.path().map(PathBuf::from));
+    let inputs = Vec::from_iter(inputs.filter_map(|path| path.canonicalize().ok()));
     for output in [&out, &review] {
         let is_input = output.canonicalize().is_ok_and(|path| inputs.contains(&path));
         ensure!(!is_input, "{} would be read and then overwritten; see --out and --review", output.display());
     }
     let fraud: Option<HashSet<_>> = outcomes.map(|path| graph.read_ids(&path)).transpose()?.map(HashSet::from_iter);
-    let (evidence, bad_rows) = read(&graph, sample)?;
+    let window = window.map(|window| Window::new(window.0));
+    let files = TrainingFiles { graph: &graph, activity: &activity, window, costly: built_in.costly() };
+    let (evidence, bad_rows) = sample.map_or_else(|| files.read(), |people| files.sample(people as usize))?;
     let [subscribers, flagged, cleared] = evidence.counts().map(|count| HumanCount(count as u64));
     eprintln!("Learning from {subscribers} subscribers, of whom {flagged} are flagged and {cleared} cleared.");
+    if !evidence.has_fields() {
+        eprintln!("These calls have no fields, so it learns nothing about callers whose calls have some.");
+    }
 
     if let Some(fraud) = fraud {
         let labelled = Labelled::new(evidence, |id| fraud.contains(&id));
-        write(labelled.evidence(), &from_outcomes(&labelled)?, &out, &review)?;
+        write(labelled.evidence(), built_in, &from_outcomes(&labelled, built_in)?, &out, &review)?;
     } else {
-        write(&evidence, &from_flags(&evidence, passes.map(|count| Passes::ALL[count as usize]))?, &out, &review)?;
+        write(
+            &evidence,
+            built_in,
+            &from_flags(&evidence, built_in, passes.map(|count| Passes::ALL[count as usize]))?,
+            &out,
+            &review,
+        )?;
     }
     bad_rows.into_outcome()
 }
 
-fn read(graph: &GraphFiles, sample: Option<i64>) -> Result<(Evidence, BadRows)> {
-    let Some(people) = sample else {
-        let (MarkedGraph { edges, flagged, cleared, .. }, bad_rows) = graph.read()?;
-        let evidence = Evidence::new(edges, &flagged, &cleared);
-        let standing = &HashSet::<_>::from_iter(flagged) - &HashSet::from_iter(cleared);
-        if let without_calls @ 1.. = standing.len() - evidence.counts()[1] {
-            eprintln!(
-                "{without_calls} of the {} flagged numbers have no calls here, and are left out.",
-                standing.len()
-            );
-        }
-        return Ok((evidence, bad_rows));
-    };
-    let [flagged, cleared] = graph.read_marks()?;
-    let mut left_out = LeftOut::default();
-    let evidence = Evidence::sample(people as usize, [&flagged, &cleared], |visit| {
-        eprintln!("Reading the calls.");
-        graph.for_each_call(|call, _| visit(call)).map(|latest| left_out = latest)
-    })?;
-    Ok((evidence, graph.report(left_out)?))
-}
-
-fn from_outcomes(labelled: &Labelled) -> Result<Model> {
+fn from_outcomes(labelled: &Labelled, built_in: &Model) -> Result<Model> {
     ensure!(labelled.fraud() > 0, "none of the outcomes is among these calls, so there is no fraud to learn from");
-    let built_in = Model::built_in();
-    let progress = rounds_bar(&built_in, usize::from(FOLDS) + 1)?;
-    let qualities = [labelled.quality(&built_in), labelled.trial(&built_in, &|| progress.inc(1))?];
-    let model = labelled.tune(&built_in, &|| progress.inc(1))?;
+    let progress = rounds_bar(built_in, usize::from(FOLDS) + 1)?;
+    let qualities = [labelled.quality(built_in), labelled.trial(built_in, &|| progress.inc(1))?];
+    let model = labelled.tune(built_in, &|| progress.inc(1))?;
     progress.finish_and_clear();
     println!("{}", outcomes_report(qualities, labelled.evidence().is_sample()));
     Ok(model)
 }
 
-fn from_flags(evidence: &Evidence, wanted: Option<Passes>) -> Result<Model> {
+fn from_flags(evidence: &Evidence, built_in: &Model, wanted: Option<Passes>) -> Result<Model> {
     ensure!(evidence.counts()[1] > 0, "no flagged number is among these calls; see --region and --outcomes");
-    let built_in = Model::built_in();
-    let progress = rounds_bar(&built_in, 2 * (usize::from(FOLDS) + 1))?;
-    let signs = evidence.trial(&built_in, &|| progress.inc(1))?;
+    let progress = rounds_bar(built_in, 2 * (usize::from(FOLDS) + 1))?;
+    let signs = evidence.trial(built_in, &|| progress.inc(1))?;
     let chosen = Signs::choose(&signs);
-    let model = evidence.tune(&built_in, wanted.unwrap_or(chosen), &|| progress.inc(1))?;
+    let model = evidence.tune(built_in, wanted.unwrap_or(chosen), &|| progress.inc(1))?;
     progress.finish_and_clear();
     println!("{}\n{}", flags_report(&signs, evidence.is_sample()), verdict(&signs, wanted.unwrap_or(chosen)));
     Ok(model)
@@ -111,20 +120,20 @@ fn rounds_bar(base: &Model, fits: usize) -> Result<ProgressBar> {
     progress_bar((fits * base.rounds()) as u64, "Training  {wide_bar} {pos} of {len} rounds, {eta} left")
 }
 
-fn write(evidence: &Evidence, model: &Model, out: &Path, review: &Path) -> Result<()> {
+fn write(evidence: &Evidence, built_in: &Model, model: &Model, out: &Path, review: &Path) -> Result<()> {
     let write =
         |path: &Path, text| std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()));
     write(out, model.encode())?;
     println!("Wrote the model {} to {}.", model.digest(), out.display());
 
-    println!("{}", changes_report(evidence.alert_changes(&Model::built_in(), model), evidence.is_sample()));
-    let alerts = evidence.new_alerts(&Model::built_in(), model);
+    println!("{}", changes_report(evidence.alert_changes(built_in, model), evidence.is_sample()));
+    let alerts = evidence.new_alerts(built_in, model);
     let mut text = String::from("subscriber,score,built_in_score,group_size\n");
     for alert in alerts.iter().take(REVIEW_ROWS_MAX) {
         writeln!(text, "{},{},{},{}", alert.subscriber, alert.score, alert.score_before, alert.group_size)?;
     }
     // An alert that was dropped is a new one if the models change places.
-    let dropped = evidence.new_alerts(model, &Model::built_in());
+    let dropped = evidence.new_alerts(model, built_in);
     for alert in dropped.iter().rev().take(DROPPED_ROWS_MAX) {
         writeln!(text, "{},{},{},{}", alert.subscriber, alert.score_before, alert.score, alert.group_size)?;
     }
@@ -197,6 +206,7 @@ fn outcomes_report([built_in, trained]: [Quality; 2], is_sample: bool) -> String
         line(recall(built_in.without_flag.members, "without"), |it| it.without_flag.found),
         line(format!("Precision at a score of {ALERT_SCORE}"), |it| it.alert_precision),
         line(format!("Recall at a score of {ALERT_SCORE}"), |it| it.alert_recall),
+        line("Recall at one false alarm in a thousand".into(), |it| it.recall_at_few_false_alarms),
     ];
     let is_worse =
         trained.with_flag.found < built_in.with_flag.found || trained.without_flag.found < built_in.without_flag.found;

@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use serde_json::json;
 use tidewater_client::AlertEvent;
-use tidewater_suspicion::Model;
 
 use super::models::ring_and_victims;
 use super::*;
@@ -65,7 +64,7 @@ async fn a_score_stays_exact_and_an_alert_while_its_subscriber_crosses_the_limit
 async fn a_model_of_version_3_says_that_a_hub_is_not_scored_and_never_that_it_has_fallen() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("model.json");
-    fs::write(&path, Model::built_in().encode().replacen("\"version\":4", "\"version\":3", 1)).unwrap();
+    fs::write(&path, super::models::RELEASED_MODEL).unwrap();
     let cluster = start(&["--workers", "2", "--model", path.to_str().unwrap()]).await;
     apply(&cluster, "ring", &[ring_and_victims(), calls(CONTACTS..1_024)].concat()).await;
     let client = cluster.client();

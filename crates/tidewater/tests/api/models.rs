@@ -7,6 +7,9 @@ use tidewater_suspicion::Model;
 
 use super::*;
 
+/// The built-in model of 0.1.0, which is of version 3.
+pub const RELEASED_MODEL: &str = include_str!("../../../suspicion/tests/model-0.1.0.json");
+
 /// Twelve numbers that call each other all day, and that each call two hundred strangers once.
 pub fn ring_and_victims() -> Vec<Change> {
     let inside = (0..12).flat_map(|src| (0..src).map(move |dst| insert(src, dst, 9, 70)));
@@ -119,6 +122,28 @@ async fn a_model_is_trained_on_a_sample_of_a_running_cluster_and_takes_over() {
     let served =
         cluster.client().status(Wanted::after(boundary)).await.unwrap().value.programs.remove(0).model.unwrap();
     assert!(report.contains(&served) && served != Model::built_in().digest(), "{served} and {report}");
+}
+
+#[tokio::test]
+async fn call_records_and_a_clusters_exports_teach_the_same_model() {
+    let cluster = start(&["--workers", "2", "--window", "3d"]).await;
+    let run = |arguments: &str| run(&cluster, &Vec::from_iter(arguments.split(' ')));
+    let fields = "--duration duration --kind kind --answered answered --imei imei --cell cell";
+    run("simulate --society towns --fields --subscribers 3000 --seed 2 --out week").unwrap();
+    run(&format!("import week/base.csv {fields}")).unwrap();
+    for table in ["edges", "activity"] {
+        run(&format!("export {table} --out {table}.parquet")).unwrap();
+    }
+    let train = |calls: &str| {
+        run(&format!("train --edges {calls} --flags week/flags.csv --outcomes week/outcomes.csv --out m.json"))?;
+        Ok::<_, String>(fs::read_to_string(cluster.dir().join("m.json")).unwrap())
+    };
+    let from_records = train(&format!("week/base.csv {fields} --window 3d")).unwrap();
+    assert!(from_records == train("edges.parquet --activity activity.parquet").unwrap());
+    assert!(from_records == train("edges.parquet --activity activity.parquet --sample 1000000").unwrap());
+    assert!(from_records == train(&format!("week/base.csv {fields} --window 3d --sample 1000000")).unwrap());
+    assert!(from_records != train("edges.parquet").unwrap());
+    assert!(train(&format!("week/base.csv {fields}")).unwrap_err().contains("give --window"));
 }
 
 #[test]

@@ -56,6 +56,27 @@ async fn history_tells_what_each_snapshot_served_and_nothing_of_those_below_its_
 }
 
 #[tokio::test]
+async fn a_threshold_keeps_the_new_alerts_within_a_days_budget() {
+    const FIRST: u32 = 1_700_000_000;
+    let cluster = start(&["--workers", "2", "--window", "20d", "--programs", "suspicion"]).await;
+    // Each day, twenty more numbers ring forty strangers each.
+    for day in 0..3 {
+        let calls =
+            (0..800).map(|call| insert(20 * day + call % 20, 1_000 * (day + 1) + call, 1, FIRST + 86_400 * day as u32));
+        apply(&cluster, &format!("day{day}"), &Vec::from_iter(calls)).await;
+        run(&cluster, &["snapshot", "--to", "past"]).unwrap();
+        let measured = run(&cluster, &["threshold", "--alerts-a-day", "5", "--from", "past"]);
+        assert_eq!(measured.is_err_and(|why| why.contains("needs two snapshots")), day == 0);
+    }
+    let score = get(&cluster, "/v1/subscribers/0").await.json()["score"].as_u64().unwrap();
+    let choice = |options: &str| json_of(&cluster, &format!("threshold --alerts-a-day {options}"));
+    assert_eq!(choice("20 --from past"), json!({ "threshold": 300, "alerts_a_day": 20.0, "days": 2.0 }));
+    assert_eq!(choice("19 --from past"), json!({ "threshold": score + 1, "alerts_a_day": 0.0, "days": 2.0 }));
+    assert_eq!(choice("3")["alerts_a_day"], 3.0);
+    assert_eq!(choice("2"), json!({ "threshold": score + 1, "alerts_a_day": 0.0, "days": 20.0 }));
+}
+
+#[tokio::test]
 async fn a_case_survives_a_change_of_label_and_dissolves_with_its_ring() {
     let cluster = start(&["--workers", "2", "--programs", "fraud"]).await;
     let clique = |ids: &[u64]| Vec::from_iter(pairs(ids).map(|(src, dst)| insert(src, dst, 9, 70)));

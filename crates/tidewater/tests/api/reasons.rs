@@ -24,7 +24,7 @@ struct Data {
 }
 
 impl Data {
-    fn new(changes: &[Change]) -> Self {
+    fn new(changes: &[Change], trees: &Trees) -> Self {
         let mut graph = reference::Graph::new(None);
         changes.iter().for_each(|&change| graph.change(change));
         let graph = graph.snapshot();
@@ -39,9 +39,7 @@ impl Data {
             calls,
             flagged: marked(graph.flagged()),
             cleared: marked(graph.cleared()),
-            levels: ids()
-                .zip(reference::suspicion(&graph, &Trees::built_in()).iter().map(|it| it.earlier_level))
-                .collect(),
+            levels: ids().zip(reference::suspicion(&graph, trees).iter().map(|it| it.earlier_level)).collect(),
             communities: ids().zip(reference::fraud(&graph).subscribers.iter().map(|it| it.community)).collect(),
         }
     }
@@ -270,9 +268,16 @@ fn scene(seed: u64) -> (Vec<Change>, Vec<u64>) {
 #[tokio::test]
 async fn every_kind_of_reason_states_what_can_be_counted_and_the_points_add_up() {
     let mut patterns = BTreeMap::<_, (Regex, usize)>::new();
-    for seed in 0..2 {
+    // A reason is given only if it moves the score, and no one model is moved by every kind.
+    let built_in = tidewater_suspicion::Model::built_in().encode();
+    let other = super::models::RELEASED_MODEL.replacen("\"version\":3", "\"version\":4", 1);
+    for (seed, text) in [(0, &built_in), (1, &built_in), (0, &other)] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let model = file.path().to_str().unwrap();
         let (changes, subjects) = scene(seed);
-        let (cluster, data) = (start(&["--workers", "2", "--programs", "suspicion,fraud"]).await, Data::new(&changes));
+        let cluster = start(&["--workers", "2", "--programs", "suspicion,fraud", "--model", model]).await;
+        let data = Data::new(&changes, &Trees::parse(text).unwrap());
         apply(&cluster, "scene", &changes).await;
         let client = cluster.client();
         for id in subjects {

@@ -75,6 +75,26 @@ async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
 }
 
 #[tokio::test]
+async fn outcomes_say_whether_the_shadow_or_the_served_score_is_better() {
+    let cluster = start(&["--workers", "2", "--replicas", "2", "--programs", "fraud"]).await;
+    apply(&cluster, "calls", &ring_and_victims()).await;
+    run(&cluster, &["shadow", "start", "--programs", "suspicion"]).unwrap();
+    let compare = |outcomes: std::ops::Range<u64>| {
+        let lines = String::from_iter(outcomes.map(|id| format!("{id}\n")));
+        fs::write(cluster.dir().join("outcomes.csv"), format!("subscriber\n{lines}")).unwrap();
+        run(&cluster, &["shadow", "compare", "--outcomes", "outcomes.csv", "--subscribers", "1000"])
+    };
+    // Without a flag, `fraud` finds nobody.
+    let comparison = compare(0..12).unwrap();
+    assert!(
+        comparison.contains("Of 12 unflagged outcomes") && comparison.contains("The shadow's score is better"),
+        "{comparison}"
+    );
+    assert!(compare(100..200).unwrap().contains("Neither score is better"));
+    assert!(compare(9_000..9_010).unwrap_err().contains("outcomes that are in the graph"));
+}
+
+#[tokio::test]
 async fn programs_that_are_changed_in_the_settings_take_over_once_with_no_other_step() {
     let cluster = start(&["--workers", "1", "--replicas", "2", "--programs", "fraud"]).await;
     status_once(&cluster, |status| status.replicas.len() == 2 && are_all_in_step(status)).await;

@@ -105,6 +105,7 @@ pub(super) fn sim_box(mut care: Care, usual: Talk, rng: &mut Rng) -> Style {
     Style {
         handsets: Some(if care.hides() && rng.chance(0.75) { Sharing::ONE_EACH } else { sharing }),
         cells: care.cells(),
+        lives: if rng.chance(0.15) { care.feigns((0.5, 2.0), 0.0) } else { 0.0 },
         days: 2 + rng.below(2 * WEEK),
         cover: care.cover(usual),
         ..Style::new(sizes(rng), vec![traffic])

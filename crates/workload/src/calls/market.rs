@@ -3,7 +3,7 @@
 use tidewater_model::{Edge, Fields, VertexId};
 
 use super::numbers::{self, Prefix};
-use super::phone::{Handsets, JUNK_IMEI, Phone, Talk, imei};
+use super::phone::{FIRST_JUNK_IMEI, Handsets, Phone, Talk, imei};
 use super::style::Styles;
 use super::{Camouflage, DAY_HOURS, Role};
 use crate::people::{Day, WEEK};
@@ -18,7 +18,7 @@ const SUBSCRIBERS_PER_CELL: u32 = 200;
 
 /// What differs between one operator's records and another's. Each share is of the subscribers.
 pub(crate) struct Market {
-    pub(super) first_number: VertexId,
+    pub first_number: VertexId,
     pub(super) subscribers: u32,
     /// The hour, in UTC, at which the local day begins.
     pub midnight: u32,
@@ -50,6 +50,7 @@ struct HandsetHabits {
     pool_size: u32,
     changing: f64,
     junk: f64,
+    junk_ids: u32,
 }
 
 struct Migrants {
@@ -60,6 +61,8 @@ struct Migrants {
     calls: f64,
     /// How many times as long as other calls those last.
     length: f64,
+    /// The share of relatives who call too.
+    returned: f64,
 }
 
 impl Market {
@@ -77,7 +80,7 @@ impl Market {
         let busyness = DAY_CURVE.map(|it| floor + libm::pow(it, contrast));
         let hour_shares = busyness.map(|it| it / busyness.iter().sum::<f64>());
         let sims_per_pooled_handset = draw(0.25, 0.04, 0.7);
-        let pooled = (draw(0.06, 0.01, 0.2) / sims_per_pooled_handset).min(1.0) * unless(0.08);
+        let pooled = (draw(0.06, 0.01, 0.3) / sims_per_pooled_handset).min(1.0) * unless(0.08);
         Self {
             first_number: numbers::first_domestic(seed, is_varied),
             subscribers,
@@ -100,14 +103,16 @@ impl Market {
             handsets: HandsetHabits {
                 pooled,
                 pool_size: (pooled * f64::from(subscribers) / sims_per_pooled_handset) as u32,
-                changing: draw(0.02, 0.005, 0.12),
-                junk: draw(0.005, 0.005, 0.06) * unless(0.4),
+                changing: draw(0.02, 0.005, 0.25),
+                junk: draw(0.005, 0.005, 0.12) * unless(0.4),
+                junk_ids: draw(1.0, 1.0, 4.0) as u32,
             },
             migrants: Migrants {
-                share: draw(0.05, 0.01, 0.25) * unless(0.08),
+                share: draw(0.05, 0.01, 0.4) * unless(0.08),
                 costly: draw(0.05, 0.01, 0.25) * unless(0.4),
                 calls: draw(2.5, 1.1, 6.0),
                 length: draw(2.5, 0.8, 5.0),
+                returned: draw(0.5, 0.1, 0.9) * unless(0.2),
             },
             styles: Styles::new(is_varied, camouflage, root.of(3)),
             phones: root.of(4),
@@ -141,7 +146,7 @@ impl Market {
         let homeland = self.homeland(&mut rng);
         for _ in 0..rng.geometric(2.0) {
             let relative = homeland.number(&mut rng);
-            let directions = 1 + usize::from(rng.chance(0.5));
+            let directions = 1 + usize::from(rng.chance(self.migrants.returned));
             for (src, dst) in [(number, relative), (relative, number)].into_iter().take(directions) {
                 edges.push(Edge { src, dst, weight: rng.geometric(self.migrants.calls), time: 0 });
             }
@@ -181,13 +186,13 @@ impl Market {
     }
 
     pub(super) fn customers_phone(&self, number: VertexId) -> Phone {
-        let HandsetHabits { pooled, pool_size, changing, junk } = self.handsets;
+        let HandsetHabits { pooled, pool_size, changing, junk, junk_ids } = self.handsets;
         let mut rng = self.phones.of(number);
         let handset = |rng: &mut Rng| {
             imei(if rng.chance(pooled) { self.phones.of(0).of(rng.below(pool_size).into()) } else { rng.fork() })
         };
         let handsets = match rng.unit() {
-            choice if choice < junk => Handsets::One(JUNK_IMEI),
+            choice if choice < junk => Handsets::One(FIRST_JUNK_IMEI + u64::from(rng.zipf_rank(junk_ids))),
             choice if choice < junk + changing => {
                 Handsets::Changing { imeis: [handset(&mut rng), handset(&mut rng)], weekday: rng.below(WEEK) }
             }

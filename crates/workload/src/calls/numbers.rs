@@ -5,7 +5,8 @@ use tidewater_model::VertexId;
 use crate::rng::{Purpose, Rng};
 
 const USUAL_COUNTRY: u64 = 44;
-const HOME_COUNTRIES: [u64; 8] = [USUAL_COUNTRY, 27, 33, 55, 62, 86, 254, 351];
+/// Other operators find the last costly to call.
+const HOME_COUNTRIES: [u64; 8] = [USUAL_COUNTRY, 27, 33, 55, 62, 86, 254, 370];
 /// None is a home country, and none begins with a costly range.
 const FOREIGN_COUNTRIES: [u64; 16] = [12, 20, 34, 39, 40, 48, 49, 61, 63, 79, 90, 91, 92, 234, 353, 880];
 /// Satellite networks, international services, and countries with high termination fees.

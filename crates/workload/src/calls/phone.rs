@@ -7,8 +7,8 @@ use crate::rng::Rng;
 
 const FIRST_IMEI: u64 = 350_000_000_000_000;
 const IMEIS: u64 = 10_000_000_000_000;
-/// What cheap handsets report that were never given an id of their own.
-pub(super) const JUNK_IMEI: u64 = 123_456_789_012_345;
+/// The first of the ids that cheap handsets report, which were never given one of their own.
+pub(super) const FIRST_JUNK_IMEI: u64 = 123_456_789_012_345;
 
 /// The id of the handset that a generator stands for.
 pub(super) fn imei(mut handset: Rng) -> u64 {

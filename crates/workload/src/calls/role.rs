@@ -27,7 +27,9 @@ pub enum Trade {
     Telemarketer,
     /// A SIM through which an office's desks call out.
     OfficeGateway,
-    /// A member of a household or a shift that shares its phones.
+    /// A trader, a doctor or an agent, who is on the phone far more than most.
+    Business,
+    /// A member of a household that shares its phones, or somebody whose SIM has been in a shop's.
     SharedPhone,
     /// Somebody who calls abroad for a few days, from many cells.
     Traveller,
@@ -56,6 +58,7 @@ impl Trade {
             Self::CallCentre => "call_centre",
             Self::Telemarketer => "telemarketer",
             Self::OfficeGateway => "office_gateway",
+            Self::Business => "business",
             Self::SharedPhone => "shared_phone",
             Self::Traveller => "traveller",
             Self::Expatriate => "expatriate",

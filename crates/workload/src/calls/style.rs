@@ -6,19 +6,20 @@ use crate::people::{Day, WEEK};
 use crate::rng::Rng;
 
 /// How many crews of each trade there are, relative to each other. Trades with small crews have more.
-const CREWS: [(Trade, f64); 13] = [
+const CREWS: [(Trade, f64); 14] = [
     (Trade::Wangiri, 1.2),
     (Trade::SimBox, 0.8),
     (Trade::Irsf, 3.0),
     (Trade::SubscriptionRing, 1.2),
     (Trade::ScamCentre, 0.9),
     (Trade::Driver, 3.5),
-    (Trade::CallCentre, 1.2),
-    (Trade::Telemarketer, 1.2),
-    (Trade::OfficeGateway, 1.5),
+    (Trade::CallCentre, 2.0),
+    (Trade::Telemarketer, 2.5),
+    (Trade::OfficeGateway, 2.5),
+    (Trade::Business, 3.0),
     (Trade::SharedPhone, 6.0),
     (Trade::Traveller, 2.0),
-    (Trade::Expatriate, 2.0),
+    (Trade::Expatriate, 2.5),
     (Trade::Machine, 1.2),
 ];
 /// A market that is not varied has so many styles of each trade that all seeds are much alike.
@@ -189,8 +190,9 @@ impl Styles {
             Trade::Ring => unreachable!("rings are part of the graph of contacts"),
             Trade::Driver => look_alikes::drivers(rng),
             Trade::CallCentre => look_alikes::call_centre(usual, rng),
-            Trade::Telemarketer => look_alikes::telemarketers(usual, rng),
+            Trade::Telemarketer => look_alikes::telemarketers(rng),
             Trade::OfficeGateway => look_alikes::office_gateway(usual, rng),
+            Trade::Business => look_alikes::businesses(usual, rng),
             Trade::SharedPhone => look_alikes::shared_phone(usual, rng),
             Trade::Traveller => look_alikes::travellers(usual, rng),
             Trade::Expatriate => look_alikes::expatriates(usual, rng),

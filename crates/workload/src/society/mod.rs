@@ -20,6 +20,7 @@ use self::people::People;
 pub use self::records::{Records, Survey};
 use crate::InvalidWorkload;
 use crate::model::within;
+use crate::people::NUMBER_FIRST;
 use crate::rng::{Purpose, Rng};
 
 /// A graph, its flags, and the truth about it.
@@ -46,21 +47,20 @@ pub struct Society {
 impl Society {
     /// The seed chooses the background too, unless one is given.
     pub fn new(subscribers: u32, seed: u64, background: Option<Background>) -> Result<Self, InvalidWorkload> {
-        let (society, people) = Self::without_edges(subscribers, seed, background, true)?;
+        let (society, people) = Self::without_edges(
+            Survey { background, has_rings: true, ..Survey::new(subscribers, seed) },
+            NUMBER_FIRST,
+        )?;
         Ok(Self { edges: people.into_edges(), ..society })
     }
 
     /// The people still have the edges.
-    fn without_edges(
-        subscribers: u32,
-        seed: u64,
-        background: Option<Background>,
-        has_rings: bool,
-    ) -> Result<(Self, People), InvalidWorkload> {
+    fn without_edges(survey: Survey, first_number: VertexId) -> Result<(Self, People), InvalidWorkload> {
+        let Survey { subscribers, seed, background, has_rings, .. } = survey;
         within("the number of subscribers in a society", subscribers.into(), 2_000.0..=5e6)?;
         let root = Rng::new(seed, Purpose::Society);
         let background = background.unwrap_or_else(|| root.of(0).pick(&Background::ALL));
-        let mut people = People::new(subscribers, root.of(1));
+        let mut people = People::new(subscribers, first_number, root.of(1));
         background.settle(&mut people, root.of(2));
 
         let mut rng = root.of(3);

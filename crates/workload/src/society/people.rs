@@ -6,7 +6,6 @@ use crate::START_TIME;
 use crate::rng::Rng;
 use crate::shuffle::Shuffle;
 
-const NUMBER_FIRST: u64 = 440_000_000_000;
 const NUMBERS: u64 = 1 << 36;
 const WEEK_SECONDS: u32 = 7 * 86_400;
 
@@ -66,12 +65,13 @@ pub(super) struct People {
     calls: Vec<(Person, Person, u32)>,
     /// Whether a person is in a ring or a look-alike.
     is_in_group: Vec<bool>,
+    first_number: VertexId,
     numbers: Shuffle,
     rng: Rng,
 }
 
 impl People {
-    pub fn new(residents: u32, mut rng: Rng) -> Self {
+    pub fn new(residents: u32, first_number: VertexId, mut rng: Rng) -> Self {
         let sigma = rng.between(0.2, 1.15);
         Self {
             habits: Habits::new(&mut rng),
@@ -80,13 +80,14 @@ impl People {
             contacts: vec![Vec::new(); residents as usize],
             calls: Vec::new(),
             is_in_group: vec![false; residents as usize],
+            first_number,
             numbers: Shuffle::new(NUMBERS, rng.of(0)),
             rng,
         }
     }
 
     pub fn number(&self, person: Person) -> VertexId {
-        NUMBER_FIRST + self.numbers.forward(person.into())
+        self.first_number + self.numbers.forward(person.into())
     }
 
     pub fn activity(&self, resident: Person) -> f64 {

@@ -93,12 +93,12 @@ impl Records {
         let Survey { subscribers, seed, days, .. } = survey;
         within("the number of days", days.into(), 1.0..=366.0)?;
         within("the period", survey.period.into(), 0.0..=500.0)?;
-        let (society, people) = Society::without_edges(subscribers, seed, survey.background, survey.has_rings)?;
         let market = Market::new(subscribers, seed, true, survey.camouflage);
+        let (society, people) = Society::without_edges(survey, market.first_number)?;
         let mut habits = Rng::new(seed, Purpose::Crews);
         let rng = habits.of(survey.period.into());
         let mut residents = Residents { people, market: &market };
-        let count = (f64::from(subscribers) / habits.log_between(150.0, 600.0)) as u64;
+        let count = (f64::from(subscribers) / habits.log_between(110.0, 500.0)) as u64;
         let ids = (0..count).map(|crew| u64::from(survey.period) * count + crew);
         let crews = Vec::from_iter(ids.map(|id| Crew::new(&market, id, days, &mut residents, rng.of(id))));
         let members = crews.iter().flat_map(|crew| crew.numbers().enumerate().map(move |(at, id)| (id, (crew, at))));
@@ -109,7 +109,9 @@ impl Records {
         let of_crews = diary.members.iter().map(|(&id, (crew, _))| (id, crew.role));
         let mut roles = BTreeMap::from_iter(of_crews.filter(|(id, role)| role.counts(struck.contains(id))));
         let of_crews = crews.iter().flat_map(Crew::flags).filter(|id| roles.contains_key(id));
-        let flags = BTreeSet::from_iter(of_crews.chain(society.flags));
+        let mut flags = BTreeSet::from_iter(of_crews);
+        let mistakes = (flags.len() as f64 * habits.log_between(0.03, 1.0)).round() as u64;
+        flags.extend((0..mistakes).map(|mistake| residents.anyone(&mut rng.of(!mistake))).chain(society.flags));
         for (members, ring) in society.rings.iter().zip(0..) {
             roles.extend(members.iter().map(|&id| (id, Role::in_ring(ring))));
         }

@@ -3,6 +3,7 @@
 pub mod case;
 pub mod history;
 pub mod snapshot;
+pub mod threshold;
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;

@@ -1,0 +1,152 @@
+//! The synthetic networks that the built-in model learns from.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_model::hash::mix_all;
+use tidewater_model::{CallKind, Edge, Fields, GivenFields, Time, VertexId, Window};
+use tidewater_programs::{Prefixes, TRIANGLE_DEGREE_MAX};
+use tidewater_suspicion::{ActivitiesBuilder, Input, Labelled, Network};
+use tidewater_workload::{Call, CallFields, Model, Records, Role, Share, Society, Survey, World};
+
+const SUBSCRIBERS: u32 = 10_000;
+/// A society with fields has a row for each call, and more kinds of people, so it pays to have more and smaller ones.
+const SUBSCRIBERS_WITH_FIELDS: u32 = 6_000;
+/// One world in so many has the usual habits and rings.
+const USUAL_ONE_IN: u64 = 4;
+/// So many societies with fields also have rings that no field betrays, and all of those have flags. With more, close-knit
+/// honest groups outrank the five frauds. See `journal/fields-training.md`.
+const RINGS_PERCENT: u64 = 20;
+const DAY_SECONDS: Time = 86_400;
+const WEEK_DAYS: u32 = 7;
+/// How many days of calls a society has.
+const HISTORIES: [u32; 12] = [1, 2, 3, 5, 7, 7, 7, 7, 7, 8, 14, 28];
+
+pub fn society(seed: u64) -> Labelled {
+    let Society { mut edges, flags, rings, .. } = Society::new(SUBSCRIBERS, seed, None).expect("the size is allowed");
+    let mut fraud = BTreeSet::from_iter(rings.into_iter().flatten());
+    if seed.is_multiple_of(4) {
+        let callers = fraud.iter().copied().filter(|&id| mix_all([id, 0]) % 4 <= seed / 4 % 4);
+        make_busy(callers, &mut edges);
+    }
+    fraud.extend(add_lone_caller(seed, &mut edges));
+    Labelled::new(Network::new(edges, &flags, &[]), |id| fraud.contains(&id))
+}
+
+/// Adds a number that only rings strangers, and returns it if it is fraud. Most that ring each once are, and most that ring
+/// every one of them again are lawful, as reminders are. The strangers are honest either way. Without such examples they
+/// get levels, which they lose when the caller becomes busy, and its score then falls.
+fn add_lone_caller(seed: u64, edges: &mut Vec<Edge>) -> Option<VertexId> {
+    let src = 1 << 61;
+    let weight = [1, 1, 1, 2, 2, 2, 3, 8][mix_all([seed, 10]) as usize % 8];
+    let listed = edges.len();
+    for nth in 0..10 + mix_all([seed, 11]) % (4 << (mix_all([seed, 12]) % 8)) {
+        let dst = if chance(seed, 13, 50) { src + 1 + nth } else { edges[mix_all([!seed, nth]) as usize % listed].src };
+        edges.push(Edge { src, dst, weight, time: 0 });
+    }
+    chance(seed, 14, if weight == 1 { 85 } else { 15 }).then_some(src)
+}
+
+/// Has each caller ring strangers until it has too many contacts to be in a triangle. Without such examples, a ring's
+/// member loses its alert at that point.
+fn make_busy(callers: impl Iterator<Item = VertexId>, edges: &mut Vec<Edge>) {
+    let mut contacts = BTreeMap::from_iter(callers.map(|id| (id, BTreeSet::new())));
+    for (own, other) in edges.iter().flat_map(|edge| [(edge.src, edge.dst), (edge.dst, edge.src)]) {
+        contacts.entry(own).and_modify(|contacts| _ = contacts.insert(other));
+    }
+    let mut strangers = 1 << 60..;
+    for (src, contacts) in contacts {
+        let wanted = TRIANGLE_DEGREE_MAX + 1 + (mix_all([src, 1]) % (1 << (mix_all([src, 2]) % 7))) as usize;
+        let called = strangers.by_ref().take(wanted.saturating_sub(contacts.len()));
+        edges.extend(called.map(|dst| Edge { src, dst, weight: 1, time: 0 }));
+    }
+}
+
+pub fn world(seed: u64) -> Labelled {
+    let world = World::new(model(seed)).expect("the size is allowed");
+    let network = Network::new(world.base(Share::WHOLE).collect(), &world.flags(Share::WHOLE), &[]);
+    Labelled::new(network, |id| world.ring_of(id).is_some())
+}
+
+pub fn is_usual(seed: u64) -> bool {
+    seed.is_multiple_of(USUAL_ONE_IN)
+}
+
+fn model(seed: u64) -> Model {
+    Model { varied: !is_usual(seed), ..Model::new(SUBSCRIBERS, seed) }
+}
+
+pub fn society_with_fields(seed: u64, costly: &Prefixes) -> Labelled {
+    let days = HISTORIES[mix_all([seed, 0]) as usize % HISTORIES.len()];
+    let has_rings = chance(seed, 1, RINGS_PERCENT);
+    let survey = Survey { days, has_rings, ..Survey::new(SUBSCRIBERS_WITH_FIELDS, seed) };
+    let Records { calls, mut flags, roles, .. } = Records::new(survey).expect("the size is allowed");
+    if !has_rings && chance(seed, 8, 35) {
+        flags.clear();
+    }
+    // A short history is that of a short window, or of a cluster's first days.
+    let window_days = if chance(seed, 2, 50) { days } else { days.max(WEEK_DAYS) };
+    labelled(network(&calls, &flags, window_days, Columns::of(seed), costly), &roles)
+}
+
+pub fn world_with_fields(seed: u64, costly: &Prefixes) -> Labelled {
+    let fields = Some(CallFields { camouflage: None, time_zones: 1 });
+    let model = Model { window: Some(WEEK_DAYS * DAY_SECONDS), fields, ..model(seed) };
+    let world = World::new(model).expect("the size is allowed");
+    let calls = Vec::from_iter(world.base_calls(Share::WHOLE));
+    labelled(network(&calls, &world.flags(Share::WHOLE), WEEK_DAYS, Columns::of(seed), costly), &world.base_roles())
+}
+
+pub fn labelled(network: Network, roles: &BTreeMap<VertexId, Role>) -> Labelled {
+    Labelled::new(network, |id| roles.get(&id).is_some_and(|role| role.trade.is_fraud()))
+}
+
+/// What a cluster with a window of so many days holds after these calls.
+pub fn network(calls: &[Call], flags: &[VertexId], window_days: u32, columns: Columns, costly: &Prefixes) -> Network {
+    let window = Window::new(window_days * DAY_SECONDS);
+    let now = calls.iter().map(|call| call.time).max().unwrap_or(0);
+    let mut activities = ActivitiesBuilder::new(window, now);
+    let mut edges = Vec::new();
+    for call in calls.iter().filter(|call| window.counts(call.src, call.time, now)) {
+        if columns.kind || call.fields.kind == CallKind::Voice {
+            edges.push(call.edge());
+            activities.add(Input::Call(call.edge(), columns.keep(call.fields)));
+        }
+    }
+    // Most of an edge's calls follow each other, and a network is made far sooner from their sums.
+    let edges = edges.chunk_by(|one, next| (one.src, one.dst) == (next.src, next.dst));
+    let edges = edges.map(|calls| Edge { weight: calls.len() as u32, ..calls[0] });
+    let activities = activities.finish();
+    Network::new(edges.collect(), flags, &[]).with_activities(costly, |id| activities.get(id))
+}
+
+/// Which fields an operator sends. One that sends no kind sends no texts.
+#[derive(Clone, Copy)]
+pub struct Columns {
+    pub duration: bool,
+    pub kind: bool,
+    pub imei: bool,
+    pub cell: bool,
+}
+
+impl Columns {
+    fn of(seed: u64) -> Self {
+        let [duration, kind, imei, cell] = [4, 5, 6, 7].map(|column| chance(seed, 3, 75) || chance(seed, column, 60));
+        Self { duration, kind, imei, cell }
+    }
+
+    fn keep(self, fields: Fields) -> Option<Fields> {
+        let given = GivenFields {
+            duration: self.duration.then_some(fields.duration.into()),
+            kind: self.kind.then_some(fields.kind),
+            answered: None,
+            imei: self.imei.then_some(fields.imei),
+            cell: self.cell.then_some(fields.cell),
+        };
+        given.resolve()
+    }
+}
+
+/// One of a seed's independent coins.
+fn chance(seed: u64, coin: u64, percent: u64) -> bool {
+    mix_all([seed, coin]) % 100 < percent
+}
