@@ -29,6 +29,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [results](results.md) | Ring scores, which superstep may be shown, and pins |
 | [checkpoints](checkpoints.md) | Bases and deltas, one path for recovery, and slow networks |
 | [pieces](pieces.md) | A second copy of each partition on other workers, what it costs, and adopting it |
+| [undo](undo.md) | Undo records and their cost, computing adopted vertices, and keeping the graph when programs change |
 | [recovery](recovery.md) | Where a recovery's time goes, a store with a dead server, imports, and pacing bases |
 | [terms](terms.md), [home-buckets](home-buckets.md) | Adding and draining workers with no new epoch, and homes that can change hands a few at a time |
 | [replicas](replicas.md) | Whole sets of workers on one log, and superstep numbers that need no agreement |
