@@ -91,10 +91,10 @@ rang strangers up to 600 contacts. Each model is one training, on 960 networks u
 | That, and the warm suspects | 38 | 15 | 92 | 2 | .512 |
 | Nothing, on 2,400 networks | 41 | 14 | 78 | 25 | |
 | The warm suspects, with those same trees | 71 | 33 | 115 | 32 | |
-| Fraud rings strangers, in two candidates for the built-in model | 51, 47 | 15, 22 | 111, 106 | 6, 2 | .555, .532 |
+| Fraud rings strangers, in a candidate and in the built-in model | 51, 47 | 15, 22 | 111, 106 | 6, 2 | .555, .532 |
 
-The features stay as they were, and the built-in model learns from fraud that rings strangers. That removes the usual fall, but **no fewer alerts end under those candidates than under the model before them.** That number differs as much between
-trainings as between options. Most return by the 100th contact, and under the candidates all but one had by the 200th. The guess about warm suspects looked good on the first 24 societies, through one dense group, and lost on these.
+The features stay as they were, and the built-in model learns from fraud that rings strangers. That removes the usual fall, but **no fewer alerts end under those two than under the model before them.** That number differs as much between
+trainings as between options. Most return by the 100th contact, and under those two all but one had by the 200th. The guess about warm suspects looked good on the first 24 societies, through one dense group, and lost on these.
 
 No feature can close the gap. Above the limit the score is not told of triangles, so it cannot tell a ring's member from an honest caller with the same other features, and keeping every such alert would raise all of theirs.
 Counting triangles among a large subscriber's warm contacts would move the limit and not remove it, since a caller can ring each stranger three times. Models of version 3 and other programs would still need today's counts.

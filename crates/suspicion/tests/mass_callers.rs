@@ -37,6 +37,23 @@ fn a_caller_is_an_alert_by_its_sixteenth_victim_and_stays_one() {
 }
 
 #[test]
+fn a_ring_stays_an_alert_when_strangers_make_all_its_members_too_large_for_triangles() {
+    let call = |src, dst, weight| Edge { src, dst, weight, time: 0 };
+    for size in [6, 12, 24, 40, 60] {
+        for (weight, flagged) in [(9, &[][..]), (1, &[0, 1])] {
+            let scores = [64, 65, 100].map(|contacts| {
+                let inside = (0..size).flat_map(|src| (0..src).map(move |dst| call(src, dst, weight)));
+                let outside =
+                    (0..size).flat_map(|src| (size - 1..contacts).map(move |nth| call(src, (src + 1) << 32 | nth, 1)));
+                Network::new(inside.chain(outside).collect(), flagged, &[]).scores(&Model::built_in())
+                    [size as usize / 2]
+            });
+            assert!(scores.iter().all(|&score| score >= ALERT_SCORE), "{size} members, {weight} calls: {scores:?}");
+        }
+    }
+}
+
+#[test]
 fn ringing_each_victim_again_brings_no_fall_back() {
     for weight in [2, 3, 8] {
         assert_never_falls(&scores(&Model::built_in(), weight));
