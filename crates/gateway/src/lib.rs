@@ -65,6 +65,7 @@ use crate::state::GatewayState;
 ///     audit_file: "audit.log".into(),
 ///     insecure: false,
 ///     numbering: "GB".parse()?,
+///     imports_in_store_only: false,
 /// };
 /// let no_shadows = std::sync::Arc::new(|_: &[_], _| Err("no other programs can be tried".to_owned()));
 /// let gateway = Gateway::new(host, None, &config, no_shadows, Scorers::default())?;
@@ -89,7 +90,7 @@ impl Gateway {
     ) -> Result<Self, FileError> {
         let tls = config.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         Ok(Self {
-            state: GatewayState::new(host, past, Security::open(config)?, resolve_programs, scorers, config.numbering),
+            state: GatewayState::new(host, past, Security::open(config)?, resolve_programs, scorers, config),
             tls,
             insecure: config.insecure,
         })

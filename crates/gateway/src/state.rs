@@ -12,6 +12,7 @@ use tidewater_protocol::error::ControlError;
 use tidewater_records::Numbering;
 use tokio::time::sleep;
 
+use crate::GatewayConfig;
 use crate::cluster::Cluster;
 use crate::programs::ResolvePrograms;
 use crate::reads::past::Past;
@@ -61,17 +62,22 @@ impl GatewayState {
         security: Security,
         resolve_programs: Arc<ResolvePrograms>,
         scorers: Scorers,
-        numbering: Numbering,
+        config: &GatewayConfig,
     ) -> Self {
         let (cluster, metrics) = (Arc::new(Cluster::new(host)), Arc::new(Metrics::new()));
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
         Self(Arc::new(Owners {
-            writes: Arc::new(Writes::new(cluster.clone(), timeline.clone(), metrics.clone())),
+            writes: Arc::new(Writes::new(
+                cluster.clone(),
+                timeline.clone(),
+                metrics.clone(),
+                config.imports_in_store_only,
+            )),
             pins: Arc::new(Pins::new(cluster.clone())),
             past: Arc::new(Past::new(past)),
             security: Arc::new(security),
             scorers: Arc::new(scorers),
-            numbering: Arc::new(numbering),
+            numbering: Arc::new(config.numbering),
             resolve_programs,
             cluster,
             metrics,

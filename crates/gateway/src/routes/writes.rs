@@ -173,7 +173,7 @@ pub async fn log_chunk(
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
     let last_piece = writes.keep_chunk(writer, &chunk, &copy).await?;
-    let position = admitted.with_piece(&last_piece).append().await?;
+    let position = admitted.with_piece(last_piece).append().await?;
     if !in_time(writer.is_chunk_kept(&chunk)).await? {
         return Err(Refusal::unavailable("the chunk was stored too long ago"));
     }

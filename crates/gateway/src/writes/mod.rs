@@ -115,8 +115,9 @@ pub struct Admitted<'a> {
 }
 
 impl Admitted<'_> {
-    /// The same, for a chunk whose record is to be logged with the last piece of its copy.
-    pub fn with_piece(self, piece: &ChunkPiece) -> Self {
+    /// The same, for a chunk whose record is to be logged with the last piece of its copy, if it has one.
+    pub fn with_piece(self, piece: Option<ChunkPiece>) -> Self {
+        let Some(piece) = piece else { return self };
         let record = Attributed::decode(&self.record).expect("this gateway has encoded it");
         Self { record: piece.encode_after(record), ..self }
     }
@@ -166,10 +167,16 @@ pub struct Writes {
     taken_unheard: AtomicU64,
     /// Whether the store has refused the last chunk's marker.
     is_marker_refused: AtomicBool,
+    imports_in_store_only: bool,
 }
 
 impl Writes {
-    pub fn new(cluster: Arc<Cluster>, timeline: Arc<Timeline>, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        timeline: Arc<Timeline>,
+        metrics: Arc<Metrics>,
+        imports_in_store_only: bool,
+    ) -> Self {
         Self {
             cluster,
             timeline,
@@ -182,6 +189,7 @@ impl Writes {
             room: MemoryAdmission::default(),
             taken_unheard: AtomicU64::new(0),
             is_marker_refused: AtomicBool::new(false),
+            imports_in_store_only,
         }
     }
 
@@ -236,11 +244,20 @@ impl Writes {
         Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, yielding })
     }
 
-    /// Has the store keep an admitted chunk, and logs all of its copy but the last piece, which is returned.
+    /// Has the store keep an admitted chunk, and logs all of any copy but the last piece, which is returned.
     ///
     /// The two go side by side until the store refuses. Then the store goes first, or an importer that keeps trying
     /// while that is full would add a chunk to the log each time.
-    pub async fn keep_chunk(&self, writer: &Writer, chunk: &BulkChunk, object: &Bytes) -> Result<ChunkPiece, Refusal> {
+    pub async fn keep_chunk(
+        &self,
+        writer: &Writer,
+        chunk: &BulkChunk,
+        object: &Bytes,
+    ) -> Result<Option<ChunkPiece>, Refusal> {
+        if self.imports_in_store_only {
+            writer.keep_chunk(chunk).await?;
+            return Ok(None);
+        }
         let keeping = async {
             let kept = writer.keep_chunk(chunk).await;
             self.is_marker_refused.store(kept.is_err(), Ordering::Relaxed);
@@ -249,11 +266,11 @@ impl Writes {
         let copying = chunk_copy::log_first_pieces(writer.log(), object);
         if self.is_marker_refused.load(Ordering::Relaxed) {
             keeping.await?;
-            return Ok(copying.await?);
+            return Ok(Some(copying.await?));
         }
         let (kept, last_piece) = join(keeping, copying).await;
         kept?;
-        Ok(last_piece?)
+        Ok(Some(last_piece?))
     }
 
     /// Whether a write is part of a declared import that outweighs the graph. If so, admission lets

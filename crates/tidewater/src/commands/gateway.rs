@@ -86,6 +86,7 @@ fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> 
         token_request_rate: settings.token_request_rate,
         audit_file,
         insecure,
+        imports_in_store_only: settings.imports_in_store_only == Some(true),
         numbering: settings.region.as_deref().copied().unwrap_or_default(),
     })
 }

@@ -134,6 +134,29 @@ async fn an_import_that_the_store_has_lost_is_read_from_the_log_by_workers_and_b
     assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
 }
 
+#[tokio::test]
+async fn an_import_that_is_kept_in_the_store_only_leaves_no_copy_in_the_log_and_is_exact() {
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&settings, "[gateway]\nimports_in_store_only = true").unwrap();
+    let cluster = start(&["--workers", "1", "--config", settings.path().to_str().unwrap()]).await;
+    let client = cluster.client();
+    let (chunk, object) = BulkChunk::pack(Source::new("import").unwrap(), 0, &Vec::from_iter((0..100).map(dense_call)));
+    await_position(&cluster, client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap()).await;
+    assert_eq!(pieces_in_log(&cluster).await, 0);
+    assert_eq!(edges(&cluster).await.iter().map(|edge| edge[2]).sum::<u64>(), 100);
+    assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
+}
+
+async fn pieces_in_log(cluster: &Cluster) -> usize {
+    let updates = log(cluster, "updates");
+    let mut reader = updates.read_after(0);
+    let mut pieces = 0;
+    for _ in 0..updates.end().await.unwrap() {
+        pieces += usize::from(ChunkPiece::decode(&reader.next().await.unwrap().payload).is_ok());
+    }
+    pieces
+}
+
 /// As when the store's disk has filled up during an import.
 #[tokio::test]
 async fn a_chunk_that_the_store_refuses_to_keep_is_not_copied_into_the_log_at_every_attempt() {
@@ -153,11 +176,7 @@ async fn a_chunk_that_the_store_refuses_to_keep_is_not_copied_into_the_log_at_ev
         assert!(began.elapsed() < PATIENCE, "{refusal}");
     }
 
-    let updates = log(&cluster, "updates");
-    let (mut reader, mut pieces) = (updates.read_after(0), 0);
-    for _ in 0..updates.end().await.unwrap() {
-        pieces += usize::from(ChunkPiece::decode(&reader.next().await.unwrap().payload).is_ok());
-    }
+    let pieces = pieces_in_log(&cluster).await;
     assert!(pieces <= 1, "the refusals have left {pieces} pieces in the log");
     fs::remove_file(obstacle).unwrap();
     await_position(&cluster, client.log_chunk(&stored).await.unwrap()).await;
