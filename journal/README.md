@@ -77,6 +77,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [running-out](running-out.md) | A gateway's memory, imports through many gateways, and full disks |
 | [leaps](leaps.md) | Why a few calls with wrong dates wait, and are not refused |
 | [time](time.md) | Wrong clocks, a full window that never moved, and what grew with age |
+| [drill](drill.md) | An hour through failures of every role: its commands, its rehearsals, and where the stalls went |
 | [soak](soak.md) | A drift in freshness, two wrong guesses, and what `verify` costs a running cluster |
 | [workload](workload.md), [verifying](verifying.md) | A call graph of any size from a seed, and checking one that cannot be recomputed |
 | [common-neighbours](common-neighbours.md) | Counting the triangles at each edge pair in a byte, and remembering cleared numbers |

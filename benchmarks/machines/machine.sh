@@ -190,8 +190,12 @@ load)
 send)
     share=$(number load) || exit 0
     ulimit -n "$(ulimit -Hn)"
+    notes=(--note "The store has $copies copies.")
+    [ "${TIDEWATER_IMPORTS_IN_STORE_ONLY:-}" != true ] || notes+=(--note "The import was kept in the store alone, with no copy in the log.")
+    [ -z "${TIDEWATER_FAILURE_TIMEOUT:-}" ] || notes+=(--note "The failure timeout is $TIDEWATER_FAILURE_TIMEOUT.")
+    [ -z "${SHARES_KERNEL:-}" ] || notes+=(--note "The machines are namespaces of one, and no distance apart.")
     exec "$tidewater" bench --url "$("$0" urls)" --loaded --share $((share - 1))/"$(having load | wc -l)" \
-        --out "$logs/report.json" "${@:2}"
+        --out "$logs/report.json" "${notes[@]}" "${@:2}"
     ;;
 urls)
     addresses gateway 'http://&:7400'

@@ -37,6 +37,7 @@ pub struct Record {
     sender: u32,
     setup: Setup,
     shipped_score: bool,
+    notes: Vec<String>,
     acknowledgement: Latency,
     refused_writes: u64,
     periods: Periods,
@@ -92,6 +93,8 @@ pub struct Verdict {
     pub smaller: Vec<String>,
     /// What the run's verification left out.
     pub unverified: Vec<String>,
+    /// Remarks on how the cluster was set up.
+    pub notes: Vec<String>,
     /// In order of time.
     pub faults: Vec<FaultEffect>,
     /// By role. It is empty if no usage was given.
@@ -122,6 +125,7 @@ impl Verdict {
             rows,
             smaller: conditions::smaller(first, &faults),
             unverified: first.unverified.clone(),
+            notes: first.notes.clone(),
             faults,
             cost: cost::by_role(usage, first.began_s..first.began_s + first.judged_s()),
         })

@@ -20,6 +20,9 @@ impl Display for Verdict {
         for what in &self.unverified {
             writeln!(out, "NOT VERIFIED: {what}")?;
         }
+        for note in &self.notes {
+            writeln!(out, "NOTE: {note}")?;
+        }
         let (overtime, judged): (Vec<_>, Vec<_>) = self.faults.iter().partition(|effect| effect.in_overtime);
         writeln!(out, "\nFaults")?;
         table(out, FAULT_HEADINGS, judged.iter().copied().map(fault_cells))?;

@@ -76,6 +76,7 @@ fn record(sender: u32) -> Record {
             gateways: 2,
         },
         shipped_score: true,
+        notes: vec!["The store has two copies.".into()],
         acknowledgement: periods.freshness().summary(),
         refused_writes: 0,
         periods,
@@ -100,6 +101,7 @@ fn missed(spoil: impl FnOnce(&mut Drill)) -> Vec<&'static str> {
 fn a_good_drill_meets_every_target_at_the_full_size() {
     let verdict = Drill::good().verdict().unwrap();
     assert!(verdict.missed().is_empty() && verdict.smaller.is_empty(), "{verdict}");
+    assert!(verdict.to_string().contains("NOTE: The store has two copies."));
 }
 
 #[test]

@@ -23,7 +23,7 @@ pub struct GatewayConfig {
     /// How the numbers that people search for are read.
     pub numbering: Numbering,
     /// Keep bulk imports in the store alone. That spares every broker and witness a copy of the whole import, about 10 bytes
-    /// a call. It is off because a store that then goes back loses acknowledged rows. Turn it on for an import that those
-    /// disks cannot hold. See `journal/drill.md`.
+    /// a call. It is off because the rows are then only as safe as the store, as after trimming. Turn it on for an import
+    /// that those disks cannot hold. See `journal/drill.md`.
     pub imports_in_store_only: bool,
 }

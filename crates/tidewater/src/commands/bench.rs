@@ -102,6 +102,9 @@ pub struct Arguments {
     /// What --fingerprint-only printed. It saves verification a pass over the whole graph
     #[arg(long, value_name = "EDGES:CHECKSUM")]
     fingerprint: Option<Fingerprint>,
+    /// A remark on how the cluster was set up, for the report and for `judge`
+    #[arg(long = "note", value_name = "TEXT")]
+    notes: Vec<String>,
     /// Also write the report here as JSON, with a line of figures for every second
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -132,6 +135,7 @@ struct Outcome {
     settled_s: Option<f64>,
     /// Whether the cluster ran the default program, with the built-in model.
     shipped_score: bool,
+    notes: Vec<String>,
     /// What was checked and found right.
     verified: Vec<String>,
     /// The kinds of those checks.
@@ -293,6 +297,7 @@ async fn measure(
         load_s,
         settled_s,
         shipped_score: runs_shipped_score(&status, catalog),
+        notes: arguments.notes.clone(),
         verified: Vec::new(),
         passed: Vec::new(),
         unverified: Vec::new(),

@@ -264,8 +264,8 @@ pub struct Gateway {
     /// How many requests one token may make in a second. Further ones wait [default: 12000]
     #[arg(long, env = "TIDEWATER_TOKEN_REQUEST_RATE", value_name = "COUNT")]
     pub token_request_rate: Option<NonZero<u32>>,
-    /// Keep no copy of bulk imports in the log, for one that is too large for its disks. A store that goes back then loses
-    /// their rows, as it does once the log is trimmed [default: false]
+    /// Keep no copy of bulk imports in the log, for one that is too large for its disks. Their rows are then only as safe
+    /// as the store, as after trimming [default: false]
     #[arg(long, env = "TIDEWATER_IMPORTS_IN_STORE_ONLY", value_name = "BOOL")]
     pub imports_in_store_only: Option<bool>,
     /// Where reads, flags and administration are recorded [default: tidewater-audit.log]

@@ -1,0 +1,56 @@
+# The drill
+
+## The problem
+
+The figures for 400M subscribers came from ten calm minutes with `fraud`. The new target is an hour with fields and the shipped score, a surge, single reads, and the loss of machines of every role.
+`bench` could send from one machine only, harm only local processes with signals, and give percentiles only for a whole run.
+
+## Sending and judging
+
+| Question | Options | Choice |
+|---|---|---|
+| Percentiles of several senders, outside the surge | A histogram for each second, about 50 MB an hour. Counts over each limit, which give a verdict and no figure. A histogram for each period | Periods: steady, surge and overtime, by when a request was due |
+| The small drill | `up` and signals, which cannot cut a node off and would leave the scripts for many machines untried. Those scripts in namespaces | Namespaces. One run tests both |
+| Drawing faults | From all machines alike, which spares a coordinator in about half of all hours. One of each role, and the rest from all alike | The second |
+| The expected graph | All of the stream's edges in one map took 10 GB for 124M updates, and the drill has ten times as many | One substream at a time, against its own share of the base graph, in passes of at most 28M calls |
+
+The judge fails a run that lacks any condition of a drill, and says in what it was smaller. Redundancy has returned when every replica is in step, every gateway answers, and the status says that any zone could be lost.
+The status knows nothing of the store's copies or of Kafka's controllers.
+
+The store has two copies in two zones, since SeaweedFS writes only where all copies are up. It has a master and a filer in each zone.
+
+## An import is too large for the log's disks
+
+Each chunk is [copied into the log](bugs/import-lost-with-a-copy-of-the-store.md), and so onto every broker and witness, until a checkpoint holds the whole import. 2M subscribers with fields made 402 MB of chunks, so 400M make about 85 GB, and the machines have 32.
+
+- **Instalments, with a trim between them.** Only the first is placed by the partitioner, and each costs a full run and two bases. Not built.
+- **A switch that leaves the copy out,** `imports_in_store_only`. The rows are then only as safe as the store, as they are anyway once the log is trimmed. Chosen, and off by default.
+
+## Where the stalls went
+
+These are from Kafka's logs and the client library's traces. A lone frozen broker is fenced after 110 to 150 ms, and its successor leads 15 to 90 ms later. With the active controller, the election ends after about 320 ms. Three things came on top.
+
+**Brokers drew the frozen controller.** A broker whose fetch times out asks a bootstrap server at random, and then the old leader again. Kafka's backoff does not apply, since its two timers for one request race and the wrong one wins.
+So each draw of the frozen one cost 660 ms in zones, and writes need all three surviving brokers: 70% of faults reach 1.2 s, 30% reach 1.9 and 11% reach 2.5. That matches the 1,263, 1,721 and 2,337 that [were measured](fencing.md).
+
+| Option | Verdict |
+|---|---|
+| A shorter `fetch.timeout` | An observer ignores it |
+| Requests of 120 ms | The same tail, shorter. A controller's slow sync would then cut its brokers off |
+| Weighting the list towards the broker's own zone | Far worse when that controller alone is lost |
+| The keeper shuts the broker's sockets | Containers forbid it |
+| **One bootstrap server: a proxy in the keeper, which passes on the first answer** | Chosen. It cannot serve a listener with TLS or a login, where the tail remains |
+
+**A watcher waited for the silent controller again.** If no broker was suspected at the very moment that the controller's limit passed, it never called an election, and Kafka's own came after 1.1 to 1.5 s.
+Its renewed request also kept it from voting for 0.4 to 1.0 s after the election. A thread now does the asking.
+
+**Each client found the new leader by itself.** A log has a reader, a producer and a client that confirms copies, and each began to search 100 ms or more after its own next request. In one trace a confirmation took 179 ms, and the append after it another 141.
+A rarely used client had also learned from the last stall that waits are long, and took 0.7 to 1.1 s. The first to find a leader now tells the others.
+
+## Questions that only more machines can answer
+
+1. How many machines hold 400M subscribers with fields and the shipped score, and keep up with 1M updates a second?
+2. Does one partition with five copies take 60 MB a second across zones, and do its disks hold the log from one base to the next?
+3. How long does a replica of that size take to heal, and does the other keep its latency meanwhile?
+4. Do reads stay within 10 ms across zones, with a hundred homes?
+5. Does the store serve a recovery while one of its zones is away?
