@@ -26,6 +26,8 @@ Each chunk is [copied into the log](bugs/import-lost-with-a-copy-of-the-store.md
 - **Instalments, with a trim between them.** Only the first is placed by the partitioner, and each costs a full run and two bases. Not built.
 - **A switch that leaves the copy out,** `imports_in_store_only`. The rows are then only as safe as the store, as they are anyway once the log is trimmed. Chosen, and off by default.
 
+The stream is large too. An update with fields takes 37 bytes, or 24 with zstd, and the log is kept for up to two bases, which is twenty minutes. With the surge that makes 27 GB.
+
 ## Where the stalls went
 
 These are from Kafka's logs and the client library's traces. A lone frozen broker is fenced after 110 to 150 ms, and its successor leads 15 to 90 ms later. With the active controller, the election ends after about 320 ms. Three things came on top.
@@ -50,7 +52,7 @@ A rarely used client had also learned from the last stall that waits are long, a
 ## Questions that only more machines can answer
 
 1. How many machines hold 400M subscribers with fields and the shipped score, and keep up with 1M updates a second?
-2. Does one partition with five copies take 60 MB a second across zones, and do its disks hold the log from one base to the next?
+2. Does one partition with five copies take 37 MB a second across zones, and do its disks hold the log from one base to the next?
 3. How long does a replica of that size take to heal, and does the other keep its latency meanwhile?
 4. Do reads stay within 10 ms across zones, with a hundred homes?
 5. Does the store serve a recovery while one of its zones is away?

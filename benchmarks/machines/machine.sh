@@ -70,7 +70,7 @@ address=$(getent ahostsv4 "$host" | awk 'NR == 1 { print $1 }')
 masters=$(addresses filer '&:9333.9334')
 export AWS_ACCESS_KEY_ID=bench AWS_SECRET_ACCESS_KEY=bench AWS_REGION=us-east-1
 export TIDEWATER_CLUSTER=$name TIDEWATER_INSECURE=true TIDEWATER_LOG TIDEWATER_COORDINATORS
-TIDEWATER_LOG=kafka://$(addresses broker '&:9092')/$name
+TIDEWATER_LOG=kafka://$(addresses broker '&:9092')/$name${LOG_PROPERTIES:+?properties=$LOG_PROPERTIES}
 TIDEWATER_COORDINATORS=$(addresses coordinator '&:7402')
 # Its own S3 gateway, and some others. While a volume server is dead, a read that hangs at one may succeed at another.
 endpoints=$({ echo "$host" && having filer && { [ -n "$zone" ] || having store; }; } |
