@@ -49,6 +49,36 @@ Its renewed request also kept it from voting for 0.4 to 1.0 s after the election
 **Each client found the new leader by itself.** A log has a reader, a producer and a client that confirms copies, and each began to search 100 ms or more after its own next request. In one trace a confirmation took 179 ms, and the append after it another 141.
 A rarely used client had also learned from the last stall that waits are long, and took 0.7 to 1.1 s. The first to find a leader now tells the others.
 
+### What the three changes gain together
+
+Release builds on a 32-core machine that ran nothing else. Each row is one verified run of each build, with the worst freshness after each fault, in milliseconds. The changes were not timed one by one there.
+The first four rows ran side by side, at 1,000 updates a second, and kept 24 cores busy. Faults came every 10 s, which probably doubled the watchers' limit: elections ended at 0.5 to 0.65 s.
+
+| Frozen | Before | After |
+|---|---|---|
+| A leader and the active controller, in zones | 850, 1,564, 1,371, 1,021, 2,138, 1,532, 1,940, 948, 1,413 | 719, 742, 783, 849, 703, 771, 747, 659, 738 |
+| The same without zones | 1,324, 1,021, 4,494, 1,477, 2,172, 2,352, 2,551, 2,064, 4,402 | 1,010, 837, 1,335, 818, 1,383, 900, 1,328, 1,492, 1,223 |
+| In zones, with TLS | Not run | **2,863**, 1,446, **1,800**, 1,099, **1,672**, **3,374**, 1,211, **1,933**, **1,750** |
+| The same, with `socket.connection.setup.timeout.ms=200` on the brokers | Not run | 1,203, 1,257, **1,620**, 1,386, 1,418, 1,287, 1,485, 1,177, **1,672** |
+| A leader alone, at 200,000 updates a second | 387, 425, 421, 417, 328 | **570**, 402, 372, 338, 336 |
+
+Bold figures still miss their aims. **Sharing the news shows no gain in the last row.** In its 570, the log was back after 223 ms, and slow supersteps took the rest.
+The setting for TLS helps, and is not the default because it has not been through the fault tests on a starved machine.
+
+## The rehearsal
+
+One run of `drill.py --seed 4701 --seconds 270 --overtime 30` on that machine met every target: 500,000 subscribers, and 10,000 updates and 10,000 reads a second.
+Freshness was 224 ms at p99, 886 at p99.9 and 1,264 at worst. Reads took 4.9 ms at p99, and all were answered. No fault seems to have hit the active controller.
+
+| Lost | Worker | Broker | With a controller | Coordinator | Gateway | Store | Zone | The second replica |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Longest stall, ms | 340 | 446 | 281 | 258 | **1,263** | 186 | 311 | 4,168 |
+
+Machines were away for 10 s, and redundancy returned after 11 to 18. **The frozen gateway misses its own aim of 500 ms, and has not been traced.** Nothing was appended for 1,033 ms, which is about the client's limit for a probe.
+Three smaller runs on a machine with a load average of 200 to 500 were exact too, and missed every latency by far.
+
+**Memory grew under load.** With 8M subscribers and fields on 14 workers, it rose from 65 bytes an edge to 105 after 12 s at 200,000 updates a second, and to 160 in a surge of 1M, which left results 12 s behind. That is one run, and the cause is unknown.
+
 ## Questions that only more machines can answer
 
 1. How many machines hold 400M subscribers with fields and the shipped score, and keep up with 1M updates a second?
