@@ -122,3 +122,13 @@ A graph with notes and no call fields still skips the expiry of activities. By t
 
 A mark that is repeated keeps its note unless the repeat gives a reason. With "the last write wins", a nightly list of flags would have erased what analysts wrote.
 Removing a mark removes its note, since nothing else would ever free that memory. Only the audit log says who removed one. `verify` does not compare notes; the simulator's scenarios with fields do.
+
+## Found on the way: a bulk import onto a slow Kafka
+
+Looking for why those benchmarks did not end, 1.2M subscribers were loaded on 4 starved cores. Some piece of each chunk's copy timed out in Kafka's queue, and each retry logged the whole chunk again.
+Whether the same had happened on the 32-core machine is not known. A gateway now goes on from the piece that failed, one piece at a time. Each build had one run of 240 s, and neither finished:
+
+| | Chunks stored, MB | Log, MB | Requests to log one |
+|---|--:|--:|--:|
+| Before | 24, the first four | 182 | 120 |
+| After | 66 | 195 | 62 |

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tidewater_host::{Host, Log, LogError};
 use tidewater_model::{BulkChunk, ChunkPiece, Position, Record};
 
@@ -16,11 +16,22 @@ const PIECES_AT_ONCE: usize = 4;
 const PIECE_LIMIT: Duration = Duration::from_secs(30);
 
 /// Logs all of an object but its last piece, which is returned, and is to be logged with the chunk's record.
+///
+/// After a failure it goes on with one piece at a time. A slow log times out the appends that queue behind others, and an
+/// importer that then began the whole chunk again would keep it that busy for ever.
 pub async fn log_first_pieces(log: &dyn Log, object: &Bytes) -> Result<ChunkPiece, LogError> {
     let mut pieces = Vec::from_iter(object.chunks(ChunkPiece::BYTES_MAX).map(|piece| object.slice_ref(piece)));
     let last = pieces.pop().unwrap_or_default();
     let append = |bytes| log.append(ChunkPiece { earlier: Vec::new(), bytes }.encode_after(Record::Advance(0)));
-    let earlier = stream::iter(pieces).map(append).buffered(PIECES_AT_ONCE).try_collect().await?;
+    let mut earlier = Vec::new();
+    let mut together = stream::iter(pieces.clone()).map(append).buffered(PIECES_AT_ONCE);
+    while let Some(Ok(position)) = together.next().await {
+        earlier.push(position);
+    }
+    drop(together);
+    for piece in pieces.split_off(earlier.len()) {
+        earlier.push(append(piece).await?);
+    }
     Ok(ChunkPiece { earlier, bytes: last })
 }
 
@@ -47,11 +58,53 @@ async fn read_piece(host: &Host, position: Position) -> Result<Option<ChunkPiece
 
 #[cfg(test)]
 mod tests {
-    use tidewater_host::MemoryCluster;
+    use tidewater_host::{LogReader, MemoryCluster};
     use tidewater_model::Source;
     use tidewater_model::hash::{Digest, mix};
 
     use super::*;
+
+    /// A log that is so slow that any append which has to wait for another times out.
+    struct SlowLog(Host, futures::lock::Mutex<()>);
+
+    #[async_trait::async_trait]
+    impl Log for SlowLog {
+        async fn append(&self, payload: Bytes) -> Result<Position, LogError> {
+            let _turn = self.1.try_lock().ok_or_else(|| LogError::Unavailable("timed out".into()))?;
+            self.0.runtime.sleep(Duration::from_millis(1)).await;
+            self.0.updates.append(payload).await
+        }
+
+        async fn end(&self) -> Result<Position, LogError> {
+            self.0.updates.end().await
+        }
+
+        async fn check_appends(&self) -> Result<(), LogError> {
+            self.0.updates.check_appends().await
+        }
+
+        fn read_after(&self, position: Position) -> Box<dyn LogReader> {
+            self.0.updates.read_after(position)
+        }
+
+        async fn trim_before(&self, position: Position) -> Result<(), LogError> {
+            self.0.updates.trim_before(position).await
+        }
+    }
+
+    #[test]
+    fn a_log_that_times_out_queued_appends_still_gets_a_whole_copy() {
+        let cluster = MemoryCluster::default();
+        let log = SlowLog(cluster.host(), futures::lock::Mutex::default());
+        let object = Bytes::from_iter((0..6 * ChunkPiece::BYTES_MAX as u64).map(|index| mix(index) as u8));
+        let empty = BulkChunk::pack(Source::new("import").unwrap(), 0, &[]).0;
+        let chunk = BulkChunk { digest: Digest::of(&object), ..empty };
+        cluster.block_on(async {
+            let last = log_first_pieces(&log, &object).await.unwrap();
+            let position = log.append(last.encode_after(Record::Bulk(chunk.clone()))).await.unwrap();
+            assert!(read(&log.0, position, &chunk).await == Ok(Some(object)));
+        });
+    }
 
     #[test]
     fn a_copy_of_any_size_is_read_back_unless_it_is_another_object_or_lacks_a_piece() {
