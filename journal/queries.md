@@ -123,12 +123,18 @@ A graph with notes and no call fields still skips the expiry of activities. By t
 A mark that is repeated keeps its note unless the repeat gives a reason. With "the last write wins", a nightly list of flags would have erased what analysts wrote.
 Removing a mark removes its note, since nothing else would ever free that memory. Only the audit log says who removed one. `verify` does not compare notes; the simulator's scenarios with fields do.
 
-## Found on the way: a bulk import onto a slow Kafka
+## Found on the way: Kafka with TLS was too slow for a bulk import
 
-Looking for why those benchmarks did not end, 1.2M subscribers were loaded on 4 starved cores. Some piece of each chunk's copy timed out in Kafka's queue, and each retry logged the whole chunk again.
-Whether the same had happened on the 32-core machine is not known. A gateway now goes on from the piece that failed, one piece at a time. Each build had one run of 240 s, and neither finished:
+`--greedy` gives a cluster tokens, and `up` then runs Kafka with TLS. Its Java had only the quick compiler, which does AES-GCM at 45 MB for a second of CPU, against 3,900 with the optimising one.
+So some piece of each chunk's copy timed out in the queue, and each retry logged the whole chunk again. The first guesses were wrong: that claims of sources waited for the leader, and that the machine was only busy.
 
-| | Chunks stored, MB | Log, MB | Requests to log one |
-|---|--:|--:|--:|
-| Before | 24, the first four | 182 | 120 |
-| After | 66 | 195 | 62 |
+One run each of loading 1.2M subscribers, which make 113 MB of chunks, on 4 cores of a busy machine:
+
+| | Loaded in, s | Chunks stored, MB | Log, MB | Requests to log one |
+|---|--:|--:|--:|--:|
+| TLS, as it was | not in 240 | 24 | 182 | 120 |
+| A gateway goes on from the piece that failed, one at a time | not in 240 | 66 | 195 | 62 |
+| **That, and the optimising compiler** | 56 | 113 | 113 | 24 |
+| That, without TLS and with the quick compiler | 47 | 113 | 113 | 24 |
+
+Brokers that listen with TLS now get the optimising compiler. Other nodes keep the quick one, which starts sooner on a crowded machine.

@@ -37,6 +37,12 @@ pub fn are_controllers_plain(properties: &str) -> bool {
     settings.protocol(settings.controller_listener()).is_some_and(|it| it.eq_ignore_ascii_case("PLAINTEXT"))
 }
 
+/// Whether a node with these settings listens with TLS anywhere.
+pub fn has_tls(properties: &str) -> bool {
+    let settings = Settings::parse(properties);
+    settings.listeners().filter_map(|(name, _)| settings.protocol(name)).any(|it| it.to_uppercase().ends_with("SSL"))
+}
+
 /// The name and the address of the listener on which a controller with these settings hears the others.
 pub fn for_controllers(properties: &str) -> Option<(String, String)> {
     let settings = Settings::parse(properties);

@@ -36,6 +36,10 @@ const WARM_UP: [&str; 4] = [
 
 const BOOTSTRAP_KEY: &str = "controller.quorum.bootstrap.servers";
 
+/// Only Java's optimising compiler uses the processor's instructions for AES. Without it a core encrypts 45 MB a second
+/// and not 3,900, and the appends of a bulk import time out.
+const OPTIMISING_COMPILER: &str = "-XX:TieredStopAtLevel=4";
+
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -154,6 +158,7 @@ impl Node {
             Role::Controller => &["-Xmx256m", "-XX:+UseSerialGC"][..],
             Role::Broker => &["-Xmx768m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"],
         });
+        java.args(self.compiler_option());
         // A node that has lost one of its threads would otherwise run on, and nothing would start it again.
         java.arg("-XX:+ExitOnOutOfMemoryError");
         java.arg(format!("-Dtidewater.folder={}", self.folder.display()));
@@ -170,6 +175,10 @@ impl Node {
             .args(java.get_args());
         let child = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(errors).spawn();
         child.map(|child| Process { child, gate: None, _proxy: proxy }).map_err(at("sh".as_ref()))
+    }
+
+    fn compiler_option(&self) -> Option<&'static str> {
+        (self.role() == Role::Broker && listeners::has_tls(&self.properties())).then_some(OPTIMISING_COMPILER)
     }
 
     /// `None` unless this is a broker that reaches the controllers plainly, at the addresses that it was given.
@@ -341,6 +350,21 @@ mod tests {
         }
         assert_eq!(top.path().read_dir().unwrap().count(), 0);
         node("jos\u{e9} a\\b").write_settings().unwrap();
+    }
+
+    #[test]
+    fn only_a_broker_that_encrypts_gets_the_optimising_compiler() {
+        let node = |id, protocol: &str| Node {
+            cluster: "test".into(),
+            controllers: vec!["0@127.0.0.1:1".parse().unwrap()],
+            id,
+            host: "127.0.0.1".into(),
+            port: 1,
+            folder: "kafka".into(),
+            settings: vec![format!("listener.security.protocol.map=CONTROLLER:SSL,PLAINTEXT:{protocol}")],
+        };
+        let nodes = [node(1, "SSL"), node(1, "SASL_SSL"), node(1, "PLAINTEXT"), node(0, "SSL")];
+        assert_eq!(nodes.map(|node| node.compiler_option().is_some()), [true, true, false, false]);
     }
 
     /// The script as it is, but with a `kill` that only says that it was called.
