@@ -75,6 +75,8 @@ Passing over second copies without checking their seals would save part of that,
 The 503 did not come back, and its text was not kept. By these figures it was the limit of 30 s: the grouping needs 11 s of CPU, so three workers need 11 s with a core each, and they had a fraction of that.
 
 Six runs of `bench --log kafka --workers 20 --subscribers 5000000 --bulk --rate 100000 --greedy ABUSE` were to compare freshness there, two in each 260 s. Only one ended in that time, so they show nothing.
+One pair then ran there on the local log, with 16 workers, 2M subscribers and 50,000 updates a second for 12 s, unverified. Freshness p99 was 61.5 ms without the greedy reader and 87.0 with it, or 1.41 times.
+The median went from 33.7 to 52.4 ms. The reader got 22 answers and 173 refusals.
 
 `bench --workers 2 --subscribers 300000 --window 7d --programs suspicion --bulk --rate 4000 --reads 500 --duration 15 --verify sampled --greedy ABUSE` ran on the same cores, in turn.
 The load fell from 170 to 50 meanwhile, and moved the figures more than the queries did. The greedy token got 13 to 20 answers in a run, and about 165 refusals.
