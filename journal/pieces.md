@@ -55,11 +55,9 @@ Only the two sorts were built. The rest is arithmetic on those figures.
 - Send one record for an edge whose ends are in one piece. That could save up to 40% of the records and of the held bytes.
 - Let holders end calls themselves, from stream time. That halves the records under a window.
 
-## Adoption
+## Undoing, and changes of holders
 
-`Shard::adopt` takes the lost partitions in, in four exchanges: to the homes, a question and an answer about neighbours, and the new places. All survivors fail alike if a piece is missing.
-Its tests lose workers, a machine, and five workers one after another, and end with the graph of an unharmed run. No worker calls it yet. These are still to be built:
+[A repair](repairs.md) may come when only some holders have a superstep's chunks. Restarting the others' pieces would leave every survivor unprotected. So holders drop those chunks, and the owner puts their records
+back in front of its next ones. Undoing goes through the ordinary edits, which then correct the piece.
 
-- Undoing, including that of the owner's writer and of a holder's pending chunks. If an undo goes through the ordinary edits, the next chunk corrects a piece, but only at holders that got the undone one. The simple rule is to restart the other pieces.
-- Backfills, values and counts of common neighbours for the adopted vertices.
-- With up to 64 possible holders, a change in their number restarts all of a worker's pieces, and leaves it unprotected until they have been copied again.
+At first any change in the number of holders restarted all of a worker's pieces. Now a lost holder's vertices are copied into the other pieces, and a new holder's piece is filled by moves that keep the copy complete.
