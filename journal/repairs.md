@@ -12,7 +12,7 @@ A coordinator logs an `Amend` that vacates the lost ranks and fences the old ter
 |---|---|---|
 | Which superstep to go back to | The last that all survivors have staged, which one exchange finds | The last that the control log has as complete. Supersteps overlap, so that needs two levels of undo records, and a compaction would have to wait for the log |
 | Who leads | The lowest rank that is not vacant | A leader that the term names. Routes and about twenty other places take the first member. The price is one unused rank for each lost leader, so the 258th takes a new epoch |
-| A surviving leader's state | It starts again from a sequencer that it saved up to 100 ms before | Undoing the sequencer would be a second path. The checkpoint's sequencer, which a new leader uses, cost 0.3 s more |
+| A surviving leader's state | It starts again from a sequencer that it saved up to 100 ms before | Undoing the sequencer would be a second path. A new leader takes the checkpoint's, which cost 25 to 45 ms but needs the store |
 | Numbers of barriers, pins and supersteps | Each repair skips those that a lost leader may have used | Asking the survivors, who need not have heard of them |
 | A lost home's buckets | Its backup becomes their home, and later terms even them out | Spreading them at once would copy each row twice. Not built, though it would spread the refilling |
 | Alerts | A gap, as after a recovery | A second history at each backup, which would double that cost in calm. Not built |
@@ -41,7 +41,7 @@ A coordinator logs an `Amend` that vacates the lost ranks and fences the old ter
 
 **So a repair is two to five times as quick as a recovery, and misses every target for its time.** It costs 5 to 10% of the CPU and a fifth to a quarter more memory. The change in p99 is within the noise.
 
-For one worker, undoing took 3 to 28 ms, adopting 0.7 to 1.1 s, and copying results to new backups 50 ms. A profile of adopting at 900,000 subscribers was flat, with no function over 4%.
+For one worker, undoing took 3 to 28 ms, adopting 0.7 to 1.1 s, and copying results to new backups 50 ms. For the leader that took 0.3 s, probably since it was the backup of the rankings. A profile of adopting at 900,000 subscribers was flat, with no function over 4%.
 There the largest piece had 1.6 times the mean of vertices and one piece was empty, and the busiest worker did 1.4 times the others' work. Even pieces, and refilling at many homes, are the first things to try.
 More holders should help too, since there are 19 here and 64 on a large cluster, but that has not been measured.
 
