@@ -688,4 +688,40 @@ pub const BUGS: &[Bug] = &[
         find: "outbox.add(LeftShares(self.digest.sum()));",
         replace: "",
     },
+    Bug {
+        name: "An undone superstep's chunks are not sent again",
+        file: "crates/compute/src/protect/mod.rs",
+        find: "shard.pieces().put_back(std::mem::take(&mut self.unsettled));",
+        replace: "self.unsettled.clear();",
+    },
+    Bug {
+        name: "A repair leaves no gap in a feed",
+        file: "crates/compute/src/publish/table/terms.rs",
+        find: "epoch.term.is_repair()",
+        replace: "false",
+    },
+    Bug {
+        name: "A repair does not fence the old term at once",
+        file: "crates/protocol/src/control/terms.rs",
+        find: "Transition { amendment, former_members, is_declared: is_repair }",
+        replace: "Transition { amendment, former_members, is_declared: false }",
+    },
+    Bug {
+        name: "An undone superstep's updates are no news",
+        file: "crates/worker/src/leader/scheduler.rs",
+        find: "(self.is_term_new && is_undone)",
+        replace: "(false && is_undone)",
+    },
+    Bug {
+        name: "A repair goes back to what any survivor has staged",
+        file: "crates/worker/src/superstep/repair.rs",
+        find: "newest.into_iter().min()",
+        replace: "newest.into_iter().max()",
+    },
+    Bug {
+        name: "Homes are not told who has adopted a vertex",
+        file: "crates/worker/src/superstep/repair.rs",
+        find: "Migration { arrived: adoption.adopted, ..Migration::default() }",
+        replace: "Migration::default()",
+    },
 ];

@@ -25,6 +25,8 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("calm-converging", 150),
     ("drained-history", 20),
     ("live-resize", 60),
+    ("needless-repairs", 60),
+    ("repaired-losses", 120),
     ("common-floor", 60),
     ("polled-floor", 20),
     ("passed-number", 20),
