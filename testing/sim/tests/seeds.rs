@@ -685,7 +685,7 @@ fn lost_workers_are_repaired_with_no_new_epoch_and_no_failed_read() {
     let reached = ["machines lost", "leaders lost", "losses between two terms", "activities checked", "compactions"];
     passes(Scenario::RepairedLosses, 120, &reached);
     passes(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
-    passes(Scenario::NeedlessRepairs, 60, &["repairs", "partitions rebuilt from pieces"]);
+    passes(Scenario::NeedlessRepairs, 120, &["repairs", "partitions rebuilt from pieces"]);
 }
 
 #[test]

@@ -724,4 +724,10 @@ pub const BUGS: &[Bug] = &[
         find: "Migration { arrived: adoption.adopted, ..Migration::default() }",
         replace: "Migration::default()",
     },
+    Bug {
+        name: "An undone superstep's results stay in the table",
+        file: "crates/worker/src/superstep/repair.rs",
+        find: "self.publisher.go_back_to(&stable);",
+        replace: "",
+    },
 ];

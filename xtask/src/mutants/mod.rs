@@ -25,7 +25,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("calm-converging", 150),
     ("drained-history", 20),
     ("live-resize", 60),
-    ("needless-repairs", 60),
+    ("needless-repairs", 120),
     ("repaired-losses", 120),
     ("common-floor", 60),
     ("polled-floor", 20),

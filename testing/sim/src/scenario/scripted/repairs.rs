@@ -67,6 +67,10 @@ pub(crate) async fn repaired_losses(load: &Load) -> Verdict {
     in_one_epoch(load, async {
         for round in 0..3 {
             let epoch = protected(cluster).await?;
+            if rng.u8(..4) == 0 {
+                let next_term = ControlRecord::Amend(Box::new(Amendment::after(&epoch)));
+                drop(operator_host(cluster).control.append(next_term.encode()).await);
+            }
             aim(cluster, &mut rng).await;
             let any = rng.choice(Vec::from_iter(epoch.ranks())).expect("an epoch has members");
             let victim = epoch.member(pick(&mut rng, [epoch.leader(), epoch.ranking_home(), any, any]));
