@@ -6,7 +6,7 @@ A lost worker made every worker load a checkpoint and compute everything again. 
 
 ## The design
 
-A coordinator logs an `Amend` that vacates the lost ranks and fences the old term. The survivors undo, adopt the lost vertices from [their pieces](pieces.md), and go on. A new epoch remains the fallback.
+A coordinator logs an `Amend` that vacates the lost ranks and fences the old term. The survivors [undo](undo.md), adopt the lost vertices from [their pieces](pieces.md), and go on. A new epoch remains the fallback.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -47,6 +47,9 @@ More holders should help too, since there are 19 here and 64 on a large cluster,
 
 A recovery wins in two ways. A restarted worker gets its own partition back, so the cut stayed at 0.12 to 0.13, where three repairs in 30 s took it to 0.16 to 0.18 and the machine's to 0.20.
 And it needs no migration afterwards: workers' memory was about 120 bytes an edge after the repairs, against 80 to 90.
+
+`losses.sh` lost 200 workers in a row, of 7 with 30,000 subscribers, call fields and 1,000 updates a second on the local log. Twenty were freezes. All 200 were repaired in one epoch, no read or write was refused, and every verification passed.
+The workers had between 286 and 344 MB together, with no trend, and the two that were spared from the last hundred stayed within 52 to 62 MiB.
 
 ## What failed
 

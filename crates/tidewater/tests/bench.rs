@@ -27,7 +27,7 @@ fn bench(arguments: &str) -> Result<Value, String> {
 #[test]
 fn a_run_on_its_own_cluster_accounts_for_everything_through_a_fault() {
     let ports = Ports::reserve();
-    let episodes = "--surge 5@1+1 --flash-crowd 0.5@2+1 --export-at 1 --faults kill:worker@2";
+    let episodes = "--surge 5@1+1 --flash-crowd 0.5@2+1 --export-at 1 --faults kill:worker@2 --repairs false";
     let report = bench(&format!("--port {} --workers 3 --duration 4 --reads 200 {episodes}", ports.at(0))).unwrap();
 
     let total =

@@ -37,6 +37,19 @@ async fn await_metric(cluster: &Cluster, name: &str, is_awaited: impl Fn(f64) ->
 }
 
 #[tokio::test]
+async fn the_status_and_the_metrics_count_a_repair() {
+    let cluster = start(&["--workers", "4"]).await;
+    apply(&cluster, "a", &test_vector()).await;
+    await_metric(&cluster, "tidewater_protected_workers", |workers| workers == 4.0).await;
+    // The control log takes a repair only once its epoch has declared a second superstep.
+    apply(&cluster, "b", &test_vector()).await;
+    cluster.node("worker-1").kill();
+    await_metric(&cluster, "tidewater_repairs_total", |repairs| repairs >= 1.0).await;
+    await_metric(&cluster, "tidewater_repair_fallbacks_total", |fallbacks| fallbacks == 0.0).await;
+    assert!(run(&cluster, &["status"]).unwrap().contains("repairs, and 0 fell back"));
+}
+
+#[tokio::test]
 async fn every_metric_that_is_named_is_served() {
     let cluster = start(&["--workers", "2"]).await;
     post_rows(&cluster, "a,1,insert,1,2,1,50").await;
