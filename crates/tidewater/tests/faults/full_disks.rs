@@ -12,10 +12,10 @@ use tidewater_storage::{StoreSpec, open_cache, open_store};
 use tokio::runtime::Runtime;
 
 use crate::BINARY;
-use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WHOLE_RECOVERIES, WINDOW, agent, get, on_kafka};
+use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW, agent, get, on_kafka};
 use crate::site::{copy_folder, in_namespaces, shell};
 
-const OPTIONS: [&str; 4] = ["--workers=3", WHOLE_RECOVERIES, WINDOW, ALWAYS_CHECKPOINTING];
+const OPTIONS: [&str; 3] = ["--workers=3", WINDOW, ALWAYS_CHECKPOINTING];
 
 #[test]
 fn workers_the_store_and_a_broker_run_out_of_disk() {

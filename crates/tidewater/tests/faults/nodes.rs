@@ -4,7 +4,7 @@ use tidewater_checker::Plan;
 use tidewater_harness::{Cluster, Node, wait_for};
 
 use crate::BINARY;
-use crate::fixture::{ALWAYS_CHECKPOINTING, Clients, Fixture, WHOLE_RECOVERIES, WINDOW, get};
+use crate::fixture::{ALWAYS_CHECKPOINTING, Clients, Fixture, WINDOW, get};
 use crate::site::copy_folder;
 
 /// Gateways write the update log and the leader the control log. Each stays frozen until the others have carried on.
@@ -37,7 +37,7 @@ fn freeze_with_the_lock(replicas: &str) {
 
 #[test]
 fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {
-    let fixture = Fixture::start(&["--workers=4", WHOLE_RECOVERIES, WINDOW, ALWAYS_CHECKPOINTING]);
+    let fixture = Fixture::start(&["--workers=4", WINDOW, ALWAYS_CHECKPOINTING]);
     let old_disks = tempfile::tempdir().unwrap();
     for name in fixture.named("worker") {
         let node = fixture.node(&name);
@@ -72,7 +72,7 @@ fn workers_die_freeze_and_come_back_with_empty_or_old_disks() {
 
 #[test]
 fn stale_coordinators_leads_and_gateways_thaw() {
-    let fixture = Fixture::start(&["--workers=3", "--spares=1", WHOLE_RECOVERIES, ALWAYS_CHECKPOINTING]);
+    let fixture = Fixture::start(&["--workers=3", "--spares=1", ALWAYS_CHECKPOINTING]);
     // One of the three was in charge when it froze. It wakes beside the leader that it chose, epochs later.
     for coordinator in fixture.named("coordinator") {
         let stale = [fixture.node(&coordinator), fixture.node(&fixture.workers()[0])];

@@ -46,6 +46,7 @@ fn workers_join_and_are_drained_under_load_with_no_new_epoch() {
     fixture.order(&["verify"]);
     let status = await_status(&fixture, "three workers", |status| status["worker_count"] == 3);
     assert_eq!(status["epoch"], epoch, "{}", status["epoch_reason"]);
+    assert_eq!(status["repairs"]["completed"], 0, "a worker was switched off before it was drained");
     assert_eq!(status["workers"][1]["rank"], 2, "ranks do not shift");
 
     fixture.order(&["retire", &workers[0]]);
