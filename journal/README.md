@@ -90,6 +90,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [scoring-hubs](scoring-hubs.md) | A score that does not jump at 1,025 contacts, and the steps that remain |
 | [call-fields](call-fields.md) | What is kept of durations, handsets and cells |
 | [scoring-fields](scoring-fields.md) | The features of fields, the lists of handsets' users, and what both cost |
+| [second-generator](second-generator.md) | Judging the score on frauds that its author never saw |
 | [fields-training](fields-training.md) | Five synthetic frauds and their honest look-alikes, the trees that learned them, and learning from a team's flags with fields |
 | [mass-callers](mass-callers.md) | Why a caller's alert ended at 544 victims, and the cap and the monotone constraints on what calling more can change |
 | [failing-programs](failing-programs.md) | Switching off a program that panics, and telling its panic from the engine's |
