@@ -10,7 +10,7 @@ use crate::pieces::PieceVertex;
 use crate::{EdgePair, Journal, MigratedVertex, Neighbour, PREFETCH_BATCH, Place, Slot, SlotSet};
 
 impl Partition {
-    /// Prepares for [`Graph::pack_vertex`] and [`Partition::depart`].
+    /// Prepares for [`Graph::pack_vertex`](crate::Graph::pack_vertex) and [`Partition::depart`].
     pub fn prefetch_for_departure(&self, slots: &[Slot]) {
         slots.iter().for_each(|&slot| self.lists().prefetch_for_change(slot));
         let neighbours = || slots.iter().flat_map(|&slot| self.neighbours(slot)).map(|(other, _)| other);
