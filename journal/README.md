@@ -100,6 +100,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [check-of-adapted-tests](check-of-adapted-tests.md) | Whether the tests that replaced the scripts and scenarios of 0.1.0 are as strict |
 | [audit-of-the-witnesses](audit-of-the-witnesses.md) | The independent check after witnesses came in, and three faults in the check itself |
 | [audit-of-terms-and-fencing](audit-of-terms-and-fencing.md) | The independent check after terms, fencing and call fields came in, and the tests that became weaker |
+| [audit-of-repairs](audit-of-repairs.md) | The independent check after repairs in place came in, and how strict each changed test is |
 | [cost-of-checks](cost-of-checks.md) | What seals, the scrub, parity, and imports' copy and index cost a healthy cluster |
 | [speed-against-the-release](speed-against-the-release.md) | Every run against 0.1.0: fresher at the full rate, and slower at a thin one |
 | [admitted-limits](admitted-limits.md) | Which of the limits that the documents admitted were bugs, and what became of the tests that had been weakened |
