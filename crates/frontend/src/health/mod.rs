@@ -42,7 +42,7 @@ pub enum Health {
     CutOff(Dependency),
     /// Its results have differed from another replica's, so nobody is answered from them.
     Disputed,
-    /// This gateway has no superstep to answer from yet.
+    /// This gateway has no superstep to answer from yet, or none from logs that the witnesses have confirmed.
     Starting,
     /// An epoch has been claimed, and has completed no superstep yet.
     Recovering { epoch: u64, reason: String },
@@ -231,6 +231,7 @@ impl Prober {
             claimed: state.replica(replica).epoch.clone(),
             halted: state.halt_of(replica).map(|halt| halt.reason.clone()).or(found_loss),
             lacks_witnesses: objection.is_some(),
+            has_confirmed_logs: self.reader.has_confirmed_logs(),
             is_disputed: state.replica(replica).dispute.is_some(),
             control_position: state.position(),
         })

@@ -28,6 +28,8 @@ pub(super) struct Known {
     pub halted: Option<String>,
     pub is_disputed: bool,
     pub lacks_witnesses: bool,
+    /// Until the witnesses have confirmed its logs, a gateway takes no write and answers no read without a floor.
+    pub has_confirmed_logs: bool,
     pub control_position: Position,
 }
 
@@ -124,6 +126,8 @@ impl ProbeResults {
             Health::LogDown(Dependency::Witnesses)
         } else if behind > LAG_MAX {
             Health::Stale(behind)
+        } else if !known.has_confirmed_logs {
+            Health::Starting
         } else if epochs >= UNSTABLE_EPOCHS {
             Health::Unstable { epochs, reason: reason() }
         } else {
@@ -176,6 +180,7 @@ mod tests {
             halted: None,
             is_disputed: false,
             lacks_witnesses: false,
+            has_confirmed_logs: true,
             control_position: 20,
         }
     }
@@ -197,6 +202,14 @@ mod tests {
         known.cutoff = 11;
         assert_eq!(results.behind(&known, 106 * SECOND), 2 * SECOND);
         assert_eq!(results.judge(&known, 106 * SECOND), Health::Running);
+    }
+
+    #[test]
+    fn a_gateway_is_not_running_until_the_witnesses_have_confirmed_its_logs() {
+        let (results, unconfirmed) = (ProbeResults::default(), Known { has_confirmed_logs: false, ..running() });
+        assert_eq!(results.judge(&unconfirmed, SECOND), Health::Starting);
+        let without_witnesses = Known { lacks_witnesses: true, ..unconfirmed };
+        assert_eq!(results.judge(&without_witnesses, SECOND), Health::LogDown(Dependency::Witnesses));
     }
 
     #[test]

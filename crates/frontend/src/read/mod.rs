@@ -206,6 +206,11 @@ impl Reader {
         self.0.updates.log.is_foreign()
     }
 
+    /// Whether the witnesses have confirmed that this node's logs are the cluster's.
+    pub(crate) fn has_confirmed_logs(&self) -> bool {
+        self.0.updates.log.is_own()
+    }
+
     /// Why the witnesses would not anchor a write just now, if they would not.
     pub(crate) fn objection_of_witnesses(&self) -> Option<Objection> {
         self.0.updates.log.objection()

@@ -80,6 +80,10 @@ impl WitnessedLog {
         self.known.with(|known| known.is_own == Some(false))
     }
 
+    pub(crate) fn is_own(&self) -> bool {
+        self.known.with(|known| known.is_own == Some(true))
+    }
+
     /// Why the witnesses would not anchor a write just now, if they would not.
     pub(crate) fn objection(&self) -> Option<Objection> {
         self.known.with(|known| known.last_vote.clone()?.err())
