@@ -283,7 +283,7 @@ impl LogApplier {
         }
         let known = first_imported(&self.backlog, sequencer, epoch.settings.window, limits.previewed_rows_min)?;
         let read_ahead = ReadAhead::start(host, sequencer, control, self.wave_bytes_max);
-        Some(Preview::new(host, epoch, read_ahead, sequencer.clone(), known))
+        Some(Preview::new(host, epoch, read_ahead, sequencer.clone(), known, edges))
     }
 
     /// Makes the superstep a full run that takes in the import up to `position`, without waiting for it again.

@@ -57,13 +57,14 @@ pub(super) fn first_imported(
 }
 
 impl Preview {
-    /// `read_ahead` starts where `sequencer` is, which is before the import's record at `known`.
+    /// `read_ahead` starts where `sequencer` is, which is before the import's record at `known`. The graph has `edges`.
     pub(super) fn new(
         host: &Host,
         epoch: &Arc<Epoch>,
         read_ahead: ReadAhead,
         sequencer: Sequencer,
         known: Position,
+        edges: u64,
     ) -> Self {
         Self {
             host: host.clone(),
@@ -74,7 +75,7 @@ impl Preview {
             known,
             position: 0,
             latest: 0,
-            wait: ImportWait::new(0, host.runtime.now()),
+            wait: ImportWait::new(edges, host.runtime.now()),
         }
     }
 
@@ -89,11 +90,12 @@ impl Preview {
 
     /// Waits for more records, unless the import is over. A failure of the log is left for the second reading.
     pub(super) async fn gather(&mut self) {
-        let (runtime, deadline) = (&self.host.runtime, self.wait.first_deadline());
+        let runtime = &self.host.runtime;
+        let has_begun = self.sequencer.position() >= self.known;
+        let deadline = if has_begun { self.wait.deadline() } else { self.wait.first_deadline() };
         if !self.backlog.is_empty() || runtime.now() >= deadline {
             return;
         }
-        let has_begun = self.sequencer.position() >= self.known;
         let until = if has_begun { self.wait.until(self.sequencer.sources().imports()) } else { Some(deadline) };
         let Some(left) = until.map(|until| until.saturating_sub(runtime.now())) else { return };
         runtime.within(left, self.read_ahead.wait(Position::MAX)).await;
@@ -164,6 +166,10 @@ mod tests {
 
     /// Previews a log that gets each record after so many seconds. The import's first rows are at position 2.
     fn preview(records: &[(u64, Record)]) -> Outcome {
+        preview_into_graph(0, records)
+    }
+
+    fn preview_into_graph(edges: u64, records: &[(u64, Record)]) -> Outcome {
         let (cluster, mut epoch) = (MemoryCluster::default(), Epoch::on_machines(["a", "b"]));
         epoch.settings.window = Some(WINDOW);
         let (host, epoch) = (cluster.host(), Arc::new(epoch));
@@ -175,7 +181,7 @@ mod tests {
         };
         let read = async {
             let read_ahead = ReadAhead::start(&host, &Sequencer::default(), &ControlState::default(), 50_000);
-            let mut preview = Preview::new(&host, &epoch, read_ahead, Sequencer::default(), 2);
+            let mut preview = Preview::new(&host, &epoch, read_ahead, Sequencer::default(), 2, edges);
             let (began, mut waves) = (host.runtime.now(), Vec::new());
             loop {
                 let mut updates = SendBuffers::default();
@@ -223,6 +229,14 @@ mod tests {
             let outcome = preview(&[vec![begin(None), (0, chunk(0))], more].concat());
             assert_eq!((outcome.is_worth_placing, outcome.seconds), (false, IMPORT_TIMEOUT.as_secs()));
         }
+    }
+
+    #[test]
+    fn a_trickling_import_holds_results_back_for_minutes_only_if_it_outweighs_the_graph() {
+        let call = |src| Change::Insert(Edge { src, dst: 1_000, weight: 1, time: 0 });
+        let rows = (0..400).map(|seq| (1, Record::Batch(Batch::numbered(source(), seq, [call(seq)]))));
+        let records = Vec::from_iter([begin(None)].into_iter().chain(rows));
+        assert_eq!([1_000, 5, 0].map(|edges| preview_into_graph(edges, &records).seconds), [15, 300, 300]);
     }
 
     #[test]
