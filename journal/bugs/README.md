@@ -6,6 +6,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 ## Open, wholly or in part
 
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
+- [A trickling import kept a replica in its preview for minutes](preview-outlasts-its-hold.md)
 - [What is trimmed while a copy of the store is in use is only in that copy](store-goes-back-after-a-trim.md)
 - [A token that reserves ids takes one more source in each epoch](each-epoch-adds-a-source.md)
 - [A source can pass its budget of gaps once for each gateway](gaps-pass-their-budget-at-each-gateway.md)
@@ -24,6 +25,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 
 ## Mended or refuted
 
+- [A gateway said that it was running before its logs were confirmed](running-before-logs-are-confirmed.md)
 - [What the first whole run after the witnesses found](what-the-first-whole-run-found.md)
 - [A restarted witness could cost an epoch, or stall supersteps for seconds](restarted-witnesses-hold-leaders-up.md)
 - [In the local log, damage stopped the cluster until an operator mended it](damage-that-the-local-log-cannot-pass.md)
