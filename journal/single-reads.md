@@ -45,6 +45,9 @@ The append is still there, and the two race, with a head start for the last winn
 A replica is not asked once the floor has passed all that it declared, so a dead one costs nothing.
 
 **What it gives up.** Witnesses that are cut off from the control log cannot know that an operator has replaced most of them. A gateway that is cut off with them would go on
-answering from the past. So a poll counts only for 15 s after the gateway last found the log's true end, which it does every 5 s while such reads come. That one case now rests on a timeout.
+answering from the past. So a poll counts only for 15 s after the gateway last found the log's true end, which it does every 5 s while such reads come. That one case then rests on a timeout.
+
+**So polls are off by default,** behind the setting `poll_for_floor`. They were on at first, but a promise is not traded for speed. Having new witnesses wait out the 15 s would still rest on clocks, and would delay every start with other addresses.
+The figures for reads without a floor are with polls.
 
 The simulator's `polled-floor` caught a poll that asks half of the coordinators in 8 of 8 seeds, one that asks only the leader in 6, and one that counts for ever in 8.

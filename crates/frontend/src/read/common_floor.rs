@@ -3,7 +3,7 @@
 //! No gateway shows a superstep before the control log has it as complete. So whoever has read that log up to its true
 //! end knows a superstep which is at least as recent as any answer so far, and which the homes or their backups have.
 //! No worker is asked whether it is the newest, so this holds through a recovery. But on Kafka it takes an append, so
-//! `floor_poll.rs` is tried too, and the quicker way wins.
+//! a gateway may be allowed to try `floor_poll.rs` too, and the quicker way then wins.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,7 @@ pub(super) struct CommonFloor {
     next: Watched<Search>,
     /// Whether any search has been made since the log's true end was last looked for.
     is_in_use: Watched<bool>,
+    are_polls_allowed: Watched<bool>,
     /// The uptime until which a poll counts.
     polls_count_until: Watched<Duration>,
 }
@@ -60,6 +61,10 @@ enum Way {
 }
 
 impl CommonFloor {
+    pub(super) fn allow_polls(&self) {
+        self.are_polls_allowed.update(|are_allowed| *are_allowed = true);
+    }
+
     /// A completed superstep that is no older than any that a gateway had shown before this call.
     pub(super) async fn find(&self) -> Superstep {
         let floor = self.next.update(|search| {
@@ -115,10 +120,12 @@ impl CommonFloor {
     }
 
     fn does_poll_count(&self, control: &Control) -> bool {
-        self.polls_count_until.with(|until| control.host().runtime.uptime() < *until)
+        self.are_polls_allowed.with(|are_allowed| *are_allowed)
+            && self.polls_count_until.with(|until| control.host().runtime.uptime() < *until)
     }
 
     async fn keep_proving(&self, control: &Control) {
+        self.are_polls_allowed.until(|are_allowed| are_allowed.then_some(())).await;
         loop {
             self.is_in_use.until(|is_in_use| std::mem::take(is_in_use).then_some(())).await;
             control.host().runtime.sleep(PROOF_INTERVAL).await;

@@ -87,6 +87,7 @@ fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> 
         audit_file,
         insecure,
         imports_in_store_only: settings.imports_in_store_only == Some(true),
+        poll_for_floor: settings.poll_for_floor == Some(true),
         numbering: settings.region.as_deref().copied().unwrap_or_default(),
     })
 }

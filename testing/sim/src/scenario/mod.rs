@@ -678,6 +678,7 @@ impl Scenario {
         if matches!(self, Self::NoWitness | Self::AbsentWitnesses) {
             setup.are_coordinators_told = rng.bool();
         }
+        setup.poll_for_floor = matches!(self, Self::PolledFloor | Self::ReplicatedStorm | Self::StormSuspicion);
         setup
     }
 

@@ -22,7 +22,7 @@ pub(crate) async fn polled_floor(load: &Load) -> Verdict {
     warm_up(load).await?;
     shown_without_the_leader(load).await?;
     beside_one_witness(load).await?;
-    beside_witnesses_that_may_have_been_replaced(load).await
+    beside_witnesses_that_may_have_been_replaced(load, 2 * A_WHILE).await
 }
 
 /// Only one gateway reads that a superstep is complete, and it reaches the leader's backup but not the leader.
@@ -60,12 +60,13 @@ async fn beside_one_witness(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-async fn beside_witnesses_that_may_have_been_replaced(load: &Load) -> Verdict {
+/// The gateway and every coordinator lose the control log. After the `grace`, it must refuse reads without a floor.
+pub(super) async fn beside_witnesses_that_may_have_been_replaced(load: &Load, grace: Duration) -> Verdict {
     let cluster = &load.cluster;
     drop(read_behind(cluster).await);
     let apart = Parties::nodes([BEHIND].into_iter().chain(cluster.coordinators()));
     let waiting = async {
-        cluster.world.sleep(2 * A_WHILE).await;
+        cluster.world.sleep(grace).await;
         ensure_unconfirmed(cluster).await
     };
     Fault::between(apart, Parties::CONTROL, Effect::Hold).during(cluster, waiting).await?;
