@@ -33,3 +33,26 @@ The reference keeps calls and activities in 128 shards by caller. Ids, leaps and
 
 The cluster's own part of a first import is unchanged: previewing, planning, loading and the full run. Its profile is flat. The largest entry is `unmoved_row_of`, at 6% of the computing threads.
 A gateway unpacks each chunk again as it logs it, and chunks are logged one at a time.
+
+## Against the release
+
+Release builds of 0.1.0 and of `fe344fe6`, which has other changes too, took turns on 32 cores, with the local log. The host starved the first run of 0.1.0, which is left out, and slowed the last of `fe344fe6`. Both gave the same checksums.
+
+```sh
+benchmarks/machine/files.py BINARY large --seed 8812 --subscribers 1500000 --forms ids.csv --commands run import verify
+benchmarks/machine/files.py BINARY small --seed 8813 --subscribers 50000 --workers 8 --forms ids.csv.gz ids.parquet bare.csv
+```
+
+| Seconds | 0.1.0 | `fe344fe6` |
+|---|---|---|
+| Large: an import, until it is durable | 15.6, 15.2 | 4.4, 4.8, 5.2 |
+| Until reads show it, against a target of a third | 22.2, 21.4 | 8.6, 9.4, 10.2 |
+| `run` | 6.9, 7.5 | 4.2, 4.3, 6.2 |
+| `verify` | 12.5, 10.3 | 6.4, 7.1, 7.2 |
+| `verify --full-run`, against a target of a quarter | 1.07, 1.16 | 0.72, 0.85, 0.78 |
+| Small, bare numbers: an import, until reads show it | 37.7, 36.2 | 1.05, 1.14, 1.25 |
+| `run` | 12.0, 11.7 | 0.41, 0.46, 0.46 |
+| Small, gzip: an import | 0.97, 0.98 | 1.01, 1.22, 1.03 |
+| Small, Parquet: an import | 0.96, 0.89 | 1.05, 1.05, 1.10 |
+
+Both targets are missed, except for phone numbers. Small files of plain ids are shown about a tenth later than before, and `run` takes 0.3 to 0.4 s on them in both builds. None of these changes touches the full run.

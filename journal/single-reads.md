@@ -51,3 +51,25 @@ answering from the past. So a poll counts only for 15 s after the gateway last f
 The figures for reads without a floor are with polls.
 
 The simulator's `polled-floor` caught a poll that asks half of the coordinators in 8 of 8 seeds, one that asks only the leader in 6, and one that counts for ever in 8.
+
+## Against the release
+
+**The target is missed.** Release builds of 0.1.0 and of `fe344fe6`, which has other changes too, took turns on 32 cores. Each used its own `bench`, with 200,000 updates a second through the same two gateways of four cores.
+
+```sh
+SEED=5150 SUBSCRIBERS=1000000 SECONDS_EACH=6 benchmarks/machine/reads.sh BINARY 20000 20000:1 200000:0 200000:1    # 0.1.0: 20000 60000 200000
+```
+
+Each cell has p50 / p99 in ms, for every run. All passed the sampled verification. The host starved the first run of 0.1.0, which timed out and is left out, and slowed the last of `fe344fe6`.
+
+| Reads a second | 0.1.0 | `fe344fe6` |
+|---|---|---|
+| 20,000 | 1.1 / 6.1, 1.2 / 66 | 0.8 / 51, 1.0 / 4.9, 1.6 / 50 |
+| 20,000 with no floor | | 2.3 / 50, 2.6 / 61, 2.9 / 66 |
+| 60,000 | 6.3 / 101, 58 / 110 | |
+| 200,000 | 60% and 60% missed | 1,596 / 2,484, 2,492 / 4,020, 2,583 / 3,809; none missed |
+| 200,000 with no floor | | 1,345 / 1,962, 2,214 / 3,240, 3,176 / 4,350; 427 missed in the last |
+
+By the length of the backlog, the gateways answered 115,000 to 150,000 a second on 6.7 to 7.7 cores. 0.1.0 took 6.6 cores for 60,000. At 20,000, both took about 3.5.
+The p99 of about 50 ms comes in both builds, and its cause is not known. In runs of six seconds one stall of 100 ms is enough, as when the readers open their connections.
+No rate between 20,000 and 200,000 was tried on the new build, nor reads without a stream, nor reads through a fault.
