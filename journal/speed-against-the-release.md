@@ -31,3 +31,22 @@ Each cell has every run, in order. All twelve passed the sampled verification, w
 The other roles took what the workers saved: the whole cluster used 288 s of CPU, against 292.
 
 **At the thin rate, the newer build is slower.** Median freshness and acknowledgement each rose by a fifth, and the cluster used 87 s of CPU, against 77. These runs do not show why.
+
+## With overlapping supersteps, repairs and the new model
+
+The same commands, with seed 86423, on 0.1.0 and `9852ed7f`. All twelve runs passed the sampled verification. The host was contended during the third pair.
+Each build ran its own `bench`, and the newer one's load took half the CPU on the same cores, which favours it.
+
+| | Full, 0.1.0 | Full, `9852ed7f` | Thin, 0.1.0 | Thin, `9852ed7f` |
+|---|---|---|---|---|
+| Freshness p50, ms | 128, 112, 193 | 76, 64, 88 | 63, 55, 65 | 48, 63, 55 |
+| Freshness p99, ms | 447, 227, 470 | 169, 129, 217 | 97, 85, 110 | 74, 94, 79 |
+| Read p99, ms | 15, 20, 20 | 34, 53, 70 | 3.5, 4.3, 5.2 | 3.5, 4.1, 4.1 |
+| Supersteps | 289, 339, 192 | 839, 999, 737 | 490, 518, 482 | 563, 527, 556 |
+| Workers' µs an update | 45.6, 44.7, 48.8 | 37.6, 39.9, 45.2 | 63.3, 58.2, 70.0 | 49.4, 58.0, 52.8 |
+| Gateways' CPU, s | 77, 76, 90 | 68, 70, 77 | 20, 19, 22 | 17, 18, 19 |
+| Brokers' CPU, s | 31, 31, 29 | 41, 51, 52 | 25, 24, 34 | 40, 35, 43 |
+| Coordinators' CPU, s | 1.3, 1.3, 1.4 | 12.6, 14.1, 13.9 | 1.1, 0.9, 1.1 | 9.9, 9.7, 10.5 |
+| Resident bytes an edge | 93, 92, 93 | 114, 114, 118 | 91, 89, 90 | 112, 119, 113 |
+
+Freshness at the full rate is better in every run. **The p99 of reads and the workers' memory are worse.** The memory is about what [pieces](repairs.md) take. The reads' tail is not explained.
