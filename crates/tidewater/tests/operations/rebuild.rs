@@ -163,8 +163,16 @@ async fn no_acknowledged_update_is_missing_after_kafka_has_elected_an_old_disk()
 
     // The control log has gone back too, so `up` ends as soon as one coordinator finds that, even before it has started.
     let mut refused = cluster.attempt(&options);
-    let has_found_loss = |number| cluster.log(&format!("coordinator-{number}")).contains("`tidewater rebuild`");
-    wait_for("the loss to be found", || (0..3).any(has_found_loss).then_some(()));
+    wait_for("the loss to be found", || match refused.ended() {
+        Some(status) => {
+            assert!(!status.success(), "{}", refused.output());
+            refused.output().contains("`tidewater rebuild`").then_some(())
+        }
+        None => {
+            let has_started = cluster.dir().join("cluster.json").exists();
+            (has_started && cluster.log("coordinator-0").contains("`tidewater rebuild`")).then_some(())
+        }
+    });
     let hasty = Client::new(cluster.gateways()).unwrap().with_patience(Duration::from_secs(2));
     hasty.write(&Batch::default()).await.expect_err("logs that lack updates acknowledged another");
     hasty.status(Wanted::LATEST).await.expect_err("a graph that lacks updates was shown");
