@@ -3,17 +3,15 @@
 //! A store that has gone back, as from a copy to its original, lacks chunks that were acknowledged meanwhile, and nothing
 //! told the two apart at the time. The copy lasts until the log is trimmed past it.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tidewater_host::{Host, Log, LogError};
 use tidewater_model::{BulkChunk, ChunkPiece, Position, Record};
 
+use crate::limits::chunk_copy::PIECE_LIMIT;
+
 /// Other writes wait behind these.
 const PIECES_AT_ONCE: usize = 4;
-/// A log's reader waits through any outage.
-const PIECE_LIMIT: Duration = Duration::from_secs(30);
 
 /// Logs all of an object but its last piece, which is returned, and is to be logged with the chunk's record.
 ///
@@ -58,6 +56,8 @@ async fn read_piece(host: &Host, position: Position) -> Result<Option<ChunkPiece
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tidewater_host::{LogReader, MemoryCluster};
     use tidewater_model::Source;
     use tidewater_model::hash::{Digest, mix};

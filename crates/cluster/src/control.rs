@@ -14,12 +14,11 @@ use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
+use crate::limits::control::WARN_EVERY;
 use crate::log::{Prefix, with_whole_log};
 
 /// A new reader looks for a snapshot in stretches of this many records, from the end backwards.
 const SEARCH_RECORDS: u64 = 4096;
-/// The outage may be a full disk, and the warnings may be going to that disk.
-const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// A live view of the control log. Clones share it.
 ///

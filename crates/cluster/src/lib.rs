@@ -7,6 +7,7 @@
 
 pub mod chunk_copy;
 pub mod control;
+mod limits;
 pub mod log;
 pub mod quorum;
 pub mod site;

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -19,12 +18,7 @@ use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::rpc::ask;
 
 use crate::control::Control;
-
-/// Longer than a witness waits for records and for its disk.
-const CALL_LIMIT: Duration = Duration::from_secs(3);
-/// How long the last coordinator that a majority needs may take, before the store is asked in its place.
-const STORE_DELAY: Duration = Duration::from_millis(100);
-const WATCH_PAUSE: Duration = Duration::from_millis(500);
+use crate::limits::quorum::{CALL_LIMIT, STORE_DELAY, WATCH_PAUSE};
 
 /// What the coordinators that have carried a motion said.
 #[derive(Clone, Debug, Default)]

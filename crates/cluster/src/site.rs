@@ -3,8 +3,6 @@
 //! The store alone cannot tell, since a share that is not mounted looks like another cluster's, and neither can the
 //! coordinators' addresses, since those may change. So a node is refused only if it has neither in common with the cluster.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tidewater_host::{Store, StoreError};
 use tidewater_protocol::control::ControlRecord;
@@ -13,11 +11,8 @@ use tidewater_protocol::site::Site;
 use tidewater_protocol::store::Voters;
 
 use crate::control::Control;
+use crate::limits::site::{MARK_LIMIT, RETRY_PAUSE, WARN_EVERY};
 use crate::store::{MARKS, adoption_key, mark_key};
-
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
-const MARK_LIMIT: Duration = Duration::from_secs(10);
-const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Why a node may not use its logs.
 #[derive(Clone, Debug, thiserror::Error)]

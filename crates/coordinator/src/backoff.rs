@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-const PAUSE_MIN: Duration = Duration::from_millis(200);
-const PAUSE_MAX: Duration = Duration::from_secs(4);
+use crate::limits::backoff::{PAUSE_MAX, PAUSE_MIN};
 
 /// A pause that doubles while attempts come close together.
 #[derive(Default)]

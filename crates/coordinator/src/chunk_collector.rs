@@ -9,10 +9,7 @@ use tidewater_model::{Position, Record};
 use tidewater_protocol::control::{Chunks, ControlRecord, ControlState};
 
 use crate::CoordinatorError;
-
-/// A generation lasts as long as the log is kept, within these bounds. An importer has that long to log a chunk.
-const GENERATION_MIN: Duration = Duration::from_secs(10);
-const GENERATION_MAX: Duration = Duration::from_secs(3600);
+use crate::limits::chunk_collector::{GENERATION_MAX, GENERATION_MIN};
 
 #[derive(Default)]
 pub(crate) struct ChunkCollector {

@@ -8,17 +8,12 @@ use std::time::Duration;
 
 use tidewater_protocol::sickness::{CheckResults, FAILED, SLOW_CHECK, Sickness, THROUGH_PEER};
 
+use crate::limits::diagnosis::{PATIENCE, PROBATION_MAX, SUSPECT_STORE_PATIENCE};
+
 /// A result is bad if it is more than this many times what most of the members have.
 const TIMES_SLOWER: u32 = 4;
-/// How long a member's results must be bad. It outlasts what the logs' clients take to get over the loss of a server.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// The same for failing to reach a store that seems to be at fault itself, even through a peer. Supersteps do not need
-/// the store meanwhile.
-const SUSPECT_STORE_PATIENCE: Duration = Duration::from_secs(120);
 /// To be found sick a worker must be bad for over three parts in four of the time, and to get well, good for as much.
 const CONTRARY_WEIGHT: u32 = 3;
-/// A worker must do well for [`PATIENCE`] to come back, and twice as long after each relapse, up to this.
-const PROBATION_MAX: Duration = Duration::from_secs(3600);
 
 /// What is known of one worker just now.
 pub(crate) struct Report<'a> {

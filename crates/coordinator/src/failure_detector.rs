@@ -7,15 +7,10 @@ use tidewater_host::Address;
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::messages::Heartbeat;
 
-/// Workers that have been silent for this long are forgotten.
-const MEMORY: Duration = Duration::from_secs(600);
+use crate::limits::failure_detector::{GRACE_TIMEOUTS_MAX, MEMORY, SLOW_PERIOD, SLOW_SUPERSTEP};
+
 /// A displaced run that has been silent for so many failure timeouts is forgotten when its name next changes hands.
 const DISPLACED_TIMEOUTS: u32 = 2;
-/// The longest grace, in failure timeouts.
-const GRACE_TIMEOUTS_MAX: u32 = 3;
-/// Supersteps count as slow for [`SLOW_PERIOD`] after any worker has told of one that took this long.
-const SLOW_SUPERSTEP: Duration = Duration::from_millis(500);
-const SLOW_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(crate) struct FailureDetector {

@@ -15,18 +15,10 @@ use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin, identifying_key
 
 use crate::CoordinatorError;
 use crate::chunk_collector::ChunkCollector;
+use crate::limits::garbage_collector::{COUNTED_MAX, DOWNTIME_MIN, HOLD_LEASE, RELISTING};
 use crate::witness::Witness;
 
 const DELETES_AT_ONCE: usize = 16;
-/// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
-/// garbage. Otherwise it is listed this rarely, for what deposed workers wrote late.
-const RELISTING: Duration = Duration::from_secs(60);
-/// The most that one run adds to the log's wait, in case even monotonic time has jumped.
-const COUNTED_MAX: Duration = Duration::from_secs(60);
-/// However soon the log is to be trimmed, a replica may be down for this long and keep its own checkpoints.
-const DOWNTIME_MIN: Duration = Duration::from_secs(30);
-/// A hold that is not renewed for this long is taken to be that of a command which has died.
-const HOLD_LEASE: Duration = Duration::from_secs(300);
 
 pub(crate) struct GarbageCollector<'a> {
     host: &'a Host,

@@ -13,6 +13,7 @@ mod event_times;
 mod failure_detector;
 mod garbage_collector;
 mod halts;
+mod limits;
 mod meeting_scheduler;
 mod membership;
 mod outages;
@@ -50,6 +51,7 @@ use tidewater_protocol::term::{Amendment, Term};
 
 use crate::backoff::Backoff;
 use crate::garbage_collector::GarbageCollector;
+use crate::limits::node::{COLLECTION_INTERVAL, MEETING_TICK, STATUS_INTERVAL, TICK, TRIAL_PAUSE};
 use crate::meeting_scheduler::MeetingScheduler;
 use crate::membership::{Decision, Membership};
 use crate::roster::Target;
@@ -57,14 +59,9 @@ use crate::service::CoordinatorState;
 use crate::witness::Witness;
 use crate::worker_pool::WorkerPool;
 
-const TICK: Duration = Duration::from_millis(50);
 /// A coordinator takes a quarter of its failure timeout without a tick for a pause of its own, after which it starts
 /// its waits again. So that must be a few ticks, or no wait would ever end.
 pub const FAILURE_TIMEOUT_MIN: Duration = TICK.saturating_mul(10);
-const TRIAL_PAUSE: Duration = Duration::from_secs(1);
-const MEETING_TICK: Duration = Duration::from_millis(100);
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
-const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A coordinator's configuration.
 #[derive(Clone, Debug)]

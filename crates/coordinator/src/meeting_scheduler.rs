@@ -5,12 +5,7 @@ use std::time::Duration;
 use tidewater_model::Position;
 use tidewater_protocol::control::{ControlRecord, ControlState, ReplicaState};
 
-/// Results that change are compared this often. More meetings cost freshness, since each cuts a superstep short.
-const MEETING_INTERVAL: Duration = Duration::from_secs(5);
-/// The interval while a replica is at work and needs a meeting to show that it is in step.
-const HURRIED_INTERVAL: Duration = Duration::from_millis(1500);
-/// A replica is late if it reaches a meeting this long after the first serving replica.
-const LATENESS_MAX: Duration = Duration::from_secs(1);
+use crate::limits::meeting_scheduler::{HURRIED_INTERVAL, LATENESS_MAX, MEETING_INTERVAL};
 
 /// The clocks of meetings. The control log's rules have none, so this turns time into records.
 #[derive(Debug, Default)]

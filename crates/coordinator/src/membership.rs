@@ -6,6 +6,9 @@
 //! could go on, `resizing.rs` is asked first whether terms can bring in the same workers. If it has lost some,
 //! `repairing.rs` is asked whether it can go on without them.
 
+use crate::limits::membership::{
+    CATCHING_UP, FIRST_GATHERING, RECOVERY_MAX, RECOVERY_YOUTH, REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT,
+};
 #[cfg(test)]
 mod tests;
 
@@ -27,18 +30,6 @@ use crate::worker_pool::{GATHERING, WorkerPool};
 
 /// The longest wait for missing workers after a fault, in failure timeouts.
 const PATIENCE: u32 = 10;
-/// Before the first epoch nobody is being served, and a busy machine can take seconds to start a worker.
-const FIRST_GATHERING: Duration = Duration::from_secs(10);
-/// While some workers have come back and others have not, each one's return starts a wait of this long for the rest.
-const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
-/// A recovery that is younger than this has done little, so it is started again if all the missing workers return.
-const RECOVERY_YOUTH: Duration = Duration::from_secs(4);
-/// A recovery that takes longer than this may need the workers that are being left out.
-const RECOVERY_MAX: Duration = Duration::from_secs(300);
-/// A recovery without the store may replay the whole log. One that took longer than this is not repeated for a worker.
-const REPEATED_RECOVERY_MAX: Duration = Duration::from_secs(120);
-/// After a repair the survivors work off a backlog and copy their pieces again, and resizing waits this long for that.
-const CATCHING_UP: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Decision {

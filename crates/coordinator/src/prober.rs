@@ -18,16 +18,9 @@ use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::rpc::{ask, ask_all};
 
 use crate::TICK;
+use crate::limits::prober::{CALM, HOLD, PATIENCE_FACTOR_MAX};
 use crate::repairing::protected_workers;
 use crate::service::CoordinatorState;
-
-/// How long a worker holds the open call before it answers, and is called again.
-const HOLD: Duration = Duration::from_secs(10);
-/// A worker that answers too late may only be starved, and a repair would add to the load. So each such verdict doubles
-/// the patience for the next, up to this factor, at which the failure timeout comes first.
-const PATIENCE_FACTOR_MAX: u32 = 8;
-/// The patience is back to its least after this long without one.
-const CALM: Duration = Duration::from_secs(60);
 
 pub(crate) async fn keep_probing(
     control: &Control,

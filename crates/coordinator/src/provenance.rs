@@ -14,9 +14,7 @@ use tidewater_protocol::control::ControlState;
 use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin};
 
 use crate::CoordinatorError;
-
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const WARN_EVERY: Duration = Duration::from_secs(30);
+use crate::limits::provenance::{RETRY_PAUSE, WARN_EVERY};
 
 /// Refuses a blank control log beside data, however long the store takes to answer, and a restore that has not finished.
 pub(crate) async fn check(host: &Host, control: &Control) -> Result<(), CoordinatorError> {

@@ -3,13 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How many epochs in a row a worker may end before it is left out.
-const FAILURES_MAX: u32 = 3;
-/// An epoch that lasts this long has been of some use, so the failures before it are forgotten.
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
-/// How long a worker is left out before it gets another chance. It doubles with each chance that is wasted.
-const LENGTH_MIN: Duration = Duration::from_secs(30);
-const LENGTH_MAX: Duration = Duration::from_secs(3600);
+use crate::limits::quarantine::{FAILURES_MAX, FORGOTTEN_AFTER, LENGTH_MAX, LENGTH_MIN};
 
 /// How a worker ended an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,12 +14,10 @@ use tidewater_protocol::messages::TermReport;
 use tidewater_protocol::term::Amendment;
 
 use crate::bucket_moves::next_moves;
+use crate::limits::resizing::TERM_VERTICES_MAX;
 use crate::roster::names;
 use crate::worker_pool::WorkerPool;
 
-/// About how many vertices' results, directory entries and groups one worker hands over or takes over as a term begins.
-/// Updates wait meanwhile.
-const TERM_VERTICES_MAX: u64 = 20_000;
 /// The same in buckets, in case the graph has grown since the last heartbeat.
 const TERM_BUCKETS_MAX: u64 = BUCKETS as u64 / 8;
 const MIGRATION_IS_PAUSED: &str = "migration is paused";

@@ -20,14 +20,13 @@ use tidewater_protocol::messages::{Heartbeat, HeartbeatReply, Standing, ToCoordi
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::store::{Vote, Voters};
 
+use crate::limits::service::FOREIGN_STORE_MEMORY;
 use crate::witness::Witness;
 use crate::worker_pool::WorkerPool;
 use crate::{CoordinatorConfig, CoordinatorVitals};
 
 /// A worker sends its next heartbeat when the last is answered, so answers are held back to give this many.
 const HEARTBEATS_PER_TIMEOUT: u32 = 8;
-/// A worker repeats that its store is foreign after each new look at it, which may wait for a vote.
-const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
 
 /// What a coordinator's own loops share with the network's threads.
 pub(crate) struct CoordinatorState {

@@ -14,11 +14,9 @@ use tidewater_protocol::sickness::{FAILED, Sickness};
 
 use crate::diagnosis::{Diagnoses, Excuses, Report};
 use crate::failure_detector::{FailureDetector, Verdict};
+pub(crate) use crate::limits::worker_pool::GATHERING;
 use crate::quarantine::{Failure, Quarantine};
 use crate::roster::names;
-
-/// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
-pub(crate) const GATHERING: Duration = Duration::from_secs(1);
 
 /// How much use a responsive worker would be in an epoch, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -11,6 +11,7 @@
 mod clock;
 mod connect;
 mod health;
+mod limits;
 mod read;
 mod subscribe;
 mod write;

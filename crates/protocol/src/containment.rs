@@ -15,11 +15,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
 use crate::control::{Cause, SwitchOff};
+use crate::limits::containment::MESSAGE_CHARACTERS_MAX;
 
 /// The crates whose code runs within a program's calls and keeps the engine's invariants.
 const OWN_CRATES: [&str; 8] = ["cluster", "compute", "coordinator", "frontend", "graph", "host", "protocol", "worker"];
-/// The message goes into the control log, whose records are bounded.
-const MESSAGE_CHARACTERS_MAX: usize = 400;
 
 static ABORTS: AtomicBool = AtomicBool::new(false);
 

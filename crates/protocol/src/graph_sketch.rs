@@ -7,12 +7,12 @@
 use tidewater_model::hash::mix;
 use tidewater_model::{Change, Edge, Record};
 
+use crate::limits::graph_sketch::CALLS_PER_ROW_MAX;
+
 const REGISTERS: usize = 1 << 12;
 const BUCKETS: usize = 128;
 /// Three times the standard error, so that a count is nearly never too low.
 const MARGIN: f64 = 1.05;
-/// So many calls are charged as a heavy edge, and one row cannot make more than one.
-const CALLS_PER_ROW_MAX: u32 = 16;
 
 /// Sketches that were made with the same key can be merged.
 #[derive(Clone, Debug)]

@@ -13,6 +13,7 @@ pub mod epoch;
 pub mod error;
 pub mod graph_sketch;
 pub mod homes;
+mod limits;
 pub mod log_fault;
 pub mod log_mismatch;
 pub mod memory;

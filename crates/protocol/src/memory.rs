@@ -16,6 +16,7 @@ use tidewater_placement::LoadReport;
 
 pub use self::first_import::first_import_bytes_each;
 use crate::error::EpochError;
+use crate::limits::memory::MIRRORS_PER_VERTEX_MAX;
 use crate::results::Summary;
 
 /// An insert that makes a new edge, at the peak, with its share of the mirrors under hash placement.
@@ -83,8 +84,6 @@ const SMALL_STEP_BYTES: u64 = 1 << 20;
 pub const REHASH_SLOT_BYTES: u64 = 8;
 /// What a full run takes for each vertex beyond the settled size, with the results before it still kept for readers.
 const FULL_RUN_VERTEX_BYTES: u64 = 128;
-/// A call graph has fewer mirrors than this for each vertex, even under hash placement, so any more are a hub's.
-const MIRRORS_PER_VERTEX_MAX: u64 = 16;
 /// What saving, loading or growing a hub takes in one step, for each of those.
 const HUB_MIRROR_BYTES: u64 = 128;
 

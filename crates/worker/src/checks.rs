@@ -23,27 +23,19 @@ use tidewater_protocol::sickness::{CheckResults, FAILED, SLOW_CHECK, THROUGH_PEE
 use tidewater_protocol::store::checkpoint_keys::probe_key;
 
 use crate::WorkerState;
+use crate::limits::checks::{CALLS_MAX, LIMIT, PAUSE, STORE_PAUSE, TRIAL_PAUSE_MAX, TRIAL_WORK};
 use crate::status::EpochStatus;
 use crate::store_proxy::StoreProxy;
 
-const PAUSE: Duration = Duration::from_secs(1);
-/// Longer, because a store may charge for each request.
-const STORE_PAUSE: Duration = Duration::from_secs(3);
-const LIMIT: Duration = Duration::from_secs(3);
 /// A link between two well workers is slow if a check takes this long, and [`LINK_TIMES_SLOWER`] times their others.
 const SLOW_LINK: Duration = SLOW_CHECK.saturating_mul(2);
 const LINK_TIMES_SLOWER: u32 = 4;
 const PEERS_ASKED: usize = 4;
-const CALLS_MAX: u32 = 4;
 
 /// Together they are one [`PAUSE`]. They are uneven so that no regular stopping of the process keeps step with them.
 const SLEEPS_MS: [u64; 4] = [130, 190, 290, 390];
-/// Long enough to use up the head start that a scheduler gives to a thread that has been asleep.
-const TRIAL_WORK: Duration = Duration::from_millis(20);
 /// Where a machine has more workers than this, they space out their trials so as to take no more of it than these do.
 const TRIALS_AT_FULL_RATE: usize = 32;
-/// A trial's result stands until the next. With a longer pause, one or two unlucky ones would have a worker left out.
-const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(3);
 
 /// What a worker's checks have found.
 #[derive(Default)]

@@ -1,7 +1,6 @@
 //! How a worker tells the coordinators that it is alive, and learns of new epochs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join;
 use tidewater_cluster::store::SharedStore;
@@ -11,10 +10,8 @@ use tidewater_protocol::rpc::ask;
 
 use crate::WorkerState;
 use crate::checks::SelfChecks;
+use crate::limits::heartbeats::{LIMIT, STORE_RECHECK_PAUSE};
 use crate::status::EpochStatus;
-
-const LIMIT: Duration = Duration::from_secs(3);
-const STORE_RECHECK_PAUSE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Heartbeats {
     host: Host,

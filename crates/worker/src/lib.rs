@@ -12,6 +12,7 @@ mod chunks;
 mod heartbeats;
 mod kept_graph;
 mod leader;
+mod limits;
 mod log_watch;
 mod own_logs;
 mod recovery;
@@ -27,7 +28,6 @@ mod waves;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join;
 use parking_lot::Mutex;
@@ -53,17 +53,11 @@ pub use self::leader::{Leader, LeaderRequests, Placing, Sequencer};
 use crate::checks::{Findings, SelfChecks};
 use crate::heartbeats::Heartbeats;
 use crate::kept_graph::KeptGraph;
+use crate::limits::node::{CONTROL_LOG_LIMIT, OUT_OF_MEMORY_PAUSE, STORE_CHECK_LIMIT};
 use crate::service::WorkerService;
 use crate::status::EpochStatus;
 use crate::store_proxy::StoreProxy;
 use crate::superstep::Driver;
-
-/// How long a starting worker waits to learn whether its store is the cluster's, before it offers itself regardless.
-const STORE_CHECK_LIMIT: Duration = Duration::from_millis(500);
-
-/// The least time between epochs that run out of memory in a row. More workers, or a restart, end the wait.
-const OUT_OF_MEMORY_PAUSE: Duration = Duration::from_secs(60);
-const CONTROL_LOG_LIMIT: Duration = Duration::from_secs(5);
 
 /// Makes a worker's placement policy, given its rank and a seed.
 pub type PolicyMaker = Arc<dyn Fn(Rank, u64) -> Box<dyn Policy<Partition>> + Send + Sync>;

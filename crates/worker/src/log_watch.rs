@@ -2,17 +2,12 @@
 //!
 //! A new epoch judges the log for itself. This only says when that could have another outcome.
 
-use std::time::Duration;
-
 use tidewater_host::{Host, LogError};
 use tidewater_model::{Position, Record};
 use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
 use tidewater_protocol::record_id::RecordId;
 
-const PAUSE_MIN: Duration = Duration::from_secs(2);
-const PAUSE_MAX: Duration = Duration::from_secs(16);
-/// A log that gives no record for this long has no more, or is not answering.
-const SILENCE: Duration = Duration::from_secs(3);
+use crate::limits::log_watch::{PAUSE_MAX, PAUSE_MIN, SILENCE};
 
 /// What one reading of a stretch of the log came to.
 #[derive(Clone, Copy)]
@@ -101,6 +96,8 @@ async fn look(host: &Host, mut read: Stretch, until: Position) -> Look {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -1,13 +1,10 @@
 //! Making sure that a worker which is to lead has the cluster's logs, before it writes to them or finds fault with them.
 
-use std::time::Duration;
-
 use tidewater_host::{Host, LogError, race};
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::epoch::Epoch;
 
-/// How long a record may take to read before the log is asked whether it has so many.
-const READ_PATIENCE: Duration = Duration::from_secs(2);
+use crate::limits::own_logs::READ_PATIENCE;
 
 /// False only if this worker's control log is shown to lack the epoch's claim. It waits through any outage.
 pub(crate) async fn has_claim(host: &Host, epoch: &Epoch, control: &ControlState) -> bool {

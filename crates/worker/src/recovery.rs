@@ -5,7 +5,6 @@
 //! Readers are served from the old epoch's results until that superstep completes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use tidewater_cluster::control::Control;
@@ -20,9 +19,8 @@ use crate::CONTROL_LOG_LIMIT;
 use crate::checkpoint::{Fallback, Loader, Restored};
 use crate::kept_graph::{KeptGraph, Resumed};
 use crate::leader::{Leader, LeaderRequests, Sequencer};
+use crate::limits::recovery::LOG_LIMIT;
 use crate::timing::PhaseTimer;
-
-const LOG_LIMIT: Duration = Duration::from_secs(3);
 
 /// What the first superstep starts from.
 pub(crate) struct Recovered {

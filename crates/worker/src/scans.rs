@@ -11,13 +11,7 @@ use tidewater_compute::publish::{Pins, Scanner};
 use tidewater_host::{Runtime, Semaphore};
 use tidewater_protocol::results::PinId;
 
-const TURN: Duration = Duration::from_millis(4);
-/// A simulated clock stands still during a turn, so the steps are counted too.
-const TURN_STEPS_MAX: usize = 512;
-/// A page is sent after this long, well before the gateway gives up. It also bounds the work for one that has gone.
-const PAGE_TIME: Duration = Duration::from_secs(1);
-/// A page may take tens of megabytes. Any further scans send theirs after each turn.
-const OPEN_PAGES_MAX: usize = 2;
+use crate::limits::scans::{OPEN_PAGES_MAX, PAGE_TIME, TURN, TURN_STEPS_MAX};
 
 /// Gives the scans of queries their turns.
 pub(crate) struct ScanScheduler {

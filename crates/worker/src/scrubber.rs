@@ -9,7 +9,8 @@ use tidewater_graph::{Partition, Slot};
 use tidewater_host::Runtime;
 use tidewater_protocol::error::EpochError;
 
-const PAUSE: Duration = Duration::from_secs(2);
+use crate::limits::scrubber::PAUSE;
+
 /// So many slots and ends of edges are checked after each pause. A superstep may have to wait for that.
 const WORK: u64 = 50_000;
 

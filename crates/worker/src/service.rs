@@ -1,7 +1,6 @@
 //! What a worker answers from the network's thread, whatever its computing thread is doing.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,12 +15,8 @@ use tidewater_protocol::rpc::serve;
 
 use crate::WorkerState;
 use crate::checks::call_back;
+use crate::limits::service::{INLINE_RANKING_MAX, WATCH_HOLD};
 use crate::scans::ScanScheduler;
-
-/// How long a watch is held before the reader is told that there is nothing new.
-const WATCH_HOLD: Duration = Duration::from_millis(500);
-/// A longer ranking is too much work for the network's thread, which supersteps need.
-const INLINE_RANKING_MAX: usize = 1000;
 
 pub(crate) struct WorkerService {
     worker: Arc<WorkerState>,

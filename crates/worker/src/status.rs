@@ -14,10 +14,8 @@ use tidewater_protocol::messages::{Ending, Heartbeat, TermReport, Trouble};
 use tidewater_protocol::results::Summary;
 use tidewater_protocol::sickness::{CheckResults, FAILED};
 
+use crate::limits::status::ANSWER_MEMORY;
 use crate::timing::Pace;
-
-/// A coordinator that is well answers several heartbeats a second.
-const ANSWER_MEMORY: Duration = Duration::from_secs(10);
 
 pub(crate) struct EpochStatus {
     runtime: Arc<dyn Runtime>,

@@ -4,7 +4,6 @@
 //! not: their checkpoints are saved either way.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,12 +14,10 @@ use tidewater_host::{Address, Host, Store, StoreError};
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::rpc::{Request, ask};
 
+use crate::limits::store_proxy::{PEER_PROBE_LIMIT, PROBE_LIMIT, REQUEST_LIMIT};
+
 /// Nothing is stored under this name. To be told so is an answer.
 const PROBE_KEY: &str = "probe";
-const PROBE_LIMIT: Duration = Duration::from_secs(6);
-/// A peer that is slower than this to reach the store is not chosen.
-const PEER_PROBE_LIMIT: Duration = Duration::from_secs(1);
-const REQUEST_LIMIT: Duration = Duration::from_secs(60);
 
 /// A worker's store, or a peer's in its place.
 pub(crate) struct StoreProxy {

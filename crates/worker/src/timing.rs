@@ -10,9 +10,7 @@ use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::results::Traffic;
 
 use crate::leader::SuperstepPlan;
-
-/// Supersteps that take longer than this are logged as information, and the others only for debugging.
-const SLOW: Duration = Duration::from_millis(500);
+use crate::limits::timing::SLOW;
 
 pub(crate) struct PhaseTimer {
     runtime: Arc<dyn Runtime>,

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,11 +10,10 @@ use parking_lot::Mutex;
 use tidewater_host::{Host, Runtime, Store, StoreError};
 use tidewater_model::hash::checksum;
 
+use crate::limits::store_missing_objects::{ATTEMPT_PAUSE, LOOK_PAUSE_MAX, LOOK_PAUSE_MIN};
+
 /// How many more times an object is asked for that seems to be missing or damaged.
 const ATTEMPTS: usize = 4;
-const ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
-const LOOK_PAUSE_MIN: Duration = Duration::from_secs(2);
-const LOOK_PAUSE_MAX: Duration = Duration::from_secs(16);
 
 /// Why an object could not be read.
 #[allow(missing_docs)]

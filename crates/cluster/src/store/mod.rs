@@ -8,8 +8,6 @@ mod marks;
 mod missing_objects;
 mod voter_source;
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -26,13 +24,10 @@ pub(crate) use self::marks::{MARKS, adoption_key};
 pub use self::missing_objects::{Loss, MissingObjects, read_again};
 use self::voter_source::VoterSource;
 use crate::control::Control;
+use crate::limits::store::{PROBE_LIMIT, SEARCH_LIMIT};
 
 /// The machine of a coordinator that is sure to have every worker's store, whatever their machines are called.
 pub const EVERY_MACHINE: &str = "*";
-
-/// A voter may have to ask a slow store several times.
-const SEARCH_LIMIT: Duration = Duration::from_secs(10);
-const PROBE_LIMIT: Duration = Duration::from_secs(1);
 
 const FOREIGN: &str = "this node's store is not the cluster's (is the share mounted, and the bucket right?)";
 const UNCONFIRMED: &str = "too few other nodes agree on what it holds; do they all reach the same store?";

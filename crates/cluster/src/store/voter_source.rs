@@ -1,7 +1,6 @@
 //! Which nodes are asked what the cluster's store holds, and how a node learns that.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -11,8 +10,7 @@ use tidewater_protocol::rpc::ask;
 use tidewater_protocol::store::Voters;
 
 use crate::control::Control;
-
-const COORDINATOR_LIMIT: Duration = Duration::from_secs(1);
+use crate::limits::store_voter_source::COORDINATOR_LIMIT;
 
 /// Where a node learns whom to ask.
 pub(super) enum VoterSource {

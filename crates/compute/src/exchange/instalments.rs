@@ -9,11 +9,7 @@ use tidewater_model::hash::mix;
 use super::aggregate::{Aggregate, Aggregates};
 use super::frame::Frame;
 use super::messages::{Channel, Outbox, Posted};
-
-/// A longer message goes in pieces, since a network's frames have a limit and a relay puts several senders' into one.
-const PIECE_BYTES_MAX: usize = 64 << 20;
-/// What all senders' instalments may come to if they can meet at one relay. A frame holds 2 GiB, with its headers.
-const RELAYED_BYTES_MAX: usize = 3 << 29;
+use crate::limits::exchange_instalments::{PIECE_BYTES_MAX, RELAYED_BYTES_MAX};
 
 /// What is left for later instalments.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]

@@ -34,17 +34,9 @@ use self::instalments::{Instalments, Pieces};
 pub use self::mailbox::Mailbox;
 use self::messages::Message;
 pub use self::messages::{Channel, Inbox, Outbox, SendBuffers};
-
-const PROBE_PAUSE: Duration = Duration::from_millis(500);
-const PROBE_LIMIT: Duration = Duration::from_secs(1);
-/// A dead peer is the coordinator's to notice, and sooner. This is for one that only its peers cannot reach.
-const UNANSWERED_PROBES_MAX: usize = 8;
-/// A large frame on a slow link may take long, but not for ever.
-const PROBES_IN_TRANSIT_MAX: usize = 240;
-/// How often one frame is asked for again.
-const RESENDS_MAX: usize = 3;
-/// Passing on an outbox of this size takes the leader about as long as a frame or two.
-const SHORTCUT_BYTES_MAX: usize = 64 << 10;
+use crate::limits::exchange::{
+    PROBE_LIMIT, PROBE_PAUSE, PROBES_IN_TRANSIT_MAX, RESENDS_MAX, SHORTCUT_BYTES_MAX, UNANSWERED_PROBES_MAX,
+};
 
 /// One worker's place among the workers of an epoch, and its end of their exchanges.
 ///

@@ -4,12 +4,12 @@
 //! read their edges into the partitioner and run it, a little in each migration step, while updates go on. The plan is
 //! some minutes old when the last vertex moves, and the policy mends what has changed by then.
 
+use crate::limits::migrate_rebuild::{STEP_TIME_MAX, TIME_PER_EFFORT};
 #[cfg(test)]
 mod tests;
 
 use std::iter::Peekable;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
@@ -29,9 +29,6 @@ use crate::shard::Shard;
 const UNPLACED_SHARE: f64 = 0.5;
 /// It is carried out if it leaves at most this share of the cut. Nearly every vertex moves, however small the gain.
 const WORTHWHILE_SHARE: f64 = 0.7;
-/// How long a step plans for each unit of effort, and at most.
-const TIME_PER_EFFORT: Duration = Duration::from_millis(500);
-const STEP_TIME_MAX: Duration = Duration::from_secs(1);
 /// The edges that a worker reads between two looks at the time.
 const READ_EDGES: usize = 100_000;
 

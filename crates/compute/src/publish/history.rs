@@ -23,14 +23,7 @@ use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
 
 use self::changes::ProgramHistory;
-
-/// A search ends its run after about this many operations, so that a long rule does not hold up other feeds.
-const SEARCH_WORK_MAX: usize = 1 << 24;
-/// A history of counters has this many times the usual room. With several replicas any may grow so far, in order to
-/// reach back over the last meetings.
-const GROWTH_MAX: usize = 8;
-/// Over a minute of the shortest supersteps, if every one of them leaps.
-const LEAPS_MAX: usize = 8192;
+use crate::limits::publish_history::{GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX};
 
 #[derive(Clone)]
 pub struct History {

@@ -25,17 +25,11 @@ use tidewater_protocol::results::{
 pub use self::scanner::Scanner;
 use super::digest::share_of_digests;
 use super::versions::Published;
+use crate::limits::publish_pins::{FULL_AGE_MAX, GROWTH_BYTES_MIN, LEASE_CHECK_INTERVAL, WHOLE_ACTIVITIES_MAX};
 use crate::rounds::HandsetUsers;
 
-const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Enough for the budgets of several gateways. What pins cost is bounded by eviction, not by this.
 pub const PINS_MAX: usize = 256;
-/// However short memory is, it may grow this much under a pin, so that a full cluster can still be read.
-const GROWTH_BYTES_MIN: u64 = 16 << 20;
-/// A pin also keeps what expiry would free, so while memory is full it is evicted at this age.
-const FULL_AGE_MAX: Duration = Duration::from_secs(30);
-/// So many activities are a few MiB at most.
-const WHOLE_ACTIVITIES_MAX: usize = 256;
 
 /// One worker's part of a pinned superstep.
 pub struct Pinned {

@@ -14,9 +14,7 @@ use tidewater_protocol::memory::{EMPTY_BYTES_MAX, FULL_PERCENT, slots_percent};
 use tidewater_protocol::results::{News, Proof, Summary, VertexResult, WorkerReport};
 
 use super::table::Table;
-
-/// Each failed epoch can leave one staged superstep behind. Forgetting an old one can only delay a read.
-const STAGED_MAX: usize = 3;
+use crate::limits::publish_versions::STAGED_MAX;
 
 /// One worker's results of one superstep.
 #[allow(missing_docs)]

@@ -24,11 +24,10 @@ use super::hubs::Demotions;
 use super::publication::Publication;
 use super::{Computation, Slice};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::limits::rounds_programs::SLICES_MAX;
 use crate::rounds::hubs;
 use crate::shard::Shard;
 
-/// Each round of a full run has at most this many slices,
-const SLICES_MAX: usize = 16;
 /// and fewer if their lists and messages, at this size for a vertex, would fit an instalment of an exchange.
 const SLICE_VERTEX_BYTES: usize = 1024;
 

@@ -10,9 +10,8 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::results::WorkerReport;
 
 use crate::exchange::{Channel, Inbox, SendBuffers};
+use crate::limits::shard_directory::JOIN_LOAD_PERCENT_MAX;
 
-/// New vertices stop joining a worker whose load is this many percent of the mean.
-const JOIN_LOAD_PERCENT_MAX: u64 = 104;
 /// What a new vertex is expected to weigh by the end of its first superstep.
 const NEWCOMER_LOAD: u64 = 8;
 

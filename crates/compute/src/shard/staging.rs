@@ -8,9 +8,7 @@ use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::MemoryGuard;
 
 use crate::exchange::{Aggregate, Inbox, Outbox};
-
-/// So many take a fifth of what the graph will, which is free until its values are computed.
-const ENDS_PER_VERTEX_MAX: usize = 4;
+use crate::limits::shard_staging::ENDS_PER_VERTEX_MAX;
 
 /// How many workers have a reason to add the staged calls now.
 #[derive(Clone, Copy, Pod, Zeroable)]

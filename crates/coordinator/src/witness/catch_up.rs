@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures::future::try_join;
 use tidewater_cluster::control::Control;
@@ -14,15 +13,9 @@ use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask_all;
 
 use super::{Trust, Witness};
+use crate::limits::witness_catch_up::{CALL_LIMIT, COORDINATOR_PATIENCE, STORE_RETRY_PAUSE};
+pub(super) use crate::limits::witness_catch_up::{STORE_PATIENCE, WARN_EVERY};
 use crate::witness::release_0_1;
-
-const CALL_LIMIT: Duration = Duration::from_secs(1);
-/// How long the last coordinators are waited for, if enough others answer. One that is just starting may know more.
-const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
-/// How long the store is waited for, if enough coordinators answer.
-pub(super) const STORE_PATIENCE: Duration = Duration::from_secs(2);
-const STORE_RETRY_PAUSE: Duration = Duration::from_secs(1);
-pub(super) const WARN_EVERY: Duration = Duration::from_secs(30);
 
 /// The id and the anchors that the witness at each address has given.
 pub(super) type Heard = BTreeMap<Address, (u64, Anchors)>;

@@ -7,8 +7,7 @@ use tidewater_model::Position;
 use tidewater_protocol::anchor::{LogRange, Objection};
 use tidewater_protocol::record_id::RecordId;
 
-/// How many records a witness remembers. Room for them is taken at once, so that it does not grow with age.
-pub(super) const RECORDS_MAX: usize = 1 << 16;
+pub(super) use crate::limits::witness_chain::RECORDS_MAX;
 
 /// Consecutive records, each with the running checksum that includes it.
 #[derive(Default)]

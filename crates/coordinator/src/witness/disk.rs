@@ -1,7 +1,6 @@
 //! Keeping a witness's records and anchors on its own disk.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use tidewater_cluster::control::Control;
 use tidewater_host::{Anchor, Host, LogError, LogName, PerLog, WitnessedRecord};
@@ -12,9 +11,7 @@ use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
 use super::{Known, Witness, anchored_after};
-
-const FAILURE_PAUSE: Duration = Duration::from_secs(1);
-const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+use crate::limits::witness_disk::{FAILURE_PAUSE, TRIM_INTERVAL};
 
 impl Witness {
     /// Reads its anchors, and sets the disk aside if they do not bind this cluster. Returns whether the disk is one that

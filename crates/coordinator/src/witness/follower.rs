@@ -13,16 +13,9 @@ use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
 use super::{Followed, Trust, Witness, anchored_after, log_of};
+use crate::limits::witness_follower::{LOOK_LIMIT, LOOK_PAUSE, REREAD_INTERVAL, SHORT_LOOKS_MAX, UNSYNCED_BYTES_MAX};
 use crate::witness::disk;
 
-/// A witness stops reading while its disk is this far behind.
-const UNSYNCED_BYTES_MAX: usize = 64 << 20;
-/// A log's end may seem to go back for some seconds. One that is short at so many looks in a row has lost records.
-const SHORT_LOOKS_MAX: usize = 10;
-const LOOK_PAUSE: Duration = Duration::from_secs(1);
-const LOOK_LIMIT: Duration = Duration::from_secs(4);
-/// How often records are read again while no leader takes them.
-const REREAD_INTERVAL: Duration = Duration::from_millis(1500);
 const THIS_WITNESS: &str = "this coordinator";
 
 /// A record that was anchored, and that the log lacks.

@@ -9,10 +9,9 @@ use tidewater_host::LogName;
 use tidewater_protocol::anchor::{Anchors, LogRange, Objection};
 
 use super::{Followed, Witness};
+use crate::limits::witness_last_writes::OLD_ANCHORS_MAX;
 
 const GATEWAY: &str = "a gateway";
-/// More than a cluster has gateways.
-const OLD_ANCHORS_MAX: usize = 1024;
 
 /// Anchors from before the chain that the log has been compared with. An idle gateway names the same one every second,
 /// and each comparison would take a reader of the log.

@@ -14,7 +14,6 @@ mod store;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures::future::select_all;
 use futures::{FutureExt, TryFutureExt};
@@ -30,9 +29,8 @@ use tidewater_protocol::record_id::RecordId;
 use self::chain::Chain;
 use self::follower::Follower;
 use self::last_writes::OldAnchors;
+use crate::limits::witness::VOTE_LIMIT;
 
-/// How long a vote waits for the records to be read and synced.
-const VOTE_LIMIT: Duration = Duration::from_secs(2);
 /// An anchor covers at least this many records, since the last few may be ones that any log could have.
 const ANCHORED_RECORDS_MIN: Position = 64;
 

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::control::Control;
@@ -13,9 +12,7 @@ use tidewater_protocol::error::ControlError;
 
 use super::disk::ends;
 use super::{Known, Witness};
-
-/// How often the active coordinator stores anchors for which no vote waits.
-const INTERVAL: Duration = Duration::from_secs(1);
+use crate::limits::witness_store::INTERVAL;
 
 /// Whether `newer` makes `older` needless, given that the logs contain both. Of two that reach as far, just one does.
 fn supersedes(newer: &Anchors, older: &Anchors) -> bool {

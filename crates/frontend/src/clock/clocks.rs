@@ -6,6 +6,7 @@
 //! All the machines may have one time server, too. A new gateway has nothing of its own to hold their clocks against, so
 //! it goes by the [`TimeNote`] that the gateways before it have left in the control log.
 
+use crate::limits::clock_clocks::{NOTED_BOOTS_MAX, UNDISTURBED_MIN};
 #[cfg(test)]
 mod tests;
 
@@ -21,10 +22,6 @@ const TOLERANCE_MS: u64 = 1000;
 const WRONG_MS: u64 = 3000;
 /// With this many clocks, the median lies between two right ones whatever the other says.
 const QUORUM: usize = 3;
-/// A note has the boots of so many machines at most.
-const NOTED_BOOTS_MAX: usize = 8;
-/// With fewer machines that are undisturbed since the note, the loss of one would leave none.
-const UNDISTURBED_MIN: usize = 2;
 /// However short the window, an idle cluster renews its note no more often than this.
 const NOTE_LIFE_MIN_MS: i64 = 600_000;
 

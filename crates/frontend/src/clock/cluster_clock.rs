@@ -18,10 +18,8 @@ use tidewater_protocol::rpc::ask;
 
 use super::advance::Advance;
 use super::clocks::{Clocks, Node, Reading, WrongClock};
+use crate::limits::clock_cluster_clock::{READING_INTERVAL, READING_LIMIT};
 
-const READING_INTERVAL: Duration = Duration::from_secs(1);
-/// A reading is behind by as long as its answer took, so a slower one is of no use.
-const READING_LIMIT: Duration = Duration::from_secs(1);
 /// In a larger cluster, each poll asks a different few.
 const WORKERS_PER_POLL: usize = 8;
 

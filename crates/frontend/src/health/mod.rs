@@ -26,11 +26,8 @@ use tidewater_protocol::rpc::ask_all;
 use self::probe_results::{Known, ProbeResults, Reach, WorkerProbe};
 use self::zones::ZoneLayout;
 pub use self::zones::{ZoneHarm, ZoneLoss};
+use crate::limits::health::{PROBE_LIMIT, PROBE_PAUSE, ZONE_PROBE_PAUSE};
 use crate::read::Reader;
-
-const PROBE_PAUSE: Duration = Duration::from_secs(1);
-const ZONE_PROBE_PAUSE: Duration = Duration::from_secs(5);
-const PROBE_LIMIT: Duration = Duration::from_secs(3);
 
 /// The state of the cluster and of the way to it. Where several of these hold, the first is reported.
 #[derive(Clone, Debug, PartialEq, Eq)]

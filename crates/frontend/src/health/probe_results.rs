@@ -8,12 +8,10 @@ use tidewater_model::Position;
 use tidewater_protocol::epoch::Epoch;
 
 use super::{Dependency, Health};
+use crate::limits::health_probe_results::{LAG_MAX, UNSTABLE_SPAN};
 
-/// A record that has waited this long is overdue. Supersteps take tenths of a second.
-const LAG_MAX: Duration = Duration::from_secs(5);
 /// So many epochs within this time are a loop. One lost worker costs two: one as it goes, and one as it comes back.
 const UNSTABLE_EPOCHS: usize = 4;
-const UNSTABLE_SPAN: Duration = Duration::from_secs(180);
 /// At one a second, a lag is exact to ten minutes. Beyond that it may be overstated.
 const ENDS_KEPT: usize = 600;
 

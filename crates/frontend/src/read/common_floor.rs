@@ -20,21 +20,12 @@ use tidewater_protocol::rpc::ask;
 use super::READ_LIMIT;
 use super::floor_poll::poll;
 use super::view::View;
+use crate::limits::read_common_floor::{
+    CROWD_PAUSE, LOG_HEAD_START, NEWS_PATIENCE, POLL_HEAD_START, PROOF_INTERVAL, PROOF_LIFETIME,
+};
 
-/// How long after the control log a worker may take to tell of a superstep, before it is asked.
-const NEWS_PATIENCE: Duration = Duration::from_millis(50);
-/// How long the way that won the last search is left to itself, if that was a poll,
-const POLL_HEAD_START: Duration = Duration::from_millis(8);
-/// and if it was the log.
-const LOG_HEAD_START: Duration = Duration::from_millis(1);
-/// While reads come, the log's true end is found this often whichever way wins.
-const PROOF_INTERVAL: Duration = Duration::from_secs(5);
-/// A poll counts for this long after that. Witnesses that are cut off with this gateway cannot tell it that an operator
-/// has replaced them.
-const PROOF_LIFETIME: Duration = Duration::from_secs(15);
 /// A search that has served this many reads is followed by a pause, in which more gather for the next.
 const CROWD: usize = 8;
-const CROWD_PAUSE: Duration = Duration::from_micros(100);
 
 /// Looks for the floor, once for all the reads that are waiting.
 #[derive(Default)]

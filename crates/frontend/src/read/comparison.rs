@@ -1,7 +1,6 @@
 //! Holding a shadow and a serving replica at one cutoff, which under a stream only a meeting can be.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join;
 use tidewater_host::race;
@@ -10,12 +9,7 @@ use tidewater_protocol::results::PinMoment;
 
 use super::pin::Pin;
 use super::{ReadError, ReaderState};
-
-/// Long enough for both leaders to have the request before the meeting is called.
-const CALL_PAUSE: Duration = Duration::from_millis(500);
-/// Each attempt fails if one of the two was still short of an earlier meeting.
-const ATTEMPTS_MAX: usize = 5;
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
+use crate::limits::read_comparison::{ATTEMPT_LIMIT, ATTEMPTS_MAX, CALL_PAUSE};
 
 /// Pins of the serving replica that is ahead and of the shadow, in that order.
 pub(super) async fn pin_both(reader: &ReaderState, shadow: usize) -> Result<[Pin; 2], ReadError> {

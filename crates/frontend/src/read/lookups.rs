@@ -3,12 +3,12 @@
 //! Each worker has one call under way at most, and the reads that come meanwhile share the next. So a lone read never
 //! waits, and the busier a gateway is, the less a read costs. `journal/single-reads.md` has the figures.
 
+use crate::limits::read_lookups::HEDGE_DELAY;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, select};
@@ -21,9 +21,6 @@ use tidewater_protocol::results::{Proof, Stamped, VertexResult};
 use tidewater_protocol::rpc::ask;
 
 use super::READ_LIMIT;
-
-/// A worker that has not answered by now may be frozen or short of CPU, so the backups of its buckets are asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(3);
 
 type Found = Stamped<Option<VertexResult>>;
 

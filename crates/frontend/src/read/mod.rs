@@ -43,12 +43,8 @@ pub(crate) use self::selector::LAG_MAX;
 use self::selector::ReplicaSelector;
 pub(crate) use self::view::{ReplicaView, View};
 use crate::clock::{ClusterClock, Present, WrongClock};
+use crate::limits::read::{PIN_REQUESTS_MAX, READ_LIMIT, READ_RETRY_PAUSE};
 use crate::write::{LogHandle, UnverifiedLogs};
-
-const READ_LIMIT: Duration = Duration::from_secs(1);
-const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// Requests for pins that one leader has yet to answer, whether or not anyone still wants them.
-const PIN_REQUESTS_MAX: usize = 16;
 
 /// How recent an answer must be.
 #[derive(Clone, Copy, Debug, Default)]

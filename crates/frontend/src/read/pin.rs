@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
@@ -22,14 +21,8 @@ use tidewater_protocol::rpc::{Request, ask, ask_all};
 
 use super::ReadError;
 use super::selector::ReplicaSelector;
+use crate::limits::read_pin::{FULL_RUN_LIMIT, PINNING_LIMIT, QUERY_LIMIT, WORKERS_AT_ONCE_MIN};
 
-/// The leader answers when the next superstep completes, and that may be a long one.
-const PINNING_LIMIT: Duration = Duration::from_secs(120);
-/// On billions of edges, a full run takes minutes.
-const FULL_RUN_LIMIT: Duration = Duration::from_secs(900);
-const QUERY_LIMIT: Duration = Duration::from_secs(10);
-/// An export asks at least this many workers at once, so that it does not spend its time on round trips.
-const WORKERS_AT_ONCE_MIN: usize = 4;
 /// In a large cluster it asks one in this many.
 const WORKERS_PER_ASKED: usize = 16;
 /// The users of so many handsets are a few MiB at most.

@@ -17,13 +17,7 @@ use tidewater_protocol::rpc::{Request, ask};
 
 use super::view::{ReplicaView, View};
 use super::{READ_LIMIT, READ_RETRY_PAUSE};
-
-/// For the questions that a worker holds back until it has something to say.
-const LONG_POLL_LIMIT: Duration = Duration::from_millis(1200);
-/// Between two requests to a leader to pass a number.
-const PASS_PAUSE: Duration = Duration::from_millis(50);
-/// A home that has not answered by now may be frozen, so its backup is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(25);
+use crate::limits::read_replica::{HEDGE_DELAY, LONG_POLL_LIMIT, PASS_PAUSE};
 
 /// Hears of each superstep that a replica completes, from one worker of its newest epoch, and moves on to the next if
 /// that fails.

@@ -3,6 +3,8 @@
 //! A question goes to the replica that is ahead. If that is silent, it goes to any other as soon as that has passed the
 //! floor. The selector knows nothing of what is asked, so reads, pins, feeds and inquiries all fail over in the same way.
 
+pub(crate) use crate::limits::read_selector::LAG_MAX;
+use crate::limits::read_selector::SWITCH_DELAY;
 #[cfg(test)]
 mod tests;
 
@@ -21,11 +23,6 @@ use tidewater_protocol::results::{Stamp, Stamped, Summary};
 use super::serving::Serving;
 use super::view::{ReplicaView, View};
 use super::{Answer, READ_LIMIT, READ_RETRY_PAUSE, ReadError, Wanted};
-
-/// A replica that has not answered by now may have lost a machine, so the others are asked too.
-const SWITCH_DELAY: Duration = Duration::from_millis(50);
-/// Work that is bound to one replica leaves it once that is this far behind another.
-pub(crate) const LAG_MAX: Duration = Duration::from_secs(1);
 
 /// One gateway's choice among the replicas, and the floor that they all share.
 pub(crate) struct ReplicaSelector {

@@ -15,11 +15,8 @@ use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Crossings, Layout, Trigger};
 use tidewater_protocol::rpc::ask_all;
 
+use crate::limits::subscribe::{GAP_DELAY, SEARCH_LIMIT};
 use crate::read::{LAG_MAX, ReadError, Reader, ReplicaView, View, Wanted};
-
-const SEARCH_LIMIT: Duration = Duration::from_secs(5);
-/// A feed that can leave its replica only with a gap waits this long for that replica first.
-const GAP_DELAY: Duration = Duration::from_secs(2);
 
 /// The crossings of one threshold or rule, each once and in order, or else a gap that covers it.
 pub struct Subscription {

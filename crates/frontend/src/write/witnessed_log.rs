@@ -21,18 +21,10 @@ use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::rpc::ask;
 
 use super::last_write::LastWrite;
+use crate::limits::write_witnessed_log::{
+    LAG_MAX, LOOK_UPS_MAX, MEMORY_LIMIT, RECHECK_PAUSE, RECORDS_PER_VOTE_MAX, WAIT,
+};
 
-/// How long an append waits for the witnesses, both before and after its record is logged.
-const WAIT: Duration = Duration::from_secs(5);
-const RECHECK_PAUSE: Duration = Duration::from_secs(1);
-/// How long this gateway may take to read the control log as far as a witness has.
-const LAG_MAX: Duration = Duration::from_secs(2);
-/// How long a witness may take to say what it remembers.
-const MEMORY_LIMIT: Duration = Duration::from_millis(250);
-/// A look into the log takes a reader of its own, which is dear.
-const LOOK_UPS_MAX: usize = 2;
-/// The most records that share one vote.
-const RECORDS_PER_VOTE_MAX: usize = 128;
 const NO_MAJORITY: &str =
     "most witnesses do not answer: coordinators are down, or this gateway's logs are not the cluster's";
 

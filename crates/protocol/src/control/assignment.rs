@@ -6,9 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::format::{FormatError, append, take};
 
 use super::state::ControlState;
-
-/// Far more than the state of the largest cluster.
-const BYTES_MAX: u64 = 1 << 28;
+use crate::limits::control_assignment::BYTES_MAX;
 
 /// A [`ControlState`], compressed. It lists much the same members for the epoch and for each checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,11 +13,10 @@ use super::replica::{Checkpoint, Declaration};
 use super::state::ControlState;
 use super::switches::SwitchOff;
 use super::time_note::TimeNote;
+use crate::limits::control_backups::HOLDS_MAX;
 use crate::settings::Settings;
 
 const HELD: Format = Format { name: "description of a hold", tag: *b"TWho", version: 5 };
-/// Each hold makes every snapshot of the control log larger.
-const HOLDS_MAX: usize = 4;
 /// If the newest checkpoint turns out to be damaged, a backup takes an older one.
 const CHECKPOINTS_HELD: usize = 3;
 

@@ -9,10 +9,10 @@ use tidewater_host::RECORD_BYTES_MAX;
 use tidewater_model::format::{Format, FormatError};
 use zstd::zstd_safe::CParameter;
 
+use crate::limits::control_compression::BYTES_MAX;
+
 /// It holds a whole control record, with that one's own envelope.
 const COMPRESSED: Format = Format { name: "compressed snapshot", tag: *b"TWcz", version: 1 };
-/// Far more than the state of the largest cluster.
-const BYTES_MAX: u64 = 1 << 28;
 
 pub(super) fn compress_if_large(record: Bytes) -> Bytes {
     if record.len() <= RECORD_BYTES_MAX {

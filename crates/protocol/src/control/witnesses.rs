@@ -7,10 +7,8 @@ use tidewater_host::Address;
 use tidewater_model::Position;
 
 use super::state::{ControlRecord, ControlState};
+use crate::limits::control_witnesses::ENROLLED_MAX;
 use crate::site::Site;
-
-/// Coordinators that have moved leave their addresses behind, so only the latest are kept.
-const ENROLLED_MAX: usize = 16;
 
 /// A change of the witnesses' list, until the new ones have anchored all that the former ones had.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

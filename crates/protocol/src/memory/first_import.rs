@@ -6,6 +6,7 @@
 
 use super::VERTEX_BYTES;
 use crate::graph_sketch::GraphSketch;
+use crate::limits::memory_first_import::PAIR_BYTES_MAX;
 
 /// Workers are large if their limit is at least this.
 const LARGE_LIMIT_BYTES: u64 = 2 << 30;
@@ -24,8 +25,6 @@ const SETTLED_VERTEX_BYTES: u64 = 160;
 const MIRROR_BYTES: u64 = 90;
 /// and for each pair of neighbours,
 const USUAL_PAIR_BYTES: u64 = 22;
-/// or this much if the pair is cut, and both of its ends have long lists.
-const PAIR_BYTES_MAX: u64 = 44;
 /// An edge whose calls are too many to pack takes this much more,
 const HEAVY_EDGE_BYTES: u64 = 112;
 /// and it takes so many calls to make one: eight on each of two days.

@@ -5,9 +5,7 @@ use std::ops::Range;
 use tidewater_model::Rank;
 
 use crate::epoch::Member;
-
-/// Machines with fewer workers than this, on average, would make too many groups. Their workers are lumped together.
-const MACHINE_WORKERS_MIN: usize = 3;
+use crate::limits::route_host_groups::MACHINE_WORKERS_MIN;
 
 /// A division of the workers into runs of ranks.
 #[derive(Debug)]

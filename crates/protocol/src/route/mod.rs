@@ -13,16 +13,8 @@ use tidewater_model::Rank;
 
 use self::host_groups::HostGroups;
 use crate::epoch::{Epoch, Member};
+use crate::limits::route::{BULK_DIRECT_WORKERS_MAX, DIRECT_WORKERS_MAX, GRID_WORKERS_MAX, SHARED_DIRECT_WORKERS_MAX};
 
-/// Up to this many workers, passing messages on costs more than the frames that it saves. See `journal/routes.md`.
-const DIRECT_WORKERS_MAX: usize = 16;
-/// The same if all frames go through shared memory, where waking a worker for a second leg costs as much as many frames.
-/// See `journal/shared-memory-frames.md`.
-const SHARED_DIRECT_WORKERS_MAX: usize = 32;
-/// Up to this many, a third leg costs more than the frames that it saves, unless it keeps them off the network.
-const GRID_WORKERS_MAX: usize = 32;
-/// Up to this many, large messages go directly. Beyond it, connections between all pairs would cost too much memory.
-const BULK_DIRECT_WORKERS_MAX: usize = 128;
 /// With so many workers, an exchange in which only the leader has much to say goes through the leader. With fewer that
 /// would save hardly a frame, and with more the leader would take too long over its frames.
 const STAR_WORKERS: RangeInclusive<usize> = 8..=64;

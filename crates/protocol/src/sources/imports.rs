@@ -7,8 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Import, KnownFile, Position, Source, Time};
 
-/// An importer that dies never ends its import, so half are forgotten once there are more than this.
-const OPEN_MAX: usize = 256;
+use crate::limits::sources_imports::OPEN_MAX;
 
 /// An import that has begun and not ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,9 +14,8 @@ use tidewater_host::{Host, Task};
 use tidewater_model::Position;
 use tidewater_protocol::error::EpochError;
 
-const PROBE_PAUSE: Duration = Duration::from_millis(250);
-/// About what a new epoch takes, besides loading.
-const EPOCH_TIME: Duration = Duration::from_secs(1);
+use crate::limits::checkpoint_fallback::{EPOCH_TIME, PROBE_PAUSE};
+
 /// Applying updates takes at least about this many times as long as loading the graph that they make.
 const REPLAY_PER_LOAD: u32 = 4;
 

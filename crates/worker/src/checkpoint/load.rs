@@ -17,9 +17,8 @@ use tidewater_protocol::store::checkpoint_keys::{Kind, key};
 
 use super::open;
 use crate::leader::Sequencer;
+use crate::limits::checkpoint_load::STORE_PATIENCE;
 
-/// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
-const STORE_PATIENCE: Duration = Duration::from_secs(10);
 const FETCHES_AT_ONCE: usize = 32;
 
 /// One worker's partition in a checkpoint, as it was stored.

@@ -17,8 +17,7 @@ use tidewater_protocol::store::checkpoint_keys::{Kind, key};
 
 use super::plan::{Barrier, Urgency};
 use super::seal;
-
-const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
+use crate::limits::checkpoint_upload::{REST_MAX, RESTING_SLOTS_MAX, RETRY_PAUSE_MAX};
 
 /// A base shares its links and disks with supersteps and the log. So after each part a worker rests, for long enough
 /// that its machine spends only one part in this many of the time on bases, however slow they are to store.
@@ -26,11 +25,6 @@ const TIME_PER_STORING: u32 = 4;
 /// Every worker encodes its base at once. A low priority is not enough: with no core idle, some worker is kept waiting
 /// at each exchange. Longer rests would cost memory, since pages that change meanwhile exist twice.
 const TIME_PER_ENCODING: u32 = 6;
-/// A graph with more slots than this rests no longer in all, or a third of its pages would come to exist twice. A worker
-/// of that size has a core to itself, with others to spare.
-const RESTING_SLOTS_MAX: u32 = 2 << 20;
-/// A store that is slow to answer is no reason to take many minutes. Much less would not spare a slow link.
-const REST_MAX: Duration = Duration::from_secs(4);
 
 /// A delta or a base on its way. Dropping it stops the work.
 pub(super) struct Upload {

@@ -25,10 +25,7 @@ use super::read_ahead::{Logged, ReadAhead, UPDATE_BYTES, first_chunks};
 use super::sequencer::Sequencer;
 use super::shared_cutoffs::SharedCutoffs;
 use crate::chunks::read_chunk;
-
-/// A log's end may briefly seem to go back.
-/// One that stays short for this many checks, a second apart, has lost records.
-const SHORT_LOG_CHECKS_MAX: usize = 30;
+use crate::limits::leader_applier::SHORT_LOG_CHECKS_MAX;
 
 /// Reads the update log, and divides it into supersteps and waves. It knows nothing of what else a superstep does.
 ///

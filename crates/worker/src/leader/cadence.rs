@@ -5,10 +5,9 @@
 
 use std::time::Duration;
 
-/// That fixed cost grows with the number of workers, and so do both the wait and the batch that ends it early.
-const INTERVAL_PER_WORKER: Duration = Duration::from_micros(4_500);
+use crate::limits::leader_cadence::{INTERVAL_MAX, INTERVAL_PER_WORKER};
+
 const UPDATES_PER_WORKER: u64 = 128;
-const INTERVAL_MAX: Duration = Duration::from_millis(72);
 /// After a lull, so many more supersteps follow the first at once. Someone who makes a few writes never waits.
 const BURST: u32 = 4;
 

@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-/// A superstep that is not shorter than the last by one part in this many has found the stream's own pace.
-const DWINDLING_MIN: u32 = 10;
+use crate::limits::leader_catch_up::DWINDLING_MIN;
 
 #[derive(Debug, Default)]
 pub(super) struct CatchUp {

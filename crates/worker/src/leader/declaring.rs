@@ -4,7 +4,6 @@
 //! declaration, whether or not that was completed. So the record that completes a superstep needs no vote of its own.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::channel::oneshot;
 use tidewater_cluster::control::Control;
@@ -14,10 +13,8 @@ use tidewater_protocol::anchor::{Depth, LogRange, Motion};
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::error::EpochError;
 
+use crate::limits::leader_declaring::PAIRING_WAIT_MAX;
 use crate::timing::PhaseTimer;
-
-/// How long a completion waits for the next declaration. Sequencing a wave and the vote on it take about half of this.
-const PAIRING_WAIT_MAX: Duration = Duration::from_millis(3);
 
 /// One of the two ends at which a completion and the next declaration wait for each other, so that they are appended
 /// together. A log takes one request at a time, and the later record would otherwise wait for the whole of the earlier's.
@@ -135,6 +132,8 @@ async fn complete(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tidewater_host::MemoryCluster;
 
     use super::*;

@@ -9,15 +9,8 @@ use std::time::Duration;
 use tidewater_model::Position;
 use tidewater_protocol::sources::Imports;
 
-/// An importer that sends no new row for this long is no longer waited for. It is less than the lag at which gateways
-/// refuse other writes.
-pub(super) const IMPORT_TIMEOUT: Duration = Duration::from_secs(20);
-/// The longest that the results of a graph in use are held back.
-const HOLD_MAX: Duration = Duration::from_secs(15);
-/// An import that outweighs the graph leaves its results saying little, so it is waited for this long,
-const FIRST_HOLD: Duration = Duration::from_secs(300);
-/// and beyond that for as long as it has averaged 50,000 new rows a second.
-const FIRST_HOLD_PER_ROW: Duration = Duration::from_micros(20);
+pub(super) use crate::limits::leader_import_wait::IMPORT_TIMEOUT;
+use crate::limits::leader_import_wait::{FIRST_HOLD, FIRST_HOLD_PER_ROW, HOLD_MAX};
 
 /// The imports that have brought new rows to one superstep.
 #[derive(Debug)]

@@ -5,6 +5,7 @@
 //! hardly any have led up to it. This is a function of the log alone, so replicas agree.
 //! `journal/leaps.md` has the reasons.
 
+use crate::limits::leader_leap_guard::KEPT_CALLS_MIN;
 mod recent_calls;
 #[cfg(test)]
 mod tests;
@@ -23,8 +24,6 @@ use self::waiting_calls::WaitingCalls;
 
 /// However short the window, a stream that is this many seconds behind is at the present.
 const LIVE_LAG_MIN: Time = 60;
-/// A leap that ends no more calls than this is not worth a checkpoint.
-const KEPT_CALLS_MIN: u64 = 10;
 
 /// What the rule remembers of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

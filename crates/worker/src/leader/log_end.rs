@@ -3,8 +3,6 @@
 //! If the control log has gone back together with every witness, supersteps may have been shown that nobody remembers.
 //! The leap puts the next number above theirs, and this puts its cutoff at or beyond theirs.
 
-use std::time::Duration;
-
 use futures::TryFutureExt;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::quorum::await_majority;
@@ -12,9 +10,7 @@ use tidewater_model::{Position, Record};
 use tidewater_protocol::anchor::{Depth, LogRange, Motion};
 
 use super::read_ahead::ReadAhead;
-
-/// How long a record is waited for that no superstep is known to have taken.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
+use crate::limits::leader_log_end::SILENCE_MAX;
 
 /// Where the update log ended when an epoch's first superstep asked.
 pub(super) struct LogEnd {

@@ -48,9 +48,8 @@ pub(crate) use self::restart::SavedSequencer;
 use self::scheduler::Scheduler;
 pub use self::sequencer::Sequencer;
 use self::shared_cutoffs::SharedCutoffs;
+use crate::limits::leader::IDLE_TICK;
 
-/// How often an idle leader looks for a reason to run a superstep that brings no updates.
-const IDLE_TICK: Duration = Duration::from_millis(250);
 const DECLARED: &str = "a superstep's last wave declares it";
 
 /// The leader of one epoch.

@@ -3,36 +3,22 @@
 use std::time::Duration;
 
 use super::IDLE_TICK;
+use crate::limits::leader_pacing::{
+    EFFORT_MAX, EFFORT_MIN, EFFORT_UNIT, OVERDUE_MIN, SHORT_SUPERSTEP, STEADY_EFFORT_MAX, STEP_TIME_MAX,
+    UNSAVED_MOVES_MAX,
+};
 
 /// Roughly what a move sends for each unit of its load.
 const MIGRATION_BYTES_PER_LOAD: f64 = 40.0;
-/// Under a stream a migration step may take as long as the superstep before it, up to this. A longer step makes the
-/// next superstep longer, so without a limit each would feed the other.
-const STEP_TIME_MAX: Duration = Duration::from_millis(170);
 /// No step follows a superstep that is this many times as long as usual. The updates that gathered meanwhile would wait
 /// for that superstep, for the step, and for a next superstep that both have made longer.
 const OVERDUE_FACTOR: f32 = 1.15;
-/// But a superstep this short leaves room for a step, whatever is usual.
-const OVERDUE_MIN: Duration = Duration::from_millis(250);
 /// What is usual is a mean over about this many supersteps.
 const USUAL_SUPERSTEPS: u32 = 16;
 /// Effort follows the time that steps take by at most these factors a step, since one step says little about the next.
 const EFFORT_CHANGE: (f32, f32) = (0.8, 1.1);
-/// Steps that only plan are quick at any effort, and the first to move vertices must not hold updates up for long.
-const STEADY_EFFORT_MAX: f32 = 0.4;
-/// An update waits for up to two supersteps. If they are longer than this it cannot be fresh within a second anyway.
-const SHORT_SUPERSTEP: Duration = Duration::from_millis(500);
-/// A superstep that is longer by this much earns an effort of 1: a migration step of a tenth to a third of a second.
-const EFFORT_UNIT: Duration = Duration::from_secs(1);
 /// Idle time earns effort this many times more slowly, since the update that ends it will wait for the whole step.
 const IDLE_DISCOUNT: u32 = 4;
-/// With less, a step would be all exchanges and no work.
-const EFFORT_MIN: f32 = 0.1;
-/// With more, steps would be no fewer, for want of room at the destinations.
-const EFFORT_MAX: f32 = 8.0;
-/// The first placement moves the whole graph several times over, and a checkpoint of that holds nothing that cannot be done again.
-/// So moves alone call for one only when they stop, or have gone on for this long.
-const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
 
 /// What became of placement after a superstep.
 #[derive(Clone, Copy, Debug)]

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::TryFutureExt;
 use tidewater_host::{Entry, Host, Log, LogError, LogReader, Task, Watched};
@@ -14,9 +13,9 @@ use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
 use tidewater_protocol::record_id::RecordId;
 
 use super::sequencer::Sequencer;
+use crate::limits::leader_read_ahead::RECORD_ID_LIMIT;
 
 pub(super) const UPDATE_BYTES: u64 = size_of::<Update>() as u64;
-const RECORD_ID_LIMIT: Duration = Duration::from_secs(10);
 
 pub(super) struct Logged {
     pub position: Position,
@@ -217,6 +216,8 @@ async fn fill(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tidewater_host::MemoryCluster;
     use tidewater_model::{Batch, Change, Source};
     use tidewater_protocol::control::Declaration;

@@ -9,13 +9,7 @@ use std::time::Duration;
 
 use tidewater_model::Position;
 
-/// The others are late if none has declared a cutoff of this replica's after this long, nor after one and a half of
-/// its supersteps.
-const LATENESS_MIN: Duration = Duration::from_millis(250);
-/// A slow replica is level for a moment after each declaration, so it must have been punctual for this long.
-const PUNCTUALITY: Duration = Duration::from_secs(3);
-/// Placement waits for the others only for this long, since they may stay slow or down.
-const WAIT_MAX: Duration = Duration::from_secs(120);
+use crate::limits::leader_replica_lag::{LATENESS_MIN, PUNCTUALITY, WAIT_MAX};
 
 /// What one leader has seen of the other replicas that serve readers.
 #[derive(Debug, Default)]

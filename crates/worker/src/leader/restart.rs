@@ -10,12 +10,8 @@ use tidewater_protocol::error::EpochError;
 
 use super::{Leader, Sequencer};
 use crate::checkpoint::Loader;
+use crate::limits::leader_restart::{PAUSE_MIN, PAUSE_PER_SOURCE};
 use crate::own_logs;
-
-/// The next wave after a save copies the sources, so saves are this far apart for each source,
-const PAUSE_PER_SOURCE: Duration = Duration::from_micros(50);
-/// and at least this far.
-const PAUSE_MIN: Duration = Duration::from_millis(100);
 
 /// The sequencer as of a recent superstep that cannot be undone, if this worker led that.
 #[derive(Default)]

@@ -15,9 +15,8 @@ use tidewater_protocol::control::{ControlRecord, ControlState, Cutoffs};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
-/// A replica takes in turn as many of the newest cutoffs as it can in this time, and leaps over the older ones. If the
-/// quickest replica is lost, reads wait this much longer, and a feed that was less far behind has no gap.
-const CATCH_UP_MAX: Duration = Duration::from_millis(500);
+use crate::limits::leader_shared_cutoffs::CATCH_UP_MAX;
+
 /// The pace is the median of this many supersteps, so that one stall does not cause a leap.
 const SUPERSTEPS_TIMED: usize = 5;
 

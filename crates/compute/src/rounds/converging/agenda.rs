@@ -6,9 +6,7 @@ use std::ops::Range;
 use tidewater_graph::Slot;
 
 use super::histories::Round;
-
-/// A list shorter than this grows without being searched for repeats.
-const UNMERGED_MAX: usize = 1 << 12;
+use crate::limits::rounds_converging_agenda::UNMERGED_MAX;
 
 /// A vertex whose history is in doubt from the round in which it is due, up to `until`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

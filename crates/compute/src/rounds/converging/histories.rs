@@ -14,6 +14,7 @@ use tidewater_programs::Word;
 use tidewater_protocol::error::EpochError;
 
 use crate::exchange::SendBuffers;
+use crate::limits::rounds_converging_histories::SHARED_CHANGES_MAX;
 use crate::rounds::slot_vec::{SlotVec, SlotView};
 use crate::rounds::wire::{MALFORMED, known_slot, take_plain};
 
@@ -24,9 +25,6 @@ pub(super) const NEVER: Round = Round::MAX;
 
 /// A sweep reads every slot, so it also waits for one new entry for each so many slots.
 const SLOTS_PER_UNSWEPT_ENTRY: usize = 4;
-
-/// The most changes that a history keeps in the shared list.
-const SHARED_CHANGES_MAX: usize = 16;
 
 /// A value, and the round from which it holds.
 #[derive(Clone, Copy, Pod, Zeroable)]

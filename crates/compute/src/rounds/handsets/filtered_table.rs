@@ -5,9 +5,7 @@ use tidewater_graph::Checked;
 use tidewater_model::hash::mix;
 
 use super::pair_table::PairTable;
-
-/// With more numbers than this in each word of the filter, over one absent number in twenty would pass it.
-const NUMBERS_PER_WORD_MAX: usize = 8;
+use crate::limits::rounds_handsets_filtered_table::NUMBERS_PER_WORD_MAX;
 
 pub(super) struct FilteredTable<Value: Pod> {
     table: PairTable<Value>,

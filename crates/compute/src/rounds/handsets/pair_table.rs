@@ -6,12 +6,8 @@ use std::sync::Arc;
 use bytemuck::Pod;
 use tidewater_graph::Checked;
 
+use crate::limits::rounds_handsets_pair_table::{PAGE_ENTRIES_MAX, PAGE_ENTRIES_MIN};
 use crate::rounds::wire::Keyed;
-
-/// A page of about a kilobyte is quick to copy, and its allocation costs each entry about two bytes.
-const PAGE_ENTRIES_MAX: usize = 96;
-/// A smaller page is merged into the one before it.
-const PAGE_ENTRIES_MIN: usize = PAGE_ENTRIES_MAX / 4;
 
 type Pair = (u64, u64);
 type Bound = (Checked<u64>, Checked<u64>);

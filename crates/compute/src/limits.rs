@@ -1,0 +1,97 @@
+//! This crate's durations and limits, under the names of the modules that use them.
+
+use std::time::Duration;
+
+pub(crate) mod exchange_instalments {
+    /// A longer message goes in pieces, since a network's frames have a limit and a relay puts several senders' into one.
+    pub(crate) const PIECE_BYTES_MAX: usize = 64 << 20;
+    /// What all senders' instalments may come to if they can meet at one relay. A frame holds 2 GiB, with its headers.
+    pub(crate) const RELAYED_BYTES_MAX: usize = 3 << 29;
+}
+
+pub(crate) mod exchange {
+    use super::Duration;
+
+    pub(crate) const PROBE_PAUSE: Duration = Duration::from_millis(500);
+    pub(crate) const PROBE_LIMIT: Duration = Duration::from_secs(1);
+    /// A dead peer is the coordinator's to notice, and sooner. This is for one that only its peers cannot reach.
+    pub(crate) const UNANSWERED_PROBES_MAX: usize = 8;
+    /// A large frame on a slow link may take long, but not for ever.
+    pub(crate) const PROBES_IN_TRANSIT_MAX: usize = 240;
+    /// How often one frame is asked for again.
+    pub(crate) const RESENDS_MAX: usize = 3;
+    /// Passing on an outbox of this size takes the leader about as long as a frame or two.
+    pub(crate) const SHORTCUT_BYTES_MAX: usize = 64 << 10;
+}
+
+pub(crate) mod migrate_rebuild {
+    use super::Duration;
+
+    /// How long a step plans for each unit of effort, and at most.
+    pub(crate) const TIME_PER_EFFORT: Duration = Duration::from_millis(500);
+    pub(crate) const STEP_TIME_MAX: Duration = Duration::from_secs(1);
+}
+
+pub(crate) mod publish_history {
+    /// A search ends its run after about this many operations, so that a long rule does not hold up other feeds.
+    pub(crate) const SEARCH_WORK_MAX: usize = 1 << 24;
+    /// A history of counters has this many times the usual room. With several replicas any may grow so far, in order to
+    /// reach back over the last meetings.
+    pub(crate) const GROWTH_MAX: usize = 8;
+    /// Over a minute of the shortest supersteps, if every one of them leaps.
+    pub(crate) const LEAPS_MAX: usize = 8192;
+}
+
+pub(crate) mod publish_pins {
+    use super::Duration;
+
+    pub(crate) const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+    /// However short memory is, it may grow this much under a pin, so that a full cluster can still be read.
+    pub(crate) const GROWTH_BYTES_MIN: u64 = 16 << 20;
+    /// A pin also keeps what expiry would free, so while memory is full it is evicted at this age.
+    pub(crate) const FULL_AGE_MAX: Duration = Duration::from_secs(30);
+    /// So many activities are a few MiB at most.
+    pub(crate) const WHOLE_ACTIVITIES_MAX: usize = 256;
+}
+
+pub(crate) mod publish_versions {
+    /// Each failed epoch can leave one staged superstep behind. Forgetting an old one can only delay a read.
+    pub(crate) const STAGED_MAX: usize = 3;
+}
+
+pub(crate) mod rounds_converging_agenda {
+    /// A list shorter than this grows without being searched for repeats.
+    pub(crate) const UNMERGED_MAX: usize = 1 << 12;
+}
+
+pub(crate) mod rounds_converging_histories {
+    /// The most changes that a history keeps in the shared list.
+    pub(crate) const SHARED_CHANGES_MAX: usize = 16;
+}
+
+pub(crate) mod rounds_handsets_filtered_table {
+    /// With more numbers than this in each word of the filter, over one absent number in twenty would pass it.
+    pub(crate) const NUMBERS_PER_WORD_MAX: usize = 8;
+}
+
+pub(crate) mod rounds_handsets_pair_table {
+    /// A page of about a kilobyte is quick to copy, and its allocation costs each entry about two bytes.
+    pub(crate) const PAGE_ENTRIES_MAX: usize = 96;
+    /// A smaller page is merged into the one before it.
+    pub(crate) const PAGE_ENTRIES_MIN: usize = PAGE_ENTRIES_MAX / 4;
+}
+
+pub(crate) mod rounds_programs {
+    /// Each round of a full run has at most this many slices,
+    pub(crate) const SLICES_MAX: usize = 16;
+}
+
+pub(crate) mod shard_directory {
+    /// New vertices stop joining a worker whose load is this many percent of the mean.
+    pub(crate) const JOIN_LOAD_PERCENT_MAX: u64 = 104;
+}
+
+pub(crate) mod shard_staging {
+    /// So many take a fifth of what the graph will, which is free until its values are computed.
+    pub(crate) const ENDS_PER_VERTEX_MAX: usize = 4;
+}

@@ -1,0 +1,201 @@
+//! This crate's durations and limits, under the names of the modules that use them.
+
+use std::time::Duration;
+
+pub(crate) mod backoff {
+    use super::Duration;
+
+    pub(crate) const PAUSE_MIN: Duration = Duration::from_millis(200);
+    pub(crate) const PAUSE_MAX: Duration = Duration::from_secs(4);
+}
+
+pub(crate) mod chunk_collector {
+    use super::Duration;
+
+    /// A generation lasts as long as the log is kept, within these bounds. An importer has that long to log a chunk.
+    pub(crate) const GENERATION_MIN: Duration = Duration::from_secs(10);
+    pub(crate) const GENERATION_MAX: Duration = Duration::from_secs(3600);
+}
+
+pub(crate) mod diagnosis {
+    use super::Duration;
+
+    /// How long a member's results must be bad. It outlasts what the logs' clients take to get over the loss of a server.
+    pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+    /// The same for failing to reach a store that seems to be at fault itself, even through a peer. Supersteps do not need
+    /// the store meanwhile.
+    pub(crate) const SUSPECT_STORE_PATIENCE: Duration = Duration::from_secs(120);
+    /// A worker must do well for [`PATIENCE`] to come back, and twice as long after each relapse, up to this.
+    pub(crate) const PROBATION_MAX: Duration = Duration::from_secs(3600);
+}
+
+pub(crate) mod failure_detector {
+    use super::Duration;
+
+    /// Workers that have been silent for this long are forgotten.
+    pub(crate) const MEMORY: Duration = Duration::from_secs(600);
+    /// The longest grace, in failure timeouts.
+    pub(crate) const GRACE_TIMEOUTS_MAX: u32 = 3;
+    /// Supersteps count as slow for [`SLOW_PERIOD`] after any worker has told of one that took this long.
+    pub(crate) const SLOW_SUPERSTEP: Duration = Duration::from_millis(500);
+    pub(crate) const SLOW_PERIOD: Duration = Duration::from_secs(5);
+}
+
+pub(crate) mod garbage_collector {
+    use super::Duration;
+
+    /// A large cluster keeps some hundred thousand objects, so the store is listed when a new base or epoch has made
+    /// garbage. Otherwise it is listed this rarely, for what deposed workers wrote late.
+    pub(crate) const RELISTING: Duration = Duration::from_secs(60);
+    /// The most that one run adds to the log's wait, in case even monotonic time has jumped.
+    pub(crate) const COUNTED_MAX: Duration = Duration::from_secs(60);
+    /// However soon the log is to be trimmed, a replica may be down for this long and keep its own checkpoints.
+    pub(crate) const DOWNTIME_MIN: Duration = Duration::from_secs(30);
+    /// A hold that is not renewed for this long is taken to be that of a command which has died.
+    pub(crate) const HOLD_LEASE: Duration = Duration::from_secs(300);
+}
+
+pub(crate) mod node {
+    use super::Duration;
+
+    pub(crate) const TICK: Duration = Duration::from_millis(50);
+    pub(crate) const TRIAL_PAUSE: Duration = Duration::from_secs(1);
+    pub(crate) const MEETING_TICK: Duration = Duration::from_millis(100);
+    pub(crate) const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
+    pub(crate) const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+}
+
+pub(crate) mod meeting_scheduler {
+    use super::Duration;
+
+    /// Results that change are compared this often. More meetings cost freshness, since each cuts a superstep short.
+    pub(crate) const MEETING_INTERVAL: Duration = Duration::from_secs(5);
+    /// The interval while a replica is at work and needs a meeting to show that it is in step.
+    pub(crate) const HURRIED_INTERVAL: Duration = Duration::from_millis(1500);
+    /// A replica is late if it reaches a meeting this long after the first serving replica.
+    pub(crate) const LATENESS_MAX: Duration = Duration::from_secs(1);
+}
+
+pub(crate) mod membership {
+    use super::Duration;
+
+    /// Before the first epoch nobody is being served, and a busy machine can take seconds to start a worker.
+    pub(crate) const FIRST_GATHERING: Duration = Duration::from_secs(10);
+    /// While some workers have come back and others have not, each one's return starts a wait of this long for the rest.
+    pub(crate) const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
+    /// A recovery that is younger than this has done little, so it is started again if all the missing workers return.
+    pub(crate) const RECOVERY_YOUTH: Duration = Duration::from_secs(4);
+    /// A recovery that takes longer than this may need the workers that are being left out.
+    pub(crate) const RECOVERY_MAX: Duration = Duration::from_secs(300);
+    /// A recovery without the store may replay the whole log. One that took longer than this is not repeated for a worker.
+    pub(crate) const REPEATED_RECOVERY_MAX: Duration = Duration::from_secs(120);
+    /// After a repair the survivors work off a backlog and copy their pieces again, and resizing waits this long for that.
+    pub(crate) const CATCHING_UP: Duration = Duration::from_secs(2);
+}
+
+pub(crate) mod prober {
+    use super::Duration;
+
+    /// How long a worker holds the open call before it answers, and is called again.
+    pub(crate) const HOLD: Duration = Duration::from_secs(10);
+    /// A worker that answers too late may only be starved, and a repair would add to the load. So each such verdict doubles
+    /// the patience for the next, up to this factor, at which the failure timeout comes first.
+    pub(crate) const PATIENCE_FACTOR_MAX: u32 = 8;
+    /// The patience is back to its least after this long without one.
+    pub(crate) const CALM: Duration = Duration::from_secs(60);
+}
+
+pub(crate) mod provenance {
+    use super::Duration;
+
+    pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(1);
+    pub(crate) const WARN_EVERY: Duration = Duration::from_secs(30);
+}
+
+pub(crate) mod quarantine {
+    use super::Duration;
+
+    /// How many epochs in a row a worker may end before it is left out.
+    pub(crate) const FAILURES_MAX: u32 = 3;
+    /// An epoch that lasts this long has been of some use, so the failures before it are forgotten.
+    pub(crate) const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+    /// How long a worker is left out before it gets another chance. It doubles with each chance that is wasted.
+    pub(crate) const LENGTH_MIN: Duration = Duration::from_secs(30);
+    pub(crate) const LENGTH_MAX: Duration = Duration::from_secs(3600);
+}
+
+pub(crate) mod resizing {
+    /// About how many vertices' results, directory entries and groups one worker hands over or takes over as a term begins.
+    /// Updates wait meanwhile.
+    pub(crate) const TERM_VERTICES_MAX: u64 = 20_000;
+}
+
+pub(crate) mod service {
+    use super::Duration;
+
+    /// A worker repeats that its store is foreign after each new look at it, which may wait for a vote.
+    pub(crate) const FOREIGN_STORE_MEMORY: Duration = Duration::from_secs(30);
+}
+
+pub(crate) mod witness_catch_up {
+    use super::Duration;
+
+    pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(1);
+    /// How long the last coordinators are waited for, if enough others answer. One that is just starting may know more.
+    pub(crate) const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
+    /// How long the store is waited for, if enough coordinators answer.
+    pub(crate) const STORE_PATIENCE: Duration = Duration::from_secs(2);
+    pub(crate) const STORE_RETRY_PAUSE: Duration = Duration::from_secs(1);
+    pub(crate) const WARN_EVERY: Duration = Duration::from_secs(30);
+}
+
+pub(crate) mod witness_chain {
+    /// How many records a witness remembers. Room for them is taken at once, so that it does not grow with age.
+    pub(crate) const RECORDS_MAX: usize = 1 << 16;
+}
+
+pub(crate) mod witness_disk {
+    use super::Duration;
+
+    pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+    pub(crate) const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+}
+
+pub(crate) mod witness_follower {
+    use super::Duration;
+
+    /// A witness stops reading while its disk is this far behind.
+    pub(crate) const UNSYNCED_BYTES_MAX: usize = 64 << 20;
+    /// A log's end may seem to go back for some seconds. One that is short at so many looks in a row has lost records.
+    pub(crate) const SHORT_LOOKS_MAX: usize = 10;
+    pub(crate) const LOOK_PAUSE: Duration = Duration::from_secs(1);
+    pub(crate) const LOOK_LIMIT: Duration = Duration::from_secs(4);
+    /// How often records are read again while no leader takes them.
+    pub(crate) const REREAD_INTERVAL: Duration = Duration::from_millis(1500);
+}
+
+pub(crate) mod witness_last_writes {
+    /// More than a cluster has gateways.
+    pub(crate) const OLD_ANCHORS_MAX: usize = 1024;
+}
+
+pub(crate) mod witness {
+    use super::Duration;
+
+    /// How long a vote waits for the records to be read and synced.
+    pub(crate) const VOTE_LIMIT: Duration = Duration::from_secs(2);
+}
+
+pub(crate) mod witness_store {
+    use super::Duration;
+
+    /// How often the active coordinator stores anchors for which no vote waits.
+    pub(crate) const INTERVAL: Duration = Duration::from_secs(1);
+}
+
+pub(crate) mod worker_pool {
+    use super::Duration;
+
+    /// Workers that start together are given this long to turn up, so that they cause one epoch and not one each.
+    pub(crate) const GATHERING: Duration = Duration::from_secs(1);
+}

@@ -1,0 +1,133 @@
+//! This crate's durations and limits, under the names of the modules that use them.
+
+use std::time::Duration;
+
+pub(crate) mod clock_clocks {
+    /// A note has the boots of so many machines at most.
+    pub(crate) const NOTED_BOOTS_MAX: usize = 8;
+    /// With fewer machines that are undisturbed since the note, the loss of one would leave none.
+    pub(crate) const UNDISTURBED_MIN: usize = 2;
+}
+
+pub(crate) mod clock_cluster_clock {
+    use super::Duration;
+
+    pub(crate) const READING_INTERVAL: Duration = Duration::from_secs(1);
+    /// A reading is behind by as long as its answer took, so a slower one is of no use.
+    pub(crate) const READING_LIMIT: Duration = Duration::from_secs(1);
+}
+
+pub(crate) mod health {
+    use super::Duration;
+
+    pub(crate) const PROBE_PAUSE: Duration = Duration::from_secs(1);
+    pub(crate) const ZONE_PROBE_PAUSE: Duration = Duration::from_secs(5);
+    pub(crate) const PROBE_LIMIT: Duration = Duration::from_secs(3);
+}
+
+pub(crate) mod health_probe_results {
+    use super::Duration;
+
+    /// A record that has waited this long is overdue. Supersteps take tenths of a second.
+    pub(crate) const LAG_MAX: Duration = Duration::from_secs(5);
+    pub(crate) const UNSTABLE_SPAN: Duration = Duration::from_secs(180);
+}
+
+pub(crate) mod read_common_floor {
+    use super::Duration;
+
+    /// How long after the control log a worker may take to tell of a superstep, before it is asked.
+    pub(crate) const NEWS_PATIENCE: Duration = Duration::from_millis(50);
+    /// How long the way that won the last search is left to itself, if that was a poll,
+    pub(crate) const POLL_HEAD_START: Duration = Duration::from_millis(8);
+    /// and if it was the log.
+    pub(crate) const LOG_HEAD_START: Duration = Duration::from_millis(1);
+    /// While reads come, the log's true end is found this often whichever way wins.
+    pub(crate) const PROOF_INTERVAL: Duration = Duration::from_secs(5);
+    /// A poll counts for this long after that. Witnesses that are cut off with this gateway cannot tell it that an operator
+    /// has replaced them.
+    pub(crate) const PROOF_LIFETIME: Duration = Duration::from_secs(15);
+    pub(crate) const CROWD_PAUSE: Duration = Duration::from_micros(100);
+}
+
+pub(crate) mod read_comparison {
+    use super::Duration;
+
+    /// Long enough for both leaders to have the request before the meeting is called.
+    pub(crate) const CALL_PAUSE: Duration = Duration::from_millis(500);
+    /// Each attempt fails if one of the two was still short of an earlier meeting.
+    pub(crate) const ATTEMPTS_MAX: usize = 5;
+    pub(crate) const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
+}
+
+pub(crate) mod read_lookups {
+    use super::Duration;
+
+    /// A worker that has not answered by now may be frozen or short of CPU, so the backups of its buckets are asked too.
+    pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(3);
+}
+
+pub(crate) mod read {
+    use super::Duration;
+
+    pub(crate) const READ_LIMIT: Duration = Duration::from_secs(1);
+    pub(crate) const READ_RETRY_PAUSE: Duration = Duration::from_millis(10);
+    /// Requests for pins that one leader has yet to answer, whether or not anyone still wants them.
+    pub(crate) const PIN_REQUESTS_MAX: usize = 16;
+}
+
+pub(crate) mod read_pin {
+    use super::Duration;
+
+    /// The leader answers when the next superstep completes, and that may be a long one.
+    pub(crate) const PINNING_LIMIT: Duration = Duration::from_secs(120);
+    /// On billions of edges, a full run takes minutes.
+    pub(crate) const FULL_RUN_LIMIT: Duration = Duration::from_secs(900);
+    pub(crate) const QUERY_LIMIT: Duration = Duration::from_secs(10);
+    /// An export asks at least this many workers at once, so that it does not spend its time on round trips.
+    pub(crate) const WORKERS_AT_ONCE_MIN: usize = 4;
+}
+
+pub(crate) mod read_replica {
+    use super::Duration;
+
+    /// For the questions that a worker holds back until it has something to say.
+    pub(crate) const LONG_POLL_LIMIT: Duration = Duration::from_millis(1200);
+    /// Between two requests to a leader to pass a number.
+    pub(crate) const PASS_PAUSE: Duration = Duration::from_millis(50);
+    /// A home that has not answered by now may be frozen, so its backup is asked too.
+    pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(25);
+}
+
+pub(crate) mod read_selector {
+    use super::Duration;
+
+    /// A replica that has not answered by now may have lost a machine, so the others are asked too.
+    pub(crate) const SWITCH_DELAY: Duration = Duration::from_millis(50);
+    /// Work that is bound to one replica leaves it once that is this far behind another.
+    pub(crate) const LAG_MAX: Duration = Duration::from_secs(1);
+}
+
+pub(crate) mod subscribe {
+    use super::Duration;
+
+    pub(crate) const SEARCH_LIMIT: Duration = Duration::from_secs(5);
+    /// A feed that can leave its replica only with a gap waits this long for that replica first.
+    pub(crate) const GAP_DELAY: Duration = Duration::from_secs(2);
+}
+
+pub(crate) mod write_witnessed_log {
+    use super::Duration;
+
+    /// How long an append waits for the witnesses, both before and after its record is logged.
+    pub(crate) const WAIT: Duration = Duration::from_secs(5);
+    pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(1);
+    /// How long this gateway may take to read the control log as far as a witness has.
+    pub(crate) const LAG_MAX: Duration = Duration::from_secs(2);
+    /// How long a witness may take to say what it remembers.
+    pub(crate) const MEMORY_LIMIT: Duration = Duration::from_millis(250);
+    /// A look into the log takes a reader of its own, which is dear.
+    pub(crate) const LOOK_UPS_MAX: usize = 2;
+    /// The most records that share one vote.
+    pub(crate) const RECORDS_PER_VOTE_MAX: usize = 128;
+}

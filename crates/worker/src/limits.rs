@@ -1,0 +1,249 @@
+//! This crate's durations and limits, under the names of the modules that use them.
+
+use std::time::Duration;
+
+pub(crate) mod checkpoint_fallback {
+    use super::Duration;
+
+    pub(crate) const PROBE_PAUSE: Duration = Duration::from_millis(250);
+    /// About what a new epoch takes, besides loading.
+    pub(crate) const EPOCH_TIME: Duration = Duration::from_secs(1);
+}
+
+pub(crate) mod checkpoint_load {
+    use super::Duration;
+
+    /// How long a recovery waits for a store that is down, before it makes do with older checkpoints or the log alone.
+    pub(crate) const STORE_PATIENCE: Duration = Duration::from_secs(10);
+}
+
+pub(crate) mod checkpoint_upload {
+    use super::Duration;
+
+    pub(crate) const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
+    /// A graph with more slots than this rests no longer in all, or a third of its pages would come to exist twice. A worker
+    /// of that size has a core to itself, with others to spare.
+    pub(crate) const RESTING_SLOTS_MAX: u32 = 2 << 20;
+    /// A store that is slow to answer is no reason to take many minutes. Much less would not spare a slow link.
+    pub(crate) const REST_MAX: Duration = Duration::from_secs(4);
+}
+
+pub(crate) mod checks {
+    use super::Duration;
+
+    pub(crate) const PAUSE: Duration = Duration::from_secs(1);
+    /// Longer, because a store may charge for each request.
+    pub(crate) const STORE_PAUSE: Duration = Duration::from_secs(3);
+    pub(crate) const LIMIT: Duration = Duration::from_secs(3);
+    pub(crate) const CALLS_MAX: u32 = 4;
+    /// Long enough to use up the head start that a scheduler gives to a thread that has been asleep.
+    pub(crate) const TRIAL_WORK: Duration = Duration::from_millis(20);
+    /// A trial's result stands until the next. With a longer pause, one or two unlucky ones would have a worker left out.
+    pub(crate) const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(3);
+}
+
+pub(crate) mod heartbeats {
+    use super::Duration;
+
+    pub(crate) const LIMIT: Duration = Duration::from_secs(3);
+    pub(crate) const STORE_RECHECK_PAUSE: Duration = Duration::from_secs(2);
+}
+
+pub(crate) mod leader_applier {
+    /// A log's end may briefly seem to go back.
+    /// One that stays short for this many checks, a second apart, has lost records.
+    pub(crate) const SHORT_LOG_CHECKS_MAX: usize = 30;
+}
+
+pub(crate) mod leader_cadence {
+    use super::Duration;
+
+    /// That fixed cost grows with the number of workers, and so do both the wait and the batch that ends it early.
+    pub(crate) const INTERVAL_PER_WORKER: Duration = Duration::from_micros(4_500);
+    pub(crate) const INTERVAL_MAX: Duration = Duration::from_millis(72);
+}
+
+pub(crate) mod leader_catch_up {
+    /// A superstep that is not shorter than the last by one part in this many has found the stream's own pace.
+    pub(crate) const DWINDLING_MIN: u32 = 10;
+}
+
+pub(crate) mod leader_declaring {
+    use super::Duration;
+
+    /// How long a completion waits for the next declaration. Sequencing a wave and the vote on it take about half of this.
+    pub(crate) const PAIRING_WAIT_MAX: Duration = Duration::from_millis(3);
+}
+
+pub(crate) mod leader_import_wait {
+    use super::Duration;
+
+    /// An importer that sends no new row for this long is no longer waited for. It is less than the lag at which gateways
+    /// refuse other writes.
+    pub(crate) const IMPORT_TIMEOUT: Duration = Duration::from_secs(20);
+    /// The longest that the results of a graph in use are held back.
+    pub(crate) const HOLD_MAX: Duration = Duration::from_secs(15);
+    /// An import that outweighs the graph leaves its results saying little, so it is waited for this long,
+    pub(crate) const FIRST_HOLD: Duration = Duration::from_secs(300);
+    /// and beyond that for as long as it has averaged 50,000 new rows a second.
+    pub(crate) const FIRST_HOLD_PER_ROW: Duration = Duration::from_micros(20);
+}
+
+pub(crate) mod leader_leap_guard {
+    /// A leap that ends no more calls than this is not worth a checkpoint.
+    pub(crate) const KEPT_CALLS_MIN: u64 = 10;
+}
+
+pub(crate) mod leader_log_end {
+    use super::Duration;
+
+    /// How long a record is waited for that no superstep is known to have taken.
+    pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(30);
+}
+
+pub(crate) mod leader {
+    use super::Duration;
+
+    /// How often an idle leader looks for a reason to run a superstep that brings no updates.
+    pub(crate) const IDLE_TICK: Duration = Duration::from_millis(250);
+}
+
+pub(crate) mod leader_pacing {
+    use super::Duration;
+
+    /// Under a stream a migration step may take as long as the superstep before it, up to this. A longer step makes the
+    /// next superstep longer, so without a limit each would feed the other.
+    pub(crate) const STEP_TIME_MAX: Duration = Duration::from_millis(170);
+    /// But a superstep this short leaves room for a step, whatever is usual.
+    pub(crate) const OVERDUE_MIN: Duration = Duration::from_millis(250);
+    /// Steps that only plan are quick at any effort, and the first to move vertices must not hold updates up for long.
+    pub(crate) const STEADY_EFFORT_MAX: f32 = 0.4;
+    /// An update waits for up to two supersteps. If they are longer than this it cannot be fresh within a second anyway.
+    pub(crate) const SHORT_SUPERSTEP: Duration = Duration::from_millis(500);
+    /// A superstep that is longer by this much earns an effort of 1: a migration step of a tenth to a third of a second.
+    pub(crate) const EFFORT_UNIT: Duration = Duration::from_secs(1);
+    /// With less, a step would be all exchanges and no work.
+    pub(crate) const EFFORT_MIN: f32 = 0.1;
+    /// With more, steps would be no fewer, for want of room at the destinations.
+    pub(crate) const EFFORT_MAX: f32 = 8.0;
+    /// The first placement moves the whole graph several times over, and a checkpoint of that holds nothing that cannot be done again.
+    /// So moves alone call for one only when they stop, or have gone on for this long.
+    pub(crate) const UNSAVED_MOVES_MAX: Duration = Duration::from_secs(300);
+}
+
+pub(crate) mod leader_read_ahead {
+    use super::Duration;
+
+    pub(crate) const RECORD_ID_LIMIT: Duration = Duration::from_secs(10);
+}
+
+pub(crate) mod leader_replica_lag {
+    use super::Duration;
+
+    /// The others are late if none has declared a cutoff of this replica's after this long, nor after one and a half of
+    /// its supersteps.
+    pub(crate) const LATENESS_MIN: Duration = Duration::from_millis(250);
+    /// A slow replica is level for a moment after each declaration, so it must have been punctual for this long.
+    pub(crate) const PUNCTUALITY: Duration = Duration::from_secs(3);
+    /// Placement waits for the others only for this long, since they may stay slow or down.
+    pub(crate) const WAIT_MAX: Duration = Duration::from_secs(120);
+}
+
+pub(crate) mod leader_restart {
+    use super::Duration;
+
+    /// The next wave after a save copies the sources, so saves are this far apart for each source,
+    pub(crate) const PAUSE_PER_SOURCE: Duration = Duration::from_micros(50);
+    /// and at least this far.
+    pub(crate) const PAUSE_MIN: Duration = Duration::from_millis(100);
+}
+
+pub(crate) mod leader_shared_cutoffs {
+    use super::Duration;
+
+    /// A replica takes in turn as many of the newest cutoffs as it can in this time, and leaps over the older ones. If the
+    /// quickest replica is lost, reads wait this much longer, and a feed that was less far behind has no gap.
+    pub(crate) const CATCH_UP_MAX: Duration = Duration::from_millis(500);
+}
+
+pub(crate) mod node {
+    use super::Duration;
+
+    /// How long a starting worker waits to learn whether its store is the cluster's, before it offers itself regardless.
+    pub(crate) const STORE_CHECK_LIMIT: Duration = Duration::from_millis(500);
+    /// The least time between epochs that run out of memory in a row. More workers, or a restart, end the wait.
+    pub(crate) const OUT_OF_MEMORY_PAUSE: Duration = Duration::from_secs(60);
+    pub(crate) const CONTROL_LOG_LIMIT: Duration = Duration::from_secs(5);
+}
+
+pub(crate) mod log_watch {
+    use super::Duration;
+
+    pub(crate) const PAUSE_MIN: Duration = Duration::from_secs(2);
+    pub(crate) const PAUSE_MAX: Duration = Duration::from_secs(16);
+    /// A log that gives no record for this long has no more, or is not answering.
+    pub(crate) const SILENCE: Duration = Duration::from_secs(3);
+}
+
+pub(crate) mod own_logs {
+    use super::Duration;
+
+    /// How long a record may take to read before the log is asked whether it has so many.
+    pub(crate) const READ_PATIENCE: Duration = Duration::from_secs(2);
+}
+
+pub(crate) mod recovery {
+    use super::Duration;
+
+    pub(crate) const LOG_LIMIT: Duration = Duration::from_secs(3);
+}
+
+pub(crate) mod scans {
+    use super::Duration;
+
+    pub(crate) const TURN: Duration = Duration::from_millis(4);
+    /// A simulated clock stands still during a turn, so the steps are counted too.
+    pub(crate) const TURN_STEPS_MAX: usize = 512;
+    /// A page is sent after this long, well before the gateway gives up. It also bounds the work for one that has gone.
+    pub(crate) const PAGE_TIME: Duration = Duration::from_secs(1);
+    /// A page may take tens of megabytes. Any further scans send theirs after each turn.
+    pub(crate) const OPEN_PAGES_MAX: usize = 2;
+}
+
+pub(crate) mod scrubber {
+    use super::Duration;
+
+    pub(crate) const PAUSE: Duration = Duration::from_secs(2);
+}
+
+pub(crate) mod service {
+    use super::Duration;
+
+    /// How long a watch is held before the reader is told that there is nothing new.
+    pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(500);
+    /// A longer ranking is too much work for the network's thread, which supersteps need.
+    pub(crate) const INLINE_RANKING_MAX: usize = 1000;
+}
+
+pub(crate) mod status {
+    use super::Duration;
+
+    /// A coordinator that is well answers several heartbeats a second.
+    pub(crate) const ANSWER_MEMORY: Duration = Duration::from_secs(10);
+}
+
+pub(crate) mod store_proxy {
+    use super::Duration;
+
+    pub(crate) const PROBE_LIMIT: Duration = Duration::from_secs(6);
+    /// A peer that is slower than this to reach the store is not chosen.
+    pub(crate) const PEER_PROBE_LIMIT: Duration = Duration::from_secs(1);
+    pub(crate) const REQUEST_LIMIT: Duration = Duration::from_secs(60);
+}
+
+pub(crate) mod timing {
+    use super::Duration;
+
+    /// Supersteps that take longer than this are logged as information, and the others only for debugging.
+    pub(crate) const SLOW: Duration = Duration::from_millis(500);
+}
