@@ -45,7 +45,8 @@ pub struct Fields {
 }
 
 impl Fields {
-    /// The number that stands for a handset or a cell: digits that fit 64 bits as they are, and other text's XXH3-64.
+    /// The number that stands for a handset or a cell: digits that fit 64 bits as they are, an
+    /// [IMEI](Self::imei)'s digits, and other text's XXH3-64.
     ///
     /// ```
     /// # use tidewater_model::Fields;
@@ -53,11 +54,33 @@ impl Fields {
     /// assert_eq!(Fields::key(b"abc"), 0x78AF_5F94_892F_3950);
     /// ```
     pub fn key(text: &[u8]) -> u64 {
-        let push_digit = |number: u64, &byte: &u8| {
-            let digit = char::from(byte).to_digit(10)?;
-            number.checked_mul(10)?.checked_add(digit.into())
+        let number = decimal(text.iter().copied()).or_else(|| Self::imei(str::from_utf8(text).ok()?));
+        number.unwrap_or_else(|| checksum(0, text))
+    }
+
+    /// The 14 to 16 digits of an IMEI, if they stand alone or in the groups that labels and spreadsheets print.
+    ///
+    /// A cell's name begins with a country's three digits and goes on in groups of any length, so the same digits can
+    /// name several cells. That is why only these groupings are taken.
+    ///
+    /// ```
+    /// # use tidewater_model::Fields;
+    /// assert_eq!(Fields::imei("35-209900-176148-1"), Some(352_099_001_761_481));
+    /// assert_eq!(Fields::imei("262-01-12345-67890"), None);
+    /// ```
+    pub fn imei(text: &str) -> Option<u64> {
+        let digits = || text.bytes().filter(u8::is_ascii_digit);
+        let is_separator =
+            |it: char| it.is_whitespace() || matches!(it, '-' | '/' | '.' | ',' | '\u{2010}'..='\u{2015}');
+        if !(14..=16).contains(&digits().count()) || !text.chars().all(|it| it.is_ascii_digit() || is_separator(it)) {
+            return None;
+        }
+        let is_usual = match &Vec::from_iter(text.split(is_separator).map(str::len))[..] {
+            [8, rest @ ..] | [2, 6, rest @ ..] | [6, 2, rest @ ..] => matches!(rest, [6 | 7] | [6, 1 | 2]),
+            [14..=16] | [14, 1 | 2] | [4, 4, 4, _] | [2 | 3, 3, 3, 3, 3] | [1, 3, 3, 3, 3, 3] => true,
+            _ => false,
         };
-        text.iter().try_fold(0, push_digit).unwrap_or_else(|| checksum(0, text))
+        decimal(digits()).filter(|_| is_usual)
     }
 
     /// The duration, the kind and the answer, in the low 18 bits.
@@ -77,6 +100,11 @@ impl Fields {
     pub(crate) fn suit(self, insert: Edge) -> bool {
         insert.weight == 1 && (self.kind == CallKind::Voice || (self.duration == 0 && self.is_answered))
     }
+}
+
+/// The number in these bytes, if all are digits and it fits.
+fn decimal(mut bytes: impl Iterator<Item = u8>) -> Option<u64> {
+    bytes.try_fold(0_u64, |number, byte| number.checked_mul(10)?.checked_add(char::from(byte).to_digit(10)?.into()))
 }
 
 /// The fields as a write or a row of a file has them. Any may be absent.

@@ -1,8 +1,8 @@
 //! From the tree of an expression to one that workers can evaluate: names are resolved, and types checked.
 
 use sqlparser::ast::{self, BinaryOperator, FunctionArg, FunctionArgExpr, UnaryOperator};
-use tidewater_model::Fields;
 use tidewater_programs::ABSENT;
+use tidewater_records::links;
 use tidewater_scan::{Aggregate, Batch, Expr, Operator, Value};
 
 use crate::error::{Result, invalid};
@@ -254,7 +254,7 @@ impl<'a> Binder<'a> {
                 None => unwatchable("a rule cannot read stream_time(), which changes while no row does"),
             },
             ("key", [argument]) if let Some(text) = text(argument) => {
-                Ok(Typed::number(Fields::key(text.as_bytes()).into()))
+                Ok(Typed::number(links::key(text.as_bytes()).into()))
             }
             ("starts_with", [number, prefix]) if let Some(prefix) = text(prefix) => self.starts_with(number, prefix),
             ("count" | "sum" | "min" | "max" | "avg", [operand]) => self.aggregate_of(&name, is_distinct, operand),

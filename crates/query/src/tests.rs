@@ -103,6 +103,12 @@ fn a_refusal_names_the_fault() {
 }
 
 #[test]
+fn a_handset_is_named_as_it_is_in_a_write() {
+    let plan = Plan::new("SELECT key('35-209900-176148-1'), key('352099001761481.0') FROM edges", &catalog());
+    assert_eq!(run(&plan.unwrap(), &[1]), [352_099_001_761_481; 2]);
+}
+
+#[test]
 fn no_length_or_depth_overflows_the_stack_or_takes_long() {
     let filled = |piece: &str| piece.repeat((SQL_BYTES_MAX - 100) / piece.len());
     let selecting = |expression: &str| format!("SELECT {expression} FROM edges");

@@ -4,7 +4,7 @@ use tidewater_model::{CallKind, Fields, GivenFields};
 
 use crate::decimal::{exact_whole_number, is_rounded};
 use crate::mapping::Value;
-use crate::strict;
+use crate::{links, strict};
 
 /// The names of those fields. One that has no name is not read.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -37,14 +37,14 @@ impl FieldMapping {
     }
 
     pub(crate) fn read(&self, values: [Value<'_>; Self::COUNT]) -> Result<Option<Fields>, Unexpected> {
-        const KEY: &str = "text or a number with all its digits (a spreadsheet may have rounded it)";
+        const CELL: &str = "text or a number with all its digits (a spreadsheet may have rounded it)";
         const KIND: &str = "voice or sms (name the values that mean a text with --sms-values)";
         let given = GivenFields {
             duration: field(&values, 0, duration, "a whole number of seconds")?,
             kind: field(&values, 1, |text| self.kind(text), KIND)?,
             answered: field(&values, 2, strict::boolean, "true, false, 1 or 0")?,
-            imei: field(&values, 3, key, KEY)?,
-            cell: field(&values, 4, key, KEY)?,
+            imei: field(&values, 3, links::handset, links::HANDSET)?,
+            cell: field(&values, 4, cell, CELL)?,
         };
         Ok(given.resolve())
     }
@@ -82,10 +82,10 @@ fn duration(text: &[u8]) -> Option<u64> {
     strict::duration(text).or_else(|| exact_whole_number(str::from_utf8(text).ok()?))
 }
 
-/// A spreadsheet shows every handset of one model as `3.52099E+14`. Without a plus sign, that could be a hexadecimal cell.
-fn key(text: &[u8]) -> Option<u64> {
+/// A spreadsheet shows every cell of one area as `2.62011E+14`. Without a plus sign, that could be hexadecimal.
+fn cell(text: &[u8]) -> Option<u64> {
     match text.contains(&b'+').then(|| String::from_utf8_lossy(text)) {
         Some(number) if is_rounded(&number) => None,
-        number => number.and_then(|number| exact_whole_number(&number)).or_else(|| Some(Fields::key(text))),
+        number => number.and_then(|number| exact_whole_number(&number)).or_else(|| Some(links::key(text))),
     }
 }

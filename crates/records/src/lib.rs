@@ -24,6 +24,7 @@ mod file;
 mod first_times;
 mod json;
 mod lines;
+pub mod links;
 mod list;
 mod mapping;
 mod notation;

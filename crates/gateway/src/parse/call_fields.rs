@@ -1,7 +1,7 @@
 //! The rules for a call's duration, kind, answer, handset and cell.
 
 use tidewater_model::{CallKind, Fields, GivenFields};
-use tidewater_records::strict;
+use tidewater_records::{links, strict};
 
 use super::{Fault, quoted};
 
@@ -19,13 +19,12 @@ impl CallFields<'_> {
     }
 
     pub(super) fn read(self) -> Result<Option<Fields>, Fault> {
-        let key = |text: &[u8]| (!text.is_empty()).then(|| Fields::key(text));
         let given = GivenFields {
             duration: self.field(0, strict::duration, "a whole number of seconds")?,
             kind: self.field(1, CallKind::named, "voice or sms")?,
             answered: self.field(2, strict::boolean, "true, false, 1 or 0")?,
-            imei: key(self.0[3]),
-            cell: key(self.0[4]),
+            imei: self.field(3, links::handset, links::HANDSET)?,
+            cell: Some(self.0[4]).filter(|text| !text.is_empty()).map(links::key),
         };
         Ok(given.resolve())
     }

@@ -223,7 +223,10 @@ fn a_calls_fields_are_checked_and_need_an_insert_of_weight_one() {
     let long = parse(r#""op": "insert", "duration": 99999999999999999999, "answered": 0, "cell": "a\u0062c""#);
     let fields = long.unwrap().fields.get(0).unwrap();
     assert_eq!((fields.duration, fields.is_answered, fields.cell), (65_535, false, 0x78AF_5F94_892F_3950));
+    let grouped = parse(r#""op": "insert", "imei": "35 209900 176148 1""#);
+    assert_eq!(grouped.unwrap().fields.get(0).unwrap().imei, 352_099_001_761_481);
     for (members, words) in [
+        (r#""op": "insert", "imei": "3.52099E+14""#, "may have rounded it"),
         (r#""op": "insert", "duration": -1"#, "`duration` is `-1`"),
         (r#""op": "insert", "duration": 1.5"#, "whole number of seconds"),
         (r#""op": "insert", "kind": "fax""#, "voice or sms"),

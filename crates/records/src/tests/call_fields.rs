@@ -29,6 +29,8 @@ fn fields_are_read_as_data_frames_and_spreadsheets_write_them() {
         "61,voice,true,352099001761481,7,1",
         "61.0, VOICE ,True,352099001761481.0,7.0,",
         "61,,1.0,3.52099001761481E+14,007,",
+        "61,,,35-209900-176148-1,7,",
+        "61,,,=\"352099001761481\",7,",
     ] {
         assert_eq!(from_csv(cells, &mapping(&[])), Ok(Some(CALL)), "{cells}");
     }

@@ -1,0 +1,99 @@
+//! How handsets and cells are read, in writes, files, feeds and queries alike.
+
+use tidewater_model::Fields;
+
+use crate::decimal::{exact_whole_number, is_rounded};
+use crate::strict::whole_number;
+
+/// What a message says that [`handset`] takes.
+pub const HANDSET: &str =
+    "all its digits (a spreadsheet may have rounded it), alone or grouped like 35-209900-176148-1";
+/// An IMEI of 14 digits that begins with 01 is at least this.
+const IMEI_MIN: u64 = 1_000_000_000_000;
+
+/// The number that stands for a handset or a cell. It is [`Fields::key`], except that an IMEI is first freed from what
+/// a spreadsheet or a data frame has made of it.
+#[inline]
+pub fn key(text: &[u8]) -> u64 {
+    whole_number(text).or_else(|| imei(unwrapped(text)?)).unwrap_or_else(|| Fields::key(text))
+}
+
+/// The [`key`] of a handset. `None` for an IMEI that has lost digits, or whose groups could be a cell's. As text, the
+/// first would join all handsets of one model, and the second would count as another handset than its digits.
+#[inline]
+pub fn handset(text: &[u8]) -> Option<u64> {
+    let is_doubtful = |text| imei(text).is_none() && (is_float(text) && is_rounded(text) || is_grouped(text));
+    whole_number(text).or_else(|| (!unwrapped(text).is_some_and(is_doubtful)).then(|| key(text)))
+}
+
+/// Spreadsheets keep long numbers whole if they are written as `'352…` or `="352…"`.
+fn unwrapped(text: &[u8]) -> Option<&str> {
+    Some(str::from_utf8(text).ok()?.trim().trim_start_matches('=').trim_matches(['"', '\'']))
+}
+
+fn imei(text: &str) -> Option<u64> {
+    let is_formatted = |text: &&str| text.len() > IMEI_MIN.ilog10() as usize && is_float(text);
+    let formatted = || Some(text).filter(is_formatted).and_then(exact_whole_number);
+    Fields::imei(text).or_else(|| formatted().filter(|&number| number >= IMEI_MIN))
+}
+
+/// Without any of these signs, `12E4` could be hexadecimal.
+fn is_float(text: &str) -> bool {
+    text.contains(['+', '.', ','])
+}
+
+/// Whether the text has as many digits as an IMEI, with or without its check digit and its version, and no letter.
+fn is_grouped(text: &str) -> bool {
+    !text.contains(char::is_alphabetic) && (14..=17).contains(&text.bytes().filter(u8::is_ascii_digit).count())
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[test]
+    fn an_imei_is_its_digits_however_it_was_printed_or_saved() {
+        for text in [
+            "35-209900-176148-1",
+            "35 209900 176148 1",
+            "352099/00/176148/1",
+            "35209900.176148.1",
+            "35209900-1761481",
+            "35209900176148-1",
+            "35\u{2013}209900\u{2013}176148\u{2013}1",
+            "352\u{a0}099\u{a0}001\u{a0}761\u{a0}481",
+            "352,099,001,761,481",
+            "3520 9900 1761 481",
+            " 352099001761481\t",
+            "'352099001761481",
+            "=\"35-209900-176148-1\"",
+            "352099001761481.00",
+            "3,52099001761481E+14",
+            "3.52099001761481E14",
+        ] {
+            assert_eq!(handset(text.as_bytes()), Some(352_099_001_761_481), "{text}");
+            assert_eq!(key(text.as_bytes()), 352_099_001_761_481, "{text}");
+        }
+        assert_eq!(handset(b"01-326300-123456-7"), handset(b"013263001234567"));
+        assert_eq!(handset(b"35-209900-176148-23"), Some(3_520_990_017_614_823));
+    }
+
+    #[test]
+    fn an_imei_that_is_rounded_or_grouped_like_a_cell_is_refused() {
+        for text in ["3.52099E+14", "3,52E+14", "3.52099E14", "352-09-90017-61481", "352099001761481/01"] {
+            assert_eq!(handset(text.as_bytes()), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn cells_and_names_stand_for_their_hashes() {
+        for text in ["262-01-12345-67890", "262-011-2345-67890", "262-01-123-4567890", "26201-12345-67890"] {
+            assert_eq!(key(text.as_bytes()), xxh3_64(text.as_bytes()), "{text}");
+        }
+        for text in ["262-01-123", "7.0", "'7", "12E4", "A0000012345678", "phone-35-209900-176148-1"] {
+            assert_eq!(handset(text.as_bytes()), Some(xxh3_64(text.as_bytes())), "{text}");
+        }
+    }
+}
