@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::select_ok;
 use parking_lot::Mutex;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
@@ -20,7 +21,8 @@ use crate::{Credentials, Error};
 const INTERVAL: Duration = Duration::from_millis(300);
 /// A request is overdue after this long, and the result of a probe stands for this long.
 const OVERDUE: Duration = Duration::from_millis(75);
-/// A probe is late after this long, and twice what the gateway's probes have lately taken.
+/// A probe is late after this long, and twice what another gateway's takes at that time. The gateway's own earlier probes
+/// are no measure, since one that it answered on thawing would hide its next freeze.
 const LATE_PROBE: Duration = Duration::from_millis(100);
 const PROBE_LIMIT: Duration = Duration::from_secs(1);
 
@@ -35,12 +37,17 @@ pub enum Condition {
 /// What is known of how one gateway is.
 #[derive(Default)]
 struct Probe {
-    /// When it was last probed, and what it showed. Locked meanwhile, so that overdue requests share the answer.
-    latest: tokio::sync::Mutex<Option<(Instant, Condition)>>,
+    /// Locked during a probe, so that overdue requests share its result.
+    latest: tokio::sync::Mutex<Option<ProbeResult>>,
     /// Set while others are preferred: when to ask again.
     avoided_until: Mutex<Option<Instant>>,
-    /// About the longest that its last ten answers took.
-    usual_delay: Mutex<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct ProbeResult {
+    condition: Condition,
+    took: Duration,
+    ended: Instant,
 }
 
 /// A failed attempt.
@@ -186,31 +193,39 @@ impl Gateway {
         loop {
             // A request that waits on purpose, as for alerts, would otherwise be probed all the while.
             tokio::time::sleep((began.elapsed() / 4).clamp(OVERDUE, INTERVAL)).await;
-            let limit = LATE_PROBE + 2 * *self.probe.usual_delay.lock();
             let ready_other = async {
-                tokio::time::sleep(limit).await;
-                for &other in &others {
-                    if other.condition().await == Condition::Ready {
-                        return Some(other);
-                    }
-                }
-                None
+                tokio::time::sleep(LATE_PROBE).await;
+                // All are asked at once, since some may have been lost together with this one.
+                let probes = others.iter().map(|&other| {
+                    Box::pin(async move {
+                        let ProbeResult { condition, took, .. } = other.probe().await;
+                        if condition == Condition::Ready { Ok((other, took)) } else { Err(()) }
+                    })
+                });
+                let (other, took) = select_ok(probes).await.ok()?.0;
+                tokio::time::sleep(took).await;
+                Some(other)
             };
             tokio::select! {
                 biased;
-                _ = self.condition() => {}
+                Condition::Ready | Condition::Unready = self.condition() => {}
                 Some(other) = ready_other => {
                     self.avoid();
                     return other;
                 }
+                else => {}
             }
         }
     }
 
     async fn condition(&self) -> Condition {
+        self.probe().await.condition
+    }
+
+    async fn probe(&self) -> ProbeResult {
         let mut latest = self.probe.latest.lock().await;
-        if let Some((_, condition)) = latest.filter(|(at, _)| at.elapsed() < OVERDUE) {
-            return condition;
+        if let Some(result) = latest.filter(|result| result.ended.elapsed() < OVERDUE) {
+            return result;
         }
         let asked = Instant::now();
         let condition = match self.request(Method::GET, "/readyz").timeout(PROBE_LIMIT).send().await {
@@ -218,17 +233,12 @@ impl Gateway {
             Ok(answer) if answer.status() == StatusCode::SERVICE_UNAVAILABLE => Condition::Unready,
             Ok(_) => Condition::Ready,
         };
-        *latest = Some((Instant::now(), condition));
-        if condition != Condition::Silent {
-            let mut usual = self.probe.usual_delay.lock();
-            *usual = asked.elapsed().max(*usual * 9 / 10);
-        }
         if condition == Condition::Ready {
             *self.probe.avoided_until.lock() = None;
         } else {
             self.avoid();
         }
-        condition
+        *latest.insert(ProbeResult { condition, took: asked.elapsed(), ended: Instant::now() })
     }
 }
 
@@ -290,6 +300,36 @@ mod tests {
         let session = Session::new(Gateways::new(urls, &Default::default()).unwrap()).with_patience(Duration::ZERO);
         let ask = |it: Arc<Gateway>| async move { it.fetch_bytes(it.request(Method::GET, "/")).await };
         session.persist(ANSWER_LIMIT, ask).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_probe_that_was_answered_on_thawing_does_not_hide_the_next_freeze() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let urls = [format!("http://{}", listener.local_addr().unwrap()), gateway(200, Some(200))];
+        let session = Session::new(Gateways::new(urls, &Default::default()).unwrap()).with_patience(Duration::ZERO);
+        let thawing = std::thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            std::thread::sleep(PROBE_LIMIT / 2);
+            write!(stream, "HTTP/1.1 200 \r\nconnection: close\r\n\r\n").unwrap();
+            listener
+        });
+        assert_eq!(session.gateways()[0].condition().await, Condition::Ready);
+        let _frozen = thawing.join().unwrap();
+        let ask = |it: Arc<Gateway>| async move { it.fetch_bytes(it.request(Method::GET, "/")).await };
+        session.persist(ANSWER_LIMIT, ask).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_second_frozen_gateway_does_not_hide_one_that_runs() {
+        let frozen = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let urls = frozen.iter().map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+        let gateways = Gateways::new(urls.chain([gateway(200, Some(200))]), &Default::default()).unwrap();
+        let all = gateways.all();
+        tokio::select! {
+            other = all[0].until_late(all) => assert_eq!(other.url(), all[3].url()),
+            _ = all[0].until_another_is_better(all) => panic!("the frozen gateways' probes have timed out"),
+        }
     }
 
     #[tokio::test]
