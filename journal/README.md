@@ -68,6 +68,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [transport](transport.md), [allocator](allocator.md) | Who writes to the socket; giving memory back |
 | [queries](queries.md) | SQL by batches of columns, turns and rests, rules, and snapshots |
 | [single-reads](single-reads.md) | Calls that reads share, and a floor without an append |
+| [frozen-gateways](frozen-gateways.md) | When a client repeats a request elsewhere |
 | [gateway](gateway.md), [analysts](analysts.md) | The API, imports, `verify`, and investigations |
 | [truthful-console](truthful-console.md) | Marks that cannot undo a colleague's, a history that outlives gateways, the cluster's rate of arrivals, and whom an address names |
 | [console](console.md) | Drawing a ring of 500, whose rules read a phone number, reasons for flags, evidence, and files that we did not design for |

@@ -74,7 +74,7 @@ Freshness was 224 ms at p99, 886 at p99.9 and 1,264 at worst. Reads took 4.9 ms 
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | Longest stall, ms | 340 | 446 | 281 | 258 | **1,263** | 186 | 311 | 4,168 |
 
-Machines were away for 10 s, and redundancy returned after 11 to 18. **The frozen gateway misses its own aim of 500 ms, and has not been traced.** Nothing was appended for 1,033 ms, which is about the client's limit for a probe.
+Machines were away for 10 s, and redundancy returned after 11 to 18. The frozen gateway missed its own aim of 500 ms, through [a fault in the client](frozen-gateways.md) that has since been fixed.
 Three smaller runs on a machine with a load average of 200 to 500 were exact too, and missed every latency by far.
 
 **Memory grew under load.** With 8M subscribers and fields on 14 workers, it rose from 65 bytes an edge to 105 after 12 s at 200,000 updates a second, and to 160 in a surge of 1M, which left results 12 s behind. That is one run, and the cause is unknown.
