@@ -42,7 +42,7 @@ mod settings;
 mod supervisor;
 mod workload;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use clap::Parser;
 use rustix::fs::Mode;
@@ -66,18 +66,29 @@ struct CommandLine {
     logging: logging::Options,
 }
 
-/// Does what this process's command line asks, with the vertex programs in `catalog` and their `scorers`.
-pub fn main(catalog: Catalog, scorers: Scorers) -> ExitCode {
+/// Does what this process's command line asks, with the vertex programs in `catalog` and their `scorers`, and then ends
+/// the process.
+pub fn main(catalog: Catalog, scorers: Scorers) -> ! {
     tidewater_protocol::containment::abort_on_other_panics();
-    run(CommandLine::parse(), catalog, scorers)
+    exit(run(CommandLine::parse(), catalog, scorers))
 }
 
-fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers: Scorers) -> ExitCode {
+/// Ends the process without the exit handlers of C libraries. OpenSSL's frees what the threads of Kafka's clients may
+/// still be using, which would turn a clean stop into a crash.
+#[allow(unsafe_code)]
+fn exit(status: i32) -> ! {
+    drop(std::io::stdout().flush());
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(status) }
+}
+
+/// Returns the exit status.
+fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers: Scorers) -> i32 {
     logging.install();
     keep_files_private();
     allow_more_files();
     match key_tables().and_then(|()| command.run(catalog, scorers)) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => libc::EXIT_SUCCESS,
         Err(error) => {
             logging::last_words(&error);
             if error.is::<fatal::Fatal>() {
@@ -85,7 +96,7 @@ fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers:
             } else if error.is::<commands::RowsLeftOut>() {
                 commands::RowsLeftOut::EXIT_CODE.into()
             } else {
-                ExitCode::FAILURE
+                libc::EXIT_FAILURE
             }
         }
     }
@@ -127,7 +138,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let tokens = format!("--tokens={}/tokens", folder.path().display());
         let command_line = CommandLine::parse_from(["tidewater", "token", "tester", "--role=reader", &tokens]);
-        assert_eq!(run(command_line, Catalog::default(), Scorers::default()), ExitCode::SUCCESS);
+        assert_eq!(run(command_line, Catalog::default(), Scorers::default()), libc::EXIT_SUCCESS);
         assert_ne!(TableKey::default().hash(1), published);
     }
 }

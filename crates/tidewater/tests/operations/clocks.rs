@@ -28,12 +28,8 @@ fn start_settable(site: &Site, arguments: &[&str], ahead: i64) -> Process {
 }
 
 fn with_clock(site: &Site, arguments: &[&str], ahead: i64) -> Command {
-    let library = site.folder.path().join("wrong_clock.so");
-    if !library.exists() {
-        assert!(Command::new("cc").args(["-shared", "-fPIC", SHIM, "-o"]).arg(&library).status().unwrap().success());
-    }
-    let mut command = site.command(arguments);
-    command.current_dir(&site.folder).env("LD_PRELOAD", library).env("CLOCK_OFFSET", ahead.to_string());
+    let mut command = site.command_with_library(arguments, SHIM);
+    command.env("CLOCK_OFFSET", ahead.to_string());
     command
 }
 

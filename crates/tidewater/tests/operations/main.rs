@@ -3,6 +3,8 @@
 
 #[cfg(target_os = "linux")]
 mod clocks;
+#[cfg(target_os = "linux")]
+mod exits;
 mod rebuild;
 mod roles;
 mod secrets;

@@ -56,6 +56,19 @@ impl Site {
         command
     }
 
+    /// A command whose process first loads the library that is compiled from the C file `source`.
+    #[cfg(target_os = "linux")]
+    pub fn command_with_library(&self, arguments: &[&str], source: &str) -> Command {
+        let library = self.folder.path().join(PathBuf::from(source).with_extension("so").file_name().unwrap());
+        if !library.exists() {
+            let compiled = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+            assert!(compiled.unwrap().success());
+        }
+        let mut command = self.command(arguments);
+        command.env("LD_PRELOAD", library);
+        command
+    }
+
     pub fn start(&self, arguments: &[&str]) -> Process {
         Process::spawn(&mut self.command(arguments))
     }
