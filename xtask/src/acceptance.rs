@@ -8,8 +8,6 @@ use xshell::{Shell, cmd};
 
 use crate::parallel;
 
-/// Cargo's arguments for the binary that is checked.
-pub const BUILD: &str = "build --release --locked";
 const CALLS: &str = "target/calls";
 const CORES_PER_RUN: usize = 4;
 
@@ -35,10 +33,15 @@ const RUNS: &[&[&str]] = &[
     &[CALLS, "--log", "kafka", "--faults", "kill:broker,freeze:broker,kill:controller,crash,wipe:broker"],
 ];
 
+/// Makes the binary that is checked.
+pub fn build(shell: &Shell) -> Result<()> {
+    Ok(cmd!(shell, "cargo build --release --locked").run()?)
+}
+
 /// Runs them all, as many side by side as the machine has room for.
 pub fn run(shell: &Shell, checker: &Path) -> Result<()> {
     ensure!(checker.exists(), "there is no {}", checker.display());
-    cmd!(shell, "cargo").args(BUILD.split(' ')).run()?;
+    build(shell)?;
     shell.remove_path(CALLS)?;
     let workload = ["--subscribers", "20000", "--seed", "1", "--rate", "2000", "--duration", "60"];
     cmd!(shell, "target/release/tidewater simulate {workload...} --out {CALLS}").run()?;

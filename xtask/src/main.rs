@@ -13,12 +13,12 @@ mod open_bugs;
 mod parallel;
 mod python;
 mod rust_tests;
+mod schedule;
 
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Parser;
 use xshell::{Shell, cmd};
 
@@ -70,9 +70,14 @@ fn main() -> ExitCode {
     run().inspect_err(|error| eprintln!("error: {error:#}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
-fn run() -> Result<()> {
+fn root_shell() -> Result<Shell> {
     let shell = Shell::new()?;
     shell.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    Ok(shell)
+}
+
+fn run() -> Result<()> {
+    let shell = root_shell()?;
     match Task::parse() {
         Task::Install => install::missing_tools(&shell),
         Task::Lint => lint(&shell),
@@ -84,14 +89,7 @@ fn run() -> Result<()> {
         Task::Graphalytics { folder } => compare_with_graphalytics(&shell, &folder),
         Task::Mutants { names } => mutants::run(&shell, &names),
         Task::Test { acceptance, graphalytics } => {
-            stage("install", || install::missing_tools(&shell))?;
-            stage("lint", || lint(&shell))?;
-            stage("tests", || rust_tests::run(&shell, acceptance::BUILD))?;
-            stage("console", || console::test(&shell))?;
-            stage("python", || python::check(&shell))?;
-            stage("open bugs", || open_bugs::run(&shell))?;
-            outside_stage("graphalytics", graphalytics, |folder| compare_with_graphalytics(&shell, folder))?;
-            outside_stage("acceptance", acceptance, |checker| acceptance::run(&shell, checker))
+            schedule::run(&shell, acceptance.as_deref(), graphalytics.as_deref())
         }
     }
 }
@@ -120,22 +118,4 @@ fn lint(shell: &Shell) -> Result<()> {
 
 fn compare_with_graphalytics(shell: &Shell, folder: &Path) -> Result<()> {
     Ok(cmd!(shell, "cargo test --workspace --locked --test graphalytics").env("GRAPHALYTICS", folder).run()?)
-}
-
-fn stage(name: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
-    let started = Instant::now();
-    eprintln!("==> {name}");
-    work().with_context(|| format!("the {name} stage failed"))?;
-    eprintln!("==> {name}: done in {:.0?}", started.elapsed());
-    Ok(())
-}
-
-/// A stage that needs something from outside the repository, which a fresh clone does not have.
-fn outside_stage(name: &str, needed: Option<PathBuf>, work: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
-    match needed {
-        Some(path) if path.exists() => return stage(name, || work(&path)),
-        Some(path) => eprintln!("==> {name}: NOT RUN, as there is no {}", path.display()),
-        None => eprintln!("==> {name}: NOT RUN, as --{name} was not given"),
-    }
-    Ok(())
 }

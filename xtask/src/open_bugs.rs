@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use xshell::{Shell, cmd};
+use xshell::Shell;
 
 use crate::{acceptance, parallel};
 
@@ -32,7 +32,7 @@ pub fn check(shell: &Shell) -> Result<()> {
 
 /// Runs them all against a release build.
 pub fn run(shell: &Shell) -> Result<()> {
-    cmd!(shell, "cargo").args(acceptance::BUILD.split(' ')).run()?;
+    acceptance::build(shell)?;
     let root = shell.current_dir();
     let outcomes = parallel::run(&scripts(shell)?, CORES_PER_SCRIPT, |name, thread| -> Result<_> {
         let script = root.join(FOLDER).join(name);
