@@ -90,6 +90,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [reasons](reasons.md) | Where a cluster keeps its model, how a learned score is explained, and sentences that can be counted |
 | [scoring-hubs](scoring-hubs.md) | A score that does not jump at 1,025 contacts, and the steps that remain |
 | [call-fields](call-fields.md) | What is kept of durations, handsets and cells |
+| [fields-under-load](fields-under-load.md) | Where memory and CPU go with call fields, under a stream and in a surge |
 | [scoring-fields](scoring-fields.md) | The features of fields, the lists of handsets' users, and what both cost |
 | [second-generator](second-generator.md) | Judging the score on frauds that its author never saw |
 | [fields-training](fields-training.md) | Five synthetic frauds and their honest look-alikes, the trees that learned them, and learning from a team's flags with fields |
