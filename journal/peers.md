@@ -5,6 +5,8 @@ the CPU of a plain loop. `benchmarks/peers` has the command and says what each f
 
 ## Where it stands
 
+[Later runs](speed-against-the-release.md#against-differential-dataflow) were no better than these.
+
 `8c285ae`, 1M subscribers, 7.5M edges, ten rounds, on eight cores of a quiet machine, with [seeds 61877 and 61899](../benchmarks/results/one-machine-8c285ae.txt). All labels were equal after every phase.
 These are Tidewater's shares of the better variant's figures. The aim for CPU has since been lowered to 0.15.
 

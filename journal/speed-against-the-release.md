@@ -50,3 +50,48 @@ Each build ran its own `bench`, and the newer one's load took half the CPU on th
 | Resident bytes an edge | 93, 92, 93 | 114, 114, 118 | 91, 89, 90 | 112, 119, 113 |
 
 Freshness at the full rate is better in every run. **The p99 of reads and the workers' memory are worse.** The memory is about what [pieces](repairs.md) take. The reads' tail is not explained.
+
+## Against older builds, and with a slow store
+
+"New" is `97d3d2ae` with five commits aimed at the reads' tail. The rounds had seeds 52811 to 52813, each build ran its own `bench`, and all 18 runs passed the sampled verification.
+`7669cd4` is from before receipts and witnesses, and ran the full command above. The host was contended during its third run.
+`1bfe66f` has neither a window nor `suspicion`, so that pair ran the workload of `against.sh`.
+
+| | `7669cd4` | New | `1bfe66f` | New |
+|---|---|---|---|---|
+| Freshness p50, ms | 93, 61, 205 | 65, 61, 83 | 442, 592, 508 | 80, 77, 81 |
+| Freshness p99, ms | 277, 156, 691 | 152, 136, 213 | 1,085, 1,087, 1,000 | 133, 187, 154 |
+| Acknowledgement p99, ms | 89, 59, 207 | 53, 62, 81 | 125, 158, 163 | 60, 66, 62 |
+| Read p99, ms | 14, 13, 54 | 6.4, 5.2, 6.7 | 31, 49, 44 | 4.9, 5.7, 4.7 |
+| Workers' µs an update | 49.5, 50.6, 46.3 | 42.2, 40.6, 45.0 | 75.9, 78.1, 77.9 | 53.1, 51.9, 52.2 |
+| Gateways' CPU, s | 76, 69, 82 | 74, 72, 80 | 24, 24, 24 | 38, 36, 37 |
+| The load's CPU, s | 56, 52, 59 | 33, 32, 34 | 18, 19, 18 | 14, 13, 14 |
+| Bytes sent for an update | 100, 106, 96 | 151, 157, 152 | 383, 382, 381 | 217, 216, 213 |
+| Resident bytes an edge | 72, 72, 88 | 99, 99, 114 | 277, 369, 312 | 157, 158, 157 |
+
+Freshness is no worse than that of `7669cd4` in any pair, though in the second the medians are level. **Memory is a third higher, and workers send half as much again.**
+
+Four workers then took 20,000 updates a second for 15 s, with 200,000 subscribers, Kafka, a window and `suspicion`. The store was in turn a folder, and a mock of S3 that takes 30 ms over every request.
+
+| | Folder | Slow S3 |
+|---|---|---|
+| Freshness p50, ms | 55.6, 43.8, 54.3 | 47.6, 55.4, 50.9 |
+| Freshness p99, ms | 83, 64, 76 | 71, 80, 74 |
+| Acknowledgement p99, ms | 32, 28, 34 | 33, 36, 33 |
+| Puts a second | | 5.0, 4.3, 4.1 |
+
+The medians' ratio is 0.94, against a limit of 1.15. Single pairs gave 0.86, **1.26** and 0.94, so the noise is wider than that limit. Puts are averaged from the cluster's first to its last, and not over the stream alone.
+
+## Against differential dataflow
+
+The same new build ran [label propagation](peers.md) on 1M subscribers, with seeds 52821 to 52823. For lack of time the three ran at once, each on eight cores of its own, so they shared the memory's bandwidth.
+All results were equal. Each figure of differential dataflow is that of its better variant.
+
+| | CPU, ms | Differential's | Share | Latency, ms | Differential's |
+|---|---|---|---|---|---|
+| From nothing | 77,200, 76,680, 89,550 | 43,410, 44,640, 43,620 | 1.78, 1.72, 2.05 | 12,098, 11,929, 13,717 | 6,254, 6,253, 6,178 |
+| 500 changes | 87, 98, 90 | 326, 326, 316 | 0.27, 0.30, 0.28 | 34, 31, 30 | 47, 47, 46 |
+| 5,000 | 424, 446, 432 | 2,334, 2,294, 2,297 | 0.18, 0.19, 0.19 | 71, 79, 72 | 333, 323, 314 |
+| 50,000 | 2,857, 2,795, 2,722 | 12,488, 12,245, 11,893 | 0.23, 0.23, 0.23 | 459, 443, 448 | 1,912, 1,840, 1,803 |
+
+The targets were 0.1, and 0.5 from nothing. **All are missed, and the shares are no better than before.** At 50,000 changes the plain loop takes less CPU than Tidewater: 2,627, 2,337 and 2,090 ms.
