@@ -58,6 +58,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [full-size-import](full-size-import.md) | What would have stopped an import of three billion edges, where its time goes, and admitting it whole |
 | [stalls](stalls.md) | Why the first seconds of a stream were its worst |
 | [simulation](simulation.md) | The bugs that the simulator found, and the ones planted for it |
+| [repairs-in-every-scenario](repairs-in-every-scenario.md) | What every scenario did with repairs on, and which planted bugs were caught |
 | [fencing](fencing.md), [zones](zones.md) | Going on at once without a broker, and without a zone |
 | [kafka](kafka.md), [folder-log](folder-log.md), [ids](ids.md), [sources](sources.md) | The logs, and applying each update once |
 | [feeds](feeds.md) | One id for a call and its dead letter, feeds that stop rather than drop calls, and alerts after a restore |
