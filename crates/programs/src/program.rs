@@ -5,16 +5,11 @@ use std::hash::Hasher;
 use bytemuck::Pod;
 use tidewater_model::{Activity, VertexId, Weights};
 
-use crate::{Margin, NeighbourChange, Row, Schema, UserCounts, Vote, Winner};
+use crate::{Margin, NeighbourChange, Row, Schema, TriangleLimit, UserCounts, Vote, Winner};
 
 /// Only a vertex with more neighbours than this is ever treated as a hub. It tunes the engine, and no program's
 /// results depend on it.
 pub const HUB_DEGREE: usize = 1024;
-
-/// A vertex with more neighbours than this is in no triangle: it has no common neighbours with any vertex, and is not
-/// one for any pair. Results depend on it. A vertex that crosses the limit changes up to its square of counts, so it is
-/// low.
-pub const TRIANGLE_DEGREE_MAX: usize = 64;
 
 /// Plain data that can be compared, stored and sent as it is.
 pub trait Word: Pod + PartialEq + Send + Sync {}
@@ -93,7 +88,7 @@ pub trait VertexContext<Value>: Vertex {
     /// The same, each with its id, which a value therefore need not hold.
     fn neighbours_with_ids(&self) -> impl Iterator<Item = (Weights, Value, VertexId)>;
     /// The same, each with the number of neighbours that it has in common with this vertex, in either direction, or 255
-    /// if there are more. See [`TRIANGLE_DEGREE_MAX`]. The program must declare [`Program::READS_COMMON_NEIGHBOURS`].
+    /// if there are more. See [`TriangleLimit`]. The program must declare [`Program::READS_COMMON_NEIGHBOURS`].
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, Value, u8)>;
     /// For each of its handsets that other vertices have in their activities too, [what it sees](UserCounts::seen_by) of
     /// those. Suspects are counted only in the last round. The program must say that it
@@ -196,6 +191,11 @@ pub trait Program: Send + Sync + 'static {
     /// Hashes the parameters and the model that the program computes with. The engine asks in each superstep, and ends
     /// the process if the answer changes, which only faulty memory can cause.
     fn hash_settings(&self, _state: &mut impl Hasher) {}
+
+    /// Which vertices have common neighbours, if the program reads those.
+    fn triangle_limit(&self) -> TriangleLimit {
+        TriangleLimit::Neighbours
+    }
 
     /// The value before the first round.
     fn start(&self, vertex: &impl Vertex) -> Self::Value;

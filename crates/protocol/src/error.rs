@@ -142,6 +142,8 @@ pub enum CatalogError {
     TooMany,
     #[error("the program \"{0}\" is named twice")]
     Repeated(String),
+    #[error("\"{0}\" and \"{1}\" count common neighbours differently; give them the same `Program::triangle_limit`")]
+    TriangleLimits(String, String),
     #[error("name at least one program")]
     Empty,
     #[error("a model is given, and {0} of the programs take one; exactly one must")]

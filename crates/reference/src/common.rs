@@ -4,8 +4,14 @@ use tidewater_model::VertexId;
 
 use crate::Snapshot;
 
-/// A vertex with more neighbours than this is in no triangle.
-const DEGREE_MAX: usize = 64;
+/// A vertex that more neighbours than this have called is in no triangle.
+pub(crate) const CALLERS_MAX: usize = 64;
+
+/// Whether the vertex at this position may be in triangles.
+pub(crate) fn is_small(graph: &Snapshot, vertex: usize, degree_max: usize) -> bool {
+    let contacts = graph.contacts(vertex);
+    contacts.len() <= degree_max && contacts.iter().filter(|it| it.weight_in > 0).count() <= CALLERS_MAX
+}
 
 /// A count for each edge pair of one [`Snapshot`], as programs see it: 255 stands for that many or more.
 #[derive(Clone, Debug)]
@@ -14,7 +20,8 @@ pub struct CommonNeighbours<'a> {
     by_vertex: Vec<Vec<u8>>,
 }
 
-/// Counts the triangles that each edge pair is in, ignoring directions and vertices of more than 64 neighbours.
+/// Counts the triangles that each edge pair is in, in any direction. Vertices with more than 64 callers or `degree_max`
+/// neighbours are in none.
 ///
 /// ```
 /// use tidewater_model::{Change, Edge};
@@ -25,12 +32,13 @@ pub struct CommonNeighbours<'a> {
 ///     graph.change(Change::Insert(Edge { src, dst, weight: 1, time: 0 }));
 /// }
 /// let graph = graph.snapshot();
-/// let common = common_neighbours(&graph);
+/// let common = common_neighbours(&graph, 64);
 /// assert_eq!([common.between(2, 1), common.between(3, 4), common.between(1, 4)], [Some(1), Some(0), None]);
 /// ```
-pub fn common_neighbours(graph: &Snapshot) -> CommonNeighbours<'_> {
+pub fn common_neighbours(graph: &Snapshot, degree_max: usize) -> CommonNeighbours<'_> {
     let neighbours = |v: usize| graph.contacts(v).iter().map(|contact| contact.other());
-    let is_small = |v: usize| graph.contacts(v).len() <= DEGREE_MAX;
+    let small = graph.for_each_vertex(|v| is_small(graph, v, degree_max));
+    let is_small = |v: usize| small[v];
     let count = |u: usize, v: usize| {
         let is_shared = |w: &usize| neighbours(v).any(|other| other == *w);
         let third_corners = neighbours(u).filter(is_shared).filter(|&w| is_small(w));

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use tidewater_model::hash::mix;
 use tidewater_model::{ActivityContents, Time, VertexId};
 
+use crate::common::is_small;
 use crate::field_features::{self, Caller, HANDSET_USERS_MAX, OtherUser};
 use crate::{Snapshot, common_neighbours};
 
@@ -63,6 +64,11 @@ impl Trees {
     /// Whether subscribers with over 1,024 contacts have a score.
     pub fn scores_hubs(&self) -> bool {
         self.version >= 4
+    }
+
+    /// A subscriber with more contacts is large, however few have called it.
+    pub(crate) fn small_contacts_max(&self) -> usize {
+        if self.version >= 4 { 255 } else { 64 }
     }
 
     /// Whether any score depends on the fields of calls.
@@ -123,6 +129,23 @@ impl Suspect {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Size {
+    Small,
+    Busy,
+    Hub,
+}
+
+impl Size {
+    pub(crate) fn new(degree: usize, is_small: bool) -> Self {
+        match degree {
+            _ if is_small => Self::Small,
+            ..=1024 => Self::Busy,
+            _ => Self::Hub,
+        }
+    }
+}
+
 /// What a subscriber sees of one contact.
 #[derive(Clone, Copy)]
 pub(crate) struct Seen {
@@ -130,22 +153,22 @@ pub(crate) struct Seen {
     received: bool,
     calls: u64,
     common: u64,
-    degree: usize,
+    size: Size,
     flagged: bool,
     level: u64,
     community: VertexId,
 }
 
 impl Seen {
-    pub(crate) fn new([made, received]: [u64; 2], common: u64, degree: usize, flagged: bool, last: Suspect) -> Self {
+    pub(crate) fn new([made, received]: [u64; 2], common: u64, size: Size, flagged: bool, last: Suspect) -> Self {
         Self {
             made: made > 0,
             received: received > 0,
             calls: made + received,
             common: common.min(31),
-            degree,
+            size,
             flagged,
-            level: if degree > 1024 { 0 } else { last.level() },
+            level: if size == Size::Hub { 0 } else { last.level() },
             community: last.community,
         }
     }
@@ -243,9 +266,9 @@ impl Round<'_> {
         if is_hub {
             seen = stand_in(last.level(), &seen);
         }
-        if seen.iter().filter(|it| it.degree > 64).count() > 128 {
-            for contact in seen.iter_mut().filter(|it| it.degree > 64) {
-                *contact = Seen { degree: 65, flagged: false, level: 0, ..*contact };
+        if seen.iter().filter(|it| it.size != Size::Small).count() > 128 {
+            for contact in seen.iter_mut().filter(|it| it.size != Size::Small) {
+                *contact = Seen { size: Size::Busy, flagged: false, level: 0, ..*contact };
             }
         }
         let mut next = Suspect::unscored(id, last.level());
@@ -273,7 +296,7 @@ fn stand_in(level: u64, seen: &[Seen]) -> Vec<Seen> {
     let mut classes = BTreeMap::<_, (Seen, u64)>::new();
     for it in seen {
         let ties = (it.made, it.received, it.is("warm"), it.digits());
-        let standing = (it.degree > 64, it.degree > 1024, it.flagged, it.level);
+        let standing = (it.size, it.flagged, it.level);
         classes.entry((ties, standing)).or_insert((*it, 0)).1 += 1;
     }
     let all = seen.len() as u64;
@@ -284,13 +307,15 @@ fn stand_in(level: u64, seen: &[Seen]) -> Vec<Seen> {
         let least = if contact.calls >= 4 { share(close.min(64), close) } else { 0 };
         kept.extend(vec![contact; share(1024, all).max(least) as usize]);
     }
-    kept.iter_mut().filter(|it| it.degree > 1024 && it.calls >= 4).for_each(|it| it.level = level);
+    kept.iter_mut().filter(|it| it.size == Size::Hub && it.calls >= 4).for_each(|it| it.level = level);
     kept
 }
 
 /// Each vertex's community and score.
 pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
-    let common = common_neighbours(graph);
+    let common = common_neighbours(graph, trees.small_contacts_max());
+    let size = |v| Size::new(graph.contacts(v).len(), is_small(graph, v, trees.small_contacts_max()));
+    let sizes = graph.for_each_vertex(size);
     let mut last = graph.for_each_vertex(|v| Suspect::unscored(graph.vertices()[v], 0));
     let activity = |v: usize| graph.activities().get(&graph.vertices()[v]);
     let own = graph.for_each_vertex(|v| Some(trees.see_activity(graph.vertices()[v], activity(v)?, graph.window()?)));
@@ -307,7 +332,7 @@ pub fn suspicion(graph: &Snapshot, trees: &Trees) -> Vec<Suspect> {
             }
             let see = |(contact, &common): (&crate::snapshot::Contact, &u8)| {
                 let (calls, other) = ([contact.weight_out, contact.weight_in].map(u64::from), contact.other());
-                Seen::new(calls, common.into(), graph.contacts(other).len(), graph.flagged()[other], last[other])
+                Seen::new(calls, common.into(), sizes[other], graph.flagged()[other], last[other])
             };
             let seen = graph.contacts(v).iter().zip(common.of(v)).map(see).collect();
             let see_user = |&user: &usize| OtherUser {
@@ -376,8 +401,8 @@ fn feature(name: &str, flagged: bool, level: u64, seen: &[Seen]) -> u64 {
         (_, "knit_mutual_share") => ratio(100, count("knit", |it| it.is("mutual")), size("knit")),
         (_, "warm_out") => count("warm", |it| !it.received),
         (_, "warm_in") => count("warm", |it| !it.made),
-        (_, "hubs") => count("all", |it| it.degree > 1024),
-        (_, "busy") => count("all", |it| (65..=1024).contains(&it.degree)),
+        (_, "hubs") => count("all", |it| it.size == Size::Hub),
+        (_, "busy") => count("all", |it| it.size == Size::Busy),
         (_, "top_common") => top("all", |it| it.common),
         (_, "triangles") => sum("all", |it| it.common) / 2,
         (_, "clustering") => ratio(100, sum("all", |it| it.common), pairs("all")),
@@ -397,7 +422,7 @@ fn feature(name: &str, flagged: bool, level: u64, seen: &[Seen]) -> u64 {
         (_, "repeated_share") => ratio(100, count("all", |it| it.calls >= 2), all),
         (_, "unknit_mutual_share") => ratio(100, count("mutual", |it| !it.is("knit")), all - size("knit")),
         (_, "cold_out_to_unclosed") => ratio(100, size("cold_out"), all - size("closed")),
-        (_, "busy_and_warm") => count("warm", |it| (65..=1024).contains(&it.degree)),
+        (_, "busy_and_warm") => count("warm", |it| it.size == Size::Busy),
         (_, "mean_digits") => ratio(10, sum("all", Seen::digits), all),
         (_, "warm_levels") => sum("warm", |it| it.level),
         (_, "second_level") => {

@@ -3,11 +3,11 @@
 use tidewater_model::hash::Map;
 use tidewater_model::{Activity, VertexId};
 
+use crate::common::CALLERS_MAX;
 use crate::field_features::OtherUser;
-use crate::suspicion::{Round, Seen, SeenFields};
+use crate::suspicion::{Round, Seen, SeenFields, Size};
 use crate::{Suspect, Trees};
 
-const SMALL_CONTACTS_MAX: usize = 64;
 const HUB_CONTACTS: usize = 1024;
 
 /// The calls between a subscriber and one contact.
@@ -185,7 +185,8 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
         if round > 1 && own.level() == 0 && !is_near {
             return Some(Suspect::unscored(id, 0));
         }
-        let seen = all(contacts.iter().map(|contact| self.see(contact, &contacts, round - 1)))?;
+        let sharable = self.is_small(id)?.then_some(&contacts[..]);
+        let seen = all(contacts.iter().map(|contact| self.see(contact, sharable, round - 1)))?;
         Some(self.rounds[round - 1].step(id, (self.is_flagged)(id), own, seen, &fields))
     }
 
@@ -203,18 +204,25 @@ impl<'a, Flags: Fn(VertexId) -> bool> Vicinity<'a, Flags> {
         fields
     }
 
-    /// What a subscriber with these `contacts` sees of one of them, after a round.
-    fn see(&mut self, contact: &Calls, contacts: &[Calls], round: usize) -> Option<Seen> {
+    /// What a subscriber sees of one contact, after a round. `contacts` are all of its own, unless it is large.
+    fn see(&mut self, contact: &Calls, contacts: Option<&[Calls]>, round: usize) -> Option<Seen> {
         let (result, degree) = (self.shown(contact.other, round), self.degree(contact.other)?);
         let mut common = 0;
-        if degree.max(contacts.len()) <= SMALL_CONTACTS_MAX {
+        let size = Size::new(degree, self.is_small(contact.other)?);
+        if let Some(contacts) = contacts.filter(|_| size == Size::Small) {
             let is_shared = |id: &VertexId| contacts.binary_search_by_key(id, |it| it.other).is_ok();
             let shared = Vec::from_iter(self.contacts_of(contact.other)?.iter().map(|it| it.other).filter(is_shared));
-            for third in shared {
-                common += u64::from(self.degree(third)? <= SMALL_CONTACTS_MAX);
-            }
+            common = all(shared.into_iter().map(|third| self.is_small(third)))?.into_iter().map(u64::from).sum();
         }
-        Some(Seen::new([contact.made, contact.received], common, degree, (self.is_flagged)(contact.other), result?))
+        Some(Seen::new([contact.made, contact.received], common, size, (self.is_flagged)(contact.other), result?))
+    }
+
+    fn is_small(&mut self, id: VertexId) -> Option<bool> {
+        let degree = self.degree(id)?;
+        if degree <= CALLERS_MAX || degree > self.trees.small_contacts_max() {
+            return Some(degree <= CALLERS_MAX);
+        }
+        Some(self.contacts_of(id)?.iter().filter(|it| it.received > 0).count() <= CALLERS_MAX)
     }
 
     fn degree(&mut self, id: VertexId) -> Option<usize> {

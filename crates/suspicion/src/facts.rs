@@ -7,10 +7,11 @@ use std::cmp::Reverse;
 
 use tidewater_inquiry::counted;
 use tidewater_model::VertexId;
+use tidewater_programs::{TRIANGLE_DEGREE_MAX, TriangleLimit};
 
 use crate::features::{self, Contact};
 use crate::stand_in::{self, CLOSE_CALLS};
-use crate::standing::{BUSY_DEGREE, HUB_DEGREE, SUSPECT_LEVEL};
+use crate::standing::{HUB_DEGREE, SUSPECT_LEVEL};
 
 const KNIT_COMMON: u32 = 2;
 
@@ -33,6 +34,8 @@ pub(crate) struct Facts<'a> {
     pub contacts: &'a [(VertexId, Contact)],
     /// Whether the score saw neither the flags nor the levels of the large ones.
     pub is_crowded: bool,
+    /// Which of them are large.
+    pub limit: TriangleLimit,
 }
 
 impl Facts<'_> {
@@ -43,7 +46,7 @@ impl Facts<'_> {
         let is_regular = |it: &Contact| features::is_warm(it.weights);
         let is_seen = |it: &Contact| !(self.is_crowded && it.standing.is_large());
         let seen = match counted(self.count(is_seen), "contact") {
-            small if self.is_crowded => format!("{small} with at most {BUSY_DEGREE} of their own"),
+            small if self.is_crowded => format!("{small} with at most {} of their own", self.size("and", "")),
             all => all,
         };
         match theme {
@@ -90,7 +93,7 @@ impl Facts<'_> {
             }
             Theme::BusyContacts => {
                 let ids = self.those(|it| it.standing.is_large(), calls);
-                (format!("It has {all}, including {} with over {BUSY_DEGREE} of their own.", ids.len()), ids)
+                (format!("It has {all}, including {} with over {} of their own.", ids.len(), self.size("or", "")), ids)
             }
             Theme::Reach => {
                 let ids = self.those(is_regular, calls);
@@ -121,10 +124,21 @@ impl Facts<'_> {
         };
         let sharers = if ids.is_empty() { "none".into() } else { ids.len().to_string() };
         let text = format!(
-            "It shares {amount} contacts with {sharers} of its {all}. Numbers with over {BUSY_DEGREE} contacts do not \
-             count as sharing or as shared."
+            "It shares {amount} contacts with {sharers} of its {all}. Numbers with over {} do not count as sharing or \
+             as shared.",
+            self.size("or", " contacts")
         );
         (text, ids)
+    }
+
+    /// The limit in words. A limit on contacts alone ends with `unit`.
+    fn size(&self, conjunction: &str, unit: &str) -> String {
+        match self.limit {
+            TriangleLimit::Neighbours => format!("{TRIANGLE_DEGREE_MAX}{unit}"),
+            TriangleLimit::Callers => {
+                format!("{TRIANGLE_DEGREE_MAX} callers {conjunction} {} contacts", TriangleLimit::DEGREE_MAX)
+            }
+        }
     }
 
     fn count(&self, test: impl Fn(&Contact) -> bool) -> usize {

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tidewater_programs::Prefixes;
+use tidewater_programs::{Prefixes, TriangleLimit};
 
 use crate::features::{self, CONTACT_FEATURES, FEATURES, Features};
 use crate::fields::SHARED_FEATURES;
@@ -23,7 +23,7 @@ pub(crate) enum Version {
     /// Hubs are not scored.
     Three = 3,
     /// Hubs are scored by their [stand-ins](crate::stand_in), counts of those called are capped, and trees may ask
-    /// about [fields](crate::fields).
+    /// about [fields](crate::fields). A subscriber is busy by its callers, more than by those whom it called.
     Four = 4,
 }
 
@@ -31,6 +31,15 @@ impl Version {
     #[inline]
     pub fn scores_hubs(self) -> bool {
         self != Self::Three
+    }
+
+    /// Who is busy, and so in no triangle.
+    #[inline]
+    pub fn triangle_limit(self) -> TriangleLimit {
+        match self {
+            Self::Three => TriangleLimit::Neighbours,
+            Self::Four => TriangleLimit::Callers,
+        }
     }
 
     /// What trees of this version see of the features that were counted.

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use tidewater_model::hash::Map;
 use tidewater_model::{Activity, Edge, VertexId, Weights};
-use tidewater_programs::{Prefixes, TRIANGLE_DEGREE_MAX};
+use tidewater_programs::{Prefixes, TriangleLimit};
 
 use crate::features::{self, CALLS_MAX, Contact, Features};
 use crate::fields::NetworkFields;
@@ -20,6 +20,8 @@ pub(crate) const TASK_MIN: usize = 4_096;
 #[derive(Clone)]
 pub struct Network {
     ids: Vec<VertexId>,
+    /// The one by which the standings are sized, and common contacts are counted.
+    limit: TriangleLimit,
     first_standings: Vec<Standing>,
     /// Those of subscriber `s` are at `starts[s]..starts[s + 1]`.
     links: Vec<Link>,
@@ -87,21 +89,38 @@ impl Network {
         });
         let starts: Vec<_> = (0..=ids.len()).map(|s| ends.partition_point(|&(own, _)| (own as usize) < s)).collect();
         let (flagged, cleared) = (sorted(flagged.to_vec()), sorted(cleared.to_vec()));
-        let standing = |(s, id): (usize, &VertexId)| {
+        let standing = |id: &VertexId| {
             let is_cleared = cleared.binary_search(id).is_ok();
-            Standing::new(starts[s + 1] - starts[s], !is_cleared && flagged.binary_search(id).is_ok(), is_cleared)
+            Standing::new(0, !is_cleared && flagged.binary_search(id).is_ok(), is_cleared)
         };
-        let first_standings = ids.iter().enumerate().map(standing).collect();
-        let mut network = Self {
+        let first_standings = ids.iter().map(standing).collect();
+        let network = Self {
             ids,
+            limit: Version::Four.triangle_limit(),
             first_standings,
             links: ends.iter().map(|&(_, link)| link).collect(),
             starts,
             fields: NetworkFields::default(),
         };
-        let common: Vec<_> = ends.par_iter().map(|&(own, link)| network.common(own as usize, link.other())).collect();
-        network.links.iter_mut().zip(common).for_each(|(link, common)| link.common = common);
-        network
+        network.counted()
+    }
+
+    /// The same network, with the sizes and the common contacts that follow from its limit.
+    fn counted(mut self) -> Self {
+        self.first_standings = self.sized(&self.first_standings);
+        let network = &self;
+        let of_links = |own| network.links(own).iter().map(move |link| network.common(own, link.other()));
+        let common: Vec<_> = (0..self.ids.len()).into_par_iter().flat_map_iter(of_links).collect();
+        self.links.iter_mut().zip(common).for_each(|(link, common)| link.common = common);
+        self
+    }
+
+    fn sized(&self, standings: &[Standing]) -> Vec<Standing> {
+        let sized = |(subscriber, standing): (usize, &Standing)| {
+            let links = self.links(subscriber);
+            standing.sized(self.limit, links.len(), links.iter().filter(|link| link.received > 0).count() as u32)
+        };
+        standings.iter().enumerate().map(sized).collect()
     }
 
     /// The same network, in which each subscriber has the activity that `activity_of` gives. Only models with these
@@ -121,9 +140,9 @@ impl Network {
         users.map(|&user| user as usize).filter(move |&user| user != subscriber)
     }
 
-    /// Those with many contacts have none in common with anyone, and are nobody's.
+    /// Large subscribers have no contacts in common with anyone, and are nobody's.
     fn common(&self, one: usize, other: usize) -> u8 {
-        let is_small = |subscriber| self.links(subscriber).len() <= TRIANGLE_DEGREE_MAX;
+        let is_small = |subscriber: usize| !self.first_standings[subscriber].is_large();
         if !is_small(one) || !is_small(other) {
             return 0;
         }
@@ -152,6 +171,11 @@ impl Network {
 
     /// The same, had the marks been those of `standings`.
     pub(crate) fn scores_from(&self, model: &Model, mut standings: Vec<Standing>) -> Vec<u16> {
+        let limit = model.version().triangle_limit();
+        if limit != self.limit {
+            let network = Self { limit, ..self.clone() }.counted();
+            return network.scores_from(model, network.sized(&standings));
+        }
         let suspects_round = model.reads_shared_handsets().then_some(model.rounds());
         let rule = Rule { notable: NOTABLE_LEVEL, version: model.version(), suspects_round };
         let mut scores = Vec::new();
@@ -229,13 +253,13 @@ mod tests {
     #[test]
     fn busy_subscribers_are_left_out_of_common_contacts() {
         let call = |src, dst| Edge { src, dst, weight: 1, time: 0 };
-        let common = |degree: usize| {
-            let spokes = (1..=degree as u64).map(|dst| call(0, dst));
+        let common = |degree: u64, callers: u64| {
+            let spokes = (1..=degree).map(|spoke| if spoke <= callers { call(spoke, 0) } else { call(0, spoke) });
             let network =
                 Network::new(spokes.chain([call(1, 2), call(2, 1), call(2, 3), call(3, 1)]).collect(), &[], &[]);
             network.links(1).iter().map(|link| link.common).collect::<Vec<_>>()
         };
-        assert_eq!(common(TRIANGLE_DEGREE_MAX), [2, 2, 2]);
-        assert_eq!(common(TRIANGLE_DEGREE_MAX + 1), [0, 1, 1]);
+        assert_eq!(common(255, 64), [2, 2, 2]);
+        assert_eq!([common(65, 65), common(256, 0)], [[0, 1, 1]; 2]);
     }
 }

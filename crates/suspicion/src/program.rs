@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_model::hash::{mix, unmix};
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{
-    ActivityParts, Hubs, Margin, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, Vote,
+    ActivityParts, Hubs, Margin, NeighbourChange, Program, Row, Schema, TriangleLimit, Vertex, VertexContext, Vote,
 };
 
 use crate::features::{self, Contact};
@@ -186,8 +186,14 @@ impl Program for Suspicion {
     }
 
     #[inline]
+    fn triangle_limit(&self) -> TriangleLimit {
+        self.model.version().triangle_limit()
+    }
+
+    #[inline]
     fn start(&self, vertex: &impl Vertex) -> Value {
-        Value::new(Standing::new(vertex.degree(), vertex.is_flagged(), vertex.is_cleared()), None)
+        let marks = Standing::new(0, vertex.is_flagged(), vertex.is_cleared());
+        Value::new(marks.sized(self.triangle_limit(), vertex.degree(), vertex.in_degree()), None)
     }
 
     fn step(&self, round: usize, vertex: &impl VertexContext<Value>) -> Value {

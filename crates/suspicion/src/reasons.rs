@@ -109,8 +109,13 @@ impl<'a> Case<'a> {
         balance(reasons, self.score().into(), rest)
     }
 
+    fn facts(&self) -> Facts<'_> {
+        let limit = self.model.version().triangle_limit();
+        Facts { contacts: &self.contacts, is_crowded: self.subject.is_crowded(), limit }
+    }
+
     fn describe_contacts(&self, theme: Theme) -> (String, Vec<VertexId>) {
-        let facts = Facts { contacts: &self.contacts, is_crowded: self.subject.is_crowded() };
+        let facts = self.facts();
         let (mut text, mut contacts) = facts.describe(theme);
         if theme == Theme::SuspectContacts && self.subject.has_suspect_peers() {
             let (more, peers) = facts.describe_peers();
@@ -222,7 +227,7 @@ mod tests {
         };
         assert!(!member(100).points_by_theme().contains_key(&Topic::Contacts(Theme::ClosedGroup)));
         let crowded = member(200);
-        let facts = Facts { contacts: &crowded.contacts, is_crowded: crowded.subject.is_crowded() };
+        let facts = crowded.facts();
         for theme in [Theme::FlaggedContacts, Theme::SuspectContacts] {
             let text = facts.describe(theme).0;
             assert!(!text.contains("0 of its 200"), "{text}");
@@ -234,10 +239,7 @@ mod tests {
         let model = Model::built_in();
         let about = |theme, is_flagged, score| {
             let case = caller(&model, (0..6).map(|it| Standing::new(99, is_flagged && it < 3, false).after(score)));
-            (
-                case.points_by_theme()[&Topic::Contacts(theme)],
-                Facts { contacts: &case.contacts, is_crowded: false }.describe(theme).1,
-            )
+            (case.points_by_theme()[&Topic::Contacts(theme)], case.facts().describe(theme).1)
         };
         let (points, contacts) = about(Theme::FlaggedContacts, true, 900);
         assert!(points > 0 && contacts == [1, 2, 3], "{points} points through {contacts:?}");

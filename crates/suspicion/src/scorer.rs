@@ -57,7 +57,8 @@ impl Scorer for SuspicionScorer {
     async fn explain(&self, inquiry: &Inquiry, id: VertexId, limit: usize) -> Result<Json, InquiryError> {
         let result = inquiry.find(id).await?;
         let row = SubscriberRow::from_row(inquiry.row(&result));
-        let degree = inquiry.pin().contacts(&[&result], 0, 0).await?[0].degree;
+        let own = inquiry.pin().contacts(&[&result], 0, 0).await?.remove(0);
+        let degree = own.degree;
         let plainly = |text: String| vec![Reason { text, points: row.score as i64, contacts: Vec::new() }];
         let reasons = if row.cleared {
             plainly("An analyst has cleared it, so it scores 0.".into())
@@ -75,17 +76,20 @@ impl Scorer for SuspicionScorer {
             let neighbours = inquiry.pin().contacts(&[&result], 0, degree).await?.remove(0).contacts;
             let results = inquiry.results_of(neighbours.iter().map(|neighbour| neighbour.id).collect()).await?;
             let pages = inquiry.pin().contacts(&Vec::from_iter(&results), 0, 0).await?;
+            let model = model_of(inquiry)?;
+            let busy_limit = model.version().triangle_limit();
             let contacts = neighbours.iter().zip(results.iter().zip(pages)).map(|(neighbour, (result, page))| {
-                let standing = standing(SubscriberRow::from_row(inquiry.row(result)), page.degree);
+                let standing = standing(SubscriberRow::from_row(inquiry.row(result)));
+                let standing = standing.sized(busy_limit, page.degree, page.in_degree);
                 (neighbour.id, Contact { weights: neighbour.calls, common: neighbour.common.into(), standing })
             });
-            let model = model_of(inquiry)?;
             let mut fields = None;
             if model.reads_fields() {
                 let activity = inquiry.pin().whole_activities(&[&result]).await?.remove(0);
                 fields = field_facts(inquiry, &model, id, &activity).await?;
             }
-            let case = Case::new(&model, standing(row, degree), contacts.collect(), fields);
+            let own = standing(row).sized(busy_limit, degree, own.in_degree);
+            let case = Case::new(&model, own, contacts.collect(), fields);
             if u64::from(case.score()) != row.score {
                 return Err(InquiryError::Inconsistent("the last round does not give the score again"));
             }
@@ -110,15 +114,15 @@ async fn field_facts(
         for others in shared_handsets(inquiry.pin(), &[activity]).await?.remove(0) {
             let results = inquiry.results_of(others).await?;
             let rows = results.iter().map(|it| (it.id, SubscriberRow::from_row(inquiry.row(it))));
-            shared.push(rows.map(|(id, row)| (id, standing(row, 0))).collect());
+            shared.push(rows.map(|(id, row)| (id, standing(row))).collect());
         }
     }
     Ok(FieldFacts::new(activity, model.costly(), shared))
 }
 
-/// What a subscriber showed in the last round.
-fn standing(row: SubscriberRow, degree: usize) -> Standing {
-    Standing::new(degree, row.flagged, row.cleared).at_level(row.level as u8)
+/// What a subscriber showed in the last round, but for its size.
+fn standing(row: SubscriberRow) -> Standing {
+    Standing::new(0, row.flagged, row.cleared).at_level(row.level as u8)
 }
 
 fn model_of(inquiry: &Inquiry) -> Result<Model, InquiryError> {

@@ -1,6 +1,7 @@
 //! What a subscriber shows to its contacts after a round, and who needs to be scored in the next.
 
 use bytemuck::{Pod, Zeroable};
+use tidewater_programs::TriangleLimit;
 
 /// The score of even odds.
 pub const ALERT_SCORE: u16 = 500;
@@ -18,7 +19,6 @@ pub(crate) const NOTABLE_LEVEL_IN_TRAINING: u8 = 4;
 /// A subscriber at this level is a *suspect*.
 pub(crate) const SUSPECT_LEVEL: u8 = 6;
 pub(crate) const LEVELS: usize = LEVEL as usize + 1;
-pub(crate) const BUSY_DEGREE: usize = 64;
 pub(crate) const HUB_DEGREE: usize = 1_024;
 /// A subscriber with more contacts than this that are busy or hubs is *crowded*.
 const CROWD_MAX: usize = 128;
@@ -35,12 +35,18 @@ const HUB: u8 = 0x80;
 pub(crate) struct Standing(u8);
 
 impl Standing {
-    /// The standing before the first round.
+    /// The standing before the first round, of a subscriber whom all its contacts have called.
     #[inline]
     pub fn new(degree: usize, is_flagged: bool, is_cleared: bool) -> Self {
         let bit = |bit, is_set| bit * u8::from(is_set);
-        let class = if degree > HUB_DEGREE { HUB } else { bit(BUSY, degree > BUSY_DEGREE) };
-        Self(class | bit(FLAGGED, is_flagged) | bit(CLEARED, is_cleared))
+        Self(bit(FLAGGED, is_flagged) | bit(CLEARED, is_cleared)).sized(TriangleLimit::Neighbours, degree, 0)
+    }
+
+    /// The same with the class of these degrees. A subscriber that is no hub, and is in no triangle, is *busy*.
+    #[inline]
+    pub fn sized(self, limit: TriangleLimit, degree: usize, in_degree: u32) -> Self {
+        let class = if degree > HUB_DEGREE { HUB } else { BUSY * u8::from(!limit.admits(degree, in_degree)) };
+        Self(self.0 & !(BUSY | HUB) | class)
     }
 
     /// The standing after a round that gave this score.
@@ -102,7 +108,7 @@ impl Standing {
     /// Whether a subscriber with these contacts is crowded.
     #[inline]
     pub fn is_crowded(self, contacts: impl Iterator<Item = Self>) -> bool {
-        let may_be = self.is_busy() && contacts.size_hint().1.is_none_or(|count| count > CROWD_MAX);
+        let may_be = !self.is_hub() && contacts.size_hint().1.is_none_or(|count| count > CROWD_MAX);
         may_be && contacts.filter(|contact| contact.is_large()).count() > CROWD_MAX
     }
 

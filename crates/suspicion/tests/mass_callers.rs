@@ -41,7 +41,7 @@ fn a_ring_stays_an_alert_when_strangers_make_all_its_members_too_large_for_trian
     let call = |src, dst, weight| Edge { src, dst, weight, time: 0 };
     for size in [6, 12, 24, 40, 60] {
         for (weight, flagged) in [(9, &[][..]), (1, &[0, 1])] {
-            let scores = [64, 65, 100].map(|contacts| {
+            let scores = [64, 65, 100, 255, 256].map(|contacts| {
                 let inside = (0..size).flat_map(|src| (0..src).map(move |dst| call(src, dst, weight)));
                 let outside =
                     (0..size).flat_map(|src| (size - 1..contacts).map(move |nth| call(src, (src + 1) << 32 | nth, 1)));
@@ -51,6 +51,20 @@ fn a_ring_stays_an_alert_when_strangers_make_all_its_members_too_large_for_trian
             assert!(scores.iter().all(|&score| score >= ALERT_SCORE), "{size} members, {weight} calls: {scores:?}");
         }
     }
+}
+
+#[test]
+fn a_number_keeps_its_triangles_and_its_contacts_keep_theirs_while_it_rings_strangers() {
+    let splits = vec![("triangles", 2); 5];
+    let leaves = [[-100; 16], [100; 16]].concat();
+    let scores = |version: u32, contacts: u64| {
+        let file = serde_json::json!({"version": version, "rounds": [[{"splits": splits, "leaves": leaves}]]});
+        let pairs = (1..=contacts).map(|dst| (0, dst)).chain([(1, 2), (2, 3), (3, 1)]);
+        let network = Network::new(pairs.map(|(src, dst)| Edge { src, dst, weight: 1, time: 0 }).collect(), &[], &[]);
+        network.scores(&file.to_string().parse().unwrap())[..4].to_vec()
+    };
+    assert_eq!([64, 65, 255].map(|contacts| scores(4, contacts)), [[600; 4]; 3]);
+    assert_eq!([64, 65].map(|contacts| scores(3, contacts)), [[600; 4], [400; 4]]);
 }
 
 #[test]

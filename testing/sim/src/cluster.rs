@@ -11,6 +11,7 @@ use tidewater_coordinator::{Coordinator, CoordinatorConfig};
 use tidewater_frontend::{Frontend, Reader};
 use tidewater_host::{Address, Host};
 use tidewater_model::BulkChunk;
+use tidewater_programs::{Parameters, TriangleLimit};
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::site::Site;
@@ -286,7 +287,10 @@ impl Cluster {
         let address = address(number, rng.u16(..2));
         let name = name(node.namesake.unwrap_or(number));
         let member = Member { name, machine: node.machine.to_string(), address, incarnation: rng.u64(..), zone: None };
-        let flaw = Arc::clone(&node.flaw);
+        let echo = |limit| {
+            let flaw = Arc::clone(&node.flaw);
+            move |_: &mut Parameters| Ok(Echo::new(&flaw, limit))
+        };
         let crack = Arc::clone(&node.crack);
         let config = WorkerConfig {
             build: 0,
@@ -296,7 +300,8 @@ impl Cluster {
             replica: node.replica,
             memory_limit: Some(MEMORY_LIMIT),
             catalog: tidewater_builtin::catalog()
-                .with(Echo::NAME, move |_| Ok(Echo::new(&flaw)))
+                .with(Echo::NAME, echo(TriangleLimit::Neighbours))
+                .with(Echo::BY_CALLERS, echo(TriangleLimit::Callers))
                 .with(Poll::NAME, |_| Ok(Poll))
                 .with(Brittle::NAME, move |_| Ok(Brittle::new(&crack))),
             piece_inspector: Some(Arc::clone(&self.piece_inspector)),

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_model::hash::{Map, mix_all};
 use tidewater_model::{VertexId, Weights};
-use tidewater_programs::{Column, Margin, Meaning, NeighbourChange, Program, Row, Schema, Vertex, VertexContext, row};
+use tidewater_programs::{
+    Column, Margin, Meaning, NeighbourChange, Program, Row, Schema, TriangleLimit, Vertex, VertexContext, row,
+};
 use tidewater_reference::{Snapshot, common_neighbours};
 
 const ROUNDS: usize = 2;
@@ -20,20 +22,23 @@ pub(crate) enum Flaw {
 
 pub(crate) struct Echo {
     flaw: Arc<Mutex<Option<Flaw>>>,
+    limit: TriangleLimit,
 }
 
 impl Echo {
     pub(crate) const NAME: &str = "echo";
+    /// The name of the one that can run beside `suspicion`, since it has the same limit on triangles.
+    pub(crate) const BY_CALLERS: &str = "echo_by_callers";
 
     /// Each full run makes the program anew.
-    pub(crate) fn new(flaw: &Arc<Mutex<Option<Flaw>>>) -> Self {
+    pub(crate) fn new(flaw: &Arc<Mutex<Option<Flaw>>>, limit: TriangleLimit) -> Self {
         flaw.lock().take_if(|flaw| *flaw == Flaw::UntilFullRun);
-        Self { flaw: Arc::clone(flaw) }
+        Self { flaw: Arc::clone(flaw), limit }
     }
 
     /// The same on one machine, in the order of the graph's vertices.
-    pub(crate) fn reference(graph: &Snapshot) -> Vec<u64> {
-        let (pairs, common) = (edge_pairs(graph), common_neighbours(graph));
+    pub(crate) fn reference(graph: &Snapshot, degree_max: usize) -> Vec<u64> {
+        let (pairs, common) = (edge_pairs(graph), common_neighbours(graph, degree_max));
         let number = |id| graph.vertices().partition_point(|&other| other < id);
         let start = |v: usize| mix_all([graph.vertices()[v], graph.flagged()[v].into(), graph.cleared()[v].into()]);
         let mut values: Vec<u64> = (0..graph.vertices().len()).map(start).collect();
@@ -82,6 +87,10 @@ impl Program for Echo {
     fn schema(&self) -> Schema {
         let columns = vec![Column::new("echo", Meaning::Number, 8)];
         Schema { name: Self::NAME.into(), rounds: ROUNDS, columns, group_columns: Vec::new() }
+    }
+
+    fn triangle_limit(&self) -> TriangleLimit {
+        self.limit
     }
 
     fn start(&self, vertex: &impl Vertex) -> u64 {

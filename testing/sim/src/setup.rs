@@ -84,6 +84,12 @@ fn programs(rng: &mut Rng) -> Vec<ProgramSpec> {
     programs.iter().map(|program| program.as_str().into()).collect()
 }
 
+/// Puts `suspicion` in the place of the first of these.
+pub(crate) fn add_suspicion(programs: &mut [ProgramSpec]) {
+    programs[0] = "suspicion".into();
+    programs.iter_mut().filter(|it| it.name == Echo::NAME).for_each(|it| *it = Echo::BY_CALLERS.into());
+}
+
 /// Puts the programs that converge or count triangles in the place of all but one of these. A search often has a limit
 /// that it reaches.
 pub(crate) fn add_converging(rng: &mut Rng, programs: &mut Vec<ProgramSpec>) {

@@ -298,7 +298,7 @@ impl Pinned {
             let neighbours = self.graph.neighbours(slot).map(|(other, _)| (self.graph.id(other), other));
             contacts.extend(neighbours.filter(|&(id, _)| id >= from).k_smallest(limit).map(contact));
         }
-        Some(Contacts { degree: self.graph.degree(slot), contacts })
+        Some(Contacts { degree: self.graph.degree(slot), in_degree: self.graph.in_degree(slot), contacts })
     }
 
     fn last_call(&self, caller: VertexId, callee: VertexId) -> Option<Time> {

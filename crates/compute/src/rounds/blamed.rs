@@ -5,7 +5,7 @@ use std::hash::Hasher;
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{
     ActivityParts, ConvergingContext, ConvergingProgram, Hubs, Margin, NeighbourChange, Program, Row, Schema, Totals,
-    TriangleProgram, Vertex, VertexContext, Vote,
+    TriangleLimit, TriangleProgram, Vertex, VertexContext, Vote,
 };
 use tidewater_protocol::containment::blame;
 
@@ -45,6 +45,7 @@ impl<P: Program> Program for Blamed<P> {
         fn finish(&self, vertex: &impl VertexContext<P::Value>) -> P::Outcome;
         fn row(&self, outcome: P::Outcome, summary: &Row) -> Row;
         fn vote(&self, weights: Weights, neighbour: P::Value) -> Vote;
+        fn triangle_limit(&self) -> TriangleLimit;
         fn reads_votes(&self) -> bool;
         fn activity_parts(&self) -> ActivityParts;
         fn reads_shared_handsets(&self) -> bool;

@@ -173,7 +173,12 @@ impl Catalog {
             return Err(CatalogError::Repeated(name.clone()));
         }
         let make = |(spec, number): (&ProgramSpec, u8)| (!spec.is_off).then(|| self.make(spec, number, homes.clone()));
-        programs.iter().zip(0..=u8::MAX).map(make).map(Option::transpose).collect()
+        let made: Vec<_> = programs.iter().zip(0..=u8::MAX).map(make).map(Option::transpose).try_collect()?;
+        let limits = made.iter().flatten().filter_map(|(spec, it)| Some((spec.name.clone(), it.triangle_limit()?)));
+        if let Some((one, other)) = limits.tuple_windows().find(|(one, next)| one.1 != next.1) {
+            return Err(CatalogError::TriangleLimits(one.0, other.0));
+        }
+        Ok(made)
     }
 
     fn entry(&self, spec: &ProgramSpec) -> Result<(&'static str, &Entry), CatalogError> {

@@ -10,7 +10,7 @@ use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, Partition, Renumbering, Slot};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
-use tidewater_programs::{ActivityParts, Program, Schema, Totals};
+use tidewater_programs::{ActivityParts, Program, Schema, Totals, TriangleLimit};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
@@ -295,8 +295,8 @@ impl<P: Program> Computation for Incremental<P> {
         self.writer.schema()
     }
 
-    fn reads_common_neighbours(&self) -> bool {
-        P::READS_COMMON_NEIGHBOURS
+    fn triangle_limit(&self) -> Option<TriangleLimit> {
+        P::READS_COMMON_NEIGHBOURS.then(|| self.program.triangle_limit())
     }
 
     fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox) {

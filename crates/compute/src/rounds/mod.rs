@@ -61,7 +61,7 @@ use std::sync::Arc;
 
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Partition, Renumbering, Slot};
-use tidewater_programs::Schema;
+use tidewater_programs::{Schema, TriangleLimit};
 use tidewater_protocol::error::EpochError;
 
 use self::adoption::Repairable;
@@ -95,8 +95,9 @@ trait Computation: Send {
         u8::MAX.into()
     }
 
-    fn reads_common_neighbours(&self) -> bool {
-        false
+    /// `None` unless it reads counts of common neighbours.
+    fn triangle_limit(&self) -> Option<TriangleLimit> {
+        None
     }
 
     /// Comes before a superstep's first exchange. One that makes its own slices gives each so many vertices at most.

@@ -88,10 +88,10 @@ impl Programs {
     /// The named programs with no values yet, so in their first superstep every vertex must count as created.
     pub fn new(catalog: &Catalog, specs: &[ProgramSpec], homes: Homes) -> Result<Self, CatalogError> {
         let computations = catalog.instantiate(specs, homes)?;
-        let is_counting = computations.iter().any(|computation| computation.reads_common_neighbours());
+        let limit = computations.iter().find_map(|computation| computation.triangle_limit());
         let switched_off: Vec<usize> = specs.iter().positions(|spec| spec.is_off).collect();
         let settings_crc = settings_crc(&computations, &switched_off);
-        Ok(Self { computations, switched_off, common: is_counting.then(CommonNeighbours::default), settings_crc })
+        Ok(Self { computations, switched_off, common: limit.map(CommonNeighbours::new), settings_crc })
     }
 
     /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.

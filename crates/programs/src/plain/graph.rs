@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_model::{Activity, Change, Edge, Mark, VertexId, Weights, Window};
 
-use crate::{HANDSET_USERS_MAX, TRIANGLE_DEGREE_MAX, Vertex};
+use crate::{HANDSET_USERS_MAX, TriangleLimit, Vertex};
 
 /// One state of the graph.
 #[derive(Clone, Debug)]
@@ -90,8 +90,8 @@ impl Graph {
     }
 
     /// As [`VertexContext::neighbours_with_common`](crate::VertexContext::neighbours_with_common) defines it.
-    pub(super) fn common_neighbours(&self, node: &Node, other: &Node) -> u8 {
-        let is_small = |node: &Node| node.degree() <= TRIANGLE_DEGREE_MAX;
+    pub(super) fn common_neighbours(&self, node: &Node, other: &Node, limit: TriangleLimit) -> u8 {
+        let is_small = |node: &Node| limit.admits(node.degree(), node.in_degree());
         if !is_small(node) || !is_small(other) {
             return 0;
         }

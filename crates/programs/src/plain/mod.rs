@@ -201,7 +201,8 @@ impl<P: Program> VertexContext<P::Value> for Context<'_, P::Value, Fixed<'_, P>>
     }
 
     fn neighbours_with_common(&self) -> impl Iterator<Item = (Weights, P::Value, u8)> {
-        self.around().map(|(weights, value, other)| (weights, value, self.graph.common_neighbours(self.node(), other)))
+        let common = |other| self.graph.common_neighbours(self.node(), other, self.given.program.triangle_limit());
+        self.around().map(move |(weights, value, other)| (weights, value, common(other)))
     }
 
     fn shared_handsets(&self) -> impl Iterator<Item = UserCounts> {

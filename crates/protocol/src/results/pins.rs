@@ -96,6 +96,8 @@ impl Selection {
 pub struct Contacts {
     /// How many it has in all.
     pub degree: usize,
+    /// How many of all have called it.
+    pub in_degree: u32,
     /// Those that were asked for, in the order of their ids.
     pub contacts: Vec<Contact>,
 }

@@ -26,7 +26,7 @@ pub fn society(seed: u64) -> Labelled {
     let mut fraud = BTreeSet::from_iter(rings.into_iter().flatten());
     if seed.is_multiple_of(4) {
         let callers = fraud.iter().copied().filter(|&id| mix_all([id, 0]) % 4 <= seed / 4 % 4);
-        make_busy(callers, &mut edges);
+        add_strangers(callers, &mut edges);
     }
     fraud.extend(add_lone_caller(seed, &mut edges));
     Labelled::new(Network::new(edges, &flags, &[]), |id| fraud.contains(&id))
@@ -46,9 +46,9 @@ fn add_lone_caller(seed: u64, edges: &mut Vec<Edge>) -> Option<VertexId> {
     chance(seed, 14, if weight == 1 { 85 } else { 15 }).then_some(src)
 }
 
-/// Has each caller ring strangers until it has too many contacts to be in a triangle. Without such examples, a ring's
-/// member loses its alert at that point.
-fn make_busy(callers: impl Iterator<Item = VertexId>, edges: &mut Vec<Edge>) {
+/// Has each caller ring strangers until it has over 64 contacts. Without such examples, a ring's member loses its
+/// alert as strangers dilute its circle.
+fn add_strangers(callers: impl Iterator<Item = VertexId>, edges: &mut Vec<Edge>) {
     let mut contacts = BTreeMap::from_iter(callers.map(|id| (id, BTreeSet::new())));
     for (own, other) in edges.iter().flat_map(|edge| [(edge.src, edge.dst), (edge.dst, edge.src)]) {
         contacts.entry(own).and_modify(|contacts| _ = contacts.insert(other));

@@ -49,7 +49,8 @@ impl Data {
     }
 
     fn contacts(&self, id: u64) -> Vec<Contact> {
-        let is_small = |id| self.degree(id) <= 64;
+        let callers = |id| self.calls[&id].values().filter(|[_, received]| *received > 0).count();
+        let is_small = |id| self.degree(id) <= 255 && callers(id) <= 64;
         let contact = |(&other, &[made, received]): (&u64, &[u64; 2])| {
             let thirds = (is_small(id) && is_small(other)).then(|| self.calls[&other].keys()).into_iter().flatten();
             let larger = self.degree(id).max(self.degree(other));
@@ -58,6 +59,7 @@ impl Data {
                 made,
                 received,
                 degree: self.degree(other),
+                is_large: !is_small(other),
                 is_flagged: self.flagged.contains(&other),
                 level: self.levels[&other],
                 shared: thirds.filter(|&&third| is_small(third) && self.calls[&id].contains_key(&third)).count() as u64,
@@ -84,6 +86,7 @@ struct Contact {
     made: u64,
     received: u64,
     degree: u64,
+    is_large: bool,
     is_flagged: bool,
     level: u64,
     shared: u64,
@@ -131,8 +134,9 @@ fn sentences(data: &Data, id: u64) -> Vec<Due> {
 
     let regular = "It is in regular touch (calls both ways, or at least 3) with # of those.";
     let levels = "(a level above 0), and strong ones about # (level 6 or more).";
-    for (which, degree_max) in [("# contact(s)", u64::MAX), ("# contact(s) with at most 64 of their own", 64)] {
-        let among = |test: Test| those(&|it| it.degree <= degree_max && test(it));
+    let small = "# contact(s) with at most 64 callers and 255 contacts of their own";
+    for (which, has_large) in [("# contact(s)", true), (small, false)] {
+        let among = |test: Test| those(&|it| (has_large || !it.is_large) && test(it));
         let [seen, flagged, doubted] = [among(&|_| true), among(&|it| it.is_flagged), among(&|it| it.level > 0)];
         let figures = [&flagged, &seen, &among(&|it| it.is_flagged && it.is_regular())].map(|ids| ids.len() as u64);
         suspicion(&format!("Analysts have flagged # of its {which}. {regular}"), true, &figures, flagged);
@@ -151,14 +155,16 @@ fn sentences(data: &Data, id: u64) -> Vec<Due> {
     );
     let shared = BTreeSet::from_iter(contacts.iter().map(|it| it.shared).filter(|&shared| shared >= 2));
     let [least, most] = [shared.first(), shared.last()].map(|shared| shared.copied().unwrap_or(0));
+    let is_small = all <= 255 && count(&|it| it.received > 0) <= 64;
     let knit = count(&|it| it.shared >= 2);
     for (start, is_true, figures) in [
         ("from # to # contacts with #", least < most, &[least, most, knit, all][..]),
         ("# contacts with #", shared.len() == 1, &[least, knit, all]),
         ("2 or more contacts with none", knit == 0, &[all]),
     ] {
-        let end = "of its # contact(s). Numbers with over 64 contacts do not count as sharing or as shared.";
-        suspicion(&format!("It shares {start} {end}"), is_true && all <= 64, figures, those(&|it| it.shared >= 2));
+        let end =
+            "of its # contact(s). Numbers with over 64 callers or 255 contacts do not count as sharing or as shared.";
+        suspicion(&format!("It shares {start} {end}"), is_true && is_small, figures, those(&|it| it.shared >= 2));
     }
     suspicion(
         "It rang # of its # contact(s) without being rung back, and was rung by # that it never rang.",
@@ -175,8 +181,13 @@ fn sentences(data: &Data, id: u64) -> Vec<Due> {
     );
     let figures = [contacts.iter().map(Contact::calls).sum(), contacts.iter().map(Contact::calls).max().unwrap_or(0)];
     suspicion("It has had # call(s) in all, and at most # with one contact.", true, &figures, those(&|_| true));
-    let large = those(&|it| it.degree > 64);
-    suspicion("It has # contact(s), including # with over 64 of their own.", true, &[all, large.len() as u64], large);
+    let large = those(&|it| it.is_large);
+    suspicion(
+        "It has # contact(s), including # with over 64 callers or 255 contacts of their own.",
+        true,
+        &[all, large.len() as u64],
+        large,
+    );
     let figures = [all, count(&Contact::is_regular)];
     suspicion(&format!("It has # contact(s). {regular}"), true, &figures, those(&Contact::is_regular));
     suspicion("An analyst has flagged it.", data.flagged.contains(&id), &[], Vec::new());
@@ -186,7 +197,7 @@ fn sentences(data: &Data, id: u64) -> Vec<Due> {
                    at level 5 or more";
     let is_alone = data.levels[&id] == 0 && count(&|it| it.level >= 5 && it.calls() >= 2) == 0;
     suspicion(&format!("{dropped}."), is_alone, &[], Vec::new());
-    let overlooks_some = data.levels[&id] == 0 && (all > 1024 || count(&|it| it.degree > 64) > 0);
+    let overlooks_some = data.levels[&id] == 0 && (all > 1024 || count(&|it| it.is_large) > 0);
     suspicion(&format!("{dropped} among the contacts that its score looks at."), overlooks_some, &[], Vec::new());
     suspicion(
         "Smaller factors, the rounds in between and the limits of the scale make up the rest.",

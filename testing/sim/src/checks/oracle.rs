@@ -94,8 +94,12 @@ impl Truth {
                 Results { rows, ranking: results.ranking().collect(), has_converged: results.has_converged() }
             }
             None => {
-                let reference = if program == Poll::NAME { Poll::reference } else { Echo::reference };
-                let rows = reference(&self.graph).into_iter().map(|value| row([value])).collect();
+                let values = match program {
+                    Poll::NAME => Poll::reference(&self.graph),
+                    Echo::BY_CALLERS => Echo::reference(&self.graph, 255),
+                    _ => Echo::reference(&self.graph, 64),
+                };
+                let rows = values.into_iter().map(|value| row([value])).collect();
                 Results { rows, ranking: Vec::new(), has_converged: true }
             }
         })

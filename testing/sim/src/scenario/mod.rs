@@ -26,7 +26,7 @@ use crate::echo::Echo;
 use crate::history::Seen;
 use crate::load::Load;
 use crate::poll::Poll;
-use crate::setup::{Setup, add_converging, pick};
+use crate::setup::{Setup, add_converging, add_suspicion, pick};
 use crate::stream::{Shape, Stream};
 use crate::world::World;
 use crate::{Campaign, Report, fields};
@@ -604,7 +604,7 @@ impl Scenario {
                 settings.limits = Limits { page_items_max: settings.limits.page_items_max, ..Limits::default() };
                 (setup.replicas, setup.is_replicated) = (pick(rng, [2, 2, 3]), true)
             }
-            Self::CalmSuspicion | Self::StormSuspicion => settings.programs[0] = "suspicion".into(),
+            Self::CalmSuspicion | Self::StormSuspicion => add_suspicion(&mut settings.programs),
             Self::CalmConverging | Self::StormConverging => add_converging(rng, &mut settings.programs),
             Self::ImportStorm => {
                 settings.limits.previewed_rows_min = pick(rng, [1, 30, 50]);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_graph::{CannotUndo, Partition, Renumbering, Slot, UndoStep};
 use tidewater_model::{Rank, VertexId};
-use tidewater_programs::TRIANGLE_DEGREE_MAX;
+use tidewater_programs::TriangleLimit;
 use tidewater_protocol::error::EpochError;
 
 use super::presence::{ChangedVertex, Presence};
@@ -17,19 +17,22 @@ use crate::rounds::wire::known_slot;
 /// A new mirror is taken to have few, and its owner says so if it has many, so most vertices cost no message. Whether a
 /// vertex is a hub would not do instead: that lags behind its degree, and depends on its past.
 pub(super) struct Eligibility {
+    limit: TriangleLimit,
     /// The bits of a [`Presence`], inverted so that a slot which was never set is eligible.
     by_slot: SlotVec<u8>,
     /// The slots that have crossed the limit in this superstep.
     crossed: Vec<Slot>,
 }
 
-impl Default for Eligibility {
-    fn default() -> Self {
-        Self { by_slot: SlotVec::zeroed(), crossed: Vec::new() }
-    }
-}
-
 impl Eligibility {
+    pub(super) fn new(limit: TriangleLimit) -> Self {
+        Self { limit, by_slot: SlotVec::zeroed(), crossed: Vec::new() }
+    }
+
+    pub(super) fn limit(&self) -> TriangleLimit {
+        self.limit
+    }
+
     #[inline]
     pub(super) fn of(&self, slot: Slot) -> Presence {
         Presence::from_bits(!self.by_slot.view().get(slot))
@@ -43,7 +46,8 @@ impl Eligibility {
     /// Notes the degree of an owned vertex whose edge pairs have changed. Unless it was and is eligible, this tells the
     /// workers that may not know: those of its new neighbours, or of all of them if it has crossed the limit.
     pub(super) fn announce(&mut self, vertex: &ChangedVertex, partition: &Partition, notices: &mut SendBuffers) {
-        let (eligible, mut ranks) = (vertex.eligibility(partition), Vec::<Rank>::new());
+        let eligible = vertex.eligibility(partition, self.limit, self.of(vertex.slot));
+        let mut ranks = Vec::<Rank>::new();
         self.set(vertex.slot, eligible);
         for other in vertex.new_neighbours().filter(|&other| !partition.owns(other)) {
             // The slot may have been another vertex's. If this is wrong, a notice is on its way.
@@ -124,7 +128,8 @@ impl Eligibility {
     }
 
     fn set_by_degree(&mut self, slot: Slot, partition: &Partition) {
-        self.set(slot, if partition.degree(slot) > TRIANGLE_DEGREE_MAX { Presence::Never } else { Presence::Kept });
+        let is_eligible = self.limit.admits(partition.degree(slot), partition.in_degree(slot));
+        self.set(slot, if is_eligible { Presence::Kept } else { Presence::Never });
     }
 
     #[inline]
@@ -154,7 +159,7 @@ mod tests {
             shard.apply_changes(&mut peers, [insert(1, 2), insert(1, 3)]).await?;
             let (partition, mut outbox) = (shard.partition(), Outbox::default());
             let slots = [1, 2, 3].map(|id| partition.index().slot(id).unwrap());
-            let [mut sender, mut receiver] = [(); 2].map(|()| Eligibility::default());
+            let [mut sender, mut receiver] = [(); 2].map(|()| Eligibility::new(TriangleLimit::Neighbours));
             sender.set(slots[2], Presence::Never);
             slots[..2].iter().for_each(|&slot| receiver.set(slot, Presence::Never));
 

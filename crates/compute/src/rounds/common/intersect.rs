@@ -1,7 +1,7 @@
 //! Finding the triangles that a changed edge pair makes or breaks, from the neighbours of its two ends.
 
 use tidewater_graph::{Partition, Slot};
-use tidewater_programs::TRIANGLE_DEGREE_MAX;
+use tidewater_programs::TriangleLimit;
 
 use super::eligibility::Eligibility;
 use super::presence::{ChangedPairs, Presence};
@@ -92,7 +92,7 @@ impl<'a> Intersector<'a> {
 }
 
 /// A list has up to twice the limit of old and new neighbours, and a table that is mostly empty answers in one probe.
-const TABLE_ENTRIES: usize = 16 * TRIANGLE_DEGREE_MAX;
+const TABLE_ENTRIES: usize = (4 * TriangleLimit::DEGREE_MAX).next_power_of_two();
 
 /// One vertex's neighbours, by open addressing. A vertex that crosses the limit in a clique is looked into thousands of
 /// times, and a general hash map or a binary search would be most of that cost.
@@ -109,7 +109,7 @@ impl NeighbourTable {
     fn fill(&mut self, neighbours: impl Iterator<Item = (Slot, Presence)>) {
         self.used.drain(..).for_each(|position| self.entries[position].1 = Presence::Never);
         for (slot, presence) in neighbours.filter(|&(_, presence)| presence != Presence::Never) {
-            assert!(self.used.len() < 2 * TRIANGLE_DEGREE_MAX, "a list is no longer than twice the limit");
+            assert!(self.used.len() < 2 * TriangleLimit::DEGREE_MAX, "a list is no longer than twice the limit");
             let position = self.position(slot);
             self.entries[position] = (slot, presence);
             self.used.push(position);

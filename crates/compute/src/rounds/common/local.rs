@@ -4,7 +4,7 @@
 //! to its higher one, or to its mirror, so that a triangle is found once, from lists half as long as the graph's.
 
 use tidewater_graph::{Partition, Slot, prefetch};
-use tidewater_programs::TRIANGLE_DEGREE_MAX;
+use tidewater_programs::TriangleLimit;
 
 use super::eligibility::Eligibility;
 use super::intersect::Difference;
@@ -35,7 +35,8 @@ enum Kind {
 impl LocalTriangles {
     /// About how much [`LocalTriangles::count`] allocates, at most.
     pub(super) fn bytes(partition: &Partition) -> u64 {
-        let eligible = partition.owned().map(|slot| partition.degree(slot)).filter(|&it| it <= TRIANGLE_DEGREE_MAX);
+        let eligible =
+            partition.owned().map(|slot| partition.degree(slot)).filter(|&it| it <= TriangleLimit::DEGREE_MAX);
         let counts = partition.counts();
         // A pair of owned vertices is listed once. It has an edge that starts here, and that is not cut.
         let pairs = (eligible.sum::<usize>() as u64).min(counts.edges_in + counts.edges_cut);
@@ -109,7 +110,10 @@ impl LocalTriangles {
         let mut positions = vec![0_u8; kinds.len()];
         for own in starts.windows(2).map(|bounds| bounds[0]..bounds[1]).filter(|own| own.len() > 1) {
             let mut found = [0_u8; 1 << u8::BITS];
-            targets[own.clone()].iter().zip(1..).for_each(|(&target, position)| positions[target as usize] = position);
+            targets[own.clone()]
+                .iter()
+                .zip(1_usize..)
+                .for_each(|(&target, nth)| positions[target as usize] = nth as u8);
             for pair in own.clone() {
                 if let Some(&[near, .., far]) = targets.get(pair + PREFETCH_PAIRS..=pair + 2 * PREFETCH_PAIRS) {
                     prefetch(&starts[far as usize]);

@@ -1,6 +1,6 @@
 //! Keeping each edge pair's count of common neighbours, for the programs' rounds.
 //!
-//! Only *eligible* vertices, with at most [`TRIANGLE_DEGREE_MAX`] neighbours, are in triangles. So for counting, an edge
+//! Only *eligible* vertices, which are within the [`TriangleLimit`], are in triangles. So for counting, an edge
 //! pair comes or goes when it is made or removed, and also when one of its ends crosses that limit. For each such pair,
 //! one end sends its neighbours, old and new, to the other end's owner: the end that crossed, or else the one that
 //! [precedes]. That worker intersects the two lists, and sends the differences to the owners of the triangles' sides.
@@ -26,7 +26,7 @@ use itertools::Itertools;
 use tidewater_graph::{PREFETCH_BATCH, Partition, Renumbering, Slot};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
-use tidewater_programs::TRIANGLE_DEGREE_MAX;
+use tidewater_programs::{TRIANGLE_DEGREE_MAX, TriangleLimit};
 use tidewater_protocol::error::EpochError;
 
 use self::eligibility::Eligibility;
@@ -46,7 +46,6 @@ const DIFFERENCE_WORK: usize = 2;
 const LISTS_IN_BATCH: usize = 8;
 
 /// One worker's side of counting.
-#[derive(Default)]
 pub(super) struct CommonNeighbours {
     eligibility: Eligibility,
 }
@@ -72,6 +71,10 @@ impl Aggregate for Senders {
 }
 
 impl CommonNeighbours {
+    pub(super) fn new(limit: TriangleLimit) -> Self {
+        Self { eligibility: Eligibility::new(limit) }
+    }
+
     /// Brings the counts up to date with the shard's changes, in exchanges of its own.
     pub(super) async fn update(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<(), EpochError> {
         let mut outbox = Outbox::default();
@@ -90,7 +93,7 @@ impl CommonNeighbours {
         shard.check_owners()?;
         shard.restore_common();
         let (partition, mut notices, mut senders) = (shard.partition(), SendBuffers::default(), Vec::new());
-        let pairs = ChangedPairs::of(partition);
+        let pairs = ChangedPairs::of(partition, self.eligibility.limit());
         pairs.for_each_vertex(partition, |vertex, ahead| {
             for &(slot, other, _) in ahead {
                 partition.prefetch_degree(slot);
@@ -234,7 +237,7 @@ impl CommonNeighbours {
             asked.dedup_by_key(|&mut (rank, _)| rank);
             // Each pair can give a difference for each neighbour, except in a full run, where only the lists take room.
             let lists = if is_full_run { asked.len() } else { pairs };
-            work += lists * partition.degree(slot).clamp(1, TRIANGLE_DEGREE_MAX);
+            work += lists * partition.degree(slot).clamp(1, TriangleLimit::DEGREE_MAX);
             count += 1;
             for (rank, other) in asked.drain(..) {
                 if rank == partition.rank() {
@@ -295,7 +298,7 @@ impl CommonNeighbours {
             index.prefetch(lists.iter().flat_map(|(sender, ids)| ids.iter().map(|&(id, _)| id).chain([*sender])), drop);
             neighbours.clear();
             for (sender, ids) in lists {
-                if ids.len() > 2 * TRIANGLE_DEGREE_MAX {
+                if ids.len() > 2 * TriangleLimit::DEGREE_MAX {
                     return Err(FormatError::Malformed("list of neighbours").into());
                 }
                 let start = neighbours.len();

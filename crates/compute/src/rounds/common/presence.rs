@@ -5,7 +5,7 @@ use std::ops::BitAnd;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot};
 use tidewater_model::Weights;
-use tidewater_programs::TRIANGLE_DEGREE_MAX;
+use tidewater_programs::TriangleLimit;
 
 /// Whether something was there before this superstep, and whether it is now. Several things together are `a & b`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ impl BitAnd for Presence {
 pub(super) struct ChangedPairs {
     /// In order. Empty in a full run, where every edge pair is new.
     pairs: Vec<(Slot, Slot, Presence)>,
+    /// The vertices that have none of those, and may have crossed the limit because other neighbours now call them.
+    redirected: Vec<Slot>,
     is_full_run: bool,
 }
 
@@ -57,7 +59,7 @@ pub(super) struct ChangedVertex<'a> {
 }
 
 impl ChangedPairs {
-    pub(super) fn of(partition: &Partition) -> Self {
+    pub(super) fn of(partition: &Partition, limit: TriangleLimit) -> Self {
         let (changes, exists) = (partition.changes(), |weights| weights != Weights::default());
         let events =
             changes.weights.iter().map(|it| (it.slot, it.other, Presence::of(exists(it.before), exists(it.after))));
@@ -69,10 +71,22 @@ impl ChangedPairs {
                 let made = events.iter().filter(|event| event.2 == Presence::New).count();
                 (events[0].0, events[0].1, if 2 * made > events.len() { Presence::New } else { Presence::Gone })
             });
-        Self { pairs: pairs.collect(), is_full_run: changes.is_everything() }
+        let pairs = Vec::from_iter(pairs);
+        let callees = changes.weights.iter().filter(|it| (it.before.received > 0) != (it.after.received > 0));
+        let mut redirected =
+            Vec::from_iter(callees.filter(|it| exists(it.before) && exists(it.after)).map(|it| it.slot));
+        // An edge pair that went may have come back in the other direction.
+        redirected.extend(events.windows(2).filter(|it| (it[0].0, it[0].1) == (it[1].0, it[1].1)).map(|it| it[0].0));
+        redirected.retain(|&slot| {
+            limit.admits_degree(partition.degree(slot)).is_none()
+                && pairs.binary_search_by_key(&slot, |it| it.0).is_err()
+        });
+        redirected.sort_unstable();
+        redirected.dedup();
+        Self { pairs, redirected, is_full_run: changes.is_everything() }
     }
 
-    /// Visits the vertices that have any, in order, each with some pairs that lie ahead, to be prefetched.
+    /// Visits the vertices that have any, each with some pairs that lie ahead, to be prefetched, and then the redirected.
     pub(super) fn for_each_vertex(
         &self,
         partition: &Partition,
@@ -86,6 +100,7 @@ impl ChangedPairs {
             let vertex = ChangedVertex { slot: pairs[0].0, pairs, is_full_run: false };
             visit(vertex, ahead.split_off(..pairs.len()).unwrap_or_default());
         }
+        self.redirected.iter().for_each(|&slot| visit(self.at(slot), &[]));
     }
 
     /// Any owned vertex, whether or not it has any.
@@ -97,11 +112,13 @@ impl ChangedPairs {
 }
 
 impl ChangedVertex<'_> {
-    /// When it has few enough neighbours to be in triangles.
-    pub(super) fn eligibility(&self, partition: &Partition) -> Presence {
+    /// When it may be in triangles. What was `noted` for its slot counts only if it had many neighbours, since a new
+    /// vertex's slot may have been another's.
+    pub(super) fn eligibility(&self, partition: &Partition, limit: TriangleLimit, noted: Presence) -> Presence {
         let (after, made) = (partition.degree(self.slot), self.new_neighbours().count());
         let before = if self.is_full_run { 0 } else { after + self.pairs.len() - 2 * made };
-        Presence::of(before <= TRIANGLE_DEGREE_MAX, after <= TRIANGLE_DEGREE_MAX)
+        let was_eligible = limit.admits_degree(before).unwrap_or(noted == Presence::Kept);
+        Presence::of(was_eligible, limit.admits(after, partition.in_degree(self.slot)))
     }
 
     /// The other ends of the edge pairs that have changed. A full run lists none.
@@ -143,7 +160,7 @@ mod tests {
         [5, 6].into_iter().for_each(|other| graph.add(1, other));
         [2, 3, 5].into_iter().for_each(|other| graph.remove(1, other));
         graph.add(2, 1);
-        let (pairs, mut seen) = (ChangedPairs::of(&graph), Vec::new());
+        let (pairs, mut seen) = (ChangedPairs::of(&graph, TriangleLimit::Neighbours), Vec::new());
         let vertex = pairs.at(graph.slot(1));
         vertex.for_each_neighbour(&graph, |other| seen.push((graph.id(other), vertex.pair_with(other))));
         seen.sort_by_key(|&(id, _)| id);

@@ -12,7 +12,7 @@ use crate::shard::fixtures::insert;
 
 type Counts = BTreeMap<(VertexId, VertexId), u8>;
 
-fn by_definition(changes: &[Change]) -> Counts {
+fn by_definition(limit: TriangleLimit, changes: &[Change]) -> Counts {
     let (mut edges, mut neighbours) = (BTreeSet::new(), BTreeMap::<_, BTreeSet<_>>::new());
     for &change in changes {
         _ = if matches!(change, Change::Insert(_)) {
@@ -21,25 +21,33 @@ fn by_definition(changes: &[Change]) -> Counts {
             edges.remove(&change.ends())
         };
     }
-    let pairs = BTreeSet::from_iter(edges.into_iter().flat_map(|(a, b)| [(a, b), (b, a)]));
+    let pairs = BTreeSet::from_iter(edges.iter().flat_map(|&(a, b)| [(a, b), (b, a)]));
     pairs.iter().for_each(|&(a, b)| _ = neighbours.entry(a).or_default().insert(b));
-    let is_eligible = |id: VertexId| neighbours[&id].len() <= TRIANGLE_DEGREE_MAX;
+    let mut callers = BTreeMap::from_iter(neighbours.keys().map(|&id| (id, 0)));
+    edges.iter().for_each(|&(_, dst)| *callers.entry(dst).or_default() += 1);
+    let degree_max = if limit == TriangleLimit::Callers { 255 } else { 64 };
+    let is_eligible = |id: VertexId| neighbours[&id].len() <= degree_max && callers[&id] <= 64;
     let count = |(a, b)| {
         neighbours[&a].intersection(&neighbours[&b]).filter(|&&c| [a, b, c].into_iter().all(is_eligible)).count()
     };
     pairs.iter().map(|&pair| (pair, count(pair) as u8)).collect()
 }
 
-/// Checks every count at both ends after each superstep, and after a full run at the end. Returns the largest.
 fn check(supersteps: &[Vec<Change>]) -> u8 {
+    check_with(TriangleLimit::Callers, supersteps);
+    check_with(TriangleLimit::Neighbours, supersteps)
+}
+
+/// Checks every count at both ends after each superstep, and after a full run at the end. Returns the largest.
+fn check_with(limit: TriangleLimit, supersteps: &[Vec<Change>]) -> u8 {
     let mut settings = Settings::default();
     settings.limits.instalment_bytes_max = 10_000;
     let by_worker = in_memory(3, settings, async |mut peers| {
-        let (mut shard, mut common, mut seen) = (Shard::empty(&peers), CommonNeighbours::default(), Vec::new());
+        let (mut shard, mut common, mut seen) = (Shard::empty(&peers), CommonNeighbours::new(limit), Vec::new());
         for changes in supersteps.iter().map(Some).chain([None]) {
             if changes.is_none() {
                 shard.regard_all_as_created();
-                common = CommonNeighbours::default();
+                common = CommonNeighbours::new(limit);
             }
             let submitted = changes.filter(|_| peers.is_leader()).cloned().unwrap_or_default();
             shard.apply_changes(&mut peers, submitted).await?;
@@ -54,7 +62,10 @@ fn check(supersteps: &[Vec<Change>]) -> u8 {
     let (by_worker, mut largest) = (by_worker.unwrap(), 0);
     for number in 0..=supersteps.len() {
         let found = Counts::from_iter(by_worker.iter().flat_map(|seen| seen[number].clone()));
-        assert!(found == by_definition(&supersteps[..supersteps.len().min(number + 1)].concat()), "superstep {number}");
+        assert!(
+            found == by_definition(limit, &supersteps[..supersteps.len().min(number + 1)].concat()),
+            "superstep {number}"
+        );
         largest = found.into_values().fold(largest, u8::max);
     }
     largest
@@ -98,6 +109,22 @@ fn counts_are_exact_while_vertices_cross_the_limit_alone_together_and_in_opposit
         spokes(1, 0..2 * LIMIT, insert),
     ];
     assert_eq!(u64::from(check(&supersteps)), LIMIT - 1);
+}
+
+#[test]
+fn counts_are_exact_while_callers_cross_the_limit_with_or_without_a_change_of_neighbours() {
+    // Stars 0 and 1 have 255 neighbours each: one another, and the spokes that both have called.
+    let spokes = (10..264).flat_map(|spoke| [insert(0, spoke), insert(1, spoke), insert(spoke, spoke + 1)]);
+    let supersteps = [
+        spokes.chain([insert(0, 1)]).chain((10..74).map(|spoke| insert(spoke, 0))).collect(),
+        vec![insert(80, 0)],
+        vec![expire(80, 0)],
+        vec![expire(0, 81), insert(81, 0)],
+        vec![expire(81, 0), insert(0, 81), insert(1, 264)],
+        vec![expire(1, 264), insert(82, 0), expire(0, 90)],
+        vec![expire(82, 0), insert(0, 90)],
+    ];
+    assert_eq!(check_with(TriangleLimit::Callers, &supersteps), 254);
 }
 
 #[test]

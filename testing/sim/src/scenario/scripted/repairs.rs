@@ -25,7 +25,7 @@ use crate::cluster::{Cluster, FAILURE_TIMEOUT, GATEWAYS, name};
 use crate::faults::{Disk, Fault};
 use crate::fields;
 use crate::load::Load;
-use crate::setup::{Setup, pick};
+use crate::setup::{Setup, add_suspicion, pick};
 use crate::stream::Shape;
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
@@ -38,7 +38,7 @@ pub(crate) fn setup(mut setup: Setup, rng: &mut Rng) -> Setup {
         _ => setup,
     };
     if rng.bool() && setup.settings.programs.iter().all(|program| program.name != "suspicion") {
-        setup.settings.programs[0] = "suspicion".into();
+        add_suspicion(&mut setup.settings.programs);
     }
     Setup { repairs: true, replicas: 1, is_replicated: false, workers: rng.usize(3..=7), ..setup }
 }

@@ -20,7 +20,7 @@ use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
 use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
-use crate::setup::{Setup, add_converging, pick};
+use crate::setup::{Setup, add_converging, add_suspicion, pick};
 use crate::{client, follower, operator};
 
 const POLL_PAUSE: Duration = Duration::from_millis(500);
@@ -32,7 +32,7 @@ pub(crate) fn set_up(setup: &mut Setup, rng: &mut Rng) {
     setup.spares = 0;
     let settings = &mut setup.settings;
     match rng.u8(..3) {
-        0 => settings.programs[0] = "suspicion".into(),
+        0 => add_suspicion(&mut settings.programs),
         1 => add_converging(rng, &mut settings.programs),
         _ => {}
     }
