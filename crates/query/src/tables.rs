@@ -3,7 +3,7 @@
 use tidewater_cluster::control::Control;
 use tidewater_frontend::{Pin, ReadError, ensure_on};
 use tidewater_model::Time;
-use tidewater_programs::{Meaning, Schema};
+use tidewater_programs::{Counters, Degrees, Meaning, RecentActivity, Schema, WindowActivity};
 use tidewater_protocol::results::{Layout, ResultColumn, Stamp};
 
 use crate::error::{Result, invalid};
@@ -110,12 +110,24 @@ impl Catalog {
 
     pub(crate) fn unknown_column<T>(&self, table: Table, name: &str) -> Result<T> {
         let known = Vec::from_iter(self.fields(table).into_iter().map(|field| field.name));
-        invalid(format!("there is no column \"{name}\"; this table has {}", known.join(", ")))
+        let optional =
+            [publisher::<Degrees>(name), publisher::<WindowActivity>(name), publisher::<RecentActivity>(name)];
+        let advice = match optional.into_iter().flatten().next().filter(|_| table.has_results()) {
+            Some(program) => format!(", since the program `{program}` is not running (add it to --programs)"),
+            None => String::new(),
+        };
+        invalid(format!("there is no column \"{name}\"{advice}; this table has {}", known.join(", ")))
     }
 
     fn programs_of(&self, table: Table) -> impl Iterator<Item = (usize, &Program)> {
         self.programs.iter().enumerate().filter(move |_| table.has_results())
     }
+}
+
+/// The name of these counters' program, if it has this column.
+fn publisher<C: Counters>(column: &str) -> Option<&'static str> {
+    let bare = column.strip_prefix(C::NAME).and_then(|rest| rest.strip_prefix('_')).unwrap_or(column);
+    C::COLUMNS.contains(&bare).then_some(C::NAME)
 }
 
 impl Program {

@@ -60,6 +60,8 @@ fn a_refusal_names_the_fault() {
         ("DELETE FROM edges", "DELETE"),
         ("SELECT * FROM nowhere", "nowhere"),
         ("SELECT colour FROM subscribers", "colour"),
+        ("SELECT hour_calls FROM subscribers", "`recent` is not running"),
+        ("SELECT degrees_degree FROM subscribers", "`degrees` is not running"),
         ("SELECT hops FROM subscribers", "hops"),
         ("SELECT * FROM edges JOIN subscribers ON src = id", "JOIN"),
         ("SELECT * FROM edges, subscribers", "joins"),

@@ -48,7 +48,8 @@ pub struct Cluster {
 #[serde(deny_unknown_fields)]
 #[command(next_help_heading = "Engine")]
 pub struct Engine {
-    /// What to compute: suspicion, fraud, cdlp[:ROUNDS], pagerank[:ROUNDS] [default: what was served, or suspicion]
+    /// What to compute: suspicion, fraud, degrees, activity, recent[:prefixes=A+B], cdlp[:ROUNDS], pagerank[:ROUNDS],
+    /// wcc, bfs:source=ID, sssp:source=ID, lcc, kcore [default: what was served, or suspicion]
     #[arg(long, env = "TIDEWATER_PROGRAMS", value_name = "NAME,...", value_delimiter = ',')]
     pub programs: Option<Vec<String>>,
     /// A model that `train` made, or `built-in`. Only coordinators read the file [default: what was served, or built-in]

@@ -17,6 +17,29 @@ async fn flags(cluster: &Cluster) -> Vec<u64> {
 }
 
 #[tokio::test]
+async fn a_restart_and_a_restore_keep_the_region_and_the_window_until_another_region_is_given() {
+    let region = async |cluster: &Cluster| get(cluster, "/v1/region").await.json()["region"].clone();
+    let restart = async |cluster: &mut Cluster, options: &[&str]| {
+        cluster.crash();
+        cluster.resume(&[&["--workers", "1"], options].concat());
+        await_position(cluster, 0).await;
+    };
+    let mut old = start(&["--workers", "1", "--region", "GB", "--window", "7d"]).await;
+    apply(&old, "flag", &[Change::Flag(MOBILE)]).await;
+    restart(&mut old, &[]).await;
+    assert_eq!(region(&old).await, "GB");
+
+    run(&old, &["backup", "--out", "backup"]).unwrap();
+    let mut new = start_restored(&old, "backup", &["--workers", "1"]).await;
+    assert_eq!(region(&new).await, "GB");
+    for options in [&["--region", "DE"][..], &[]] {
+        restart(&mut new, options).await;
+        assert_eq!(region(&new).await, "DE");
+    }
+    assert!(std::fs::read_to_string(new.dir().join("tidewater.toml")).unwrap().contains("window = \"604800s\""));
+}
+
+#[tokio::test]
 async fn http_reads_national_numbers_and_reads_back_what_it_prints() {
     let cluster = start(&["--workers", "1", "--region", "GB"]).await;
     apply(&cluster, "switch", &[insert(MOBILE, SYNTHETIC, 1, 70), insert(7, 442_079_460_000, 1, 70)]).await;

@@ -115,7 +115,9 @@ impl<O: Origin> Draft<'_, O> {
         self.copy_log(after, cutoff, accepts_loss, &mut skipped).await?;
         self.origin.copy_indexes(async |name, object| self.put(&index_name(name), object).await).await?;
 
-        self.put(SETTINGS, settings::Engine::of(&settings)?.to_file()?.into()).await?;
+        let mut file = settings::Engine::of(&settings)?.to_file()?;
+        file.extend(self.origin.region().await?.map(|region| format!("\n[gateway]\nregion = {region:?}\n")));
+        self.put(SETTINGS, file.into()).await?;
         if let Some(model) = settings.programs.iter().find_map(|program| program.model.as_ref()) {
             self.put(MODEL, model.text()?.into()).await?;
         }

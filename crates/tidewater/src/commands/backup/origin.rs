@@ -26,9 +26,18 @@ pub trait Origin {
 
     /// Gives `keep` each object of the imported files' indexes, with its name.
     async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<()>;
+
+    /// The name of the region by which numbers are read. Only a gateway knows it.
+    async fn region(&self) -> Result<Option<String>> {
+        Ok(None)
+    }
 }
 
 impl Origin for Client {
+    async fn region(&self) -> Result<Option<String>> {
+        Ok(self.region().await?)
+    }
+
     async fn object(&self, key: &str) -> Result<Option<Bytes>> {
         match self.object(key).await {
             Err(tidewater_client::Error::Refused(problem)) if problem.status == 404 => Ok(None),

@@ -5,6 +5,7 @@ mod kafka;
 mod log;
 mod nodes;
 pub mod rebuilt;
+mod remembered;
 mod restored;
 pub mod scratch;
 mod security;
@@ -50,7 +51,7 @@ const WORKERS_PER_CORE_UNNOTICED: usize = 8;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// Where everything is kept. Given the same folder again, the cluster resumes
+    /// Where everything is kept. Given the same folder again, the cluster resumes with its window and region
     #[arg(long, default_value = "tidewater-data")]
     dir: PathBuf,
     /// The gateways listen on this port and the next, and other nodes on the ones after
@@ -183,6 +184,7 @@ async fn operate(
         restored::restore_into(folder, &control, &backup).await?;
     }
     rebuilds.finish(folder, &control).await?;
+    remembered::fill_in(&mut settings, folder, &control)?;
     let settings = restored::over_restored(settings, folder, catalog, &control)?;
     settings.announce_trimming();
     let heading =

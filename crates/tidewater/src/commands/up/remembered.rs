@@ -1,0 +1,29 @@
+//! The settings that give a cluster's data its meaning, and so hold until others are given.
+
+use std::fs;
+use std::io::ErrorKind;
+
+use anyhow::{Context, Result};
+use tidewater_cluster::control::Control;
+
+use super::folder::Folder;
+use crate::settings::{Settings, Written};
+
+const REGION_FILE: &str = "data/region";
+
+/// Fills in the window that the cluster has and the region that it was last given, or notes a new region.
+pub fn fill_in(settings: &mut Settings, folder: &Folder, control: &Control) -> Result<()> {
+    if let Some(seconds) = control.read(|state| state.cluster_settings().and_then(|cluster| cluster.window)) {
+        settings.engine.window.get_or_insert(Written::of(format!("{seconds}s"))?);
+    }
+    if let Some(region) = &settings.gateway.region {
+        return folder.replace_durably(REGION_FILE, region.to_string());
+    }
+    let path = folder.join(REGION_FILE);
+    let cannot = || format!("cannot read {}; give --region again", path.display());
+    match fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        text => settings.gateway.region = Some(Written::of(text.with_context(cannot)?.trim()).with_context(cannot)?),
+    }
+    Ok(())
+}
