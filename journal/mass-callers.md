@@ -99,6 +99,36 @@ trainings as between options. Most return by the 100th contact, and under those 
 No feature can close the gap. Above the limit the score is not told of triangles, so it cannot tell a ring's member from an honest caller with the same other features, and keeping every such alert would raise all of theirs.
 Counting triangles among a large subscriber's warm contacts would move the limit and not remove it, since a caller can ring each stranger three times. Models of version 3 and other programs would still need today's counts.
 
+### Busy by callers
+
+The conclusion above overlooked one count that no caller can raise: how many have called it. Under version 4 a number is now busy if over 64 have, or if it has over 255 contacts. Dense rings are still left out,
+since their members have many callers. We first tried 1,024 contacts, and two callers with the same victims overflowed the byte of their count. By 255, strangers alone make an alert.
+
+The same 72 societies, with contacts raised to 16, 32, 48, 64, 65, 100, 160, 255 and 256 (the first row to 200, 1,024 and 1,025 for the last three). Alerts are counted on 60 other societies.
+
+| Option | Alerts followed | Lost at the 65th | At the 256th | At any size | True and false alerts | Recall, with and without a flag |
+|---|--:|--:|--:|--:|---|---|
+| Before | 2,410 | 47 | | 106 | 3,295; 770 | .532; .271 |
+| Triangles by callers, but still shown as busy; the old trees | 2,377 | 19 | 1 | 65 | 3,273; 1,107 | .533; .264 |
+| Both by callers; the old trees | 2,568 | 0 | 2 | 83 | 3,292; 1,214 | .514; .234 |
+| **Both, trained again at rate 0.45 and ridge 60** | 2,236 | 1 | 0 | 64 | 3,057; 730 | .537; .311 |
+| The same at rate 0.35 and ridge 20 | 2,371 | 0 | 0 | 58 | 3,123; 661 | .530; .300 |
+
+The 65th contact is now like any other. The 64 alerts that still lapse, half of them false ones, do so by the 65th, as shares and contacts' levels move. Three are out at 100 contacts, one at 160 and none at 255.
+Ending that needs a score that is monotone in every feature and through every contact, and we did not build one.
+
+The price is that a cluster has one count for each edge pair, so a program that reads common neighbours must declare the same limit to run beside version 4. Two counts would cost a byte at each end of every edge.
+
+Recall at precision 0.9, with and without a flag, on seeds from 200, which chose between the two trainings:
+
+| | 400 societies | 32 usual worlds | 48 varied worlds |
+|---|---|---|---|
+| 0.1.0 | .560; .214 | .946 | .727; .383 |
+| **Rate 0.45, ridge 60** | .543; .235 | .935 | .720; .397 |
+| Rate 0.35, ridge 20 | .534; .218 | .938 | .693; .389 |
+
+On BUPT, which guided nothing, six draws of a tenth of the fraud as flags gave average precisions of .439, .447, .449, .450, .447 and .441. 0.1.0 gave .421, .454, .444, .449, .445 and .445. The means are .446 and .443.
+
 ### Three tests claim less
 
 The constrained trees did not pass these as they stood. [The next model](fields-training.md#the-trees-without-fields) does.

@@ -21,7 +21,7 @@ pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: Progress) ->
     )?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.45, depth: DEPTH, ..Pace::USUAL },
+        pace: Pace { rate: 0.45, depth: DEPTH, ridge: 60.0 },
         easy_examples: 300_000,
         redraws: &[4, 24],
         ..Recipe::TUNING
