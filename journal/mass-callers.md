@@ -127,6 +127,10 @@ Recall at precision 0.9, with and without a flag, on seeds from 200, which chose
 | **Rate 0.45, ridge 60** | .543; .235 | .935 | .720; .397 |
 | Rate 0.35, ridge 20 | .534; .218 | .938 | .693; .389 |
 
+On seeds from 7,000, which chose nothing, it has .552; .258, .940 and .700; .488, against 0.1.0's .571; .255, .954 and .726; .470. **So it is still .02 behind in rings with a flag,** by two to three standard errors.
+
+In the test of flagged offices, the first pass now leaves 4 of 440 staff as alerts, of 408 before. A review clears one, and training again leaves 8. That test no longer claims that the review helps there.
+
 On BUPT, which guided nothing, six draws of a tenth of the fraud as flags gave average precisions of .439, .447, .449, .450, .447 and .441. 0.1.0 gave .421, .454, .444, .449, .445 and .445. The means are .446 and .443.
 
 ### Three tests claim less

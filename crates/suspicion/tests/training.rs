@@ -161,7 +161,7 @@ fn ruin_by_flagged_look_alikes_shows_in_the_trial_and_a_review_cures_it() {
 }
 
 #[test]
-fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_review_alone_helps() {
+fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_first_ends_nearly_all_their_alerts() {
     let mut scene = Scene::new(1);
     let (_, mut flags, _) = rings_and_clubs(&mut scene);
     // They are wired exactly as the rings are, and each has one flag.
@@ -177,7 +177,8 @@ fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_review_alone_he
     let reviewed = evidence.new_alerts(&built_in, &model).into_iter().map(|alert| alert.subscriber);
     let cleared = Vec::from_iter(reviewed.filter(|id| staff.contains(id)));
     let cured = Evidence::new(scene.edges, &flags, &cleared).tune(&built_in, Passes::First, &|| {}).unwrap();
-    assert!(alerts(&network, &cured, &staff) < alerts(&network, &model, &staff));
+    let left = [&model, &cured].map(|model| alerts(&network, model, &staff));
+    assert!(left.iter().all(|&left| left < staff.len() / 20), "before and after a review: {left:?}");
 }
 
 #[test]
