@@ -86,7 +86,8 @@ impl Program for Echo {
 
     fn schema(&self) -> Schema {
         let columns = vec![Column::new("echo", Meaning::Number, 8)];
-        Schema { name: Self::NAME.into(), rounds: ROUNDS, columns, group_columns: Vec::new() }
+        let name = if self.limit == TriangleLimit::Callers { Self::BY_CALLERS } else { Self::NAME };
+        Schema { name: name.into(), rounds: ROUNDS, columns, group_columns: Vec::new() }
     }
 
     fn triangle_limit(&self) -> TriangleLimit {
