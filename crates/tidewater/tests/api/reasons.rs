@@ -16,6 +16,7 @@ use super::*;
 struct Data {
     /// For each subscriber and contact, the calls made and received.
     calls: BTreeMap<u64, BTreeMap<u64, [u64; 2]>>,
+    contacts: BTreeMap<u64, Vec<Contact>>,
     flagged: BTreeSet<u64>,
     cleared: BTreeSet<u64>,
     levels: BTreeMap<u64, u64>,
@@ -35,13 +36,17 @@ impl Data {
             calls.entry(edge.dst).or_default().entry(edge.src).or_default()[1] = edge.weight.into();
         }
         let marked = |marks: &[bool]| ids().zip(marks).filter(|(_, is_marked)| **is_marked).map(|(id, _)| id).collect();
-        Self {
+        let is_small = |id: &u64| calls[id].len() <= 255 && calls[id].values().filter(|it| it[1] > 0).count() <= 64;
+        let small = BTreeSet::from_iter(ids().filter(is_small));
+        let data = Self {
             calls,
+            contacts: BTreeMap::new(),
             flagged: marked(graph.flagged()),
             cleared: marked(graph.cleared()),
             levels: ids().zip(reference::suspicion(&graph, trees).iter().map(|it| it.earlier_level)).collect(),
             communities: ids().zip(reference::fraud(&graph).subscribers.iter().map(|it| it.community)).collect(),
-        }
+        };
+        Self { contacts: ids().map(|id| (id, data.count_contacts(id, &small))).collect(), ..data }
     }
 
     fn degree(&self, id: u64) -> u64 {
@@ -49,8 +54,11 @@ impl Data {
     }
 
     fn contacts(&self, id: u64) -> Vec<Contact> {
-        let callers = |id| self.calls[&id].values().filter(|[_, received]| *received > 0).count();
-        let is_small = |id| self.degree(id) <= 255 && callers(id) <= 64;
+        self.contacts[&id].clone()
+    }
+
+    fn count_contacts(&self, id: u64, small: &BTreeSet<u64>) -> Vec<Contact> {
+        let is_small = |id| small.contains(&id);
         let contact = |(&other, &[made, received]): (&u64, &[u64; 2])| {
             let thirds = (is_small(id) && is_small(other)).then(|| self.calls[&other].keys()).into_iter().flatten();
             let larger = self.degree(id).max(self.degree(other));
@@ -241,7 +249,7 @@ fn scene(seed: u64) -> (Vec<Change>, Vec<u64>) {
 
     // Groups whose members all call each other, and each call some strangers or are called by them.
     let shapes =
-        [(1, 0), (1, 1), (1, 40), (3, 0), (4, 9), (12, 20), (12, 200), (135, 3), (1, 1_100), (4, 1_100), (12, 1_100)];
+        [(1, 0), (1, 1), (1, 40), (3, 0), (4, 9), (12, 20), (12, 200), (200, 3), (1, 1_100), (4, 1_100), (12, 1_100)];
     let groups = shapes.into_iter().flat_map(|shape| [(shape, true), (shape, false)]);
     let mut small_ring = Vec::new();
     for (((size, strangers), is_calling), number) in groups.zip(1_u64..) {
