@@ -95,3 +95,23 @@ All results were equal. Each figure of differential dataflow is that of its bett
 | 50,000 | 2,857, 2,795, 2,722 | 12,488, 12,245, 11,893 | 0.23, 0.23, 0.23 | 459, 443, 448 | 1,912, 1,840, 1,803 |
 
 The targets were 0.1, and 0.5 from nothing. **All are missed, and the shares are no better than before.** At 50,000 changes the plain loop takes less CPU than Tidewater: 2,627, 2,337 and 2,090 ms.
+
+## The last runs against the release
+
+The full command on 0.1.0 and `4bee29ab`, with seeds 64931 to 64933. That commit lacks the changes to reads above, and the last change to the score and its model.
+All six runs passed the sampled verification, which left out the ring list, and up to four hubs in the newer build. The host was contended during the first run of 0.1.0.
+
+| | 0.1.0 | `4bee29ab` |
+|---|---|---|
+| Freshness p50, ms | 174, 117, 116 | 83, 81, 60 |
+| Freshness p99, ms | 665, 211, 269 | 263, 135, 146 |
+| Acknowledgement p99, ms | 189, 59, 68 | 76, 60, 76 |
+| Read p99, ms | 31, 12, 13 | 63, 18, 52 |
+| Workers' µs an update | 46.0, 46.9, 47.3 | 40.5, 40.9, 40.2 |
+| The whole cluster's CPU, s | 293, 297, 297 | 285, 287, 294 |
+| The load's CPU, s | 54, 51, 53 | 23, 23, 23 |
+| Resident bytes an edge | 93, 92, 79 | 115, 114, 99 |
+
+Freshness is better in every pair, and **the reads' p99 and memory are worse in every pair.** Brokers and coordinators take nearly all the CPU that workers and gateways save.
+
+There was no time to measure on this machine the highest rate that holds a p99 of 1 s, the price of call fields, or adaptive placement against hash, nor to repeat the thin rate, `brokers.sh` and `zones.sh`.
