@@ -36,6 +36,7 @@ mod logging;
 mod monitoring;
 mod node;
 mod one_machine;
+mod open_files;
 mod output;
 mod rejects;
 mod settings;
@@ -46,7 +47,7 @@ use std::io::Write;
 
 use clap::Parser;
 use rustix::fs::Mode;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
+use rustix::process::umask;
 pub use tidewater_builtin as builtin;
 pub use tidewater_compute::Catalog;
 pub use tidewater_inquiry as inquiry;
@@ -86,7 +87,7 @@ fn exit(status: i32) -> ! {
 fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers: Scorers) -> i32 {
     logging.install();
     keep_files_private();
-    allow_more_files();
+    open_files::raise_limit();
     match key_tables().and_then(|()| command.run(catalog, scorers)) {
         Ok(()) => libc::EXIT_SUCCESS,
         Err(error) => {
@@ -111,14 +112,6 @@ fn keep_files_private() {
 fn key_tables() -> anyhow::Result<()> {
     TableKey::set_default(getrandom::u64()?);
     Ok(())
-}
-
-/// The usual soft limit of 1,024 open files is too few for a node with a thousand peers.
-fn allow_more_files() {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::debug!("cannot raise the limit on open files: {error}");
-    }
 }
 
 #[cfg(test)]

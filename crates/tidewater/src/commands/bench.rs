@@ -149,6 +149,7 @@ struct Outcome {
 }
 
 pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
+    crate::open_files::reserve_descriptors();
     // Made before any cluster is started, to refuse bad options early.
     let plan = arguments.plan(arguments.workload.assumed_window())?;
     if arguments.fingerprint_only {

@@ -46,6 +46,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     let resolve_programs = move |programs: &[_], model| catalog.resolve(programs, model).map_err(|why| why.to_string());
     let past = settings.gateway.past.clone().map(super::past::create_store).transpose().map_err(fatal)?;
     let gateway = Gateway::new(host.clone(), past, &config, Arc::new(resolve_programs), scorers).map_err(fatal)?;
+    crate::open_files::reserve_descriptors();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!("listening on {}", listener.local_addr()?);
     let admission = Notify::new();
