@@ -27,12 +27,14 @@ use crate::{Error, Plan, joined};
 
 /// A read that has no answer this long after it was due is a miss.
 const READ_LIMIT: Duration = Duration::from_secs(5);
-/// The reads a second that one thread makes at most. They take about half of its time.
-const READS_PER_THREAD: f64 = 40_000.0;
-/// Each read under way takes a connection. One thread has at most this many to each gateway.
-const CONNECTIONS_PER_THREAD: usize = 256;
-/// All threads together have at most this many, which is within one token's budget.
-const CONNECTIONS_MAX: usize = 1536;
+/// The reads a second that one thread makes. A read takes it 30 µs or more, and a thread that is busy for most of its time
+/// is slow to clear a backlog, which would count against the cluster.
+const READS_PER_THREAD: f64 = 5_000.0;
+/// More threads would take more turns on the processors than they save in waiting.
+const THREADS_MAX: usize = 16;
+/// Each read under way takes a connection. One thread has at most this many to each gateway, so that all threads
+/// together keep within one token's budget.
+const CONNECTIONS_PER_THREAD: usize = 96;
 /// Reads fall due together at multiples of this.
 const TICK_S: f64 = 0.0005;
 /// Added to a subscriber's number, this gives one in another country, which the workload never uses.
@@ -80,13 +82,13 @@ pub(crate) async fn read(state: Arc<SessionState>, plan: &Plan, start: Duration)
     let endpoints = endpoints.map_err(Error::NoReaders)?;
     let seen = Mutex::new(Stamp { superstep: 0, cutoff: 0 });
     let readers = Arc::new(Readers { state: state.clone(), seen, went_back: OnceLock::new() });
-    let thread_count = (plan.reads / READS_PER_THREAD).ceil() as usize;
+    let thread_count = THREADS_MAX.min((plan.reads / READS_PER_THREAD).ceil() as usize);
     let start_thread = |_| {
         let (sender, reads) = unbounded_channel();
         let readers = readers.clone();
         let endpoints = endpoints.clone();
-        let connections = CONNECTIONS_MAX.div_ceil(thread_count).min(CONNECTIONS_PER_THREAD);
-        (sender, joined(spawn_blocking(move || readers.run_thread(Balancer::new(endpoints, connections), reads))))
+        let run = move || readers.run_thread(Balancer::new(endpoints, CONNECTIONS_PER_THREAD), reads);
+        (sender, joined(spawn_blocking(run)))
     };
     let (senders, threads): (Vec<_>, Vec<_>) = (0..thread_count).map(start_thread).unzip();
     let schedule = schedule(plan, start);
