@@ -52,9 +52,10 @@ enum Progress {
 }
 
 /// One read's part in a call.
-struct Ticket {
+pub(super) struct Ticket {
     call: Arc<Watched<Progress>>,
     index: usize,
+    proof: Proof,
 }
 
 impl Lookups {
@@ -62,25 +63,43 @@ impl Lookups {
         Self(Arc::new(Shared { host: host.clone(), queues: Mutex::default() }))
     }
 
-    /// Asks only a vertex's home, and gives up as soon as that is late.
-    pub(super) async fn find_at_home(&self, epoch: &Epoch, proof: Proof, id: VertexId) -> Option<Found> {
-        let homes = epoch.homes();
-        self.enqueue(&epoch.member(homes.of_bucket(homes.bucket(id))).address, proof, id).answer_in_time().await
+    /// Asks only a vertex's home. As soon as that is late, it fails with the ticket by which to go on waiting.
+    pub(super) async fn find_at_home(
+        &self,
+        epoch: &Epoch,
+        proof: Proof,
+        id: VertexId,
+    ) -> Result<Option<Found>, Ticket> {
+        self.enqueue_at_home(epoch, proof, id).answer_in_time().await
     }
 
-    /// Asks a vertex's home, and its backup too if the home is late or has no answer.
-    pub(super) async fn find(&self, epoch: &Epoch, proof: Proof, id: VertexId) -> Option<Found> {
-        let bucket = epoch.homes().bucket(id);
-        let home = self.enqueue(&epoch.member(epoch.homes().of_bucket(bucket)).address, proof, id);
-        if let Some(found) = home.answer_in_time().await {
-            return Some(found);
-        }
-        let Some(backup) = epoch.holders(bucket).backup else { return home.answer().await };
+    /// Asks a vertex's home, unless an `earlier` ticket of this read has, and its backup too if the home is late or has
+    /// no answer.
+    pub(super) async fn find(
+        &self,
+        epoch: &Epoch,
+        proof: Proof,
+        id: VertexId,
+        earlier: Option<Ticket>,
+    ) -> Option<Found> {
+        let earlier = earlier.filter(|ticket| ticket.proof.has_layout_of(proof));
+        let late = match earlier.unwrap_or_else(|| self.enqueue_at_home(epoch, proof, id)).answer_in_time().await {
+            Ok(Some(found)) => return Some(found),
+            Ok(None) => None,
+            Err(ticket) => Some(ticket),
+        };
+        let home = async { late?.answer().await };
+        let Some(backup) = epoch.holders(epoch.homes().bucket(id)).backup else { return home.await };
         let backup = self.enqueue(&epoch.member(backup).address, proof, id);
-        match select(home.answer().boxed(), backup.answer().boxed()).map(Either::into_inner).await {
+        match select(home.boxed(), backup.answer().boxed()).map(Either::into_inner).await {
             (None, other) => other.await,
             (found, _) => found,
         }
+    }
+
+    fn enqueue_at_home(&self, epoch: &Epoch, proof: Proof, id: VertexId) -> Ticket {
+        let homes = epoch.homes();
+        self.enqueue(&epoch.member(homes.of_bucket(homes.bucket(id))).address, proof, id)
     }
 
     fn enqueue(&self, worker: &Address, proof: Proof, id: VertexId) -> Ticket {
@@ -144,7 +163,7 @@ impl Queue {
         let (request, call) = &mut self.unsent[position];
         request.proof = request.proof.max(proof);
         request.ids.push(id);
-        Ticket { call: Arc::clone(call), index: request.ids.len() - 1 }
+        Ticket { call: Arc::clone(call), index: request.ids.len() - 1, proof }
     }
 
     fn take_next(&mut self) -> Option<(to_worker::Vertices, Arc<Watched<Progress>>)> {
@@ -159,12 +178,16 @@ impl Queue {
 }
 
 impl Ticket {
-    /// `None` as soon as the worker is late.
-    async fn answer_in_time(&self) -> Option<Found> {
-        self.call.until(|progress| self.outcome(progress).or(matches!(progress, Progress::Late).then_some(None))).await
+    /// Gives the ticket back as soon as the worker is late.
+    async fn answer_in_time(self) -> Result<Option<Found>, Self> {
+        let unless_late = |progress: &mut Progress| match progress {
+            Progress::Late => Some(None),
+            _ => self.outcome(progress).map(Some),
+        };
+        self.call.until(unless_late).await.ok_or(self)
     }
 
-    async fn answer(&self) -> Option<Found> {
+    async fn answer(self) -> Option<Found> {
         self.call.until(|progress| self.outcome(progress)).await
     }
 

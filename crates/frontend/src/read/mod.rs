@@ -23,6 +23,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{join, join_all, join3};
+use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Host, Semaphore, Task};
 use tidewater_model::{Position, Superstep, Time, VertexId};
@@ -266,16 +267,23 @@ impl Reader {
     pub async fn vertex(&self, id: VertexId, wanted: Wanted) -> Result<Answer<Option<VertexResult>>, ReadError> {
         let ReaderState { selector, lookups, .. } = &*self.0;
         // Nearly every read is answered by its home in time, and so needs none of the timers by which it would fail over.
-        if let Some(replica) = selector.view().recent(wanted).now_or_never()
-            && let Some((stamp, value)) = lookups.find_at_home(&replica.layout().epoch, replica.proof(), id).await
-            && selector.view().note_answer(&replica.layout().epoch, stamp)
-        {
-            return Ok(replica.into_answer(stamp, value));
+        let mut late = None;
+        if let Some(replica) = selector.view().recent(wanted).now_or_never() {
+            match lookups.find_at_home(&replica.layout().epoch, replica.proof(), id).await {
+                Ok(Some((stamp, value))) if selector.view().note_answer(&replica.layout().epoch, stamp) => {
+                    return Ok(replica.into_answer(stamp, value));
+                }
+                outcome => late = outcome.err(),
+            }
         }
+        let late = &Mutex::new(late);
         let ask = |replica: &ReplicaView| {
             let epoch = Arc::clone(&replica.layout().epoch);
             let proof = replica.proof();
-            Ok(async move { lookups.find(&epoch, proof, id).await })
+            Ok(async move {
+                let earlier = late.lock().take();
+                lookups.find(&epoch, proof, id, earlier).await
+            })
         };
         Box::pin(selector.read(wanted, ask)).await
     }

@@ -49,7 +49,7 @@ fn reads_of_one_layout_share_a_call_and_each_gets_its_own_vertex_from_a_recent_e
     let (cluster, epoch) = start(&workers);
     let lookups = Lookups::new(&cluster.host());
     let proof_for = |id: VertexId| Proof { epoch: 1, term: u64::from(id == 50), superstep: id % 7 };
-    let answers = cluster.block_on(join_all((0..100).map(|id| lookups.find(&epoch, proof_for(id), id))));
+    let answers = cluster.block_on(join_all((0..100).map(|id| lookups.find(&epoch, proof_for(id), id, None))));
     for (answer, id) in answers.into_iter().zip(0_u64..) {
         let found = answer.map(|(stamp, result)| (stamp.superstep, result.map(|result| result.id)));
         assert_eq!(found, (id != 50).then_some((6, id.is_multiple_of(2).then_some(id))));
@@ -64,9 +64,23 @@ fn only_the_first_read_waits_for_a_frozen_home() {
     let lookups = Lookups::new(&host);
     let began = host.runtime.now();
     for id in 0..100 {
-        assert!(cluster.block_on(lookups.find(&epoch, Proof::new(&epoch, 1), id)).is_some());
+        assert!(cluster.block_on(lookups.find(&epoch, Proof::new(&epoch, 1), id, None)).is_some());
     }
     assert_eq!(host.runtime.now() - began, HEDGE_DELAY);
     cluster.block_on(host.runtime.sleep(2 * READ_LIMIT));
     assert!(lookups.0.queues.lock().is_empty());
+}
+
+#[test]
+fn a_late_home_is_asked_again_only_for_another_layout() {
+    for (term, calls) in [(0, 1), (1, 2)] {
+        let workers = [Arc::new(Worker { is_frozen: true, ..Worker::default() })];
+        let (cluster, epoch) = start(&workers);
+        let lookups = Lookups::new(&cluster.host());
+        let proof = Proof::new(&epoch, 1);
+        let late = cluster.block_on(lookups.find_at_home(&epoch, proof, 2)).err();
+        assert!(late.is_some());
+        assert!(cluster.block_on(lookups.find(&epoch, Proof { term, superstep: 2, ..proof }, 2, late)).is_none());
+        assert_eq!(*workers[0].calls.lock(), calls);
+    }
 }
