@@ -102,7 +102,7 @@ pub(crate) mod read_replica {
 pub(crate) mod read_selector {
     use super::Duration;
 
-    /// A replica that has not answered by now may have lost a machine, so the others are asked too.
+    /// A replica that has not answered by now may have lost a machine, so the others are asked even if they are behind.
     pub(crate) const SWITCH_DELAY: Duration = Duration::from_millis(50);
     /// Work that is bound to one replica leaves it once that is this far behind another.
     pub(crate) const LAG_MAX: Duration = Duration::from_secs(1);

@@ -78,9 +78,14 @@ impl ReplicaSelector {
         loop {
             let ahead = self.ahead(wanted, began).await?;
             drop(ask(&ahead)?);
+            let overtaking = Wanted { min_superstep: least.min_superstep.max(ahead.stamp().superstep), ..least };
             let attempt = async |number| {
                 let replica = if number == ahead.number() {
                     ahead.clone()
+                } else if let Some(other) =
+                    self.runtime.within(SWITCH_DELAY, self.view.reached(number, overtaking)).await
+                {
+                    other
                 } else {
                     self.view.need(least.min_superstep.min(ahead.stamp().superstep));
                     self.runtime.within(READ_LIMIT, self.view.reached(number, least)).await?
@@ -132,7 +137,13 @@ impl ReplicaSelector {
         ask: impl Fn(usize) -> Asking,
     ) -> Result<T, ReadError> {
         let ahead = self.view.latest().map_or(0, |latest| latest.number());
-        self.first_answer(ahead, ask).await.ok_or(ReadError::Unavailable)
+        let attempt = async |replica| {
+            if replica != ahead {
+                self.runtime.sleep(SWITCH_DELAY).await;
+            }
+            ask(replica).await
+        };
+        self.first_answer(ahead, attempt).await.ok_or(ReadError::Unavailable)
     }
 
     /// Waits for a recent enough superstep, for what is left of the wait of a request that `began` then.
@@ -158,7 +169,7 @@ impl ReplicaSelector {
         }
     }
 
-    /// The first answer from any replica. All but `first` are asked only after a while.
+    /// The first answer from any replica. Of two that come together, that of `first` is taken.
     async fn first_answer<T, Asking: Future<Output = Option<T>>>(
         &self,
         first: usize,
@@ -167,12 +178,7 @@ impl ReplicaSelector {
         let others = self.view.replicas().filter(|&replica| replica != first);
         let attempts = [first].into_iter().chain(others).map(|replica| {
             let asking = ask(replica);
-            Box::pin(async move {
-                if replica != first {
-                    self.runtime.sleep(SWITCH_DELAY).await;
-                }
-                asking.await.ok_or(())
-            })
+            Box::pin(async move { asking.await.ok_or(()) })
         });
         select_ok(attempts).await.ok().map(|(answer, _)| answer)
     }

@@ -83,6 +83,16 @@ fn when_that_is_silent_another_is_roused_past_the_floor_and_answers() {
 }
 
 #[test]
+fn a_replica_that_overtakes_a_silent_one_is_asked_at_once() {
+    let scene = Scene::new(0);
+    scene.hear(&[2000, 2001]);
+    let selector = Arc::clone(&scene.selector);
+    let overtaking = scene.selector.runtime.sleep(SWITCH_DELAY / 10).map(move |()| selector.view.hear(3000));
+    scene.selector.runtime.spawn(overtaking.boxed());
+    assert_eq!((scene.read(WANTED, &[1]), scene.now()), (Ok(3000), SWITCH_DELAY / 10));
+}
+
+#[test]
 fn the_first_floor_is_the_highest_declaration_of_any_replica() {
     let scene = Scene::new(2001);
     scene.hear(&[2000]);
