@@ -73,3 +73,19 @@ Each cell has p50 / p99 in ms, for every run. All passed the sampled verificatio
 By the length of the backlog, the gateways answered 115,000 to 150,000 a second on 6.7 to 7.7 cores. 0.1.0 took 6.6 cores for 60,000. At 20,000, both took about 3.5.
 The p99 of about 50 ms comes in both builds, and its cause is not known. In runs of six seconds one stall of 100 ms is enough, as when the readers open their connections.
 No rate between 20,000 and 200,000 was tried on the new build, nor reads without a stream, nor reads through a fault.
+
+## The tail
+
+On the headline workload, the p99 of reads [rose from 20 ms to between 34 and 70](speed-against-the-release.md). **Much of that was probably `bench` itself.**
+
+| Found | Evidence | Change |
+|---|---|---|
+| One thread of `bench` made up to 40,000 reads a second, where 0.1.0 used all cores | It took 30% of a core for 10,000. So at 20,000 it was slow to clear any backlog, and it could not make 40,000 | A thread for every 5,000, up to 16, each with 96 connections to a gateway instead of 256 |
+| Linux doubles a process's table of descriptors on demand, and waits for all processors each time | In a small test program, the 256th descriptor took 17 ms and the 512th took 40 | Gateways and `bench` grow the table as they start |
+| A read whose home was 3 ms late dropped that answer, and asked the home again | The code | It keeps waiting for the first |
+| A read waited 50 ms for a silent replica, even when another had overtaken that | The code | That one is asked at once. One that is behind is still roused only after 50 ms, since that costs a superstep |
+
+With all four, three verified runs on a quiet machine had a p99 of **6.4, 5.2 and 6.7 ms**, and a p50 of 1.1 to 1.3. `7669cd4` took turns with them, and had 14, 13 and 54, the last on a contended host.
+The build just before these changes was not in that session, and they were not timed apart. So it is not known how much of the gain is the cluster's.
+
+The highest rate was not measured again. The 115,000 to 150,000 above came from five threads, and may have been their limit. A gateway's profile is still flat, with 37% in the kernel.
