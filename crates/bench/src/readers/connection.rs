@@ -3,6 +3,7 @@
 //! The full client takes more CPU for a read than a gateway does, and would crowd out the cluster that it measures.
 
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use reqwest::Url;
@@ -28,7 +29,8 @@ impl<Socket: AsyncRead + AsyncWrite + Unpin> Stream for Socket {}
 /// How to reach one gateway.
 #[derive(Clone)]
 pub(super) struct Endpoint {
-    address: String,
+    /// Looked up once. A lookup outlives the read that began it, so after one stall they would pile up for good.
+    addresses: Vec<SocketAddr>,
     tls: Option<(TlsConnector, ServerName<'static>)>,
     path: String,
     headers: String,
@@ -47,11 +49,12 @@ impl Endpoint {
         };
         let token = credentials.token.as_ref().map(|token| format!("Authorization: Bearer {}\r\n", token.trim()));
         let headers = format!("Host: {address}\r\n{}", token.unwrap_or_default());
-        Ok(Self { address, tls, path: format!("{}/v1/subscribers", url.path().trim_end_matches('/')), headers })
+        let addresses = url.socket_addrs(|| None)?;
+        Ok(Self { addresses, tls, path: format!("{}/v1/subscribers", url.path().trim_end_matches('/')), headers })
     }
 
     pub(super) async fn connect(&self) -> io::Result<Connection> {
-        let socket = TcpStream::connect(&self.address).await?;
+        let socket = TcpStream::connect(self.addresses.as_slice()).await?;
         socket.set_nodelay(true)?;
         let stream: Box<dyn Stream> = match &self.tls {
             Some((connector, name)) => Box::new(Box::pin(connector.connect(name.clone(), socket)).await?),
@@ -125,9 +128,24 @@ fn parse_answer(bytes: &[u8]) -> io::Result<httparse::Status<Option<Stamp>>> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
     use httparse::Status::{Complete, Partial};
 
     use super::*;
+
+    /// The runtime looks a name up on a thread of its own.
+    #[test]
+    fn connecting_looks_up_no_name() {
+        static HAS_STARTED_THREAD: AtomicBool = AtomicBool::new(false);
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://localhost:{}", listener.local_addr().unwrap().port());
+        let endpoint = Endpoint::new(&url, &Credentials::default()).unwrap();
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_io().on_thread_start(|| HAS_STARTED_THREAD.store(true, Ordering::SeqCst));
+        builder.build().unwrap().block_on(endpoint.connect()).unwrap();
+        assert!(!HAS_STARTED_THREAD.load(Ordering::SeqCst));
+    }
 
     #[test]
     fn an_unknown_number_is_answered_and_a_refusal_is_not() {
