@@ -86,3 +86,39 @@ Three smaller runs on a machine with a load average of 200 to 500 were exact too
 3. How long does a replica of that size take to heal, and does the other keep its latency meanwhile?
 4. Do reads stay within 10 ms across zones, with a hundred homes?
 5. Does the store serve a recovery while one of its zones is away?
+
+## On many machines
+
+Both runs used `5af65ebc`, with fields, two replicas, 200,000 updates and 200,000 reads a second, a failure timeout of 4 s and `imports_in_store_only`.
+The machines were virtual, at least 2 ms apart through tunnels that used their own cores, and some lost over a core to their hosts. **Neither run was verified, and neither met the targets.**
+
+### At a tenth of the size
+
+40M subscribers took 36 machines and 211 cores, with 48 workers on six machines for each replica. The import took 268 s.
+Before the surge, one sender's latest update in each minute was 0.9 to 1.4 s late. In two minutes at 1M a second the replicas kept up with about half, and **the cluster never caught up.**
+The store's six disks of 24 GB filled, so checkpoints failed. Then two witnesses filled their 8 GB, and writes stopped with that reason. The disks were planned too small.
+
+### At the full size
+
+There were 115 machines and 408 cores: 224 for workers (112 on 14 machines for each replica), 78 for the store, 48 for gateways, 32 for the load, 20 for Kafka and 6 for coordinators.
+The stream was cut to 1,950 s, and its surge to one minute, since ten would not fit a witness's disk. The strike on both replicas was left out, as a recovery would have outlasted the run.
+**The machines were reclaimed before the reports had been copied.** What follows was read during the first 1,834 s, from logs, the status and one of four senders.
+
+The import of 3.51 billion edges took 1,514 s. A replica settled at 76 bytes an edge with a cut of 29%, and was seen at up to 97. A witness held up to 11.8 GB by second 1,310.
+
+| Second | Event | The latest update of the minutes around it, s |
+|--:|---|--:|
+| 0 | The stream begins | 2.8 |
+| 150 | A store machine with a filer is frozen | 1.8 |
+| 370 | A gateway loses power | 1.3 |
+| 600 | A coordinator is cut off | 1.4 |
+| 800 | A zone is frozen | 5.5 |
+| 1,000 | The surge | 27.4 |
+| 1,100 | A broker is destroyed, while the surge drains | 12.4 |
+| 1,350 | A broker with a controller is cut off | 9.1 |
+| 1,600 | A machine of workers is frozen | 2.2 |
+
+- **No whole minute was better than 0.86 s.** The cause is unknown.
+- **One replica kept its first epoch throughout. The other was recovering at every look after the first fault.** The frozen filer made one of its workers sick, which reloaded all of them. That worker's return reloaded them again, and it reached epoch 8. Loading alone took 87 to 247 s. Repairs serve only a lone replica, and at this size two need them as well. Not mended.
+- **The senders counted their reads as unanswered throughout,** as in the trial after its zone was lost. They spent six cores looking up the gateways' names: a read that times out drops its connection, and each new one began a lookup that could not be cancelled. Names are now looked up once, which has not been tried at scale. Two separate reads were answered, in 403 and 457 ms.
+- The store was refusing checkpoints at the last look. That was not traced.
