@@ -75,8 +75,8 @@ mod tests {
             self.0.updates.append(payload).await
         }
 
-        async fn end(&self) -> Result<Position, LogError> {
-            self.0.updates.end().await
+        async fn end_hint(&self) -> Result<Position, LogError> {
+            self.0.updates.end_hint().await
         }
 
         async fn check_appends(&self) -> Result<(), LogError> {

@@ -222,7 +222,7 @@ impl Control {
 
     /// Has the cluster go on without the position of the update log on which it has halted. Asking twice does no harm.
     pub async fn skip(&self, position: Position, accepts_loss: bool) -> Result<Result<(), SkipError>, ControlError> {
-        let log_end = self.host.updates.end().await.unwrap_or(position);
+        let log_end = self.host.updates.end_hint().await.unwrap_or(position);
         loop {
             self.propose(&ControlRecord::Skip { position, accepts_loss, log_end }).await?;
             if let Some(outcome) = self.read(|state| state.outcome_of_skip(position, accepts_loss)) {

@@ -62,7 +62,7 @@ async fn find_cluster_in_store(host: &Host) -> Option<ClusterId> {
 /// A log that is trimmed or damaged is left to the leader, which halts on it.
 async fn begins_with_restore(host: &Host) -> bool {
     loop {
-        let first = match host.updates.end().await {
+        let first = match host.updates.end_hint().await {
             Ok(0) => return false,
             Ok(_) => host.updates.read_after(0).next().await,
             Err(error) => Err(error),

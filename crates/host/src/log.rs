@@ -36,8 +36,9 @@ pub trait Log: Send + Sync {
     /// Returns once the record is durable. A record appended after that gets a greater position.
     async fn append(&self, payload: Bytes) -> Result<Position, LogError>;
 
-    /// The position of the last record, or 0. It may be out of date: only an append proves where the end is.
-    async fn end(&self) -> Result<Position, LogError>;
+    /// The position of the last record, or 0, on one broker's word. A deposed broker answers too, so nothing final may
+    /// rest on this: only an append, or most witnesses, prove where the end is.
+    async fn end_hint(&self) -> Result<Position, LogError>;
 
     /// A position that is at or after every record which was durable before this call.
     ///
@@ -47,7 +48,7 @@ pub trait Log: Send + Sync {
         self.append(filler).await
     }
 
-    /// Fails if there is a sign that appends are being refused. A log that answers [`Log::end`] may well take none.
+    /// Fails if there is a sign that appends are being refused. A log that answers [`Log::end_hint`] may well take none.
     async fn check_appends(&self) -> Result<(), LogError>;
 
     /// Reads the records after `position`, and goes on as more are appended.

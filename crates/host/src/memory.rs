@@ -172,7 +172,7 @@ impl Log for MemoryLog {
         Ok(records.len() as Position)
     }
 
-    async fn end(&self) -> Result<Position, LogError> {
+    async fn end_hint(&self) -> Result<Position, LogError> {
         Ok(lock(&self.0).0.len() as Position)
     }
 

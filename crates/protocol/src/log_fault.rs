@@ -31,7 +31,7 @@ pub fn trial(name: LogName) -> Bytes {
 /// Where a log ends, if it answers and is not known to refuse appends.
 pub async fn probe(host: &Host, name: LogName) -> Result<Position, LogFault> {
     let (log, runtime) = (name.of(host), &host.runtime);
-    let end = runtime.within(PROBE_LIMIT, log.end()).await.and_then(Result::ok).ok_or(LogFault::Silent)?;
+    let end = runtime.within(PROBE_LIMIT, log.end_hint()).await.and_then(Result::ok).ok_or(LogFault::Silent)?;
     let appends = runtime.within(PROBE_LIMIT, log.check_appends()).await.and_then(Result::ok);
     appends.map(|()| end).ok_or(LogFault::RefusesAppends(name))
 }

@@ -72,7 +72,7 @@ async fn is_gone(host: &Host, mismatch: LogMismatch, start: Stretch) -> bool {
 /// A look that was not cut short by a slow log, after which the next would seem to have found a change.
 async fn sure_look(host: &Host, start: Stretch, until: Position) -> Look {
     loop {
-        let end = host.updates.end().await.unwrap_or(until);
+        let end = host.updates.end_hint().await.unwrap_or(until);
         let look = look(host, start, until).await;
         if look.is_refused || look.read.until >= until.min(end) {
             return look;
@@ -119,8 +119,8 @@ mod tests {
             Err(LogError::Untrustworthy("it is damaged".into()))
         }
 
-        async fn end(&self) -> Result<Position, LogError> {
-            self.0.end().await
+        async fn end_hint(&self) -> Result<Position, LogError> {
+            self.0.end_hint().await
         }
 
         async fn check_appends(&self) -> Result<(), LogError> {
@@ -189,7 +189,7 @@ mod tests {
             let host = cluster.host();
             (0..present).for_each(|_| _ = cluster.block_on(host.updates.append("record".into())).unwrap());
             let outcome = cluster.block_on(host.runtime.within(LONG, await_change(&host, 1, 5, LogMismatch::Refuses)));
-            assert_eq!((outcome.is_some(), cluster.block_on(host.updates.end())), (is_gone, Ok(end)));
+            assert_eq!((outcome.is_some(), cluster.block_on(host.updates.end_hint())), (is_gone, Ok(end)));
         }
         assert!(!is_reported(false, 5, 0), "it still refuses");
     }

@@ -56,7 +56,7 @@ impl Aggregate for WholeLog {
 /// Whether the log alone can stand in for the checkpoints. All workers get the same answer.
 async fn is_log_whole(peers: &mut Peers) -> Result<bool, EpochError> {
     let (host, mut outbox) = (peers.host().clone(), Outbox::default());
-    let is_whole = async { host.updates.end().await == Ok(0) || host.updates.read_after(0).next().await.is_ok() };
+    let is_whole = async { host.updates.end_hint().await == Ok(0) || host.updates.read_after(0).next().await.is_ok() };
     outbox.add(WholeLog((peers.is_leader() && host.runtime.within(LOG_LIMIT, is_whole).await == Some(true)).into()));
     Ok(peers.exchange(outbox).await?.sum::<WholeLog>().0 > 0)
 }

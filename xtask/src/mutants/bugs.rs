@@ -30,7 +30,7 @@ pub const BUGS: &[Bug] = &[
         name: "A record is acknowledged before it is durable (in the simulator's own gateway)",
         file: "testing/sim/src/client.rs",
         find: "writer.append(payload.clone()).await.ok()?",
-        replace: "{ let end = host.updates.end().await.ok()?; \
+        replace: "{ let end = host.updates.end_hint().await.ok()?; \
                   host.updates.append(payload.clone()).await.unwrap_or(end + 1) }",
     },
     Bug {

@@ -24,7 +24,7 @@ pub async fn find_fault(host: &Host) -> Option<LogFault> {
 pub async fn is_free_of(host: &Host, fault: LogFault) -> bool {
     let attempt = async {
         match fault {
-            LogFault::Silent => matches!(join(host.updates.end(), host.control.end()).await, (Ok(_), Ok(_))),
+            LogFault::Silent => matches!(join(host.updates.end_hint(), host.control.end_hint()).await, (Ok(_), Ok(_))),
             // A full disk may yet have room for a trial in the log's last block.
             LogFault::RefusesAppends(name) => {
                 name.of(host).check_appends().await.is_ok() && name.of(host).append(trial(name)).await.is_ok()
@@ -72,8 +72,8 @@ impl Log for ObservedLog {
         outcome
     }
 
-    async fn end(&self) -> Result<Position, LogError> {
-        self.log.end().await
+    async fn end_hint(&self) -> Result<Position, LogError> {
+        self.log.end_hint().await
     }
 
     /// It need not append, so its success says nothing about appends.

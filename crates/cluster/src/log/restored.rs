@@ -85,8 +85,8 @@ impl<P: Fn() -> Prefix + Send + Sync> Log for WholeLog<P> {
         Ok(self.host.updates.append(payload).await? + (self.prefix)().cutoff)
     }
 
-    async fn end(&self) -> Result<Position, LogError> {
-        Ok(self.host.updates.end().await? + (self.prefix)().cutoff)
+    async fn end_hint(&self) -> Result<Position, LogError> {
+        Ok(self.host.updates.end_hint().await? + (self.prefix)().cutoff)
     }
 
     async fn proven_end(&self, filler: Bytes) -> Result<Position, LogError> {
@@ -191,7 +191,7 @@ mod tests {
                 let segment = Segment { first: *positions.start(), records: positions.map(record).collect() };
                 host.store.put(&Segment::key(prefix.cluster, segment.first), segment.encode()).await.unwrap();
             }
-            assert_eq!(host.updates.end().await, Ok(15));
+            assert_eq!(host.updates.end_hint().await, Ok(15));
             assert_eq!(host.updates.append(record(16)).await, Ok(16));
             assert_eq!(host.updates.read_after(9).next().await, Err(LogError::Trimmed(10)));
             for after in 10..16 {

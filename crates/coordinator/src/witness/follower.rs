@@ -92,7 +92,7 @@ impl Follower<'_> {
             };
             // A record that a new reader cannot read either is trimmed or damaged, which is no sign of another log.
             let next = self.with(|followed| followed.chain.end() + 1);
-            if failed_at.replace(next) == Some(next) && self.log().end().await.is_ok_and(|end| end >= next) {
+            if failed_at.replace(next) == Some(next) && self.log().end_hint().await.is_ok_and(|end| end >= next) {
                 let trimmed =
                     matches!(error, LogError::Trimmed(_)).then(|| self.control.read(|it| self.oldest_needed(it)));
                 self.update(|followed| followed.chain.skip_to(next.max(trimmed.unwrap_or(0))));
@@ -196,7 +196,9 @@ impl Follower<'_> {
                         Ok(entry) => return Some(Ok(RecordId::new(entry.position, &entry.payload))),
                         // A log that has trimmed a position has reached it, though the end that it gives may be stale.
                         Err(error @ LogError::Trimmed(_)) => return Some(Err(error)),
-                        Err(error) if self.log().end().await.is_ok_and(|end| end >= next) => return Some(Err(error)),
+                        Err(error) if self.log().end_hint().await.is_ok_and(|end| end >= next) => {
+                            return Some(Err(error));
+                        }
                         Err(_) => self.sleep(LOOK_PAUSE).await,
                     }
                     reader = self.log().read_after(position);
@@ -230,7 +232,7 @@ impl Follower<'_> {
                     Ok(_) => return std::future::pending().await,
                     failure => failure,
                 },
-                LogName::Updates => self.log().end().await,
+                LogName::Updates => self.log().end_hint().await,
             };
             let is_short = end.map_or_else(|error| matches!(error, LogError::Untrustworthy(_)), |end| end < position);
             short_looks = if is_short { short_looks + 1 } else { 0 };
@@ -241,7 +243,7 @@ impl Follower<'_> {
     /// would let them go on.
     async fn log_loss(self, record: RecordId) -> Result<(), ControlError> {
         let (served, is_halted) = self.control.read(|state| (state.declared(), state.lost_writes().halt().is_some()));
-        if is_halted || !self.log().end().await.is_ok_and(|end| end >= served.cutoff) {
+        if is_halted || !self.log().end_hint().await.is_ok_and(|end| end >= served.cutoff) {
             return Ok(());
         }
         if let Some(record_id) = served.record_id
@@ -343,7 +345,7 @@ mod tests {
             self.0.append(payload).await
         }
 
-        async fn end(&self) -> Result<Position, LogError> {
+        async fn end_hint(&self) -> Result<Position, LogError> {
             Ok(0)
         }
 

@@ -247,8 +247,8 @@ impl Log for WitnessedLog {
         outcome.await.unwrap_or_else(|_| Err(LogError::Unavailable("this gateway is stopping".into())))
     }
 
-    async fn end(&self) -> Result<Position, LogError> {
-        self.control.host().updates.end().await
+    async fn end_hint(&self) -> Result<Position, LogError> {
+        self.control.host().updates.end_hint().await
     }
 
     async fn check_appends(&self) -> Result<(), LogError> {

@@ -52,7 +52,7 @@ pub async fn hold(
     let marked = OptionFuture::from(marker.map(Admitted::append)).await;
     let end = match marked {
         Some(Ok(position)) => position,
-        _ => cluster.update_log().await?.end().await?,
+        _ => cluster.update_log().await?.end_hint().await?,
     };
     let held = control.read(|state| state.held(id, end)).ok_or_else(not_started)?;
     Ok(([(CONTENT_TYPE, BINARY)], held.encode()).into_response())

@@ -58,7 +58,8 @@ pub async fn log(
 ) -> Result<Response, Refusal> {
     ensure_framed(version)?;
     let control = caught_up(&cluster).await?;
-    if cutoff > control.read(|state| state.declared().cutoff) && cutoff > cluster.update_log().await?.end().await? {
+    if cutoff > control.read(|state| state.declared().cutoff) && cutoff > cluster.update_log().await?.end_hint().await?
+    {
         cluster.read(Wanted::including(cutoff), |reader, wanted| reader.summary(wanted)).await?;
     }
     let id = cluster.known_id()?;
@@ -84,12 +85,16 @@ pub async fn log(
 pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Refusal> {
     let known = caught_up(&cluster).await?.read(|state| Some((state.cluster_settings()?, state.declared().cutoff)));
     let (settings, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
-    Ok(Json(LogEnd { position: cluster.update_log().await?.end().await?.max(declared), window_s: settings.window }))
+    Ok(Json(LogEnd {
+        position: cluster.update_log().await?.end_hint().await?.max(declared),
+        window_s: settings.window,
+    }))
 }
 
 /// The control log with every decision so far. Nothing is appended to make sure, since a full disk calls for a backup.
 pub(super) async fn caught_up(cluster: &Cluster) -> Result<&Control, Refusal> {
-    let (control, end) = (cluster.reader(Wanted::LATEST.wait()).await?.control(), cluster.control_log().end().await?);
+    let (control, end) =
+        (cluster.reader(Wanted::LATEST.wait()).await?.control(), cluster.control_log().end_hint().await?);
     in_time(control.until(|state| (state.position() >= end).then_some(()))).await?;
     Ok(control)
 }

@@ -29,7 +29,7 @@ impl ArrivalMeter {
 
     /// If this is dropped, the next call goes on where it stopped.
     async fn read_to_end(&mut self, log: &dyn Log) -> Result<Option<f64>, LogError> {
-        let end = log.end().await?;
+        let end = log.end_hint().await?;
         let now = Instant::now();
         let Some(tail) = &mut self.0 else {
             self.0 = Some(Tail { reader: log.read_after(end), position: end, updates: 0, since: now });
@@ -50,7 +50,7 @@ impl ArrivalMeter {
 /// Whether the log is known to have an update after this position.
 pub async fn has_updates_after(log: &dyn Log, position: Position) -> bool {
     let search = async {
-        let end = log.end().await.ok().filter(|&end| end > position)?;
+        let end = log.end_hint().await.ok().filter(|&end| end > position)?;
         let mut reader = log.read_after(position);
         loop {
             let entry = reader.next().await.ok()?;

@@ -32,7 +32,7 @@ impl Declarations {
         if position == 0 {
             return Err(unknown());
         }
-        if position > log.end().await? {
+        if position > log.end_hint().await? {
             return Ok(None);
         }
         // A long import may outlast the part of the log that is kept.

@@ -124,7 +124,7 @@ impl SourceGrants {
         let (verdict, as_of) = if let Some(verdict @ Verdict::Granted { .. }) = known {
             (verdict, declared)
         } else {
-            let end = log.end().await?.max(horizon);
+            let end = log.end_hint().await?.max(horizon);
             (judge(caller, intent, reader, end, budgets).await?, end)
         };
         let Verdict::Unclaimed(sources) = verdict else {

@@ -85,7 +85,7 @@ impl Lease {
         control.lease(tip + self.span(now, tip)).await.map_err(Refusal::unavailable)?;
         // A log's end may be out of date, but a handover's position is noted before the orders change.
         let (revision, noted) = control.read(|state| (state.orders().revision, state.acknowledged()));
-        let horizon = if revision == self.revision { self.horizon } else { log.end().await?.max(noted) };
+        let horizon = if revision == self.revision { self.horizon } else { log.end_hint().await?.max(noted) };
         *self = Self { ends: Some(now + LEASE), revision, horizon, tip };
         Ok(())
     }
@@ -109,7 +109,7 @@ pub async fn announce(control: &Control, log: &dyn Log, position: Position) -> R
     let leased = control.read(|state| state.leased());
     control.host().runtime.sleep(LEASE_OUTLASTED).await;
     // Other writes have filled what they could meanwhile. An end that is out of date only adds records.
-    let end = log.end().await?.max(position);
+    let end = log.end_hint().await?.max(position);
     // No lease reaches further beyond the log's true end, unless it was taken on a log that this one has replaced.
     let missing = leased.saturating_sub(end).min(SPAN_MAX);
     try_join_all((0..missing).map(|_| log.append(Record::Advance(0).encode()))).await?;
@@ -215,8 +215,8 @@ mod tests {
             self.log.append(payload).await.inspect(|&position| _ = self.appended.send_replace(position))
         }
 
-        async fn end(&self) -> Result<Position, LogError> {
-            self.log.end().await
+        async fn end_hint(&self) -> Result<Position, LogError> {
+            self.log.end_hint().await
         }
 
         async fn check_appends(&self) -> Result<(), LogError> {
@@ -253,11 +253,11 @@ mod tests {
             assert_eq!(handovers.horizon(&paused, log).await.ok(), Some(0));
             let write =
                 async || handovers.horizon_at(log.append("write".into()).await.unwrap(), &paused, log).await.ok();
-            let before = host.control.end().await.unwrap();
+            let before = host.control.end_hint().await.unwrap();
             for _ in 0..1_000 {
                 assert_eq!(write().await, Some(0));
             }
-            let renewals = host.control.end().await.unwrap() - before;
+            let renewals = host.control.end_hint().await.unwrap() - before;
             assert!(renewals <= 5, "{renewals} writes have waited for the control log");
 
             let handed_over = log.append("handover".into()).await.unwrap();

@@ -170,7 +170,7 @@ impl MemoryAdmission {
     /// Reads the log to its end, and charges what other gateways have put there.
     async fn count(&self, log: &dyn Log, summary: &Summary, sketch_key: u64) -> Result<(), Refusal> {
         let mut kept = self.reader.lock().await;
-        let end = log.end().await?;
+        let end = log.end_hint().await?;
         loop {
             let counted = self.ledger.lock().counted;
             if counted >= end {

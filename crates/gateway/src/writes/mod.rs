@@ -340,7 +340,7 @@ impl Writes {
         let log = self.cluster.update_log().await?;
         if let Some(token) = caller.name.as_deref() {
             // Without its declaration nobody can tell whose it is. It is left to lapse, which delays results by 20 s.
-            let Some(import) = self.declarations.get(began, log).await? else { return Ok(log.end().await?) };
+            let Some(import) = self.declarations.get(began, log).await? else { return Ok(log.end_hint().await?) };
             let intent = Intent::without_ids(Some(token), import.sources.first().cloned());
             let reader = self.cluster.reader(START_WAIT).await?;
             self.grants.ensure(caller, &intent, reader, log, grants::budgets(reader)?).await?;

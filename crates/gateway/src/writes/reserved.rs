@@ -80,7 +80,7 @@ impl ReservedUse {
         if cluster.latest().is_some_and(|latest| seq < first_after(latest.stamp.cutoff)) {
             return Ok(());
         }
-        let first_future = first_after(cluster.update_log().await?.end().await?);
+        let first_future = first_after(cluster.update_log().await?.end_hint().await?);
         if seq < first_future {
             return Ok(());
         }

@@ -91,14 +91,14 @@ impl Log for FolderLog {
         in_time(&self.runtime, writer.append(payload)).await
     }
 
-    async fn end(&self) -> Result<Position, LogError> {
+    async fn end_hint(&self) -> Result<Position, LogError> {
         let segments = self.segments.clone();
         on_thread(&self.runtime, move || segments.end()).await
     }
 
     /// There is one copy, so its end is never out of date. This works on a full disk too.
     async fn proven_end(&self, _filler: Bytes) -> Result<Position, LogError> {
-        self.end().await
+        self.end_hint().await
     }
 
     async fn check_appends(&self) -> Result<(), LogError> {

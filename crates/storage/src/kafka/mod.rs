@@ -144,7 +144,7 @@ impl Log for KafkaLog {
         }
     }
 
-    async fn end(&self) -> Result<Position, LogError> {
+    async fn end_hint(&self) -> Result<Position, LogError> {
         let (producer, topic) = (self.connect()?, self.topic.clone());
         let seen = self.end_seen.load(Ordering::Relaxed);
         let ask = move || {
@@ -189,7 +189,7 @@ impl Log for KafkaLog {
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {
         // The last record stays, since it is what tells replicas that have diverged apart.
-        let first_kept = Offset::Offset(position.min(self.end().await?).saturating_sub(1) as i64);
+        let first_kept = Offset::Offset(position.min(self.end_hint().await?).saturating_sub(1) as i64);
         let (mut config, topic) = (self.spec.client_config(), self.topic.clone());
         config.set("socket.timeout.ms", TRIM_LIMIT.as_millis().to_string());
         let trim = move || {
@@ -268,8 +268,8 @@ mod tests {
         kafka.create_topic(&spec.topic("muted"), 1, 3).unwrap();
         (1..=3).for_each(|broker| kafka.broker_round_trip_time(broker, QUESTION_LIMIT * 2).unwrap());
         let log = KafkaLog::open(&spec, "muted", &Handle::current()).unwrap();
-        assert!(matches!(tokio::join!(log.end(), log.check_appends()), (Err(_), Err(_))));
+        assert!(matches!(tokio::join!(log.end_hint(), log.check_appends()), (Err(_), Err(_))));
         log.note_append(7);
-        assert_eq!(tokio::join!(log.end(), log.check_appends()), (Ok(7), Ok(())));
+        assert_eq!(tokio::join!(log.end_hint(), log.check_appends()), (Ok(7), Ok(())));
     }
 }

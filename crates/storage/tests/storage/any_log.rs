@@ -47,12 +47,12 @@ pub async fn assert_holds(log: &dyn Log, acknowledged: &[Entry]) -> Vec<Entry> {
 
 async fn starts_at_one_and_is_followed(open: impl Fn() -> Arc<dyn Log>) {
     let (writer, other) = (open(), open());
-    assert_eq!(other.end().await, Ok(0));
+    assert_eq!(other.end_hint().await, Ok(0));
     let mut reader = other.read_after(0);
     assert!(reader.next().now_or_never().is_none());
     assert_eq!(writer.append("first".into()).await, Ok(1));
     assert_eq!(reader.next().await, Ok(Entry { position: 1, payload: "first".into() }));
-    assert_eq!(other.end().await, Ok(1));
+    assert_eq!(other.end_hint().await, Ok(1));
 }
 
 async fn keeps_concurrent_writers_apart(open: impl Fn() -> Arc<dyn Log>) {
@@ -87,7 +87,7 @@ async fn works_off_the_runtime(log: Arc<dyn Log>) {
     std::thread::spawn(move || {
         futures::executor::block_on(async {
             let position = log.append("plain thread".into()).await.unwrap();
-            assert_eq!(log.end().await, Ok(position));
+            assert_eq!(log.end_hint().await, Ok(position));
             done.send(log.read_after(position - 1).next().await.unwrap().payload).unwrap();
         });
     });

@@ -139,7 +139,7 @@ async fn rides_out_the_loss_of_one_broker_after_another() {
 
     // A trim waits for a frozen follower until that is missed. On a slow machine it may still fail, but not in haste.
     let (log, leading) = (updates(&spec), leader(&kafka, &spec).await);
-    until("the log is open", async || log.end().await.is_ok()).await;
+    until("the log is open", async || log.end_hint().await.is_ok()).await;
     let follower = replicas(&kafka, &spec).await.0.into_iter().find(|it| it.id != leading.id).unwrap();
     signal(follower.pid, Signal::STOP);
     let (began, outcome) = (Instant::now(), log.trim_before(2).await);

@@ -116,7 +116,8 @@ async fn notices_a_replaced_topic(spec: KafkaSpec) {
     reader.next().await.unwrap();
 
     admin(&spec).delete_topics(&["replaced-updates"], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
-    until("the topic is new", async || spec.prepare(PATIENCE).is_ok() && updates(&spec).end().await == Ok(0)).await;
+    until("the topic is new", async || spec.prepare(PATIENCE).is_ok() && updates(&spec).end_hint().await == Ok(0))
+        .await;
     for _ in 0..2 {
         insist(&*log, "new".into()).await;
     }
@@ -149,7 +150,7 @@ async fn reads_past_transactions(spec: KafkaSpec) {
     let mut reader = log.read_after(0);
     // Both are still open. Retries may have logged the record more than once.
     let ours = insist(&*log, "ours".into()).await;
-    until("the end is past them", async || updates(&spec).end().await == Ok(ours)).await;
+    until("the end is past them", async || updates(&spec).end_hint().await == Ok(ours)).await;
     let mut expected = read(&mut *reader, ours as usize).await;
     assert_eq!(expected[..3], ["committed", "aborted", "ours"]);
 

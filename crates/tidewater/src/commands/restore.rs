@@ -107,7 +107,7 @@ pub async fn ensure_unused(control: &Control, backup: &Backup) -> Result<()> {
 async fn has_updates_after(control: &Control, position: Position) -> Result<bool> {
     let log = &control.host().updates;
     let mut reader = log.read_after(position);
-    for _ in position..log.end().await? {
+    for _ in position..log.end_hint().await? {
         match reader.next().await.map(|entry| Record::decode(&entry.payload)) {
             Ok(Ok(Record::Advance(0) | Record::Meeting | Record::Restored)) => {}
             Ok(_) | Err(LogError::Trimmed(_)) => return Ok(true),
@@ -171,7 +171,7 @@ pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
         copy(backup, &restoration, store).await.context("the restore stopped part way; run it again")?;
     }
     let log = &control.host().updates;
-    if log.end().await? == manifest.cutoff {
+    if log.end_hint().await? == manifest.cutoff {
         log.append(Record::Restored.encode()).await.context("the restore stopped part way; run it again")?;
     }
     if manifest.objects.contains_key(TIME) {

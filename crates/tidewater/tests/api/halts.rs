@@ -151,7 +151,7 @@ async fn pieces_in_log(cluster: &Cluster) -> usize {
     let updates = log(cluster, "updates");
     let mut reader = updates.read_after(0);
     let mut pieces = 0;
-    for _ in 0..updates.end().await.unwrap() {
+    for _ in 0..updates.end_hint().await.unwrap() {
         pieces += usize::from(ChunkPiece::decode(&reader.next().await.unwrap().payload).is_ok());
     }
     pieces

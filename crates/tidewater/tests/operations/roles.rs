@@ -76,7 +76,7 @@ impl Site {
     /// Waits until something is so at the end of the control log.
     pub async fn await_control(&self, is_so: impl Fn(&ControlState) -> bool) {
         let log = FolderLog::open(&self.folder.path().join("log/control"), &Handle::current()).unwrap();
-        let (mut reader, mut state, end) = (log.read_after(0), ControlState::default(), log.end().await.unwrap());
+        let (mut reader, mut state, end) = (log.read_after(0), ControlState::default(), log.end_hint().await.unwrap());
         let reading = async {
             while state.position() < end || !is_so(&state) {
                 let entry = reader.next().await.unwrap();

@@ -214,7 +214,7 @@ impl LogApplier {
                 return outcome;
             }
             short_checks =
-                if self.host.updates.end().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
+                if self.host.updates.end_hint().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
             if short_checks > SHORT_LOG_CHECKS_MAX {
                 let how = format!("it ends before position {cutoff}, which has been served");
                 return Err(EpochError::LogChanged(how, LogMismatch::Lacks(self.awaited)));

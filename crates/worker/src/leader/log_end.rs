@@ -31,7 +31,7 @@ impl LogEnd {
         if self.position.is_none() {
             // The filler must not take a lost write's place. Nobody can object to an empty range.
             drop(await_majority(&self.control, Motion::on_updates(LogRange::empty(0), Depth::Read)).await);
-            let end = host.updates.proven_end(Record::Advance(0).encode()).or_else(|_| host.updates.end());
+            let end = host.updates.proven_end(Record::Advance(0).encode()).or_else(|_| host.updates.end_hint());
             self.position = Some(end.await.unwrap_or(reached));
         }
         let has_come = Some(reached) < self.position

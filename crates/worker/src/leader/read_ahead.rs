@@ -184,7 +184,7 @@ async fn fill(
             Ok(entry) if checksum(0, &entry.payload) != last.checksum => return Err(not_checkpointed(last)),
             Ok(_) => {}
             // The checkpoint holds this record, so damage to it loses nothing. The witnesses tell whether the log is another.
-            Err(EpochError::LogChanged(..)) if log.end().await.is_ok_and(|end| end >= position) => {
+            Err(EpochError::LogChanged(..)) if log.end_hint().await.is_ok_and(|end| end >= position) => {
                 reader = log.read_after(position);
             }
             Err(error) => return Err(error),

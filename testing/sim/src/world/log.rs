@@ -132,7 +132,7 @@ impl Log for LogClient {
         outcome
     }
 
-    async fn end(&self) -> Result<Position, LogError> {
+    async fn end_hint(&self) -> Result<Position, LogError> {
         let mut rng = self.world.rng();
         self.request(move |log, _| if rng.u8(..3) == 0 { rng.u64(..=log.end()) } else { log.end() }).await
     }

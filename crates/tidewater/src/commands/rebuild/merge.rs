@@ -176,7 +176,7 @@ impl Log for MergedUpdates {
         Err(read_only())
     }
 
-    async fn end(&self) -> Result<Position, LogError> {
+    async fn end_hint(&self) -> Result<Position, LogError> {
         Ok(self.1)
     }
 

@@ -106,7 +106,7 @@ fn read_the_latest(kafka: KafkaSpec, position: u64) {
     let log = open_log(&LogSpec::Kafka(kafka), "updates", runtime.handle()).unwrap();
     let next = runtime.block_on(async { timeout(PATIENCE, log.read_after(position).next()).await });
     assert_eq!(next.unwrap().unwrap().position, position + 1);
-    wait_for("the true end of the log", || runtime.block_on(log.end()).ok().filter(|&end| end > position));
+    wait_for("the true end of the log", || runtime.block_on(log.end_hint()).ok().filter(|&end| end > position));
 }
 
 /// Waits until the feed has set it aside.
