@@ -38,7 +38,7 @@ So the first tie in a file now has the whole file read for clues. Files without 
 - **A feed** takes the national reading, as 0.1.0 did. Stopping at the first tie would let one caller stop the feed, and learning from earlier records would make a call depend on where the feed restarted.
   But in `DE` that reading turns French mobiles into German fixed lines. One end of a call is the operator's own subscriber, so a bare 49… beside such a tie shows the switch's habit, and the record becomes a dead letter.
 
-Two first attempts were too strict. Counting only national numbers that no export could hold found no clue in a file from area code 201, all of which has the length of Egyptian numbers; those now count if they outnumber the ties.
+Two first attempts were too strict. Counting only national numbers that no export could hold found no clue in a file from area code 201, all of which has the length of Egyptian numbers; those then counted if they outnumbered the ties, and [now always do](bugs/ordinary-files-are-refused.md).
 And a forged caller of ten digits is often valid abroad by chance, so one would have made any large American file mixed; a number with the length of a national one is no clue.
 Testing on whole ranges also showed that "a valid number with the country's own code is international" misread Italian mobiles that begin with 390, so those are ties now.
 A file in `US` with both 2125550111 and 12125550111 still needs the option, since it cannot be told from an export with lines added by hand.

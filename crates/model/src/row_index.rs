@@ -20,7 +20,7 @@ const ENTRY_BYTES: usize = size_of::<u128>() + size_of::<u32>();
 /// The index of [`IndexRun::ROWS`] consecutive rows of a file, or of fewer at its end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexRun {
-    /// The calls of the rows that were not left out, unless all were.
+    /// The calls of the rows that were not left out. In a file with ids the others are here too, under marked keys.
     pub calls: Option<NodeRef>,
     /// The ids that these rows were the first to have, if the file has ids.
     pub ids: Option<NodeRef>,

@@ -2,9 +2,12 @@
 
 use tidewater_model::{CallKind, Fields, GivenFields};
 
-use crate::decimal::{exact_whole_number, is_rounded};
+use crate::absent::{is_among, is_null};
+use crate::decimal::{exact_whole_number, may_be_thousands, split_fraction, without_zero_fraction};
 use crate::mapping::Value;
 use crate::{links, strict};
+
+const BOOLEAN: &str = "true, false, 1 or 0";
 
 /// The names of those fields. One that has no name is not read.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,7 +26,9 @@ pub struct FieldMapping {
 type Unexpected = (usize, &'static str);
 
 impl FieldMapping {
-    pub(crate) const COUNT: usize = 5;
+    /// What the five are called in options and in writes. Other arrays are in this order too.
+    pub const OPTIONS: [&str; 5] = ["duration", "kind", "answered", "imei", "cell"];
+    pub(crate) const COUNT: usize = Self::OPTIONS.len();
 
     /// Whether no field is read.
     #[inline]
@@ -36,15 +41,39 @@ impl FieldMapping {
         [&self.duration, &self.kind, &self.answered, &self.imei, &self.cell].map(Option::as_deref)
     }
 
+    /// Whether the text of the field with this index is empty, or says that there is no value.
+    #[inline]
+    pub fn is_absent(index: usize, text: &[u8]) -> bool {
+        text.is_empty() || if index < 3 { is_null(text.trim_ascii()) } else { links::is_unknown(text) }
+    }
+
+    /// Reads the fields of a write. They mean what they do in a file, but a program must send a duration and an answer
+    /// in their [strict] forms. The error has the index of the field that is wrong, and what it should be.
+    #[inline]
+    pub fn read_sent(texts: [&[u8]; Self::COUNT]) -> Result<Option<Fields>, Unexpected> {
+        let [duration, kind, answered, ..] = texts;
+        let forms = [
+            (strict::duration(duration).is_some(), "a whole number of seconds"),
+            (CallKind::named(kind).is_some(), "voice or sms"),
+            (strict::boolean(answered).is_some(), BOOLEAN),
+        ];
+        match (0..).zip(forms).find(|&(index, (is_strict, _))| !is_strict && !Self::is_absent(index, texts[index])) {
+            Some((index, (_, expected))) => Err((index, expected)),
+            None => Self::default().read(texts.map(Value::text)),
+        }
+    }
+
     pub(crate) fn read(&self, values: [Value<'_>; Self::COUNT]) -> Result<Option<Fields>, Unexpected> {
-        const CELL: &str = "text or a number with all its digits (a spreadsheet may have rounded it)";
         const KIND: &str = "voice or sms (name the values that mean a text with --sms-values)";
+        let length = field(values[0], is_null, duration).ok_or((0, "a number of seconds, like 1234 or 12.5"))?;
+        let is_no_kind = |text: &[u8]| is_null(text) && !self.means_sms(text);
         let given = GivenFields {
-            duration: field(&values, 0, duration, "a whole number of seconds")?,
-            kind: field(&values, 1, |text| self.kind(text), KIND)?,
-            answered: field(&values, 2, strict::boolean, "true, false, 1 or 0")?,
-            imei: field(&values, 3, links::handset, links::HANDSET)?,
-            cell: field(&values, 4, cell, CELL)?,
+            duration: length.map(|length| length.seconds),
+            kind: field(values[1], is_no_kind, |text| self.kind(text)).ok_or((1, KIND))?,
+            // A call of under a second was answered, though it counts as none.
+            answered: field(values[2], is_null, boolean).ok_or((2, BOOLEAN))?.or(length.map(|it| !it.is_zero)),
+            imei: field(values[3], links::is_unknown, links::handset).ok_or((3, links::HANDSET))?,
+            cell: field(values[4], links::is_unknown, links::cell).ok_or((4, links::CELL))?,
         };
         Ok(given.resolve())
     }
@@ -53,39 +82,48 @@ impl FieldMapping {
         if self.sms_values.is_empty() {
             return CallKind::named(text);
         }
-        let is_text = self.sms_values.iter().any(|value| text.eq_ignore_ascii_case(value.trim().as_bytes()));
-        Some(if is_text { CallKind::Sms } else { CallKind::Voice })
+        Some(if self.means_sms(text) { CallKind::Sms } else { CallKind::Voice })
+    }
+
+    fn means_sms(&self, text: &[u8]) -> bool {
+        self.sms_values.iter().any(|value| text.eq_ignore_ascii_case(value.trim().as_bytes()))
     }
 }
 
-fn field<T>(
-    values: &[Value<'_>],
-    index: usize,
+/// `None` if the value cannot be read, and `Some(None)` if there is none.
+#[inline]
+pub(crate) fn field<T>(
+    value: Value<'_>,
+    is_absent: impl Fn(&[u8]) -> bool,
     read: impl Fn(&[u8]) -> Option<T>,
-    expected: &'static str,
-) -> Result<Option<T>, Unexpected> {
-    let value = match values[index] {
-        Value::Missing => return Ok(None),
-        Value::Text(text) => read(without_zero_fraction(text)),
-        Value::Integer(number) => read(number.to_string().as_bytes()),
+) -> Option<Option<T>> {
+    match value {
+        Value::Missing => Some(None),
+        Value::Text(text) if is_absent(text) => Some(None),
+        Value::Text(text) => read(without_zero_fraction(text)).map(Some),
+        Value::Integer(number) => field(Value::Text(number.to_string().as_bytes()), is_absent, read),
         Value::Timestamp { .. } => None,
-    };
-    value.map(Some).ok_or((index, expected))
-}
-
-/// A data frame writes whole numbers as `7.0` once their column has a gap, and these columns often have.
-fn without_zero_fraction(text: &[u8]) -> &[u8] {
-    text.strip_suffix(b".0").filter(|digits| strict::whole_number(digits).is_some()).unwrap_or(text)
-}
-
-fn duration(text: &[u8]) -> Option<u64> {
-    strict::duration(text).or_else(|| exact_whole_number(str::from_utf8(text).ok()?))
-}
-
-/// A spreadsheet shows every cell of one area as `2.62011E+14`. Without a plus sign, that could be hexadecimal.
-fn cell(text: &[u8]) -> Option<u64> {
-    match text.contains(&b'+').then(|| String::from_utf8_lossy(text)) {
-        Some(number) if is_rounded(&number) => None,
-        number => number.and_then(|number| exact_whole_number(&number)).or_else(|| Some(links::key(text))),
     }
+}
+
+#[derive(Clone, Copy)]
+struct Length {
+    /// Without their fraction.
+    seconds: u64,
+    is_zero: bool,
+}
+
+/// Switches write `1.234` with a decimal point, and only a [whole file](crate::survey) can show otherwise. `1,234` is
+/// as often thousands.
+fn duration(text: &[u8]) -> Option<Length> {
+    let (seconds, fraction) = split_fraction(text)
+        .filter(|_| !(may_be_thousands(text) && text.contains(&b',')))
+        .or_else(|| Some((exact_whole_number(str::from_utf8(text).ok()?)?, &[])))?;
+    Some(Length { seconds, is_zero: seconds == 0 && fraction.iter().all(|&digit| digit == b'0') })
+}
+
+fn boolean(text: &[u8]) -> Option<bool> {
+    let word =
+        || is_among(text, &["t", "y", "yes"]).then_some(true).or(is_among(text, &["f", "n", "no"]).then_some(false));
+    strict::boolean(text).or_else(word)
 }

@@ -106,11 +106,18 @@ impl Tally {
         }
     }
 
+    /// Under [`Edition::Earlier`](crate::Edition), numbers that were only likely to be national had to outnumber the ties.
+    pub(crate) fn earlier_convention(&self) -> Convention {
+        match self.convention() {
+            Convention::National if !self.has_only_national && self.national <= self.ambiguous => Convention::Unknown,
+            convention => convention,
+        }
+    }
+
     pub(crate) fn convention(&self) -> Convention {
-        let is_surely_national = self.has_only_national || self.national > self.ambiguous;
         if self.national > 0 && self.international > 0 {
             Convention::Mixed
-        } else if self.national_witnesses.len() == WITNESSES_MIN && is_surely_national {
+        } else if self.national_witnesses.len() == WITNESSES_MIN {
             Convention::National
         } else if self.international_witnesses.len() == WITNESSES_MIN && self.international > self.ambiguous {
             // A file of national numbers has some foreign ones too, and all of its own might be ambiguous.

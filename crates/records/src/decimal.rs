@@ -1,6 +1,6 @@
 //! Whole numbers as spreadsheets and data frames write them, once a column has been taken for floats.
 
-use crate::strict::whole_number;
+use crate::strict::{duration, whole_number};
 
 /// A float holds every whole number below this, so one that is written with a point has not been rounded.
 pub(crate) const EXACT_FLOAT_END: u64 = 1 << f64::MANTISSA_DIGITS;
@@ -27,6 +27,36 @@ pub(crate) fn exact_whole_number(text: &str) -> Option<u64> {
 /// Whether the text is like `4.47701E+11`, which shows fewer digits than its number has.
 pub(crate) fn is_rounded(text: &str) -> bool {
     scientific(text).is_some_and(|(_, zeros_lacking)| zeros_lacking > 0)
+}
+
+/// Whether the text is a float in scientific notation, where it might also be a name. `12E4` and `1A.2E45` could be
+/// hexadecimal, so without a plus sign it must be as Java writes a large number.
+pub(crate) fn is_scientific(text: &str) -> bool {
+    let is_as_in_java = || {
+        let exponent = text.split_once(['E', 'e']).and_then(|(_, exponent)| exponent.parse::<u8>().ok());
+        matches!(text.as_bytes(), [_, b'.' | b',', ..]) && exponent.is_some_and(|it| (7..40).contains(&it))
+    };
+    (text.contains('+') || is_as_in_java()) && scientific(text).is_some()
+}
+
+/// A data frame writes whole numbers as `7.0` once their column has a gap.
+#[inline]
+pub(crate) fn without_zero_fraction(text: &[u8]) -> &[u8] {
+    text.strip_suffix(b".0").filter(|digits| whole_number(digits).is_some()).unwrap_or(text)
+}
+
+/// A number's whole part, which saturates, and the digits after its point or comma.
+#[inline]
+pub(crate) fn split_fraction(text: &[u8]) -> Option<(u64, &[u8])> {
+    let Some(point) = text.iter().position(|byte| b".,".contains(byte)) else { return Some((duration(text)?, &[])) };
+    let (whole, fraction) = (&text[..point], &text[point + 1..]);
+    // Oracle writes no zero before the point.
+    duration(fraction).and(if whole.is_empty() { Some(0) } else { duration(whole) }).map(|whole| (whole, fraction))
+}
+
+/// Whether a number is like `1.234` or `1,234`.
+pub(crate) fn may_be_thousands(text: &[u8]) -> bool {
+    matches!(text, [b'1'..=b'9', rest @ .., b'.' | b',', _, _, _] if rest.len() <= 2)
 }
 
 /// The digits that are shown, and the power of ten by which they are multiplied.

@@ -6,7 +6,7 @@ use crate::convention::{Clue, preference_in_topic};
 use crate::first_times::FirstTimes;
 use crate::json::Object;
 use crate::mapping::{Call, FIELDS, Value, clues};
-use crate::{Error, FieldMapping, Flaw, Mapping, Numbering, Preference, csv, number_cache};
+use crate::{Edition, Error, FieldMapping, Flaw, Mapping, Numbering, Preference, csv, number_cache};
 
 /// How a record is written.
 #[derive(Clone, Debug)]
@@ -32,6 +32,8 @@ pub struct Decoder {
     encoding: Encoding,
     /// For CSV, the column of each field.
     indexes: [Option<usize>; FIELDS],
+    /// How many empty cells a row may have beyond the columns.
+    spare_cells: usize,
 }
 
 impl Decoder {
@@ -49,7 +51,18 @@ impl Decoder {
             Encoding::Csv { columns, .. } => mapping.locate(columns, has_own_times)?,
             Encoding::Json => [None; FIELDS],
         };
-        Ok(Self { mapping, encoding, indexes })
+        Ok(Self { mapping, encoding, indexes, spare_cells: 0 })
+    }
+
+    /// Some exports end each row with a separator, but not the header. Only a file whose first row does so may, since in
+    /// any other a spare cell means that a separator within a field has shifted the rest.
+    pub(crate) fn allow_spare_cells_of(&mut self, first_row: &[u8]) {
+        let Encoding::Csv { columns, separator: Some(separator) } = &self.encoding else { return };
+        let mut are_empty = self.mapping.edition == Edition::Present;
+        let found = csv::split(first_row, *separator, |index, cell| {
+            are_empty &= index < columns.len() || cell.trim_ascii().is_empty();
+        });
+        self.spare_cells = found.ok().filter(|_| are_empty).map_or(0, |found| found.saturating_sub(columns.len()));
     }
 
     /// Whether a record that was cut short would always be found flawed.
@@ -80,13 +93,29 @@ impl Decoder {
     /// Reads a line of a file.
     #[inline]
     pub(crate) fn read(&self, line: &[u8], preference: Option<Preference>) -> Result<Call, Flaw> {
-        self.with_values(line, |values| self.mapping.call_in_file(values, preference))
+        if let Encoding::Csv { .. } = self.encoding {
+            return self.with_values(line, |values| self.mapping.call_in_file(values, preference, true));
+        }
+        let texts = self.json_texts(line)?;
+        let mut call = self.mapping.call_in_file(json_values(&texts), preference, false)?;
+        let (names, first) = (self.mapping.fields.names(), FIELDS - FieldMapping::COUNT);
+        call.signs.lacks = std::array::from_fn(|index| names[index].is_some() && texts[first + index].is_none());
+        Ok(call)
     }
 
     /// What a line's numbers show, by another numbering than the mapping's.
     pub(crate) fn clues(&self, line: &[u8], numbering: Numbering) -> [Option<Clue>; 2] {
         self.with_values(line, |values| Ok(clues(values, |text| number_cache::clue(numbering, text))))
             .unwrap_or_default()
+    }
+
+    /// Whether a line, which may be a bad row, has a number as one of its ends and digits for its time.
+    pub(crate) fn has_end_and_time(&self, line: &[u8], is_number: fn(&[u8]) -> bool) -> bool {
+        let has_both = self.with_values(line, |[src, dst, _, time, ..]| {
+            let has_end = [src, dst].iter().any(|end| matches!(end, Value::Text(text) if is_number(text)));
+            Ok(has_end && matches!(time, Value::Text(text) if text.iter().any(u8::is_ascii_digit)))
+        });
+        has_both == Ok(true)
     }
 
     pub(crate) fn check_time(&self, line: &[u8], first_times: &mut FirstTimes) -> Result<(), Flaw> {
@@ -111,19 +140,24 @@ impl Decoder {
         apply: impl FnOnce([Value<'_>; FIELDS]) -> Result<T, Flaw>,
     ) -> Result<T, Flaw> {
         let Encoding::Csv { columns, separator } = &self.encoding else {
-            return apply(self.json_texts(record)?.each_ref().map(|text| Value::text(text.as_bytes())));
+            return apply(json_values(&self.json_texts(record)?));
         };
         let line = without_line_end(record);
         let separator = separator.or_else(|| csv::separator_for(line, columns.len())).unwrap_or(b',');
         let mut values = [Value::Missing; FIELDS];
         let wanted = &self.indexes[..FIELDS - if self.mapping.fields.is_empty() { FieldMapping::COUNT } else { 0 }];
+        let mut filled_cells = 0;
         let found = csv::split(line, separator, |index, text| {
+            if index < columns.len() || !text.trim_ascii().is_empty() {
+                filled_cells = index + 1;
+            }
             for (value, &wanted) in values.iter_mut().zip(wanted) {
                 if wanted == Some(index) {
                     *value = Value::text(text);
                 }
             }
         })?;
+        let found = if found <= columns.len() + self.spare_cells { filled_cells } else { found };
         // A spreadsheet does not always write the empty cells at the end of a row, under columns that have no name.
         if found != columns.len() && columns.get(found..).is_none_or(|rest| rest.iter().any(|name| !name.is_empty())) {
             return Err(Flaw::Columns { found, expected: columns.len() });
@@ -131,16 +165,20 @@ impl Decoder {
         apply(values)
     }
 
-    fn json_texts(&self, record: &[u8]) -> Result<[String; FIELDS], Flaw> {
+    fn json_texts(&self, record: &[u8]) -> Result<[Option<String>; FIELDS], Flaw> {
         let object = Object::parse(record)?;
-        let mut texts = <[String; FIELDS]>::default();
+        let mut texts = <[Option<String>; FIELDS]>::default();
         for (text, name) in texts.iter_mut().zip(self.mapping.names()) {
             if let Some(name) = name {
-                *text = object.text(name)?;
+                *text = object.text(name, self.mapping.edition)?;
             }
         }
         Ok(texts)
     }
+}
+
+fn json_values(texts: &[Option<String>; FIELDS]) -> [Value<'_>; FIELDS] {
+    texts.each_ref().map(|text| text.as_ref().map_or(Value::Missing, |text| Value::text(text.as_bytes())))
 }
 
 #[inline]

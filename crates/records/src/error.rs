@@ -20,6 +20,8 @@ pub enum Flaw {
     Repeated(String),
     #[error("`{field}` is not {expected}")]
     Invalid { field: String, expected: &'static str },
+    #[error("it is a call, and stands above the header; move the header to the top")]
+    AboveHeader,
     #[error("its time is too far ahead of the cluster's clock")]
     Early,
     #[error("its time is far ahead of the other calls")]
@@ -58,11 +60,27 @@ pub enum Error {
     Parquet(parquet::errors::ParquetError),
     #[error("there is no column `{name}` among {:.500}; name the right one with --{option}", columns.join(", "))]
     NoColumn { name: String, option: &'static str, columns: Vec<String> },
+    #[error("no row has a member `{name}`; name the right one with --{option}, or read this file without that option")]
+    NoMember { name: String, option: &'static str },
+    #[error(
+        "the durations in `{0}` can hardly be seconds, with so many of over 18 hours. If they are milliseconds or the \
+         like, export them as seconds. If they are right, write the longest as 65535, which is what they count as"
+    )]
+    DurationUnit(String),
+    #[error(
+        "some durations in `{0}` are like 1.234 and all others are whole, so the point may divide thousands or begin a \
+         fraction; export them as whole seconds, with no separator"
+    )]
+    DurationNotation(String),
+    #[error(
+        "the column `{0}` has local times, with no zone; name a --time-zone, or give --utc-offset +00:00 if they are UTC"
+    )]
+    NoZone(String),
     #[error("more than one column is called `{0}`, in upper or lower case; rename all but one")]
     AmbiguousColumn(String),
     #[error("the column `{0}` must hold one number, text, date or timestamp in each row")]
     ColumnType(String),
-    #[error("it has no header; name its columns in order with --csv, as in --csv src,dst,time")]
+    #[error("it has no header above its first call; name its columns in order with --csv, as in --csv src,dst,time")]
     NoHeader,
     #[error(
         "there is no column `{0}`, and the header is not in UTF-8; name its encoding, as in --encoding windows-1252"

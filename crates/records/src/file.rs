@@ -13,8 +13,9 @@ use crate::lines::{BUFFER_BYTES, Lines};
 use crate::mapping::Call;
 use crate::parquet::ParquetRows;
 use crate::read_ahead::{NextBlock, ReadAhead};
+use crate::survey::{Signs, Survey};
 use crate::text::TextRows;
-use crate::{Charset, Convention, Error, Flaw, Mapping, Numbering};
+use crate::{Charset, Convention, Edition, Error, Flaw, Mapping, Numbering};
 
 /// Where a row is in its file, counted from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +51,7 @@ pub struct Row {
     /// Its own id, if the mapping names a field for that and the row is good. Plain digits below 2^127 are that number,
     /// and any other text is a hash with the top bit set.
     pub id: Option<u128>,
+    signs: Signs,
 }
 
 impl Row {
@@ -57,7 +59,8 @@ impl Row {
     pub(crate) fn new(place: Place, call: Result<Call, Flaw>, is_unfinished: bool, fingerprint: u64) -> Self {
         let id = call.as_ref().ok().and_then(|call| call.id);
         let fields = call.as_ref().ok().and_then(|call| call.fields);
-        Self { place, call: call.map(|call| call.edge), fields, is_unfinished, fingerprint, id }
+        let signs = call.as_ref().map(|call| call.signs).unwrap_or_default();
+        Self { place, call: call.map(|call| call.edge), fields, is_unfinished, fingerprint, id, signs }
     }
 }
 
@@ -76,6 +79,7 @@ pub struct CallFile {
     rows: ReadAhead<Option<Row>>,
     lines_skipped: u64,
     first_times: FirstTimes,
+    survey: Survey,
     /// Shares its offset with the reader's own handle.
     file: File,
     /// These three open the file a second time, if its convention is needed.
@@ -95,6 +99,7 @@ impl CallFile {
             rows: ReadAhead::start(blocks, move |block, index| block.row(index, preference))?,
             lines_skipped,
             first_times: FirstTimes::default(),
+            survey: Survey::default(),
             file,
             path: path.into(),
             mapping: mapping.clone(),
@@ -103,7 +108,7 @@ impl CallFile {
         })
     }
 
-    /// The next row. An error means that the rest of the file cannot be read.
+    /// The next row. An error means that the file cannot be used, and may come in place of its end.
     ///
     /// The first ambiguous number has the whole file read for its [`Convention`], so other files do not pay for that.
     #[inline]
@@ -112,7 +117,7 @@ impl CallFile {
             match self.rows.next()? {
                 Some(Some(row)) => break row,
                 Some(None) => self.lines_skipped += 1,
-                None => return Ok(None),
+                None => return self.survey.check(&self.mapping.fields).map(|()| None),
             }
         };
         if row.call.as_ref().is_err_and(Flaw::is_ambiguous) && self.convention.is_none() {
@@ -122,6 +127,9 @@ impl CallFile {
             && let Some((block, index)) = self.rows.last_record().filter(|_| row.call.is_ok() && !row.is_unfinished)
         {
             block.check_time(index, &mut self.first_times).map_err(|flaw| Error::Row(row.place, flaw))?;
+        }
+        if !self.mapping.fields.is_empty() && row.call.is_ok() && self.mapping.edition == Edition::Present {
+            self.survey.add(row.signs);
         }
         Ok(Some(row))
     }
@@ -161,7 +169,7 @@ impl CallFile {
         while let Some(clues) = whole.next()?.filter(|_| tally.convention() != Convention::Mixed) {
             clues.into_iter().flatten().for_each(|clue| tally.add(clue));
         }
-        Ok(tally.convention())
+        Ok(if self.mapping.edition == Edition::Earlier { tally.earlier_convention() } else { tally.convention() })
     }
 
     /// The last row that was returned, as it is written. Of Parquet, only the columns that are read.

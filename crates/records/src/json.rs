@@ -6,7 +6,7 @@ use std::fmt;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use crate::Flaw;
+use crate::{Edition, Flaw};
 
 /// Every member of an object, with its value still as it was written.
 pub(crate) struct Object<'a>(Vec<(String, &'a RawValue)>);
@@ -16,30 +16,50 @@ impl<'a> Object<'a> {
         serde_json::from_slice(record).map_err(unreadable)
     }
 
-    /// A field as text, which is empty if it is missing. Numbers become text too, so that they mean what they would
-    /// in CSV. A dot in the name may be part of a member's, or lead into a nested object, but not both.
-    pub(crate) fn text(&self, name: &str) -> Result<String, Flaw> {
-        let nested = if name.contains('.') { self.nested(name, name)? } else { None };
-        let found = only(self.member(name, name)?.into_iter().chain(nested), name)?;
-        match found.map(RawValue::get) {
-            None | Some("null") => Ok(String::new()),
-            Some(text) if text.starts_with('"') => serde_json::from_str(text).map_err(unreadable),
+    /// A field as text, which is empty if it is null. Numbers become text too, so that they mean what they would in CSV.
+    /// A dot in the name may be part of a member's, or lead into a nested object, but not both.
+    pub(crate) fn text(&self, name: &str, edition: Edition) -> Result<Option<String>, Flaw> {
+        const SCALAR: &str = "one value, but an object or an array (a dot in a field's name leads into an object)";
+        let is_present = edition == Edition::Present;
+        let found = match self.find(name, |one, other| one == other)? {
+            None if is_present => self.find(name, are_same_but_for_case)?,
+            found => found,
+        };
+        let text = |value: &RawValue| match value.get() {
+            "null" => Ok(String::new()),
+            text if text.starts_with('"') => serde_json::from_str(text).map_err(unreadable),
+            text if text.starts_with(['{', '[']) && is_present => {
+                Err(Flaw::Invalid { field: name.into(), expected: SCALAR })
+            }
             // A number keeps its digits, which a float would round.
-            Some(other) => Ok(other.into()),
-        }
+            other => Ok(other.into()),
+        };
+        found.map(text).transpose()
     }
 
-    fn nested(&self, path: &str, field: &str) -> Result<Option<&'a RawValue>, Flaw> {
-        let Some((key, rest)) = path.split_once('.') else { return self.member(path, field) };
-        match self.member(key, field)?.map(RawValue::get) {
-            Some(inner) if inner.starts_with('{') => Self::parse(inner.as_bytes())?.nested(rest, field),
+    fn find(&self, name: &str, matches: Matches) -> Result<Option<&'a RawValue>, Flaw> {
+        let nested = if name.contains('.') { self.nested(name, name, matches)? } else { None };
+        only(self.member(name, name, matches)?.into_iter().chain(nested), name)
+    }
+
+    fn nested(&self, path: &str, field: &str, matches: Matches) -> Result<Option<&'a RawValue>, Flaw> {
+        let Some((key, rest)) = path.split_once('.') else { return self.member(path, field, matches) };
+        match self.member(key, field, matches)?.map(RawValue::get) {
+            Some(inner) if inner.starts_with('{') => Self::parse(inner.as_bytes())?.nested(rest, field, matches),
             _ => Ok(None),
         }
     }
 
-    fn member(&self, key: &str, field: &str) -> Result<Option<&'a RawValue>, Flaw> {
-        only(self.0.iter().filter(|(name, _)| name == key).map(|&(_, value)| value), field)
+    fn member(&self, key: &str, field: &str, matches: Matches) -> Result<Option<&'a RawValue>, Flaw> {
+        only(self.0.iter().filter(|(name, _)| matches(name, key)).map(|&(_, value)| value), field)
     }
+}
+
+/// Whether a member's name is the one that is wanted.
+type Matches = fn(&str, &str) -> bool;
+
+fn are_same_but_for_case(one: &str, other: &str) -> bool {
+    one.chars().flat_map(char::to_lowercase).eq(other.chars().flat_map(char::to_lowercase))
 }
 
 fn only<T>(mut values: impl Iterator<Item = T>, field: &str) -> Result<Option<T>, Flaw> {

@@ -14,11 +14,14 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod absent;
+mod arrow_schema;
 mod call_fields;
 mod convention;
 mod csv;
 mod decimal;
 mod decoder;
+mod edition;
 mod error;
 mod file;
 mod first_times;
@@ -31,8 +34,11 @@ mod notation;
 mod number_cache;
 mod numbering;
 mod parquet;
+mod preamble;
 mod read_ahead;
+mod search_source;
 pub mod strict;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -41,10 +47,12 @@ mod time;
 pub use call_fields::FieldMapping;
 pub use convention::Convention;
 pub use decoder::{Decoder, Encoding};
+pub use edition::Edition;
 pub use error::{Error, Flaw};
 pub use file::{CallFile, Layout, Place, Row};
 pub use lines::Charset;
 pub use list::{List, Listed, read_numbers};
 pub use mapping::{Mapping, Weight};
 pub use numbering::{NumberFlaw, Numbering, Preference, Reading, UnknownRegion};
+pub use search_source::{UnreadableSource, with_source_as_id};
 pub use time::{TimeFormat, TimePattern, TimeUnit, Zone};

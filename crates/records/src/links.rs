@@ -2,28 +2,55 @@
 
 use tidewater_model::Fields;
 
-use crate::decimal::{exact_whole_number, is_rounded};
+use crate::absent::{is_among, names_nothing};
+use crate::decimal::{exact_whole_number, is_rounded, is_scientific, without_zero_fraction};
 use crate::strict::whole_number;
 
 /// What a message says that [`handset`] takes.
 pub const HANDSET: &str =
     "all its digits (a spreadsheet may have rounded it), alone or grouped like 35-209900-176148-1";
+/// The same for [`cell`].
+pub const CELL: &str = "text or a number with all its digits (a spreadsheet may have rounded it)";
 /// An IMEI of 14 digits that begins with 01 is at least this.
 const IMEI_MIN: u64 = 1_000_000_000_000;
 
-/// The number that stands for a handset or a cell. It is [`Fields::key`], except that an IMEI is first freed from what
+/// The number that stands for a handset or a cell. It is [`Fields::key`], except that a number is first freed from what
 /// a spreadsheet or a data frame has made of it.
 #[inline]
 pub fn key(text: &[u8]) -> u64 {
-    whole_number(text).or_else(|| imei(unwrapped(text)?)).unwrap_or_else(|| Fields::key(text))
+    let text = without_zero_fraction(text.trim_ascii());
+    let formatted = |text| imei(text).or_else(|| exact_whole_number(text).filter(|_| is_scientific(text)));
+    whole_number(text).or_else(|| formatted(unwrapped(text)?)).unwrap_or_else(|| Fields::key(text))
 }
 
-/// The [`key`] of a handset. `None` for an IMEI that has lost digits, or whose groups could be a cell's. As text, the
-/// first would join all handsets of one model, and the second would count as another handset than its digits.
+/// Whether a text, such as `NULL` or `-1`, only says that the handset or the cell is not known.
+#[inline]
+pub fn is_unknown(text: &[u8]) -> bool {
+    !text.first().is_some_and(u8::is_ascii_digit) && unwrapped(text).is_some_and(|text| names_nothing(text.as_bytes()))
+}
+
+/// The [`key`] of a cell. `None` for a number that has lost digits, as a spreadsheet shows every cell of one area as
+/// `2.62011E+14`, and for a boolean.
+#[inline]
+pub fn cell(text: &[u8]) -> Option<u64> {
+    whole_number(text).or_else(|| (!is_no_name(text)).then(|| key(text)))
+}
+
+/// The same for a handset, and also `None` for an IMEI whose groups could be a cell's. As text, that would count as
+/// another handset than its digits.
 #[inline]
 pub fn handset(text: &[u8]) -> Option<u64> {
-    let is_doubtful = |text| imei(text).is_none() && (is_float(text) && is_rounded(text) || is_grouped(text));
-    whole_number(text).or_else(|| (!unwrapped(text).is_some_and(is_doubtful)).then(|| key(text)))
+    whole_number(text).or_else(|| cell(text).filter(|_| !is_doubtful_imei(text)))
+}
+
+/// Whether a text is a float that may have been rounded, or a boolean. Many different things would share such a name.
+pub(crate) fn is_no_name(text: &[u8]) -> bool {
+    is_among(text, &["true", "false"])
+        || unwrapped(text).is_some_and(|text| is_scientific(text) && exact_whole_number(text).is_none())
+}
+
+pub(crate) fn is_doubtful_imei(text: &[u8]) -> bool {
+    unwrapped(text).is_some_and(|text| imei(text).is_none() && (is_float(text) && is_rounded(text) || is_grouped(text)))
 }
 
 /// Spreadsheets keep long numbers whole if they are written as `'352…` or `="352…"`.
@@ -92,7 +119,7 @@ mod tests {
         for text in ["262-01-12345-67890", "262-011-2345-67890", "262-01-123-4567890", "26201-12345-67890"] {
             assert_eq!(key(text.as_bytes()), xxh3_64(text.as_bytes()), "{text}");
         }
-        for text in ["262-01-123", "7.0", "'7", "12E4", "A0000012345678", "phone-35-209900-176148-1"] {
+        for text in ["262-01-123", "7.1", "'7", "12E4", "A0000012345678", "phone-35-209900-176148-1"] {
             assert_eq!(handset(text.as_bytes()), Some(xxh3_64(text.as_bytes())), "{text}");
         }
     }

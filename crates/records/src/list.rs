@@ -4,13 +4,11 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
 
+use crate::absent::names_nothing;
 use crate::convention::Tally;
 use crate::lines::Lines;
 use crate::text::has_long_number;
 use crate::{Convention, Error, Flaw, NumberFlaw, Numbering, Place, Preference, Reading, csv};
-
-/// What exports write in place of a number that they lack.
-const GAP_WORDS: [&str; 7] = ["n/a", "na", "nan", "null", "none", "anonymous", "unknown"];
 
 /// One line of a list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,7 +104,7 @@ fn has_spaced_column(cell: &[u8]) -> bool {
 }
 
 /// Whether a line is words, and not a number that could not be read, which must never be dropped as a header.
-fn is_heading(line: &[u8]) -> bool {
+pub(crate) fn is_heading(line: &[u8]) -> bool {
     let text = String::from_utf8_lossy(line);
     let is_date_or_time = |word: &&str| word.matches(['-', '/', ':', '.']).count() > 1 && word.contains("20");
     let words = text.split([' ', ',', ';', '\t', '"']).filter(|word| !is_date_or_time(word));
@@ -114,6 +112,6 @@ fn is_heading(line: &[u8]) -> bool {
     let begins_with_letter =
         text.trim_start_matches(['"', ' ', ',', ';', '\t', '#', '_']).starts_with(char::is_alphabetic);
     let first_cell = text.split([',', ';', '\t']).next().unwrap_or_default().trim_matches(['"', ' ', '#']);
-    let is_gap = GAP_WORDS.iter().any(|word| first_cell.eq_ignore_ascii_case(word)) || first_cell.ends_with(['!', '?']);
+    let is_gap = (!first_cell.is_empty() && names_nothing(first_cell.as_bytes())) || first_cell.ends_with(['!', '?']);
     begins_with_letter && !is_gap && digits <= 6 && !has_long_number(line) && !text.contains('@')
 }

@@ -5,9 +5,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::convention::Clue;
 use crate::decimal::exact_whole_number;
+use crate::edition::field_refused_earlier;
 use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
+use crate::survey::{DurationSigns, Signs};
 use crate::time::{seconds, whole_part};
-use crate::{Error, FieldMapping, Flaw, NumberFlaw, Numbering, Preference, TimeFormat, number_cache};
+use crate::{Edition, Error, FieldMapping, Flaw, NumberFlaw, Numbering, Preference, TimeFormat, links, number_cache};
 
 /// How many fields a mapping can name.
 pub(crate) const FIELDS: usize = OPTIONS.len();
@@ -38,6 +40,8 @@ pub struct Mapping {
     pub needs_times: bool,
     /// How times are written.
     pub time_format: TimeFormat,
+    /// Which rules apply.
+    pub edition: Edition,
 }
 
 /// How many calls a record stands for.
@@ -58,6 +62,7 @@ pub(crate) struct Call {
     pub edge: Edge,
     pub id: Option<u128>,
     pub fields: Option<Fields>,
+    pub signs: Signs,
 }
 
 /// One field of one record.
@@ -96,6 +101,7 @@ impl Default for Mapping {
             if_ambiguous: None,
             needs_times: true,
             time_format: TimeFormat::default(),
+            edition: Edition::Present,
         }
     }
 }
@@ -159,8 +165,12 @@ impl Mapping {
             time: self.time(values[3], own_time).map_err(flaw(3))?,
         };
         let id = self.id.as_ref().map(|_| record_id(values[4])).transpose().map_err(flaw(4))?;
-        if self.fields.is_empty() {
-            return Ok(Call { edge, id, fields: None });
+        let is_earlier = self.edition == Edition::Earlier;
+        if is_earlier && let Some(field) = field_refused_earlier(&self.fields, values, edge) {
+            return Err(flaw(field)("in a form that could be read when this file was imported"));
+        }
+        if self.fields.is_empty() || is_earlier {
+            return Ok(Call { edge, id, fields: None, signs: Signs::default() });
         }
         let [_, _, _, _, _, call_values @ ..] = values;
         let fields = self
@@ -170,17 +180,20 @@ impl Mapping {
         if fields.is_some() && edge.weight != 1 {
             return Err(flaw(2)("1, as that of a call with fields must be"));
         }
-        Ok(Call { edge, id, fields })
+        Ok(Call { edge, id, fields, signs: Signs::default() })
     }
 
-    /// The call in a row of a file.
+    /// The call in a row of a file. Numbers in CSV are `is_localised`: written as some country writes them.
     #[inline]
     pub(crate) fn call_in_file(
         &self,
         values: [Value<'_>; FIELDS],
         preference: Option<Preference>,
+        is_localised: bool,
     ) -> Result<Call, Flaw> {
-        self.call(values, None, |text| number_cache::parse(self.numbering, text, preference))
+        let mut call = self.call(values, None, |text| number_cache::parse(self.numbering, text, preference))?;
+        call.signs.duration = DurationSigns::of(values[FIELDS - FieldMapping::COUNT], is_localised);
+        Ok(call)
     }
 
     #[inline]
@@ -259,6 +272,10 @@ pub(crate) fn clues(values: [Value<'_>; FIELDS], clue: impl Fn(&[u8]) -> Option<
 /// A record has one id in every format. A counter keeps its value, and so its order; other text is hashed.
 fn record_id(value: Value<'_>) -> Result<u128, &'static str> {
     match value {
+        Value::Text(text) if links::is_unknown(text) => Err("an id, but a mark for a missing one"),
+        Value::Text(text) if links::is_no_name(text) => {
+            Err("an id with all its digits (a spreadsheet may have rounded it; export the column as text)")
+        }
         Value::Text(text) => {
             let is_plain = matches!(text, b"0" | [b'1'..=b'9', ..]);
             let counter = str::from_utf8(text).ok().filter(|_| is_plain).and_then(|text| text.parse::<i128>().ok());

@@ -16,6 +16,9 @@ use crate::strict::{plain_id, whole_number};
 const KEYPAD_WORDS: [&str; 7] = ["266696687", "7378742833", "86282452253", "8656696", "2562533", "7748283", "94844353"];
 /// Short codes have at most six digits.
 const SHORT_CODE_DIGITS_MAX: usize = 6;
+/// Mexico's code, and how many numbers of ten digits can follow it.
+const MEXICO: i32 = 52;
+const MEXICAN_NUMBERS: u64 = 10_000_000_000;
 
 /// How to read a number that does not begin with a plus. One that does is always a phone number, and `id:7` is always
 /// the id 7.
@@ -167,7 +170,9 @@ impl Numbering {
     #[inline]
     pub fn read(self, text: &[u8], preference: Option<Preference>) -> Reading {
         let by_rule = self.parse(text, preference);
-        Reading { by_rule, as_printed: plain_id(text).filter(|&id| by_rule != Ok(id)) }
+        // Whoever says how to read digits that fit both readings means that, whichever subscribers the graph has.
+        let is_settled = || preference.is_some() && self.parse(text, None) == Err(NumberFlaw::Ambiguous);
+        Reading { by_rule, as_printed: plain_id(text).filter(|&id| by_rule != Ok(id) && !is_settled()) }
     }
 
     /// The same for a number that a program sent, where plain digits are an id unless they are doubtful.
@@ -193,6 +198,7 @@ impl Numbering {
             Err(_) => None,
             // A forged caller in a national file is often valid abroad by chance, and so shows nothing.
             Ok(id) if id == as_printed => usual_national().is_none().then_some(Clue::OnlyInternational(id)),
+            Ok(id) if has_old_mexican_prefix(&digits, id) => None,
             Ok(id) if possible(&format!("+{digits}"), None).is_some() => Some(Clue::LikelyNational(id)),
             Ok(id) => Some(Clue::OnlyNational(id)),
         }
@@ -294,8 +300,20 @@ fn is_plainly_own(text: &[u8], region: Region) -> bool {
 }
 
 fn possible(text: &str, region: Option<Region>) -> Option<PhoneNumber> {
-    let number = PhoneNumber::parse(text, region).ok()?;
+    let mut number = PhoneNumber::parse(text, region).ok()?;
+    if number.country_code == MEXICO && number.national_number / MEXICAN_NUMBERS == 1 {
+        let digits = String::from_iter(text.chars().filter(char::is_ascii_digit));
+        // Without the country's code, a 1 and ten digits are North American.
+        if digits.ends_with(&format!("{MEXICO}{}", number.national_number)) {
+            number.national_number %= MEXICAN_NUMBERS;
+        }
+    }
     (number.is_possible_with_reason() == Ok(NumberLengthType::IsPossible)).then_some(number)
+}
+
+/// Whether these digits name that subscriber with the 1 that Mexican mobiles had after their country's code until 2019.
+pub(crate) fn has_old_mexican_prefix(digits: &str, id: VertexId) -> bool {
+    id / MEXICAN_NUMBERS == MEXICO as u64 && digits.contains(&format!("{MEXICO}1{:010}", id % MEXICAN_NUMBERS))
 }
 
 /// The number with this country's code and these digits after it, which begin with no zero. Nothing is checked.

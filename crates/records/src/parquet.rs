@@ -12,20 +12,26 @@ use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
+use crate::arrow_schema::duration_scale;
 use crate::convention::Clue;
 use crate::first_times::FirstTimes;
 use crate::mapping::{FIELDS, Value, clues};
 use crate::read_ahead::{BLOCK_ROWS, Block};
 use crate::time::DAY_SECONDS;
-use crate::{Error, Flaw, Mapping, Numbering, Place, Preference, Row, number_cache};
+use crate::{Edition, Error, FieldMapping, Flaw, Mapping, Numbering, Place, Preference, Row, number_cache};
 
 const DECIMAL_DIGITS_MAX: u32 = 38;
+/// Where the time and the duration are among a mapping's fields.
+const TIME: usize = 3;
+const DURATION: usize = FIELDS - FieldMapping::COUNT;
 
 /// Cuts a Parquet file into blocks of cells.
 pub(crate) struct ParquetRows {
     reader: SerializedFileReader<File>,
     mapping: Arc<Mapping>,
     indexes: [Option<usize>; FIELDS],
+    /// What the durations count, if the file says so.
+    duration_kind: Option<Kind>,
     /// Of the whole file. A row's other columns are not decoded, so this and its number stand for how it is written.
     file_hash: u64,
     next_group: usize,
@@ -80,8 +86,17 @@ impl ParquetRows {
         let reader = SerializedFileReader::new(file)?;
         let schema = reader.metadata().file_metadata().schema_descr();
         let names = Vec::from_iter(schema.columns().iter().map(|column| column.path().string()));
+        let indexes = mapping.locate(&names, false)?;
+        if let Some(time) = indexes[TIME].filter(|_| mapping.needs_times && mapping.time_format.zone.is_none())
+            && let Some(Kind::Timestamp { is_utc: false, .. }) = Kind::of(&schema.column(time))
+        {
+            return Err(Error::NoZone(names[time].clone()));
+        }
+        let duration = indexes[DURATION].filter(|_| mapping.edition == Edition::Present);
+        let scale = duration.map(|column| duration_scale(reader.metadata().file_metadata(), column)).transpose()?;
         Ok(Self {
-            indexes: mapping.locate(&names, false)?,
+            indexes,
+            duration_kind: scale.flatten().map(|scale| Kind::Decimal { scale }),
             reader,
             mapping: Arc::new(mapping.clone()),
             file_hash,
@@ -100,6 +115,9 @@ impl ParquetRows {
             let group = self.reader.get_row_group(self.next_group)?;
             for (column, index) in self.columns.iter_mut().zip(self.indexes) {
                 *column = index.map(|index| Column::open(&*group, index)).transpose()?;
+            }
+            if let Some((column, kind)) = self.columns[DURATION].as_mut().zip(self.duration_kind) {
+                column.kind = kind;
             }
             self.undecoded = group.metadata().num_rows().try_into().map_err(ParquetError::from)?;
             self.next_group += 1;
@@ -140,7 +158,7 @@ impl Block for ParquetBlock {
         let fingerprint = xxh3_64_with_seed(&number.to_le_bytes(), self.file_hash);
         Some(Row::new(
             Place::Row(number),
-            self.mapping.call_in_file(self.values(index), preference),
+            self.mapping.call_in_file(self.values(index), preference, false),
             false,
             fingerprint,
         ))

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_client::{Client, LOOKUP_IDS_MAX, Wanted};
 use tidewater_model::VertexId;
 use tidewater_records::{
-    CallFile, Charset, Decoder, Encoding, FieldMapping, Flaw, Layout, Listed, Mapping, NumberFlaw, Numbering, Place,
-    Preference, Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone, read_numbers,
+    CallFile, Charset, Decoder, Edition, Encoding, FieldMapping, Flaw, Layout, Listed, Mapping, NumberFlaw, Numbering,
+    Place, Preference, Reading, TimeFormat, TimePattern, TimeUnit, Weight, Zone, read_numbers,
 };
 
 /// The most of a bad row that a message shows.
@@ -62,6 +62,11 @@ pub struct Fields {
     /// What [`CallFields`](crate::call_fields::CallFields) names, for the commands that have those options.
     #[arg(skip)]
     pub of_call: FieldMapping,
+    /// Whether the command makes no use of the calls' times, so that a plain list of edges will do.
+    #[arg(skip)]
+    pub ignores_times: bool,
+    #[arg(skip)]
+    pub edition: Edition,
 }
 
 /// How subscribers' numbers are written.
@@ -81,11 +86,6 @@ pub struct Region {
 impl Fields {
     pub fn open(&self, path: &Path) -> Result<CallFile> {
         Ok(CallFile::open(path, &self.mapping(), &self.layout())?)
-    }
-
-    /// For a command that makes no use of the calls' times, so that a plain list of edges will do.
-    pub fn open_edges(&self, path: &Path) -> Result<CallFile> {
-        Ok(CallFile::open(path, &Mapping { needs_times: false, ..self.mapping() }, &self.layout())?)
     }
 
     /// For records that come one at a time.
@@ -118,8 +118,9 @@ impl Fields {
             fields: self.of_call.clone(),
             numbering: self.region.numbering(),
             if_ambiguous: self.region.if_ambiguous,
-            needs_times: true,
+            needs_times: !self.ignores_times,
             time_format,
+            edition: self.edition,
         }
     }
 }
@@ -177,7 +178,7 @@ impl Region {
         self.read_list(path)?.into_iter().map(by_rule).collect()
     }
 
-    fn read(self, number: &str) -> Reading {
+    pub fn read(self, number: &str) -> Reading {
         self.numbering().read(number.trim().as_bytes(), self.if_ambiguous)
     }
 

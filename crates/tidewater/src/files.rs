@@ -7,15 +7,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
-use tidewater_model::{Edge, FieldColumn, Inserts, VertexId};
+use tidewater_model::{Edge, FieldColumn, Inserts, Time, VertexId};
 use tidewater_programs::ModelFile;
 use tidewater_records::FieldMapping;
 use tidewater_suspicion::{MODEL_BYTES_MAX, ModelError};
 
-use crate::commands::RowsLeftOut;
-use crate::fields::{Fields, Region, stop_at_row};
+use crate::commands::{LocalImport, LocalOptions, RowsLeftOut};
+use crate::fields::{Fields, Region};
 use crate::inputs::{files_in, skipped_lines_note};
-use crate::rejects::{self, Rejects};
+use crate::rejects;
 use crate::settings::Window;
 
 #[derive(Debug, clap::Args)]
@@ -34,10 +34,11 @@ pub struct GraphFiles {
     #[arg(long, value_name = "FILE")]
     rejects: Option<PathBuf>,
     #[command(flatten)]
+    options: LocalOptions,
+    #[command(flatten)]
     fields: Fields,
-    /// Whether the calls' times matter.
     #[arg(skip)]
-    needs_times: bool,
+    window: Option<Time>,
 }
 
 /// What [`GraphFiles`] hold.
@@ -46,17 +47,6 @@ pub struct MarkedGraph {
     pub fields: FieldColumn,
     pub flagged: Vec<VertexId>,
     pub cleared: Vec<VertexId>,
-}
-
-/// What one reading of the calls has left out, file by file.
-#[derive(Default)]
-pub struct LeftOut(Vec<LeftOutOfFile>);
-
-#[derive(Default)]
-struct LeftOutOfFile {
-    path: PathBuf,
-    rejects: Rejects,
-    notes: Vec<String>,
 }
 
 /// The sentences about bad rows, with which a command ends once it has done its work without them.
@@ -75,13 +65,15 @@ impl GraphFiles {
         ensure!(of_call.is_empty() || window.is_some(), "the fields of calls are counted over a window; give --window");
         let mut fields = self.fields;
         fields.of_call = of_call;
-        Ok(Self { fields, needs_times: window.is_some(), ..self })
+        fields.ignores_times = window.is_none();
+        Ok(Self { fields, window: window.map(|window| window.0), ..self })
     }
 
     pub fn read(&self) -> Result<(MarkedGraph, BadRows)> {
         let [flagged, cleared] = self.read_marks()?;
         let mut calls = Inserts::default();
-        let bad_rows = self.report(self.for_each_call(|call, fields| calls.push(call, fields))?)?;
+        let (files, bad_rows) = self.check()?;
+        files.for_each_call(|call, fields| calls.push(call, fields))?;
         let Inserts { edges, fields } = calls;
         for (path, ids) in [(&self.flags, &flagged), (&self.cleared, &cleared)] {
             path.iter().for_each(|path| warn_of_numbers_without_calls(path, ids, &edges));
@@ -108,55 +100,33 @@ impl GraphFiles {
         self.region().read_numbers(path)
     }
 
-    pub fn for_each_call(&self, mut visit: impl FnMut(Edge, Option<tidewater_model::Fields>)) -> Result<LeftOut> {
-        let read = |path: PathBuf| self.read_file(&path, &mut visit).with_context(|| path.display().to_string());
-        files_in(&self.edges)?.into_iter().map(read).collect::<Result<_>>().map(LeftOut)
-    }
-
-    /// Says what a reading has left out, and sets its bad rows aside.
-    pub fn report(&self, LeftOut(files): LeftOut) -> Result<BadRows> {
-        for file in &files {
-            file.notes.iter().for_each(|note| eprintln!("{}: {note}", file.path.display()));
+    /// Reads every call once, by the rules of an import, and says what is left out. What these commands write can be made
+    /// again, so a last line without its end gets only a note.
+    pub fn check(&self) -> Result<(LocalImport, BadRows)> {
+        let paths = files_in(&self.edges)?;
+        let calls = LocalImport::check(paths, self.fields.clone(), self.window, self.rejects.is_some(), self.options)?;
+        for file in calls.files() {
+            let summary = file.summary();
+            let self_calls = Some(summary.self_calls).filter(|&count| count > 0).map(HumanCount);
+            let notes = [
+                summary.unfinished_line.map(|place| format!("{place} has no line end, and is taken to be whole.")),
+                self_calls
+                    .map(|count| format!("{count} rows are calls from a number to itself, which have no effect.")),
+                skipped_lines_note(summary.lines_skipped),
+                summary.convention.map(|convention| convention.describe().into()),
+            ];
+            notes.iter().flatten().for_each(|note| eprintln!("{}: {note}", file.path().display()));
+        }
+        if let repeated @ 1.. = calls.repeated_rows() {
+            eprintln!("{} rows are left out, because another file has the same calls.", HumanCount(repeated));
         }
         if let Some(path) = &self.rejects {
-            let all = Vec::from_iter(files.iter().map(|file| &file.rejects));
+            let all = Vec::from_iter(calls.files().iter().map(|file| file.rejects()));
             rejects::ensure_writable(path, &all)?;
             rejects::write(path, &all)?;
         }
-        Ok(BadRows(
-            files.iter().filter_map(|file| file.rejects.describe(&file.path, self.rejects.as_deref())).collect(),
-        ))
-    }
-
-    /// What these commands write can be made again, so a last line without its end gets only a note.
-    fn read_file(
-        &self,
-        path: &Path,
-        visit: &mut impl FnMut(Edge, Option<tidewater_model::Fields>),
-    ) -> Result<LeftOutOfFile> {
-        let mut file = if self.needs_times { self.fields.open(path)? } else { self.fields.open_edges(path)? };
-        let mut left_out = LeftOutOfFile { path: path.into(), ..LeftOutOfFile::default() };
-        let mut self_calls = 0;
-        while let Some(row) = file.next_row()? {
-            if row.is_unfinished {
-                left_out.notes.push(format!("{} has no line end, and is taken to be whole.", row.place));
-            }
-            match row.call {
-                Ok(call) => {
-                    self_calls += u64::from(call.src == call.dst);
-                    visit(call, row.fields);
-                }
-                Err(flaw) if self.rejects.is_some() => left_out.rejects.add(path, row.place, &flaw, &file.text())?,
-                Err(flaw) => return Err(stop_at_row(&file, row.place, &flaw)),
-            }
-        }
-        if self_calls > 0 {
-            let count = HumanCount(self_calls);
-            left_out.notes.push(format!("{count} rows are calls from a number to itself, which have no effect."));
-        }
-        left_out.notes.extend(skipped_lines_note(file.lines_skipped()));
-        left_out.notes.extend(file.convention().map(|convention| convention.describe().into()));
-        Ok(left_out)
+        let bad_rows = calls.files().iter().flat_map(|file| file.left_out(self.rejects.as_deref())).collect();
+        Ok((calls, BadRows(bad_rows)))
     }
 }
 

@@ -8,17 +8,21 @@ use itertools::Itertools;
 use tidewater_model::Time;
 use walkdir::{DirEntry, WalkDir};
 
+use crate::tables::Tables;
+
 /// The start of 1980. No call record that anybody has is older.
 const PLAUSIBLE_TIME_MIN: Time = 315_532_800;
 
 /// The paths, with each folder replaced by the files within it at any depth, in the order of their names.
 ///
 /// Warehouses leave markers and checksums beside their exports, so empty files and names that begin with a dot or an
-/// underscore are passed over.
+/// underscore are passed over. So are the files that a Delta table has removed.
 pub fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
+    let mut tables = Tables::default();
     for path in paths {
         if !path.is_dir() {
+            tables.ensure_not_removed(path)?;
             files.push(path.clone());
             continue;
         }
@@ -27,10 +31,11 @@ pub fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
         let count_before = files.len();
         for entry in WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter().filter_entry(is_data) {
             let entry = entry.with_context(|| format!("cannot list {}", path.display()))?;
-            if entry.file_type().is_file() && entry.metadata()?.len() > 0 {
+            if entry.file_type().is_file() && entry.metadata()?.len() > 0 && tables.is_live(entry.path())? {
                 files.push(entry.into_path());
             }
         }
+        tables.ensure_whole(path)?;
         ensure!(files.len() > count_before, "{} is a folder with no file of calls in it", path.display());
     }
     // A file that is named twice, or is also in a folder, still counts once.

@@ -41,6 +41,7 @@ mod output;
 mod rejects;
 mod settings;
 mod supervisor;
+mod tables;
 mod workload;
 
 use std::io::Write;

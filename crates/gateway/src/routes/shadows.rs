@@ -12,6 +12,7 @@ use tidewater_api::{
 use tidewater_cluster::control::Control;
 use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::control::{ControlState, Trial, TrialError};
+use tidewater_records::Numbering;
 
 use super::admin::in_time;
 use crate::cluster::Cluster;
@@ -46,10 +47,14 @@ pub async fn show(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, 
 pub async fn start(
     State(cluster): State<Arc<Cluster>>,
     State(resolve_programs): State<Arc<ResolvePrograms>>,
+    State(numbering): State<Arc<Numbering>>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Serving>, Refusal> {
-    let order: ShadowOrder = body.receive(BATCH_BODY).await?.json(&headers)?;
+    let mut order: ShadowOrder = body.receive(BATCH_BODY).await?.json(&headers)?;
+    numbering
+        .resolve_sources(&mut order.programs)
+        .map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     let control = control(&cluster).await?;
     in_time(control.catch_up()).await?;
     let served = control.read(|state| state.served().programs.clone());

@@ -52,7 +52,7 @@ fn no_column_is_read_unless_it_is_named_and_empty_ones_make_a_plain_insert() {
 fn a_bad_value_makes_a_bad_row() {
     for (cells, field) in [
         ("-1,,,,,", "secs"),
-        ("1.5,,,,,", "secs"),
+        ("1.5.1,,,,,", "secs"),
         (",mms,,,,", "type"),
         (",,maybe,,,", "ok"),
         (",,,3.52099E+14,,", "imei"),

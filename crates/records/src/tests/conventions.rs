@@ -77,9 +77,9 @@ fn the_whole_file_decides_wherever_the_ambiguous_number_stands() {
         (&["12125550111", "447400123456", "2025550111"], None, Mixed),
         (&["2125550111", "2125550111", "2125550111"], None, Unknown),
         (&["12125550111", "447400123456", "6598765431"], None, Unknown),
-        // These could be the printed ids of Egyptian numbers that are not valid, so they must be the majority.
+        // These could be the printed ids of Egyptian numbers that are not valid, but an export would have American ones too.
         (&["2025550111", "2025550112"], Some(ALABAMA), National),
-        (&["2025550111", "2025550112", "6598765431"], None, Unknown),
+        (&["2025550111", "2025550112", "6598765431"], Some(ALABAMA), National),
     ] {
         for place in 0..=others.len() {
             let mut numbers = others.to_vec();

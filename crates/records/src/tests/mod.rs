@@ -1,6 +1,7 @@
 mod blocks;
 mod call_fields;
 mod conventions;
+mod exports;
 mod files;
 mod numbers;
 mod parquet_types;
@@ -35,7 +36,8 @@ fn rows(bytes: impl AsRef<[u8]>) -> Result<Vec<Row>, Error> {
 
 /// The calls of a file, or else the first thing that is wrong with it.
 fn calls_in(bytes: impl AsRef<[u8]>, mapping: &Mapping, layout: &Layout) -> Result<Vec<Edge>, String> {
-    let mut file = CallFile::open(file_of(bytes).path(), mapping, layout).map_err(|error| error.to_string())?;
+    let saved = file_of(bytes);
+    let mut file = CallFile::open(saved.path(), mapping, layout).map_err(|error| error.to_string())?;
     let call = |row: Result<Row, Error>| row.map_err(|error| error.to_string())?.call.map_err(|flaw| flaw.to_string());
     std::iter::from_fn(|| file.next_row().transpose()).map(call).collect()
 }

@@ -13,6 +13,7 @@ use tidewater_compute::Catalog;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
 use tidewater_host::{Address, Host};
 use tidewater_protocol::control::REPLICAS_MAX;
+use tidewater_records::Numbering;
 use tidewater_storage::FolderWitnessDisk;
 
 use super::rebuild::disks::{self, DiskService};
@@ -32,11 +33,15 @@ pub struct Arguments {
     coordinator: settings::Coordinator,
     #[command(flatten)]
     engine: settings::Engine,
+    /// The country by which the source of a search is read [default: the gateways', in the settings file]
+    #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY")]
+    region: Option<settings::Written<Numbering>>,
 }
 
-pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: &Catalog) -> Result<()> {
+pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, catalog: &Catalog) -> Result<()> {
     let stop = stop_requested()?;
-    let settings = common.resolve(Settings { coordinator, engine, ..Settings::default() })?;
+    let gateway = settings::Gateway { region, ..settings::Gateway::default() };
+    let settings = common.resolve(Settings { coordinator, engine, gateway, ..Settings::default() })?;
     node::refuse_bypass(&settings)?;
     let own = &settings.coordinator;
     let is_possible = |count: u8| (1..=REPLICAS_MAX).contains(&count.into());
@@ -53,7 +58,7 @@ pub async fn run(Arguments { common, coordinator, engine }: Arguments, catalog: 
     let listen = own.listen.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 7402)));
     let (server, address) = node::listen(&settings, listen, own.advertise.as_deref())?;
     let dir = own.dir.clone().unwrap_or_else(|| default_dir(&settings, &address));
-    let engine = settings.engine.resolve(catalog).map_err(fatal)?;
+    let engine = settings.engine_with_ids().and_then(|engine| engine.resolve(catalog)).map_err(fatal)?;
     let config = CoordinatorConfig {
         zone: settings.cluster.zone.as_ref().map(ToString::to_string),
         address,

@@ -44,7 +44,7 @@ use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
 
-pub(crate) use self::import::RowsLeftOut;
+pub(crate) use self::import::{LocalImport, LocalOptions, RowsLeftOut};
 
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]

@@ -12,11 +12,11 @@ use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::{Change, VertexId};
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
+use tidewater_records::with_source_as_id;
 use tidewater_reference::Graph;
 
 use crate::activity_file::ActivityFile;
 use crate::call_fields::CallFields;
-use crate::fields::Region;
 use crate::files::{GraphFiles, MarkedGraph, read_model_file};
 use crate::one_machine::{Computed, OneMachine};
 use crate::settings::Window;
@@ -30,7 +30,7 @@ pub struct Arguments {
     graph: GraphFiles,
     /// What to compute: any one program of this binary's with its parameters, such as fraud, wcc or bfs:source=7
     #[arg(long, value_name = "NAME", default_value = tidewater_builtin::DEFAULT_PROGRAM)]
-    programs: ProgramSpec,
+    programs: String,
     /// A model that `train` made, in place of the built-in one
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
@@ -49,7 +49,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result<()> {
     let Arguments { graph, programs, model, out, window, activity, call_fields } = arguments;
     let graph = graph.with_window(window, call_fields.into())?;
-    let programs = with_source_as_id(programs, graph.region())?;
+    let programs = ProgramSpec::from(&*with_source_as_id(&programs, |number| graph.region().read(number).by_rule)?);
     let program = match model {
         Some(path) => OneMachine::new(catalog, ProgramSpec { model: Some(read_model_file(&path)?), ..programs })
             .with_context(|| format!("with the model in {}", path.display()))?,
@@ -71,16 +71,6 @@ pub fn run(arguments: Arguments, catalog: &Catalog, scorers: &Scorers) -> Result
         eprintln!("Warning: this model does not score hubs, so the 0 of {unscored} of them says nothing.");
     }
     bad_rows.into_outcome()
-}
-
-/// The `source` of a search is a subscriber, and is written as those of the calls are.
-fn with_source_as_id(mut program: ProgramSpec, region: Region) -> Result<ProgramSpec> {
-    if matches!(program.name.as_str(), "bfs" | "sssp") {
-        for (_, number) in program.parameters.iter_mut().filter(|(name, _)| name == "source") {
-            *number = region.parse(number).context("the `source` of --programs")?.to_string();
-        }
-    }
-    Ok(program)
 }
 
 /// As in a cluster's export.

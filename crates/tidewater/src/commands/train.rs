@@ -37,7 +37,7 @@ pub struct Arguments {
     #[arg(long, value_name = "1|2", value_parser = 1..=2, conflicts_with = "outcomes")]
     passes: Option<i64>,
     /// For a network that is too large to hold: learn from so many subscribers at random, and from some of the flagged
-    /// and cleared. The calls are read three to five times
+    /// and cleared. The calls are read four to six times
     #[arg(long, value_name = "SUBSCRIBERS", value_parser = 1_000..)]
     sample: Option<i64>,
     /// The file to write

@@ -67,6 +67,13 @@ impl Settings {
         Ok(settings)
     }
 
+    /// `[engine]`, with the source of each search as an id.
+    pub fn engine_with_ids(&self) -> Result<Engine> {
+        let mut engine = self.engine.clone();
+        self.gateway.region.as_deref().copied().unwrap_or_default().resolve_sources(&mut engine.programs)?;
+        Ok(engine)
+    }
+
     fn parse(text: &str) -> Result<Self> {
         toml::from_str(text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();

@@ -109,3 +109,82 @@ fn a_command_whose_reader_has_gone_ends_as_it_would_have() {
         assert!(folder.command(line).stdout(closed()).stderr(closed()).status().unwrap().success(), "{line}");
     }
 }
+
+#[test]
+fn run_and_train_take_a_wrong_date_for_a_bad_row_as_an_import_does() {
+    // The first is far ahead of many calls, and the second ahead of the clock.
+    for (calls, date) in [(3_000, "2024-03-04T10:15:00Z"), (3, "2102-03-04T10:15:00Z")] {
+        let ring =
+            String::from_iter((0..calls).map(|id| format!("{id},{},{}\n", (id + 1) % calls, 1_700_000_000 + id)));
+        let folder = Folder::with(&[("calls", &format!("src,dst,time\n{ring}1,2,{date}\n")), ("flags", "id\n1\n2\n")]);
+        for command in ["run", "train", "train --sample 1000"] {
+            let (code, printed) = folder.run(&format!("{command} --edges calls --flags flags --window 7d --out out"));
+            assert!(code == 1 && printed.contains(date), "{command}: {printed}");
+        }
+        for (option, code, subscribers) in [("--rejects bad", 3, calls), ("--trust-times", 0, 2)] {
+            assert_eq!(folder.run(&format!("run --edges calls --window 7d --out out {option}")).0, code);
+            assert_eq!(folder.read("out").lines().count(), 1 + subscribers);
+        }
+    }
+}
+
+#[test]
+fn run_counts_copied_grown_and_overlapping_files_as_an_import_does() {
+    let folder = Folder::with(&[
+        ("monday", "src,dst,time\n1,2,10\n"),
+        ("copy", r#"{"src": 1, "dst": 2, "time": 10}"#),
+        ("grown", "src,dst,time\n1,2,10\n1,2,11\n"),
+        ("overlap", "src,dst,time\n1,2,9\n1,2,10\n"),
+        ("list", "src,dst\n1,2\n"),
+        ("other-list", "src,dst\n3,4\n1,2\n"),
+    ]);
+    let run = |files| folder.run(&format!("run --programs sssp:source=1 --out out --edges {files}"));
+    for (files, weight) in [
+        ("monday copy", 1),
+        ("monday grown copy", 2),
+        ("monday overlap --same-calls", 2),
+        ("monday overlap --anyway", 3),
+        ("list other-list", 2),
+    ] {
+        let (code, printed) = run(files);
+        assert!(code == 0 && folder.read("out").contains(&format!("\n2,{weight}\n")), "{files}: {printed}");
+    }
+    let (code, printed) = run("monday overlap");
+    assert!(code == 1 && printed.contains("1 row is also in monday"), "{printed}");
+}
+
+#[test]
+fn run_reads_a_pipe() {
+    let folder = Folder::with(&[]);
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut writer, b"src,dst\n1,2\n").unwrap();
+    drop(writer);
+    let mut command = folder.command("run --programs kcore --out out --edges /dev/stdin");
+    assert!(command.stdin(reader).output().unwrap().status.success());
+    assert_eq!(folder.read("out"), "id,core\n1,1\n2,1\n");
+}
+
+#[test]
+fn a_table_gives_only_the_files_that_its_log_has_or_is_refused() {
+    let first = ("t/_delta_log/00000000000000000000.json", r#"{"add": {"path": "day%3D1/old"}}"#);
+    let second = |actions| ("t/_delta_log/00000000000000000001.json", actions);
+    let update = second("{\"add\": {\"path\": \"day=1/new\"}}\n{\"remove\": {\"path\": \"day%3D1/old\"}}\n");
+    for (log, path, refusal) in [
+        (vec![first, update], "t", None),
+        (vec![first, update], "t/day=1", None),
+        (vec![first, update], "t/day=1/new t/day=1/old", Some("has removed")),
+        (vec![first], "t", Some("does not have it")),
+        (vec![update], "t", Some("all of its commits")),
+        (vec![first, second(r#"{"add": {"path": "day=1/new", "deletionVector": {}}}"#)], "t", Some("deleted rows")),
+        (vec![first, second(r#"{"add": {"path": "day=1/new"}} {"add": {"path": "lost"}}"#)], "t", Some("is not there")),
+        (vec![("t/.hoodie/hoodie.properties", "")], "t", Some("Hudi")),
+        (vec![("t/metadata/v1.metadata.json", "{}")], "t/day=1", Some("Iceberg")),
+    ] {
+        let parts = vec![("t/day=1/old", "src,dst,time\n1,2,10\n"), ("t/day=1/new", "src,dst,time\n1,2,3610\n")];
+        let (code, printed) = Folder::with(&[parts, log].concat()).run(&format!("import --dry-run {path}"));
+        match refusal {
+            Some(words) => assert!(code == 1 && printed.contains(words), "{printed}"),
+            None => assert!(code == 0 && printed.contains("/new") && !printed.contains("/old"), "{printed}"),
+        }
+    }
+}

@@ -122,7 +122,8 @@ async fn an_index_that_was_made_again_does_not_have_a_repeated_call_left_out_on_
     write_calls(&cluster, "monday", [1, 2].into_iter());
     write_calls(&cluster, "tuesday", [2, 3].into_iter());
     assert_imported(&cluster, &["monday", "tuesday", "--same-calls"]);
-    assert_imported(&cluster, &["tuesday", "--reindex"]);
+    objects(&cluster).iter().try_for_each(fs::remove_file).unwrap();
+    assert_imported(&cluster, &["monday", "tuesday", "--reindex"]);
     write_calls(&cluster, "wednesday", [2, 2].into_iter());
     assert_refused(&cluster, &["wednesday", "--same-calls"], "no longer says how often");
     write_calls(&cluster, "wednesday", [2, 4].into_iter());

@@ -4,6 +4,7 @@
 mod admission;
 mod alerts;
 mod algorithms;
+mod awkward_values;
 mod backup;
 mod budgets;
 mod builds;
@@ -47,6 +48,7 @@ mod shadows;
 mod sources;
 mod trimming;
 mod verify;
+mod whole_imports;
 mod writes;
 
 use std::process::Command;

@@ -144,7 +144,7 @@ async fn a_copy_that_is_edited_or_read_with_other_options_is_refused() {
 }
 
 #[tokio::test]
-async fn a_record_with_an_id_counts_once_whatever_else_it_says_and_equal_calls_need_no_question() {
+async fn a_record_with_an_id_counts_once_though_it_is_corrected_and_equal_calls_need_no_question() {
     let cluster = start(&OPTIONS).await;
     let write =
         |name: &str, rows: &str| fs::write(cluster.dir().join(name), format!("ref,cell,src,dst,time\n{rows}")).unwrap();
@@ -152,9 +152,9 @@ async fn a_record_with_an_id_counts_once_whatever_else_it_says_and_equal_calls_n
     assert!(assert_imported(&cluster, &["monday", "--id", "ref"]).contains("1 rows were left out"));
     // The same calls under other ids are not the same file.
     write("tuesday", "3,a,1,2,10\n4,b,1,2,10\n5,c,1,2,10\n");
-    write("wednesday", "x-2,a,7,8,99999\n5,a,1,2,10\n6,a,3,4,20\n");
+    write("wednesday", "x-2,a,1,2,99999\n5,a,7,8,10\n6,a,3,4,20\n");
     assert!(assert_imported(&cluster, &["tuesday", "wednesday", "--id", "ref"]).contains("2 rows were left out"));
-    write("wednesday", "x-2,a,7,8,99999\n5,a,1,2,10\n6,a,3,4,20\n6,a,3,4,21\n7,a,3,4,20\n");
+    write("wednesday", "x-2,a,1,2,99999\n5,a,7,8,10\n6,a,3,4,20\n6,a,3,4,21\n7,a,3,4,20\n");
     assert_imported(&cluster, &["wednesday", "--id", "ref", "--anyway"]);
     assert_eq!(edges(&cluster).await, [[1, 2, 5, 0], [3, 4, 2, 0]]);
 

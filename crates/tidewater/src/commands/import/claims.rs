@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::compare::SharedRows;
-use super::index::{self, Omission, RunBuilder};
+use super::index::{self, Omission, RunBuilder, Unusable};
 use super::known::{KnownFiles, Target};
 use super::send::{Block, Outbox};
 
@@ -207,8 +207,9 @@ impl Grouper {
 
 /// Makes and stores the index of a known file's claimed rows anew, and returns what is then to be known of it.
 ///
-/// Only the index said which rows were left out, so the new one has them too.
-pub async fn reindex(client: &Client, known: &KnownFiles, target: &Target) -> Result<KnownFile> {
+/// Only the index says which rows were left out. So a run with such rows is kept if it is whole, and otherwise the new
+/// one has them too.
+pub async fn reindex(client: &Client, known: &KnownFiles, target: &Target, expired: Option<Time>) -> Result<KnownFile> {
     let entry = &known.entries[&target.source];
     let file = target.file.clone();
     let rows = entry.claimed();
@@ -229,18 +230,24 @@ pub async fn reindex(client: &Client, known: &KnownFiles, target: &Target) -> Re
         })
     });
     let mut runs = Vec::new();
+    let mut has_surplus = entry.has_surplus();
     while let Some((run, objects)) = built.recv().await {
+        if let Some(&old) = entry.file.runs().get(runs.len()).filter(|old| old.has_left_out) {
+            match RunBuilder::resume(client, &target.source, old, 0, expired).await {
+                Ok(_) => {
+                    runs.push(old);
+                    continue;
+                }
+                Err(error) if error.is::<Unusable>() => has_surplus = true,
+                Err(error) => return Err(error),
+            }
+        }
         index::store(client, objects.into_iter().map(|object| (target.source.clone(), object)).collect()).await?;
         runs.push(run);
     }
     reading.await??;
     let described = target.file.describe();
-    let claim = described.claim.map(|claim| RowClaim {
-        rows,
-        seq_offset: entry.seq_offset(),
-        has_surplus: entry.may_have_left_out_from(0),
-        runs,
-        ..claim
-    });
+    let claim =
+        described.claim.map(|claim| RowClaim { rows, seq_offset: entry.seq_offset(), has_surplus, runs, ..claim });
     Ok(KnownFile { samples: None, index: described.index, claim, ..entry.file.clone() })
 }

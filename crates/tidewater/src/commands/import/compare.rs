@@ -3,6 +3,8 @@
 //! The new rows, and the entries of other files' indexes that could equal them, are [sorted](super::sorter) by key. In
 //! each group of equal keys the known files come first, and then this import's in their order.
 
+mod judge;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -11,6 +13,7 @@ use std::sync::Mutex;
 use anyhow::Result;
 use fixedbitset::FixedBitSet;
 use futures::TryStreamExt;
+use itertools::Itertools;
 use rayon::prelude::*;
 use tidewater_client::Client;
 use tidewater_model::{FileIndex, IndexRun, IndexSegment, NodeRef, Source, Time};
@@ -19,7 +22,7 @@ use tokio::task::block_in_place;
 use super::index::{Omission, leaves};
 use super::known::{Entry, KnownFiles, Target};
 use super::released;
-use super::row::{GoodRow, time_of};
+use super::row::{GoodRow, Sketch, time_of};
 use super::sorter::{Occurrence, Sorter};
 
 /// The times of new rows are noted to within so many seconds, which takes 13 MiB.
@@ -30,9 +33,15 @@ const TIME_GRAIN: Time = 16;
 pub struct SharedRows {
     by_id: FixedBitSet,
     by_call: FixedBitSet,
+    /// Those whose id a known file has left out as another file's call, before indexes marked that.
+    unmarked_matches: FixedBitSet,
 }
 
 impl SharedRows {
+    pub fn count(&self) -> u64 {
+        self.by_id.union_count(&self.by_call) as u64
+    }
+
     #[inline]
     pub fn omission(&self, row: u64) -> Option<Omission> {
         let by_id = self.by_id.contains(row as usize).then_some(Omission::SameId);
@@ -64,6 +73,8 @@ pub struct Comparison {
     pub shared: Vec<SharedRows>,
     /// The rows whose calls another file has.
     pub same_calls: Tallies,
+    /// Those whose id belongs to another call.
+    pub reused_ids: Tallies,
     /// Those that a file of release 0.1.0 may have.
     pub maybe_released: Tallies,
     /// A file that has claimed some of the new rows, and has not sent them yet.
@@ -82,26 +93,50 @@ pub async fn compare(
     expired: Option<Time>,
 ) -> Result<Comparison> {
     let is_in_window = |entry: &Entry| entry.file.index.is_some_and(|index| Some(index.latest) > expired);
-    let holders = known.entries.iter().filter(|(_, entry)| is_in_window(entry) && entry.claimed() > 0).collect();
+    let holders = Vec::from_iter(known.entries.iter().filter(|(_, entry)| is_in_window(entry) && entry.claimed() > 0));
+    let has_surplus = holders.iter().any(|(_, entry)| entry.has_surplus());
     let released = known.files().filter(|file| file.claim.is_none()).filter_map(|file| file.index);
     let lone_times = released.filter(|index| !index.has_rows()).map(|index| index.latest).collect();
-    let files = Files { holders, lone_times, targets, only_ids, expired };
+    let files = Files { holders, has_surplus, lone_times, targets, only_ids, expired };
     let mut rows = block_in_place(|| files.read_targets())?;
     for number in 0..files.holders.len() {
         files.read_index(client, number, &mut rows).await?;
     }
+    let (mut comparison, mut repeats) = (Comparison::of(targets), Repeats::default());
     block_in_place(|| {
-        let mut comparison = Comparison { shared: vec![SharedRows::default(); targets.len()], ..Comparison::default() };
-        rows.sorters.ids.for_each_group(|group| files.judge_ids(group, &mut comparison))?;
+        rows.sorters.ids.try_for_each_group(|group| files.judge_ids(group, &mut repeats, &mut comparison))
+    })?;
+    files.read_repeated(client, &mut repeats).await?;
+    block_in_place(|| {
+        repeats.sorter.for_each_group(|group| files.judge_repeats(group, &mut comparison))?;
         rows.sorters.calls.for_each_group(|group| files.judge_calls(group, &mut comparison))?;
         rows.sorters.released.for_each_group(|group| files.judge_released(group, &mut comparison))?;
         Ok(comparison)
     })
 }
 
+/// Compares the calls of files that have no ids with each other, where there is no cluster.
+pub fn compare_among(targets: &[Target], only_ids: bool) -> Result<Comparison> {
+    // Calls without a time have the time 0, and nothing makes two of those the same call.
+    let expired = Some(0);
+    let files =
+        Files { holders: Vec::new(), has_surplus: false, lone_times: BTreeSet::new(), targets, only_ids, expired };
+    let mut comparison = Comparison::of(targets);
+    files.read_targets()?.sorters.calls.for_each_group(|group| files.judge_calls(group, &mut comparison))?;
+    Ok(comparison)
+}
+
+impl Comparison {
+    fn of(targets: &[Target]) -> Self {
+        Self { shared: vec![SharedRows::default(); targets.len()], ..Self::default() }
+    }
+}
+
 /// The files that are compared. An [`Occurrence`] numbers the holders first, and then the targets.
 struct Files<'a> {
     holders: Vec<(&'a Source, &'a Entry)>,
+    /// Whether any of their indexes has rows that were left out, unmarked.
+    has_surplus: bool,
     /// The times of those files of release 0.1.0 that have only one.
     lone_times: BTreeSet<Time>,
     targets: &'a [Target],
@@ -111,9 +146,30 @@ struct Files<'a> {
 
 #[derive(Default)]
 struct Sorters {
+    /// The detail of a new row is its call's [`Sketch`].
     ids: Sorter,
     calls: Sorter,
+    /// The detail of a new row is its time.
     released: Sorter,
+}
+
+/// The new rows that have the id of a known file's record, sorted by that record, each with its call's [`Sketch`].
+#[derive(Default)]
+struct Repeats {
+    /// Those records, by the numbers of their files.
+    known_rows: BTreeMap<u32, FixedBitSet>,
+    sorter: Sorter,
+}
+
+impl Repeats {
+    fn key(file: u32, row: u64) -> u128 {
+        u128::from(file) << u64::BITS | u128::from(row)
+    }
+
+    fn add(&mut self, known: &Occurrence, repeat: &Occurrence) -> Result<()> {
+        self.known_rows.entry(known.file).or_default().grow_and_insert(known.row as usize);
+        self.sorter.add(Occurrence { key: Self::key(known.file, known.row), ..*repeat })
+    }
 }
 
 /// The rows that have been gathered, and which keys the new ones have.
@@ -184,13 +240,13 @@ impl Files<'_> {
                 return Ok(());
             }
             let file = (self.holders.len() + number) as u32;
-            let counts_old_rows = counts_old_rows(target);
+            let counts_old_rows = self.counts_old_rows(target);
             target.file.read_batches(|batch| {
                 let mut gathered = gathered.lock().expect("a panic aborts");
                 batch.iter().try_for_each(|row| match row.number >= target.entry.claimed() {
                     true => self.add_new_row(file, row, &overlap, &mut gathered),
                     false if counts_old_rows && is_in(&overlap.exact, row.call.time) => {
-                        gathered.sorters.calls.add(Occurrence { key: row.key(), file, row: row.number, time: 0 })
+                        gathered.sorters.calls.add(of_call(row.key(), file, row.number))
                     }
                     false => Ok(()),
                 })
@@ -202,17 +258,17 @@ impl Files<'_> {
     #[inline]
     fn add_new_row(&self, file: u32, row: &GoodRow, overlap: &Overlap, gathered: &mut Gathered) -> Result<()> {
         let time = row.call.time;
-        let occurrence = |key| Occurrence { key, file, row: row.number, time };
+        let occurrence = |key| Occurrence { key, file, row: row.number, detail: time };
         if let Some(id) = row.id {
             widen(&mut gathered.ids, id, id);
-            gathered.sorters.ids.add(occurrence(id))?;
+            gathered.sorters.ids.add(Occurrence { detail: Sketch::of(row.key()).0, ..occurrence(id) })?;
         }
         if Some(time) <= self.expired {
             return Ok(());
         }
         if is_in(&overlap.exact, time) {
             gathered.times.insert(time);
-            gathered.sorters.calls.add(occurrence(row.key()))?;
+            gathered.sorters.calls.add(of_call(row.key(), file, row.number))?;
         }
         if is_in(&overlap.released, time) {
             gathered.times.insert(time);
@@ -230,8 +286,7 @@ impl Files<'_> {
         let index = holder.file.index.expect("a holder has an index");
         let needs_calls = gathered.times.has_any(index.earliest, index.latest)
             && self.targets.iter().any(|target| {
-                self.compares_calls(target, holder)
-                    && (target.source != *source || counts_old_rows(target))
+                (target.source != *source || self.counts_old_rows(target))
                     && target.entry.file.index.is_some_and(|own| own.meets(index))
             });
         if holder.file.claim.is_none() {
@@ -244,8 +299,10 @@ impl Files<'_> {
         };
         for (run, first_row) in holder.file.runs().iter().zip((0..).step_by(IndexRun::ROWS as usize)) {
             let calls = run.calls.filter(|_| needs_calls);
-            self.read_tree(client, number, calls, first_row, has_times, &mut sorters.calls).await?;
-            self.read_tree(client, number, run.ids, first_row, has_ids, &mut sorters.ids).await?;
+            let add_call = |key, row| sorters.calls.add(of_call(key, number as u32, row));
+            self.read_tree(client, number, calls, first_row, has_times, add_call).await?;
+            let add_id = |key, row| sorters.ids.add(Occurrence { key, file: number as u32, row, detail: 0 });
+            self.read_tree(client, number, run.ids, first_row, has_ids, add_id).await?;
         }
         Ok(())
     }
@@ -257,7 +314,7 @@ impl Files<'_> {
         root: Option<NodeRef>,
         first_row: u64,
         has_keys: impl Fn(RangeInclusive<u128>) -> bool + Sync,
-        sorter: &mut Sorter,
+        mut add: impl FnMut(u128, u64) -> Result<()>,
     ) -> Result<()> {
         let (source, holder) = self.holders[number];
         let is_wanted = |node: &NodeRef| !node.has_expired(self.expired) && has_keys(node.keys());
@@ -266,7 +323,7 @@ impl Files<'_> {
             for entry in entries {
                 let row = first_row + u64::from(entry.row);
                 if row < holder.claimed() && has_keys(entry.key..=entry.key) {
-                    sorter.add(Occurrence { key: entry.key, file: number as u32, row, time: 0 })?;
+                    add(entry.key, row)?;
                 }
             }
         }
@@ -281,7 +338,7 @@ impl Files<'_> {
         gathered: &mut Gathered,
     ) -> Result<()> {
         let (source, holder) = self.holders[number];
-        let mut add = |key| gathered.sorters.released.add(Occurrence { key, file: number as u32, row: 0, time: 0 });
+        let mut add = |key| gathered.sorters.released.add(Occurrence { key, file: number as u32, row: 0, detail: 0 });
         if !index.has_rows() {
             return add(released::key_of_time(index.latest));
         }
@@ -292,103 +349,41 @@ impl Files<'_> {
         Ok(())
     }
 
-    /// The occurrences in known files, and those in targets.
-    fn split<'a>(&self, group: &'a [Occurrence]) -> (&'a [Occurrence], &'a [Occurrence]) {
-        group.split_at(group.partition_point(|occurrence| (occurrence.file as usize) < self.holders.len()))
-    }
-
-    fn holder(&self, occurrence: &Occurrence) -> (&Source, &Entry) {
-        self.holders[occurrence.file as usize]
-    }
-
-    fn target_number(&self, occurrence: &Occurrence) -> usize {
-        occurrence.file as usize - self.holders.len()
-    }
-
-    fn is_applied(&self, occurrence: &Occurrence) -> bool {
-        occurrence.row < self.holder(occurrence).1.applied
-    }
-
-    /// Of the records with one id, only the first is ever sent.
-    fn judge_ids(&self, group: &[Occurrence], comparison: &mut Comparison) {
-        let (old, new) = self.split(group);
-        let is_applied = old.iter().any(|occurrence| self.is_applied(occurrence));
-        if let Some(claimed) = old.first().filter(|_| !is_applied && !new.is_empty()) {
-            comparison.rival = Some(self.holder(claimed).0.clone());
-        }
-        for repeat in new.iter().skip(usize::from(!is_applied)) {
-            comparison.shared[self.target_number(repeat)].by_id.grow_and_insert(repeat.row as usize);
-        }
-    }
-
-    /// A file's first occurrence of a call is the first that was applied, its second the second, and so on. So a file
-    /// that has a call three times, of which the cluster has two, brings one more.
-    fn judge_calls(&self, group: &[Occurrence], comparison: &mut Comparison) {
-        let (old, new) = self.split(group);
-        // The targets that bring the call, once for each time that they do.
-        let mut brought = Vec::new();
-        for own in new.chunk_by(|one, next| one.file == next.file) {
-            let number = self.target_number(&own[0]);
-            let target = &self.targets[number];
-            let old = old.iter().filter(|occurrence| {
-                let (source, holder) = self.holder(occurrence);
-                self.compares_calls(target, holder) && (*source != target.source || counts_old_rows(target))
-            });
-            let (mut applied, claimed): (Vec<_>, Vec<_>) = old.partition(|occurrence| self.is_applied(occurrence));
-            // Its own applied rows answer to its old ones, which come first.
-            applied.sort_by_key(|occurrence| *self.holder(occurrence).0 != target.source);
-            let earlier = if target.entry.has_ids() { 0 } else { brought.len() };
-            let own =
-                Vec::from_iter(own.iter().filter(|it| !comparison.shared[number].by_id.contains(it.row as usize)));
-            for (copy, occurrence) in own.iter().enumerate().filter(|(_, it)| it.row >= target.entry.claimed()) {
-                let holder = if let Some(twin) = applied.get(copy) {
-                    Holder::Known(self.holder(twin).0.clone())
-                } else if let Some(&earlier) = brought[..earlier].get(copy - applied.len()) {
-                    Holder::Target(earlier)
-                } else {
-                    comparison.rival = claimed.first().map(|it| self.holder(it).0.clone()).or(comparison.rival.take());
-                    brought.push(number);
-                    continue;
-                };
-                comparison.shared[number].by_call.grow_and_insert(occurrence.row as usize);
-                tally(&mut comparison.same_calls, number, holder, occurrence.row);
-                // A call that was left out had been applied once, but a second copy may be that same one.
-                if let Some((source, _)) = applied.get(copy).filter(|_| copy > 0).and_then(|_| {
-                    let mut holders = applied.iter().map(|twin| self.holder(twin));
-                    holders.find(|(_, holder)| holder.file.claim.as_ref().is_some_and(|claim| claim.has_surplus))
-                }) {
-                    comparison.uncertain = Some(source.clone());
+    /// Adds the calls of those known records whose ids new rows have.
+    async fn read_repeated(&self, client: &Client, repeats: &mut Repeats) -> Result<()> {
+        for (&file, rows) in &repeats.known_rows {
+            let (source, holder) = self.holders[file as usize];
+            let is_wanted = |node: &NodeRef| !node.has_expired(self.expired);
+            for run in rows.ones().map(|row| row / IndexRun::ROWS as usize).dedup() {
+                let mut leaves = pin!(leaves(client, source, holder.file.runs()[run].calls, &is_wanted));
+                while let Some(entries) = leaves.try_next().await? {
+                    for entry in entries {
+                        let row = run as u64 * IndexRun::ROWS + u64::from(entry.row);
+                        if rows.contains(row as usize) {
+                            let (key, detail) = (Repeats::key(file, row), Sketch::of(entry.key).0);
+                            repeats.sorter.add(Occurrence { key, file, row, detail })?;
+                        }
+                    }
                 }
             }
         }
+        Ok(())
     }
 
-    fn judge_released(&self, group: &[Occurrence], comparison: &mut Comparison) {
-        let (old, new) = self.split(group);
-        let holders = Vec::from_iter(old.chunk_by(|one, next| one.file == next.file).map(|run| self.holder(&run[0])));
-        for occurrence in new {
-            let number = self.target_number(occurrence);
-            let has_time = |index: FileIndex| (index.earliest..=index.latest).contains(&occurrence.time);
-            if let Some((source, _)) = holders.iter().find(|(_, holder)| holder.file.index.is_some_and(has_time))
-                && !comparison.shared[number].by_id.contains(occurrence.row as usize)
-            {
-                tally(&mut comparison.maybe_released, number, Holder::Known((*source).clone()), occurrence.row);
-            }
-        }
+    /// Whether a target's old rows, and its own index, must take part. They cancel out unless some rows were left out,
+    /// or some index does not say which were.
+    fn counts_old_rows(&self, target: &Target) -> bool {
+        self.has_surplus || target.entry.file.runs().iter().any(|run| run.has_left_out)
     }
 }
 
-/// Whether a target's old rows, and its own index, must take part. They cancel out unless some rows were left out.
-fn counts_old_rows(target: &Target) -> bool {
-    target.entry.file.runs().iter().any(|run| run.has_left_out)
+/// Brings a call together with its marked entries, and keeps the bits in which those differ.
+#[inline]
+fn of_call(key: u128, file: u32, row: u64) -> Occurrence {
+    Occurrence { key: key | Omission::MARK_BITS, file, row, detail: (key & Omission::MARK_BITS) as u32 }
 }
 
 #[inline]
 fn is_in(times: &Option<RangeInclusive<Time>>, time: Time) -> bool {
     times.as_ref().is_some_and(|times| times.contains(&time))
-}
-
-fn tally(tallies: &mut Tallies, target: usize, holder: Holder, row: u64) {
-    let tally = tallies.entry((target, holder)).or_insert(Tally { rows: 0, first: row });
-    *tally = Tally { rows: tally.rows + 1, first: tally.first.min(row) };
 }

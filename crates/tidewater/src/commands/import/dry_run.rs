@@ -25,7 +25,7 @@ pub fn run(paths: &[PathBuf], rules: Rules) -> Result<()> {
             progress_bar(path.metadata()?.len(), "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
         let file = CheckedFile::check(path.clone(), &rules, &Probes::default(), &progress)?;
         drop(progress);
-        let Summary { rows, self_calls, rows_with_fields, lines_skipped, times, convention } = file.summary();
+        let Summary { rows, self_calls, rows_with_fields, lines_skipped, times, convention, .. } = file.summary();
         let warning = times.and_then(|(first, _)| time_warning(first)).map(String::from);
         let times = times.map_or(String::new(), |(first, last)| format!(", from {} to {}", utc(first), utc(last)));
         println!(

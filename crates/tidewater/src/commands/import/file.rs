@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileVersion, KnownFile, RowClaim, SampledLine, Time};
-use tidewater_records::{CallFile, Convention, Flaw, Place, Row};
+use tidewater_records::{CallFile, Convention, Edition, Flaw, Place, Row};
 
 use super::rejects::Rejects;
 use super::row::{GoodRow, RunningHash};
@@ -41,7 +41,6 @@ pub struct CheckedFile {
     summary: Summary,
     call_times: Option<CallTimes>,
     rejects: Rejects,
-    unfinished: Option<Place>,
 }
 
 /// What a file's good rows come to.
@@ -52,6 +51,8 @@ pub struct Summary {
     pub rows_with_fields: u64,
     /// Those that are no rows at all, such as titles.
     pub lines_skipped: u64,
+    /// The last, if it has no line end.
+    pub unfinished_line: Option<Place>,
     /// The earliest and the latest.
     pub times: Option<(Time, Time)>,
     /// How it writes bare numbers, if any of them is ambiguous.
@@ -76,7 +77,6 @@ impl<'a> Reading<'a> {
     #[inline]
     fn next_row(&mut self) -> Result<Option<Row>> {
         let Some(mut row) = self.file.next_row()? else { return Ok(None) };
-        row.is_unfinished &= !self.rules.is_finished;
         if row.call.as_ref().is_ok_and(|call| self.rules.time_max.is_some_and(|max| u64::from(call.time) > max)) {
             row.call = Err(Flaw::Early);
         } else if row.call.as_ref().is_ok_and(|call| self.rules.stray_after.is_some_and(|after| call.time > after)) {
@@ -105,10 +105,13 @@ impl CheckedFile {
         let mut call_times = rules.call_times.clone();
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
-        let mut unfinished = None;
-        while let Some(Row { place, call, fields, is_unfinished, fingerprint, id }) = reading.next_row()? {
+        while let Some(Row { place, call, fields, is_unfinished, fingerprint, id, .. }) = reading.next_row()? {
+            summary.unfinished_line = is_unfinished.then_some(place);
+            if call.is_err() {
+                search.look_at_bad(fingerprint);
+            }
             match call {
-                _ if is_unfinished => unfinished = Some(place),
+                _ if is_unfinished && !rules.is_finished => {}
                 Err(flaw) if rules.keeps_rejects => rejects.add(path, place, &flaw, &reading.file.text())?,
                 Err(flaw) => return Err(stop_at_row(&reading.file, place, &flaw)),
                 Ok(call) => {
@@ -139,8 +142,14 @@ impl CheckedFile {
             summary,
             call_times,
             rejects,
-            unfinished,
         })
+    }
+
+    /// Reads the file again, as it would have been before the rules for its rows last changed.
+    pub fn by_earlier_rules(&self, probes: &Probes) -> Result<Self> {
+        let mut rules = Rules { keeps_rejects: true, ..self.rules.clone() };
+        rules.fields.edition = Edition::Earlier;
+        Self::check(self.path.clone(), &rules, probes, &ProgressBar::hidden())
     }
 
     /// Reads the file again, to look for more than was known at first.
@@ -224,6 +233,10 @@ impl CheckedFile {
         &self.lines
     }
 
+    pub fn has_ids(&self) -> bool {
+        self.lines.iter().any(|line| line.id.is_some())
+    }
+
     pub fn findings(&self) -> &Findings {
         &self.findings
     }
@@ -244,13 +257,12 @@ impl CheckedFile {
     pub fn describe(&self) -> KnownFile {
         let name = self.path.file_name().unwrap_or_default().to_string_lossy();
         let name = name[..name.floor_char_boundary(KnownFile::NAME_BYTES_MAX)].into();
-        let has_ids = self.lines.iter().any(|line| line.id.is_some());
         KnownFile {
             name,
             versions: Vec::from_iter(self.version()),
             samples: None,
             index: self.index(),
-            claim: Some(RowClaim { has_ids, lines: self.lines.clone(), ..RowClaim::default() }),
+            claim: Some(RowClaim { has_ids: self.has_ids(), lines: self.lines.clone(), ..RowClaim::default() }),
         }
     }
 
@@ -258,7 +270,7 @@ impl CheckedFile {
     pub fn left_out(&self, rejects: Option<&Path>) -> Vec<String> {
         let path = self.path.display();
         let bad = self.rejects.describe(&self.path, rejects);
-        let unfinished = self.unfinished.map(|place| {
+        let unfinished = self.summary.unfinished_line.filter(|_| !self.rules.is_finished).map(|place| {
             format!(
                 "{path}: {place} is left for later, because it has no line end and may be half written. \
                  Import the file again once it has one, or now with --finished if it is whole"

@@ -35,11 +35,21 @@ pub struct RunBuilder {
     has_left_out: bool,
 }
 
-/// Why a row is not sent.
+/// Why a row is not sent. The index of a file with ids has such a row's call too, *marked* by flipping these bits of its
+/// key, so the numbers must never change.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Omission {
-    SameId,
-    SameCall,
+    SameCall = 1,
+    SameId = 2,
+}
+
+impl Omission {
+    /// The bits of a key that a mark may flip.
+    pub const MARK_BITS: u128 = 3;
+
+    pub fn marked_by(flipped_bits: u32) -> Option<Self> {
+        [Self::SameCall, Self::SameId].into_iter().find(|&omission| omission as u32 == flipped_bits)
+    }
 }
 
 impl RunBuilder {
@@ -69,8 +79,8 @@ impl RunBuilder {
     pub fn add(&mut self, row: &GoodRow, omission: Option<Omission>) {
         let entry = |key| IndexEntry { key, row: (row.number % IndexRun::ROWS) as u32 };
         self.has_left_out |= omission.is_some();
-        if omission.is_none() {
-            self.calls.push(entry(row.key()));
+        if omission.is_none() || row.id.is_some() {
+            self.calls.push(entry(row.key() ^ omission.map_or(0, |omission| omission as u128)));
         }
         // A record that is left out as another file's call has been applied all the same, and its id with it.
         if let Some(id) = row.id.filter(|_| omission != Some(Omission::SameId)) {

@@ -52,10 +52,14 @@ impl Entry {
         self.file.claim.as_ref().is_some_and(|claim| claim.has_ids)
     }
 
+    /// Whether its index has rows that were left out, and does not say which.
+    pub fn has_surplus(&self) -> bool {
+        self.file.claim.as_ref().is_some_and(|claim| claim.has_surplus)
+    }
+
     /// Whether a claimed row from this one on may have been left out.
     pub fn may_have_left_out_from(&self, row: u64) -> bool {
-        self.file.claim.as_ref().is_some_and(|claim| claim.has_surplus)
-            || self.file.runs().iter().skip((row / IndexRun::ROWS) as usize).any(|run| run.has_left_out)
+        self.has_surplus() || self.file.runs().iter().skip((row / IndexRun::ROWS) as usize).any(|run| run.has_left_out)
     }
 
     /// Whether the file stands for the same rows as this one, with the same index. Samples are forgotten in time.
@@ -121,6 +125,13 @@ impl KnownFiles {
             self.entries.values().any(|entry| entry.file.versions.contains(&version) && entry.claimed() >= version.rows)
         };
         !file.version().is_none_or(is_claimed)
+    }
+
+    /// Whether all of the file's rows are applied, or were left out.
+    pub fn has_applied(&self, file: &CheckedFile) -> bool {
+        file.version().is_some_and(|version| {
+            self.entries.values().any(|entry| entry.file.versions.contains(&version) && entry.applied >= version.rows)
+        })
     }
 
     /// The files that `earlier` does not have, or has with other rows.

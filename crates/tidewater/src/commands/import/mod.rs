@@ -8,9 +8,11 @@
 mod claims;
 mod compare;
 mod dry_run;
+mod earlier;
 mod file;
 mod index;
 mod known;
+mod local;
 mod refusals;
 mod rejects;
 mod released;
@@ -38,13 +40,14 @@ use tokio::task::block_in_place;
 use self::claims::Counts;
 use self::file::{CheckedFile, Rules};
 use self::known::KnownFiles;
+pub use self::local::{LocalImport, LocalOptions};
 use self::search::Probes;
 use self::session::{EqualRows, Options, Session};
 use self::stray_times::{CallTimes, Strays};
 use crate::call_fields::CallFields;
 use crate::connection::Connection;
 use crate::fields::Fields;
-use crate::inputs::{files_in, time_warning};
+use crate::inputs::{files_in, skipped_lines_note, time_warning};
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
@@ -151,23 +154,21 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     rules.call_times = CallTimes::for_cluster(&status).filter(|_| !trust_times);
     let client = client.with_patience(PATIENCE);
 
+    let equal_rows = EqualRows::of(same_calls, anyway);
     let prepare = async {
         let known = KnownFiles::read(&client, 0).await?;
-        let files = block_in_place(|| check_without_strays(files, rules, &known, &status))?;
+        let mut files = block_in_place(|| check_without_strays(files, rules, &known, Some(&status)))?;
+        block_in_place(|| earlier::recognise(&mut files, &known, equal_rows, reindex))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
         anyhow::Ok((known, files))
     };
     let (known, files) = prepare.await.context(session::NOTHING_IMPORTED)?;
     for file in &files {
-        if let Some(convention) = file.summary().convention {
-            println!("{}: {}", file.path().display(), convention.describe());
+        let convention = file.summary().convention.map(|convention| convention.describe().into());
+        for note in skipped_lines_note(file.summary().lines_skipped).into_iter().chain(convention) {
+            println!("{}: {note}", file.path().display());
         }
     }
-    let equal_rows = match (same_calls, anyway) {
-        (true, _) => EqualRows::LeaveOut,
-        (_, true) => EqualRows::CountAgain,
-        _ => EqualRows::Refuse,
-    };
     let rows: u64 = files.iter().map(|file| file.summary().rows).sum();
     let bulk = bulk || (status.edges == 0 && rows >= BULK_ROWS_MIN);
     let options = Options { equal_rows, bulk, reindex };
@@ -186,12 +187,12 @@ fn check_without_strays(
     paths: Vec<PathBuf>,
     rules: Rules,
     known: &KnownFiles,
-    status: &Status,
+    status: Option<&Status>,
 ) -> Result<Vec<CheckedFile>> {
     let mut files = check(paths.clone(), &rules, known)?;
     let times = files.iter_mut().filter_map(CheckedFile::take_call_times).reduce(CallTimes::merge);
-    let Some(Strays { after, rows, ended_calls }) = times.and_then(|it| it.strays(status.stream_time, status.edges))
-    else {
+    let (stream_time, edges) = status.map_or((0, 0), |status| (status.stream_time, status.edges));
+    let Some(Strays { after, rows, ended_calls }) = times.and_then(|it| it.strays(stream_time, edges)) else {
         return Ok(files);
     };
     eprintln!(
@@ -230,7 +231,7 @@ fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &S
     if reads_fields && counts.sent < rows {
         println!("A call keeps the fields that it was first imported with, so none were added for those rows.");
     }
-    if reads_fields && rows > 0 && summaries().all(|summary| summary.rows_with_fields == 0) {
+    if reads_fields && counts.sent > 0 && summaries().all(|summary| summary.rows_with_fields == 0) {
         eprintln!("Warning: no row has any of the fields that were named. Check their names with --dry-run.");
     }
     let self_calls: u64 = summaries().map(|summary| summary.self_calls).sum();

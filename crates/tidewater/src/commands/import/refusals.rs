@@ -63,6 +63,15 @@ pub fn ensure_no_same_calls(known: &KnownFiles, targets: &[Target], tallies: &Ta
     bail!("{place}: {shares}, and would count twice. {SAME_CALLS_REMEDY}")
 }
 
+pub fn ensure_no_reused_ids(known: &KnownFiles, targets: &[Target], tallies: &Tallies) -> Result<()> {
+    let verbs = ["has the id of another call", "have the ids of other calls"];
+    let Some((place, shares)) = describe(known, targets, tallies, verbs)? else { return Ok(()) };
+    bail!(
+        "{place}: {shares}, and would be lost. The ids may have been rounded, or be counted anew by each switch or each \
+         day. Give --id a field that no two calls share, or import without it"
+    )
+}
+
 pub fn ensure_none_released(known: &KnownFiles, targets: &[Target], tallies: &Tallies) -> Result<()> {
     let Some((place, shares)) = describe(known, targets, tallies, ["may also be"; 2])? else { return Ok(()) };
     bail!("{place}: {shares}, and would count twice. {}", released::REMEDY)
@@ -81,6 +90,7 @@ fn describe(
     let mut shares = Vec::from_iter(own.iter().take(HOLDERS_NAMED).map(|((_, holder), tally)| {
         let other = match holder {
             Holder::Known(source) => known.entries[source].describe(),
+            Holder::Target(other) if *other == number => "this file".into(),
             Holder::Target(other) => {
                 format!("{}, which comes earlier in this import", targets[*other].file.path().display())
             }

@@ -2,6 +2,7 @@
 //!
 //! The cluster keeps these hashes for good, so the way in which they are made must never change.
 
+use tidewater_model::hash::mix;
 use tidewater_model::{Edge, Fields, FileVersion, SampledLine, Time};
 use tidewater_records::Place;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
@@ -39,6 +40,26 @@ impl GoodRow {
 /// The time of the call that has this [key](GoodRow::key).
 pub fn time_of(key: u128) -> Time {
     (key >> TIME_SHIFT) as Time
+}
+
+/// Sixteen bits each of a call's time and of its ends, by which to tell two calls apart. It is not stored.
+#[derive(Clone, Copy)]
+pub struct Sketch(pub u32);
+
+impl Sketch {
+    /// Of the call with this [key](GoodRow::key), whatever its lowest bits are.
+    #[inline]
+    pub fn of(key: u128) -> Self {
+        Self((mix(time_of(key).into()) as u32) << 16 | u32::from((key >> 16) as u16))
+    }
+
+    pub fn has_other_time(self, other: Self) -> bool {
+        self.0 >> 16 != other.0 >> 16
+    }
+
+    pub fn has_other_ends(self, other: Self) -> bool {
+        self.0 as u16 != other.0 as u16
+    }
 }
 
 /// The hash of a file's calls so far, and of their ids if they have any.

@@ -76,6 +76,8 @@ pub struct Findings {
     pub versions: BTreeSet<FileVersion>,
     /// The last row with each hash.
     pub rows: BTreeMap<u64, GoodRow>,
+    /// Whether a line that was a good row of another file is a bad one here.
+    pub has_bad_row: bool,
 }
 
 impl<'a> Search<'a> {
@@ -96,6 +98,11 @@ impl<'a> Search<'a> {
         for found in of_call.into_iter().chain([row.text]).filter(|hash| self.probes.rows.contains_key(hash)) {
             self.findings.rows.insert(found, *row);
         }
+    }
+
+    /// Looks at the hash of a bad row as it is written.
+    pub fn look_at_bad(&mut self, text: u64) {
+        self.findings.has_bad_row |= self.probes.rows.contains_key(&text);
     }
 
     pub fn finish(self) -> Findings {

@@ -33,6 +33,17 @@ pub enum EqualRows {
     CountAgain,
 }
 
+impl EqualRows {
+    /// By the options of these names.
+    pub fn of(same_calls: bool, anyway: bool) -> Self {
+        match (same_calls, anyway) {
+            (true, _) => Self::LeaveOut,
+            (_, true) => Self::CountAgain,
+            _ => Self::Refuse,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Options {
     pub equal_rows: EqualRows,
@@ -184,7 +195,7 @@ impl Session {
     }
 
     async fn reindex(&mut self, target: &Target) -> Result<()> {
-        let file = claims::reindex(&self.client, &self.known, target).await?;
+        let file = claims::reindex(&self.client, &self.known, target, self.latest_expired().await?).await?;
         let files = BTreeMap::from([(target.source.clone(), file)]);
         let is_done = match claims::note(&self.client, &mut self.known, files, std::slice::from_ref(target)).await {
             Ok(outcome) => outcome.has_effect,
@@ -250,6 +261,7 @@ impl Session {
             refusals::ensure_read_alike(&self.known, targets)?;
         }
         let comparison = compare(&self.client, &self.known, targets, only_ids, self.expired).await?;
+        block_in_place(|| refusals::ensure_no_reused_ids(&self.known, targets, &comparison.reused_ids))?;
         block_in_place(|| refusals::ensure_none_released(&self.known, targets, &comparison.maybe_released))?;
         if self.options.equal_rows == EqualRows::Refuse {
             block_in_place(|| refusals::ensure_no_same_calls(&self.known, targets, &comparison.same_calls))?;
@@ -257,7 +269,8 @@ impl Session {
         if let Some(source) = comparison.uncertain {
             bail!(
                 "a call is repeated here that is also in {}. That file's index was made again, and no longer says how \
-                 often the call counts. Import a file without those rows",
+                 often the call counts. Import a file without those rows, or give --anyway if all of the new rows are different \
+                 calls",
                 self.known.entries[&source].describe()
             );
         }

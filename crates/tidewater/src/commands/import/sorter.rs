@@ -5,7 +5,6 @@ use std::io::{BufReader, Read, Seek, Write};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use tidewater_model::Time;
 use tidewater_model::hash::mix;
 
 const BUCKETS: usize = 128;
@@ -17,19 +16,19 @@ pub struct Occurrence {
     pub key: u128,
     pub file: u32,
     pub row: u64,
-    /// Only where the key does not tell it, and it is needed.
-    pub time: Time,
+    /// Whatever else must be known of the row, which depends on the kind of key.
+    pub detail: u32,
 }
 
 impl Occurrence {
     fn to_bytes(self) -> [[u8; 16]; 2] {
-        let rest = u128::from(self.file) << 96 | u128::from(self.time) << 64 | u128::from(self.row);
+        let rest = u128::from(self.file) << 96 | u128::from(self.detail) << 64 | u128::from(self.row);
         [self.key, rest].map(u128::to_le_bytes)
     }
 
     fn from_bytes(bytes: [[u8; 16]; 2]) -> Self {
         let [key, rest] = bytes.map(u128::from_le_bytes);
-        Self { key, file: (rest >> 96) as u32, time: (rest >> 64) as Time, row: rest as u64 }
+        Self { key, file: (rest >> 96) as u32, detail: (rest >> 64) as u32, row: rest as u64 }
     }
 }
 
@@ -67,10 +66,20 @@ impl Sorter {
 
     /// Visits the occurrences of each key that has several, in the order of their files and rows.
     pub fn for_each_group(self, mut visit: impl FnMut(&[Occurrence])) -> Result<()> {
+        self.try_for_each_group(|group| {
+            visit(group);
+            Ok(())
+        })
+    }
+
+    pub fn try_for_each_group(self, mut visit: impl FnMut(&[Occurrence]) -> Result<()>) -> Result<()> {
         for bucket in self.buckets {
             let mut occurrences = bucket.into_all().context(NO_ROOM)?;
             occurrences.par_sort_unstable();
-            occurrences.chunk_by(|one, next| one.key == next.key).filter(|group| group.len() > 1).for_each(&mut visit);
+            occurrences
+                .chunk_by(|one, next| one.key == next.key)
+                .filter(|group| group.len() > 1)
+                .try_for_each(&mut visit)?;
         }
         Ok(())
     }
@@ -105,7 +114,7 @@ mod tests {
 
     #[test]
     fn equal_keys_come_together_through_temporary_files() {
-        let occurrence = |key: u64, file| Occurrence { key: u128::from(key) << 70, file, row: key + 1, time: 7 };
+        let occurrence = |key: u64, file| Occurrence { key: u128::from(key) << 70, file, row: key + 1, detail: 7 };
         let mut sorter = Sorter::holding(3 * BUCKETS);
         for (file, keys) in [(2, 900..2_000), (1, 0..1_000)] {
             keys.for_each(|key| sorter.add(occurrence(key, file)).unwrap());

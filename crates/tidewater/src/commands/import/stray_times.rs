@@ -32,7 +32,7 @@ impl CallTimes {
         status.window_s.filter(|_| !status.stream_time_live).map(Self::new)
     }
 
-    fn new(window: Time) -> Self {
+    pub fn new(window: Time) -> Self {
         Self { window, calls_by_slice: BTreeMap::new() }
     }
 

@@ -8,7 +8,7 @@ use tidewater_programs::Prefixes;
 use tidewater_suspicion::{ActivitiesBuilder, Evidence, Input};
 
 use crate::activity_file::ActivityFile;
-use crate::files::{BadRows, GraphFiles, LeftOut, MarkedGraph};
+use crate::files::{BadRows, GraphFiles, MarkedGraph};
 
 pub struct TrainingFiles<'a> {
     pub graph: &'a GraphFiles,
@@ -41,22 +41,22 @@ impl TrainingFiles<'_> {
 
     pub fn sample(&self, people: usize) -> Result<(Evidence, BadRows)> {
         let [flagged, cleared] = self.graph.read_marks()?;
+        let (calls, bad_rows) = self.graph.check()?;
         let mut now = 0;
         if self.window.is_some() {
             eprintln!("Looking for the latest call.");
-            self.graph.for_each_call(|call, _| now = stream_time_after(now, call))?;
+            calls.for_each_call(|call, _| now = stream_time_after(now, call))?;
         }
-        let mut left_out = LeftOut::default();
         let evidence = Evidence::sample(people, [&flagged, &cleared], self.activities(now), |visit| {
             eprintln!("Reading the calls.");
-            left_out = self.graph.for_each_call(|call, fields| {
+            calls.for_each_call(|call, fields| {
                 if self.counts(call, now) {
                     visit(Input::Call(call, fields));
                 }
             })?;
             self.activity.for_each(|activity| visit(Input::Activity(activity)))
         })?;
-        Ok((evidence, self.graph.report(left_out)?))
+        Ok((evidence, bad_rows))
     }
 
     fn activities(&self, now: Time) -> Option<(ActivitiesBuilder, &Prefixes)> {

@@ -110,7 +110,8 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     given.coordinator.workers = NonZero::new(arguments.workers as usize);
     given.coordinator.replicas = Some(arguments.replicas);
     let mut settings = given.over_file(arguments.config.as_deref())?;
-    let programs = settings.engine.resolve(catalog)?.programs;
+    // The folder may remember the region that a source needs, so one that cannot be read is refused only later.
+    let programs = settings.engine_with_ids().unwrap_or_else(|_| settings.engine.clone()).resolve(catalog)?.programs;
     ensure!(settings.cluster.log.is_none(), "`up` takes its log from --log; remove `log` from the file");
     let mut backup = None;
     if let Some(place) = &arguments.restore {
@@ -186,6 +187,7 @@ async fn operate(
     rebuilds.finish(folder, &control).await?;
     remembered::fill_in(&mut settings, folder, &control)?;
     let settings = restored::over_restored(settings, folder, catalog, &control)?;
+    settings.engine_with_ids()?;
     settings.announce_trimming();
     let heading =
         "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";

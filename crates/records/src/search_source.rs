@@ -1,0 +1,41 @@
+//! The `source` of `bfs` and `sssp`, which is a subscriber, and so is written as those of calls are.
+
+use tidewater_model::VertexId;
+
+use crate::{NumberFlaw, Numbering, Reading};
+
+/// A source that names no subscriber.
+#[derive(Debug, thiserror::Error)]
+#[error("the `source` of {program} is not {}", flaw.cause())]
+pub struct UnreadableSource {
+    program: String,
+    flaw: NumberFlaw,
+}
+
+/// A program as it is written, such as `bfs:source=07400123456`, with the id that `read` finds in place of the number.
+pub fn with_source_as_id(
+    program: &str,
+    read: impl Fn(&str) -> Result<VertexId, NumberFlaw>,
+) -> Result<String, UnreadableSource> {
+    let is_search = matches!(program.split_once(':'), Some(("bfs" | "sssp", _)));
+    let part = |part: &str| match part.strip_prefix("source=").filter(|_| is_search) {
+        Some(number) => read(number).map(|id| format!("source={id}")),
+        None => Ok(part.into()),
+    };
+    let parts: Result<Vec<_>, _> = program.split(':').map(part).collect();
+    parts.map(|parts| parts.join(":")).map_err(|flaw| UnreadableSource { program: program.into(), flaw })
+}
+
+impl Numbering {
+    /// Does that to the programs of a cluster. As in a write, plain digits that are no phone number are an id.
+    pub fn resolve_sources(self, programs: &mut Option<Vec<String>>) -> Result<(), UnreadableSource> {
+        let read = |number: &str| match self.read(number.trim().as_bytes(), None) {
+            Reading { by_rule: Err(flaw), as_printed: Some(id) } if flaw != NumberFlaw::Ambiguous => Ok(id),
+            reading => reading.by_rule,
+        };
+        for program in programs.iter_mut().flatten() {
+            *program = with_source_as_id(program, read)?;
+        }
+        Ok(())
+    }
+}

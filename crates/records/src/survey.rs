@@ -1,0 +1,107 @@
+//! Mistakes in the fields of calls that no single row shows: a misspelt member of JSON, and durations in another unit
+//! or notation. Fields cannot be corrected once they are imported, so such a file is refused whole.
+
+use crate::decimal::{may_be_thousands, split_fraction};
+use crate::mapping::Value;
+use crate::{Error, FieldMapping};
+
+/// The longest duration that is kept, which is over 18 hours.
+const SECONDS_MAX: u64 = u16::MAX as u64;
+/// A call or two may really have been left open for longer.
+const TOO_LONG_CALLS_MIN: u64 = 3;
+
+/// What one good row shows of its file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Signs {
+    /// For each of the five fields, whether it is named and the record has no such member, not even a null.
+    pub lacks: [bool; FieldMapping::COUNT],
+    pub duration: Option<DurationSigns>,
+}
+
+/// Of a duration that is not 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct DurationSigns {
+    is_too_long: bool,
+    is_whole_thousands: bool,
+    notation: Notation,
+}
+
+/// What a duration shows of whether its writer groups thousands with a point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Notation {
+    /// Like `74`, which a writer of three decimals would not have written.
+    ShortAndWhole,
+    /// Like `1.234`.
+    MaybeGrouped,
+    /// Like `1234` or `1.5`, or not written as text at all.
+    Ungrouped,
+}
+
+impl DurationSigns {
+    /// Only CSV may be `is_localised`.
+    #[inline]
+    pub(crate) fn of(value: Value<'_>, is_localised: bool) -> Option<Self> {
+        let (seconds, fraction, is_grouped) = match value {
+            Value::Text(text) => {
+                let (seconds, fraction) = split_fraction(text)?;
+                (seconds, fraction, may_be_thousands(text) && seconds <= SECONDS_MAX / 1000)
+            }
+            Value::Integer(seconds) => (seconds.try_into().ok()?, &[][..], false),
+            Value::Missing | Value::Timestamp { .. } => return None,
+        };
+        let notation = match fraction {
+            [] if is_localised && seconds < 1000 => Notation::ShortAndWhole,
+            _ if is_localised && is_grouped => Notation::MaybeGrouped,
+            _ => Notation::Ungrouped,
+        };
+        let is_whole_thousands = seconds > 0 && seconds.is_multiple_of(1000);
+        let signs = Self { is_too_long: seconds > SECONDS_MAX, is_whole_thousands, notation };
+        (seconds > 0 || fraction.len() > 1 || matches!(fraction, [b'1'..=b'9'])).then_some(signs)
+    }
+}
+
+/// The signs of a file's good rows.
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// The members that every row so far lacks.
+    lacks: Option<[bool; FieldMapping::COUNT]>,
+    durations: u64,
+    too_long: u64,
+    whole_thousands: u64,
+    short_and_whole: u64,
+    maybe_grouped: u64,
+}
+
+impl Survey {
+    #[inline]
+    pub(crate) fn add(&mut self, signs: Signs) {
+        let lacks = self.lacks.get_or_insert(signs.lacks);
+        lacks.iter_mut().zip(signs.lacks).for_each(|(all, this)| *all &= this);
+        if let Some(DurationSigns { is_too_long, is_whole_thousands, notation }) = signs.duration {
+            self.durations += 1;
+            self.too_long += u64::from(is_too_long);
+            self.whole_thousands += u64::from(is_whole_thousands);
+            self.short_and_whole += u64::from(notation == Notation::ShortAndWhole);
+            self.maybe_grouped += u64::from(notation == Notation::MaybeGrouped);
+        }
+    }
+
+    /// Judges a file that has been read to its end.
+    pub(crate) fn check(&self, fields: &FieldMapping) -> Result<(), Error> {
+        let named = fields.names().into_iter().zip(FieldMapping::OPTIONS).zip(self.lacks.unwrap_or_default());
+        if let Some(((name, option), _)) = named.into_iter().find(|&(_, is_lacking)| is_lacking) {
+            return Err(Error::NoMember { name: name.unwrap_or_default().into(), option });
+        }
+        let Self { durations, too_long, whole_thousands, short_and_whole, maybe_grouped, .. } = *self;
+        let name = || fields.duration.clone().unwrap_or_default();
+        let are_many_too_long = too_long >= TOO_LONG_CALLS_MIN && too_long > durations / 10;
+        let are_scaled = too_long > 0 && durations > 1 && whole_thousands == durations;
+        if are_many_too_long || are_scaled {
+            return Err(Error::DurationUnit(name()));
+        }
+        if short_and_whole.min(maybe_grouped) > 0 && short_and_whole + maybe_grouped == durations {
+            return Err(Error::DurationNotation(name()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! An import that exits 0 has every call of its files, and none twice, whatever was imported before and how.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+
+use fastrand::Rng;
+
+use super::imports::import;
+use super::overlaps::{OPTIONS, assert_imported, assert_refused, total_weight};
+use super::*;
+
+fn write(cluster: &Cluster, name: &str, rows: &str) {
+    fs::write(cluster.dir().join(name), format!("id,src,dst,time\n{rows}")).unwrap();
+}
+
+#[tokio::test]
+async fn a_field_that_different_calls_share_is_refused_as_an_id() {
+    let cluster = start(&OPTIONS).await;
+    write(&cluster, "cut", "202603020000000000,1,2,10\n202603020000000000,3,4,10\n");
+    assert_refused(&cluster, &["cut", "--id=id"], "line 3 on: 1 row has the id of another call in this file");
+    write(&cluster, "monday", "1,1,2,10\n2,3,4,11\n");
+    write(&cluster, "tuesday", "1,5,6,86410\n2,7,8,86411\n");
+    assert_refused(&cluster, &["monday", "tuesday", "--id=id"], "2 rows have the ids of other calls in monday");
+    assert_imported(&cluster, &["monday", "--id=id"]);
+    assert_refused(&cluster, &["tuesday", "--id=id", "--anyway"], "2 rows have the ids of other calls in monday");
+    assert_imported(&cluster, &["tuesday"]);
+    assert_eq!(total_weight(&cluster).await, 4);
+}
+
+/// Exports of a few calls with many ids each, which come with and without `--id`, grow and are indexed again.
+#[tokio::test]
+async fn a_call_that_came_without_an_id_stands_for_just_one_id() {
+    const CALLS: u64 = 2;
+    let cluster = start(&OPTIONS).await;
+    let mut rng = Rng::with_seed(1);
+    // For each call: how often it counts, how many of those have no id yet, and the ids that it has had.
+    let mut model = BTreeMap::<u64, (u64, u64, BTreeSet<u64>)>::new();
+    for round in 0..8 {
+        let mut files = [const { Vec::new() }; 5];
+        for step in 0..7 {
+            let number = if step == 0 { 0 } else { rng.usize(..files.len()) };
+            let (file, has_ids) = (&mut files[number], number > 1);
+            for _ in 0..rng.usize(1..4) {
+                let (call, id) = (round * CALLS + rng.u64(1..=CALLS), rng.u64(..4));
+                file.push((call, id));
+                let (weight, unnamed, ids) = model.entry(call).or_default();
+                if !has_ids && file.iter().filter(|row| row.0 == call).count() as u64 > *weight {
+                    (*weight, *unnamed) = (*weight + 1, *unnamed + 1);
+                } else if has_ids && ids.insert(id) {
+                    (*weight, *unnamed) = (*weight + u64::from(*unnamed == 0), unnamed.saturating_sub(1));
+                }
+            }
+            // No other file begins with this row, which has no effect.
+            let name = format!("calls-{round}-{number}");
+            let rows = String::from_iter(file.iter().map(|(call, id)| format!("{call}-{id},{call},0,9\n")));
+            write(&cluster, &name, &format!("{name},0,0,1{round}{number}\n{rows}"));
+            let options = [has_ids.then_some("--id=id"), (rng.u8(..4) == 0).then_some("--reindex")];
+            let arguments = Vec::from_iter([&name, "--same-calls"].into_iter().chain(options.into_iter().flatten()));
+            assert_imported(&cluster, &arguments);
+            let weights = Vec::from_iter(edges(&cluster).await.iter().map(|edge| (edge[0], edge[2])));
+            assert_eq!(
+                weights,
+                Vec::from_iter(model.iter().map(|(&call, it)| (call, it.0))),
+                "{arguments:?}: {files:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_second_equal_call_goes_in_after_a_reindex_or_is_refused_if_the_index_was_lost() {
+    let cluster = start(&OPTIONS).await;
+    for (time, (is_lost, grown)) in (1..).zip([(false, 0), (false, 1), (true, 0), (true, 1)]) {
+        let names = [format!("earlier-{time}"), format!("later-{time}")];
+        let rows = |file, copies| format!(",1{file},3,{time}\n{}", format!(",1,2,{time}\n").repeat(copies));
+        (0..2).for_each(|file| write(&cluster, &names[file], &rows(file, 1)));
+        assert_imported(&cluster, &[&names[0], &names[1], "--same-calls"]);
+        if is_lost {
+            super::restore::files(&cluster.dir().join("data/store/indexes"))
+                .iter()
+                .try_for_each(fs::remove_file)
+                .unwrap();
+        }
+        assert_imported(&cluster, &[&names[0], &names[1], "--reindex"]);
+        write(&cluster, &names[grown], &rows(grown, 2));
+        if is_lost {
+            assert_refused(&cluster, &[&names[grown], "--same-calls"], "--anyway");
+        }
+        assert_imported(&cluster, &[&names[grown], if is_lost { "--anyway" } else { "--same-calls" }]);
+        assert_eq!(total_weight(&cluster).await, 4 * time);
+    }
+}
+
+/// The earlier import is of the same lines without those that were bad then, or with options that read them as then.
+#[tokio::test]
+async fn a_file_that_was_imported_under_the_earlier_rules_counts_once() {
+    let cluster = start(&["--workers=1", "--window=7d", "--programs=degrees"]).await;
+    let cases = [
+        (r#""src":1,"secs":"\\N""#, None),
+        (r#""src":1,"secs":1.5"#, None),
+        (r#""src":"+5215555550101""#, None),
+        (r#""src":1,"Weight":5"#, Some("--ignore-weights")),
+        (r#""src":1,"imei":{"string":"7"}"#, Some("--duration=secs")),
+    ];
+    for (case, (members, as_then)) in (1..).zip(cases) {
+        let name = format!("calls-{case}");
+        let line = |members, dst| format!("{{{members},\"dst\":{dst},\"time\":170000000{case}}}\n");
+        let plain = |dst| line(r#""src":1,"secs":5,"imei":7"#, dst);
+        let write = |lines: &[String]| fs::write(cluster.dir().join(&name), lines.concat()).unwrap();
+        write(&[plain(2), as_then.map(|_| line(members, 3)).unwrap_or_default(), plain(4)]);
+        assert_imported(&cluster, &[&name, as_then.unwrap_or("--duration=secs")]);
+        let before = total_weight(&cluster).await;
+        let again = |option| {
+            fs::remove_file(cluster.dir().join("bad")).ok();
+            import(&cluster, &[&name, "--duration=secs", "--imei=imei", "--rejects=bad", option])
+        };
+
+        write(&[plain(2), line(members, 3), plain(4)]);
+        for option in ["--finished", "--anyway", "--reindex"] {
+            let (code, said) = again(option);
+            assert_eq!(code, if as_then.is_some() { 0 } else { 3 }, "{members} {option}: {said}");
+        }
+        write(&[plain(2), line(members, 3), plain(4), plain(5)]);
+        let (code, said) = again("--anyway");
+        assert!(code == 1 && said.contains("--same-calls"), "{members}: {said}");
+        assert_eq!(total_weight(&cluster).await, before, "{members}");
+
+        assert_ne!(again("--same-calls").0, 1, "{members}");
+        write(&[plain(2), line(members, 3), plain(4), plain(5), plain(6)]);
+        assert_ne!(again("--anyway").0, 1, "{members}");
+        assert_eq!(total_weight(&cluster).await, before + 2 + u64::from(as_then.is_none()), "{members}");
+    }
+}
