@@ -44,7 +44,7 @@ mod supervisor;
 mod tables;
 mod workload;
 
-use std::io::Write;
+use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::fs::Mode;
@@ -68,29 +68,18 @@ struct CommandLine {
     logging: logging::Options,
 }
 
-/// Does what this process's command line asks, with the vertex programs in `catalog` and their `scorers`, and then ends
-/// the process.
-pub fn main(catalog: Catalog, scorers: Scorers) -> ! {
+/// Does what this process's command line asks, with the vertex programs in `catalog` and their `scorers`.
+pub fn main(catalog: Catalog, scorers: Scorers) -> ExitCode {
     tidewater_protocol::containment::abort_on_other_panics();
-    exit(run(CommandLine::parse(), catalog, scorers))
+    run(CommandLine::parse(), catalog, scorers)
 }
 
-/// Ends the process without the exit handlers of C libraries. OpenSSL's frees what the threads of Kafka's clients may
-/// still be using, which would turn a clean stop into a crash.
-#[allow(unsafe_code)]
-fn exit(status: i32) -> ! {
-    drop(std::io::stdout().flush());
-    // SAFETY: `_exit` has no preconditions.
-    unsafe { libc::_exit(status) }
-}
-
-/// Returns the exit status.
-fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers: Scorers) -> i32 {
+fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers: Scorers) -> ExitCode {
     logging.install();
     keep_files_private();
     open_files::raise_limit();
     match key_tables().and_then(|()| command.run(catalog, scorers)) {
-        Ok(()) => libc::EXIT_SUCCESS,
+        Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logging::last_words(&error);
             if error.is::<fatal::Fatal>() {
@@ -98,7 +87,7 @@ fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers:
             } else if error.is::<commands::RowsLeftOut>() {
                 commands::RowsLeftOut::EXIT_CODE.into()
             } else {
-                libc::EXIT_FAILURE
+                ExitCode::FAILURE
             }
         }
     }
@@ -132,7 +121,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let tokens = format!("--tokens={}/tokens", folder.path().display());
         let command_line = CommandLine::parse_from(["tidewater", "token", "tester", "--role=reader", &tokens]);
-        assert_eq!(run(command_line, Catalog::default(), Scorers::default()), libc::EXIT_SUCCESS);
+        assert_eq!(run(command_line, Catalog::default(), Scorers::default()), ExitCode::SUCCESS);
         assert_ne!(TableKey::default().hash(1), published);
     }
 }

@@ -7,6 +7,7 @@ mod durability;
 mod failover;
 mod leader_search;
 mod markers;
+mod openssl;
 mod producer;
 mod reader;
 mod rights;

@@ -66,15 +66,20 @@ mod tests {
         let int = |number: u32| number.to_be_bytes().to_vec();
         let text = |text: &str| [&(text.len() as u16).to_be_bytes(), text.as_bytes()].concat();
         let (port, mut length) = (stream.local_addr()?.port().into(), [0; 4]);
+        let mut has_logged_in = false;
         loop {
             stream.read_exact(&mut length)?;
             let mut request = vec![0; u32::from_be_bytes(length) as usize];
             stream.read_exact(&mut request)?;
+            has_logged_in |= request[1] == 36;
             let body = match request[1] {
                 // Versions: metadata, and the two steps of a login.
                 18 => vec![0, 0, 4, 0, 3, 0, 8, 0, 8, 0, 0, 17, 0, 0, 0, 1, 0, 0, 36, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
                 17 => [vec![0, 0], int(1), text("PLAIN")].concat(),
                 36 => [vec![0, 0], text(""), int(0)].concat(),
+                // Another test's client may still be trying this port, and the library crashes on an answer about a topic
+                // that it did not ask for.
+                _ if !has_logged_in => return Ok(()),
                 _ => {
                     let broker = [int(1), int(1), text("127.0.0.1"), int(port), text("")].concat();
                     let replicas = [3, 1, 2, 3].map(int).concat();
@@ -96,6 +101,8 @@ mod tests {
         std::thread::spawn(move || {
             listener.incoming().flatten().for_each(|stream| drop(std::thread::spawn(|| serve(stream, &RIGHTS))));
         });
+        let stray = KafkaLog::open(&spec, "stray", &Handle::current()).unwrap();
+        assert!(stray.check_appends().await.is_err());
         let login = [
             ("security.protocol", "sasl_plaintext"),
             ("sasl.mechanism", "PLAIN"),

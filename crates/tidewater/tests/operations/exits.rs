@@ -1,24 +1,17 @@
-//! A process ends with the status that its command chose, whatever its other threads are doing.
-
-use std::process::Command;
+//! A process ends with the status that its command chose, whatever the threads of its Kafka clients are doing.
 
 use tidewater_harness::Process;
 
-use crate::roles::Site;
-use crate::{assert_refused, extend_and_check};
+use crate::roles::{Site, await_output};
 
-fn with_exit_handler(site: &Site, arguments: &[&str]) -> Command {
-    site.command_with_library(arguments, concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/exit_handler.c"))
-}
+const CRASH_AT_CLEANUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/exit_handler.c");
 
-#[tokio::test]
-async fn no_role_runs_the_exit_handlers_of_c_libraries() {
+#[test]
+fn openssl_frees_nothing_when_a_role_that_has_used_kafka_exits() {
     let site = Site::new("");
-    let nodes = ["coordinator", "gateway", "worker"].map(|role| Process::spawn(&mut with_exit_handler(&site, &[role])));
-    extend_and_check(&site.client(), 0).await;
-    assert_eq!(nodes.map(|mut node| node.stop().code()), [Some(0); 3]);
-
-    let mut refused = with_exit_handler(&site, &["gateway", "--tokens=tokens"]);
-    assert_refused(&mut refused, "tokens keep nobody out");
-    assert!(Process::spawn(&mut refused).wait().code().is_some());
+    let log = format!("--log=kafka://127.0.0.1:{}", site.ports.at(9));
+    let nodes = ["coordinator", "gateway"]
+        .map(|role| Process::spawn(&mut site.command_with_library(&[role, &log], CRASH_AT_CLEANUP)));
+    nodes.iter().for_each(|node| await_output(node, "waiting for Kafka"));
+    assert_eq!(nodes.map(|mut node| node.stop().code()), [Some(0); 2]);
 }
