@@ -7,16 +7,15 @@ import random
 import re
 from dataclasses import dataclass
 
-# DuckDB gives null for a division by zero, and for most aggregates of no rows.
+# DuckDB's own division and average give fractions.
 MACROS = """
-    CREATE MACRO zero(x) AS coalesce(x, 0);
-    CREATE MACRO quotient(x, y) AS zero(x::HUGEINT // nullif(y, 0));
-    CREATE MACRO remainder(x, y) AS zero(x::HUGEINT % nullif(y, 0));
-    CREATE MACRO whole_avg(x) AS quotient(sum(x), count(*));
+    CREATE MACRO quotient(x, y) AS x::HUGEINT // nullif(y, 0);
+    CREATE MACRO remainder(x, y) AS x::HUGEINT % nullif(y, 0);
+    CREATE MACRO whole_avg(x) AS quotient(sum(x), count(x));
 """
 # Each table's columns of ids, and its smaller numbers.
 TABLES = {
-    "subscribers": (["id", "community"], ["score", "fraud_risk"]),
+    "subscribers": (["id", "community"], ["score", "fraud_risk", "depth"]),
     "edges": (["src", "dst"], ["weight", "time"]),
     "calls": (["src", "dst"], ["duration", "time"]),
     "links": (["subscriber"], ["value"]),
@@ -73,7 +72,7 @@ class Generator:
 
     def _aggregate(self) -> str:
         value = self._number(1)
-        plain = [f"«¦zero»({function}({value}))" for function in ("sum", "min", "max")]
+        plain = [f"{function}({value})" for function in ("sum", "min", "max", "count")]
         return self._draw.choice([*plain, "count(*)", f"count(DISTINCT {self._key()})", f"«avg¦whole_avg»({value})"])
 
     def _number(self, depth: int) -> str:
@@ -103,7 +102,9 @@ class Generator:
             case 4:
                 return f"starts_with({id}«¦::VARCHAR», '{str(draw.choice(self._ids))[: draw.randint(1, 10)]}')"
             case 5 if self._table == "subscribers":
-                return negation + draw.choice(["flagged", "depth > 9", f"depth «IS NULL¦= {2**64 - 1}»"])
+                of_nulls = ["depth > 9", "depth IS NULL", "depth IN (2, 3)", "(depth > 3) IS NOT TRUE"]
+                in_depths = f"score % 9 IN (SELECT depth FROM subscribers WHERE id % 1000 = {draw.randrange(1100)})"
+                return negation + draw.choice(["flagged", in_depths, *of_nulls])
             case 5 if self._table in KINDS:
                 kind = f"'{draw.choice(KINDS[self._table])}'"
                 answered = ["answered"] if self._table == "calls" else []

@@ -6,6 +6,7 @@ import random
 import signal
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -50,8 +51,8 @@ class Pinned:
         self.duckdb.register("sent", tables.to_arrow(RECORDS))
         self.duckdb.execute(f"""
             CREATE TABLE subscribers AS SELECT id::HUGEINT AS id, community::HUGEINT AS community,
-                score::HUGEINT AS score, risk::HUGEINT AS fraud_risk, flagged = 1 AS flagged, depth::HUGEINT AS depth
-                FROM f JOIN b USING (id);
+                score::HUGEINT AS score, risk::HUGEINT AS fraud_risk, flagged = 1 AS flagged,
+                nullif(depth::HUGEINT, {2**64 - 1}) AS depth FROM f JOIN b USING (id);
             CREATE TABLE edges AS SELECT COLUMNS(*)::HUGEINT FROM e;
             CREATE TABLE calls AS SELECT COLUMNS('src|dst|time|duration')::HUGEINT, kind, answered FROM sent
                 WHERE time + duration + 3600 > {END};
@@ -73,9 +74,9 @@ class Pinned:
         assert (answer["superstep"], answer["cutoff"]) == (self.stamp["superstep"], self.stamp["cutoff"])
         return [tuple(row) for row in answer["rows"]]
 
-    def streamed(self, sql: str) -> list[tuple[Any, ...]]:
+    def streamed(self, sql: str) -> Counter[tuple[Any, ...]]:
         table = parquet(self._request("POST", "query?format=parquet", {"sql": sql, "stream": True}))
-        return sorted(zip(*(column.to_pylist() for column in table.columns), strict=True))
+        return Counter(zip(*(column.to_pylist() for column in table.columns), strict=True))
 
     def release(self) -> None:
         self._request("DELETE", f"pins/{self._pin}")
@@ -129,7 +130,7 @@ def check_query(pinned: Pinned, seed: int, may_stream: bool) -> bool:
     expected = pinned.duckdb.execute(query.for_duckdb).fetchall()
     assert pinned.rows(query.sql) == expected, (seed, query.sql)
     if query.can_stream and may_stream:
-        assert pinned.streamed(query.sql) == sorted(expected), (seed, query.sql)
+        assert pinned.streamed(query.sql) == Counter(expected), (seed, query.sql)
     return bool(expected)
 
 
@@ -216,6 +217,7 @@ def test_a_query_plus_the_alerts_of_its_rule_equals_a_later_query(start: Callabl
         "risk * 2 > score + 9 OR flagged",
         "depth IN (3, 4, 6)",
         "depth IS NOT NULL",
+        "depth > 4",
     ]
     answers: list[list[tidewater.Rows]] = [[] for _ in rules]
     for _ in range(12):

@@ -1,11 +1,11 @@
 //! From the tree of an expression to one that workers can evaluate: names are resolved, and types checked.
 
 use sqlparser::ast::{self, BinaryOperator, FunctionArg, FunctionArgExpr, UnaryOperator};
-use tidewater_programs::ABSENT;
 use tidewater_records::links;
-use tidewater_scan::{Aggregate, Batch, Expr, Operator, Value};
+use tidewater_scan::{Aggregate, Batch, Expr, NULL, Operator, Value};
 
 use crate::error::{Result, invalid};
+use crate::literal::{Comparison, literal, subscriber, text};
 use crate::plan::{Planner, Set};
 use crate::rule::unwatchable;
 use crate::tables::{Field, Table, Type};
@@ -46,6 +46,10 @@ impl Typed {
         Self::new(Expr::Constant(value), if u64::try_from(value).is_ok() { Type::Unsigned } else { Type::Integer })
     }
 
+    fn is(expr: Expr, value: Value, is_negated: bool) -> Self {
+        Self::condition(Expr::Is(Box::new(expr), value), is_negated)
+    }
+
     fn condition(expr: Expr, is_negated: bool) -> Self {
         let plain = Self::new(expr, Type::Boolean);
         if is_negated {
@@ -72,8 +76,29 @@ impl<'a> Binder<'a> {
 
     pub(crate) fn condition(&mut self, tree: &ast::Expr) -> Result<Expr> {
         match self.bind(tree)? {
-            Typed { expr, shown_as: Type::Boolean } => Ok(expr),
+            Typed { expr, shown_as: Type::Boolean } => self.refuse_unknown_times(&expr).map(|()| expr),
             _ => invalid("a value is used where a condition is needed; compare it with something, as in score > 0"),
+        }
+    }
+
+    /// Without a window no edge has a `first_time`, so a condition on it would find nobody, and look like an answer.
+    fn refuse_unknown_times(&self, condition: &Expr) -> Result<()> {
+        let lacks_times = matches!(self.table, Some((Table::Edges, _))) && !self.planner.catalog.has_window;
+        if lacks_times && self.needs_value(condition, &Field::first_time().value()) {
+            return invalid("first_time cannot be compared, since only a cluster with a window keeps it");
+        }
+        Ok(())
+    }
+
+    /// Whether an expression does more with a part than count it, or ask whether it is null.
+    fn needs_value(&self, expr: &Expr, part: &Expr) -> bool {
+        match expr {
+            Expr::Is(_, NULL) => false,
+            &Expr::Column(column @ FIRST_AGGREGATE..) => match &self.aggregates[column - FIRST_AGGREGATE] {
+                Aggregate::Sum(it) | Aggregate::Min(it) | Aggregate::Max(it) => self.needs_value(it, part),
+                Aggregate::Count | Aggregate::CountValues(_) | Aggregate::CountDistinct(_) => false,
+            },
+            _ => expr == part || expr.operands().iter().any(|it| self.needs_value(it, part)),
         }
     }
 
@@ -88,7 +113,7 @@ impl<'a> Binder<'a> {
         if self.table.is_some_and(|(table, _)| table.has_results()) {
             self.planner.note_result_column(field.number);
         }
-        Typed::new(Expr::Column(field.number), field.shown_as)
+        Typed::new(field.value(), field.shown_as)
     }
 
     pub(crate) fn alias(&self, name: &str) -> Result<Option<Typed>> {
@@ -98,8 +123,7 @@ impl<'a> Binder<'a> {
 
     fn name(&self, name: &str) -> Result<Typed> {
         let Some((table, _)) = self.table else { return invalid(format!("a constant is needed in place of {name}")) };
-        let is_visible =
-            |field: &Field| self.keys.as_ref().is_none_or(|keys| keys.contains(&Expr::Column(field.number)));
+        let is_visible = |field: &Field| self.keys.as_ref().is_none_or(|keys| keys.contains(&field.value()));
         match (self.planner.catalog.find(table, name), self.alias(name)?) {
             (Ok(Some(field)), alias) if alias.is_none() || is_visible(&field) => Ok(self.field(&field)),
             (_, Some(alias)) => Ok(alias),
@@ -131,8 +155,10 @@ impl<'a> Binder<'a> {
             ast::Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.chain(tree, op),
             ast::Expr::BinaryOp { left, op, right } => self.binary(left, op, right),
             ast::Expr::Between { expr, negated, low, high } => {
-                let Typed { expr, shown_as } = self.bind(expr)?;
-                let operands = [expr, self.comparable(low, shown_as)?, self.comparable(high, shown_as)?];
+                let value = self.bind(expr)?;
+                let low = self.comparable(low, value.shown_as, Comparison::Order)?;
+                refuse_chain(expr, value.shown_as, low.shown_as)?;
+                let operands = [value.expr, low.expr, self.comparable(high, value.shown_as, Comparison::Order)?.expr];
                 Ok(Typed::condition(Expr::Between(Box::new(operands)), *negated))
             }
             ast::Expr::In { expr, target, negated, .. } => {
@@ -140,17 +166,12 @@ impl<'a> Binder<'a> {
                 let set = self.set(target, shown_as)?;
                 Ok(Typed::condition(Expr::In(Box::new(expr), position_or_push(&mut self.sets, set)), *negated))
             }
-            ast::Expr::IsNull(operand) | ast::Expr::IsNotNull(operand) => {
-                let is_null = match self.bind(operand)? {
-                    Typed { expr, shown_as: Type::Optional } => {
-                        Expr::binary(Operator::Equal, expr, Expr::Constant(ABSENT.into()))
-                    }
-                    _ => Expr::Constant(0),
-                };
-                Ok(Typed::condition(is_null, matches!(tree, ast::Expr::IsNotNull(_))))
-            }
-            ast::Expr::IsTrue(it) | ast::Expr::IsNotFalse(it) => Ok(Typed::condition(self.condition(it)?, false)),
-            ast::Expr::IsFalse(it) | ast::Expr::IsNotTrue(it) => Ok(Typed::condition(self.condition(it)?, true)),
+            ast::Expr::IsNull(it) => Ok(Typed::is(self.bind(it)?.expr, NULL, false)),
+            ast::Expr::IsNotNull(it) => Ok(Typed::is(self.bind(it)?.expr, NULL, true)),
+            ast::Expr::IsTrue(it) => Ok(Typed::is(self.condition(it)?, 1, false)),
+            ast::Expr::IsNotTrue(it) => Ok(Typed::is(self.condition(it)?, 1, true)),
+            ast::Expr::IsFalse(it) => Ok(Typed::is(self.condition(it)?, 0, false)),
+            ast::Expr::IsNotFalse(it) => Ok(Typed::is(self.condition(it)?, 0, true)),
             ast::Expr::Function(function) => self.function(function),
             ast::Expr::Subquery(_) => invalid("a subquery is supported only after IN"),
             ast::Expr::Tuple(_) => invalid("a list of values is supported only after IN"),
@@ -190,33 +211,45 @@ impl<'a> Binder<'a> {
             BinaryOperator::GtEq => (Operator::GreaterOrEqual, Type::Boolean),
             _ => return invalid(format!("the operator {op} is not supported")),
         };
+        let comparison = if matches!(operator, Operator::Equal | Operator::NotEqual) {
+            Comparison::Equality
+        } else {
+            Comparison::Order
+        };
         let operands = if shown_as == Type::Integer {
             [self.number(left)?, self.number(right)?]
-        } else if text(left).is_some() {
+        } else if literal(left).is_some() {
             let right = self.bind(right)?;
-            [self.comparable(left, right.shown_as)?, right.expr]
+            [self.comparable(left, right.shown_as, comparison)?.expr, right.expr]
         } else {
-            let left = self.bind(left)?;
-            [left.expr, self.comparable(right, left.shown_as)?]
+            let first = self.bind(left)?;
+            let second = self.comparable(right, first.shown_as, comparison)?;
+            refuse_chain(left, first.shown_as, second.shown_as)?;
+            [first.expr, second.expr]
         };
         Ok(Typed::new(Expr::Binary(operator, Box::new(operands)), shown_as))
     }
 
     /// Binds what is compared with a value of the type `other`.
-    fn comparable(&mut self, tree: &ast::Expr, other: Type) -> Result<Expr> {
+    fn comparable(&mut self, tree: &ast::Expr, other: Type, comparison: Comparison) -> Result<Typed> {
+        if other == Type::Id
+            && let Some(id) = subscriber(self.planner, tree, comparison)?
+        {
+            return Ok(Typed::number(id.into()));
+        }
         if let (Type::Kind(names), Some(text)) = (other, text(tree)) {
             let position = names.iter().position(|name| name.eq_ignore_ascii_case(text));
             let unknown = || invalid(format!("there is no kind '{text}'; this table has '{}'", names.join("' and '")));
-            return position.map_or_else(unknown, |position| Ok(Expr::Constant(position as Value)));
+            return position.map_or_else(unknown, |position| Ok(Typed::new(Expr::Constant(position as Value), other)));
         }
-        let Typed { expr, shown_as } = self.bind(tree)?;
-        check_comparable(shown_as, other).map(|()| expr)
+        let typed = self.bind(tree)?;
+        check_comparable(typed.shown_as, other).map(|()| typed)
     }
 
     fn set(&mut self, target: &ast::InTarget, member: Type) -> Result<Set> {
         match target {
             ast::InTarget::List(list) => {
-                let values = list.iter().map(|item| match self.comparable(item, member)? {
+                let values = list.iter().map(|item| match self.comparable(item, member, Comparison::Equality)?.expr {
                     Expr::Constant(value) => Ok(value),
                     _ => invalid("a list after IN may have only constants"),
                 });
@@ -267,8 +300,9 @@ impl<'a> Binder<'a> {
         let prefix = digits.parse::<Value>().ok().filter(|_| digits.bytes().all(|byte| byte.is_ascii_digit()));
         let expr = match prefix {
             None => return misused("starts_with"),
-            Some(_) if digits == "0" => Expr::binary(Operator::Equal, number, Expr::Constant(0)),
-            Some(_) if digits.starts_with('0') => Expr::Constant(0),
+            Some(_) if digits.starts_with('0') => {
+                return invalid(format!("no number begins with 0, as '{digits}' does; begin with the country's code"));
+            }
             Some(prefix) => Expr::StartsWith(Box::new(number), prefix),
         };
         Ok(Typed::condition(expr, false))
@@ -282,21 +316,22 @@ impl<'a> Binder<'a> {
         refuse_aggregates(&expr, "another aggregate")?;
         Ok(match (name, shown_as) {
             ("count", _) if is_distinct => self.aggregate(Aggregate::CountDistinct(expr), Type::Unsigned),
-            ("count", Type::Optional) => {
-                let is_present = Expr::binary(Operator::NotEqual, expr, Expr::Constant(ABSENT.into()));
-                self.aggregate(Aggregate::Sum(is_present), Type::Unsigned)
-            }
-            ("count", _) => self.aggregate(Aggregate::Count, Type::Unsigned),
+            ("count", _) => self.count_values(expr),
             ("min", _) => self.aggregate(Aggregate::Min(expr), shown_as),
             ("max", _) => self.aggregate(Aggregate::Max(expr), shown_as),
             (_, Type::Kind(names)) => return not_a_kind(names),
             ("sum", _) => self.aggregate(Aggregate::Sum(expr), Type::Integer),
             _ => {
-                let operands =
-                    [Aggregate::Sum(expr), Aggregate::Count].map(|it| self.aggregate(it, Type::Integer).expr);
-                Typed::new(Expr::Binary(Operator::Divide, Box::new(operands)), Type::Integer)
+                let sum = self.aggregate(Aggregate::Sum(expr.clone()), Type::Integer);
+                Typed::new(Expr::binary(Operator::Divide, sum.expr, self.count_values(expr).expr), Type::Integer)
             }
         })
+    }
+
+    /// Counts the rows in which an expression is not null. A plain column never is.
+    fn count_values(&mut self, expr: Expr) -> Typed {
+        let aggregate = if let Expr::Column(_) = expr { Aggregate::Count } else { Aggregate::CountValues(expr) };
+        self.aggregate(aggregate, Type::Unsigned)
     }
 
     fn aggregate(&mut self, aggregate: Aggregate, shown_as: Type) -> Typed {
@@ -325,16 +360,20 @@ fn literal_value(literal: &ast::Value) -> Result<Typed> {
         ast::Value::Number(..) => invalid(format!("{literal} is not supported: numbers are whole, and fit 128 bits")),
         ast::Value::Boolean(value) => Ok(Typed::condition(Expr::Constant((*value).into()), false)),
         ast::Value::Null => invalid("NULL is supported only in IS NULL and IS NOT NULL"),
-        _ => invalid(format!("the text {literal} is not a value here; write a number without quotes, or use key()")),
+        _ => invalid(format!(
+            "the text {literal} is not a value here; write a time in Unix seconds, \
+             a handset or cell as key({literal}), and a number without quotes"
+        )),
     }
 }
 
-fn text(tree: &ast::Expr) -> Option<&str> {
-    match tree {
-        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) => Some(text),
-        ast::Expr::Nested(inner) => text(inner),
-        _ => None,
+/// In `500 <= score <= 1000`, the outcome of the first comparison is what is compared with 1000, so it always holds.
+fn refuse_chain(left: &ast::Expr, left_type: Type, right_type: Type) -> Result<()> {
+    let is_comparison = matches!(left, ast::Expr::BinaryOp { .. } | ast::Expr::Between { .. });
+    if is_comparison && left_type == Type::Boolean && right_type != Type::Boolean {
+        return invalid("comparisons cannot be chained; join them with AND, or use BETWEEN");
     }
+    Ok(())
 }
 
 fn check_comparable(left: Type, right: Type) -> Result<()> {

@@ -2,8 +2,8 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `syntax` | From text to a tree, within limits on length and depth |
-//! | `tables`, `bind`, `plan` | From that tree to a [`Plan`]: a source of rows, and a pipeline for them |
+//! | `syntax`, `dialect` | From text to a tree, within limits on length, depth and work |
+//! | `tables`, `literal`, `bind`, `plan` | From that tree to a [`Plan`]: a source of rows, and a pipeline for them |
 //! | `access` | Which vertices, and which end of the edges, a plan has to read |
 //! | `execute`, `walk` | Asking the workers, and merging what they send |
 //! | `rule` | The same expressions as the conditions of alerts |
@@ -11,17 +11,22 @@
 //! ```
 //! use tidewater_query::{Catalog, Plan};
 //!
+//! # futures::executor::block_on(async {
 //! let catalog = Catalog::default();
-//! let plan = Plan::new("SELECT src, sum(weight) AS calls FROM edges GROUP BY src", &catalog)?;
+//! let plan = Plan::new("SELECT src, sum(weight) AS calls FROM edges GROUP BY src", &catalog).await?;
 //! assert_eq!(plan.columns()[1].name, "calls");
-//! assert!(Plan::new("SELECT colour FROM edges", &catalog).is_err_and(|fault| fault.to_string().contains("colour")));
+//! let refused = Plan::new("SELECT colour FROM edges", &catalog).await;
+//! assert!(refused.is_err_and(|fault| fault.to_string().contains("colour")));
 //! # Ok::<(), tidewater_query::QueryError>(())
+//! # }).unwrap();
 //! ```
 
 mod access;
 mod bind;
+mod dialect;
 mod error;
 mod execute;
+mod literal;
 mod plan;
 mod rule;
 mod syntax;
@@ -30,7 +35,7 @@ mod tables;
 mod tests;
 mod walk;
 
-pub use tidewater_scan::Value;
+pub use tidewater_scan::{NULL, Value};
 
 pub use self::error::QueryError;
 pub use self::execute::{answer, stream};

@@ -5,14 +5,18 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, SelectItem};
+use tidewater_frontend::Pin;
+use tidewater_model::VertexId;
 use tidewater_protocol::results::ResultColumn;
+use tidewater_records::Numbering;
 use tidewater_scan::{Expr, Grouping, Output, Pipeline, ROWS_MAX, SortKey, Value};
 
 use crate::bind::{Binder, FIRST_AGGREGATE, Typed, position_or_push, refuse_aggregates};
 use crate::error::{Result, invalid};
-use crate::syntax::{DEPTH_MAX, SQL_BYTES_MAX, too_deep, with_query};
+use crate::literal::{Comparison, subscriber};
+use crate::syntax::{DEPTH_MAX, SQL_BYTES_MAX, on_large_stack, parse_query, too_deep};
 use crate::tables::{Catalog, Table, Type};
-use crate::walk::Walk;
+use crate::walk::{LOOKUP_IDS_MAX, Walk};
 
 /// The most columns of an answer or of a group. With [`ROWS_MAX`], it bounds a query's memory.
 const COLUMNS_MAX: usize = 64;
@@ -29,6 +33,8 @@ pub struct Plan {
     pub(crate) pipeline: Pipeline,
     pub(crate) sets: Vec<Set>,
     columns: Vec<Column>,
+    /// The digits that the whole statement takes for ids, though they are national numbers too.
+    doubtful_ids: Vec<VertexId>,
 }
 
 /// One column of an answer.
@@ -58,25 +64,29 @@ pub(crate) struct Planner<'a> {
     depth: Cell<usize>,
     terms: Cell<usize>,
     programs_read: RefCell<BTreeSet<usize>>,
+    doubtful_ids: RefCell<BTreeSet<VertexId>>,
 }
 
-/// A parameter of a function that gives rows: its name, its default and its range.
+/// A parameter of a function that gives rows: its name, its default and its range. Only a subscriber has no default.
 type Parameter = (&'static str, Option<u64>, RangeInclusive<u64>);
 
 impl Plan {
+    /// Plans a query of a pinned superstep. As on every route, digits that are also a national number by `numbering` are
+    /// an id only if the graph has it.
+    pub async fn of(sql: &str, pin: &Pin, numbering: Numbering) -> Result<Self> {
+        let mut catalog = Catalog::of(pin, numbering);
+        let plan = Self::new(sql, &catalog).await?;
+        for ids in plan.doubtful_ids.chunks(LOOKUP_IDS_MAX) {
+            let found = ids.iter().zip(pin.lookup(ids).await?);
+            catalog.absent_ids.extend(found.filter(|(_, result)| result.is_none()).map(|(id, _)| id));
+        }
+        if catalog.absent_ids.is_empty() { Ok(plan) } else { Self::new(sql, &catalog).await }
+    }
+
     /// Plans a query. One that reads a program which has not converged gets one more column, `converged`, which is false.
-    pub fn new(sql: &str, catalog: &Catalog) -> Result<Self> {
-        with_query(sql, |query| {
-            let planner = Planner::new(catalog);
-            let mut plan = planner.query(query)?;
-            if planner.programs_read.take().into_iter().any(|program| !catalog.programs[program].has_converged) {
-                let Output { columns, order, .. } = &mut plan.pipeline.output;
-                columns.insert(plan.columns.len(), Expr::Constant(0));
-                order.iter_mut().for_each(|key| key.column += usize::from(key.column >= plan.columns.len()));
-                plan.columns.push(Column { name: "converged".into(), shown_as: Type::Boolean });
-            }
-            Ok(plan)
-        })
+    pub async fn new(sql: &str, catalog: &Catalog) -> Result<Self> {
+        let (sql, catalog) = (sql.to_owned(), catalog.clone());
+        on_large_stack(move || Planner::new(&catalog).statement(&*parse_query(&sql)?)).await
     }
 
     /// The columns of its answer.
@@ -102,7 +112,13 @@ impl Set {
 
 impl<'a> Planner<'a> {
     pub(crate) fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, depth: Cell::new(0), terms: Cell::new(0), programs_read: RefCell::default() }
+        Self {
+            catalog,
+            depth: Cell::new(0),
+            terms: Cell::new(0),
+            programs_read: RefCell::default(),
+            doubtful_ids: RefCell::default(),
+        }
     }
 
     pub(crate) fn nested<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -131,6 +147,24 @@ impl<'a> Planner<'a> {
         if let ResultColumn::Published { program, .. } = ResultColumn::numbered(number) {
             self.programs_read.borrow_mut().insert(program);
         }
+    }
+
+    /// Whether digits that are also a national number stand for this id.
+    pub(crate) fn takes_as_id(&self, id: VertexId) -> bool {
+        self.doubtful_ids.borrow_mut().insert(id);
+        !self.catalog.absent_ids.contains(&id)
+    }
+
+    fn statement(self, query: &ast::Query) -> Result<Plan> {
+        let mut plan = self.query(query)?;
+        plan.doubtful_ids.extend(self.doubtful_ids.take());
+        if self.programs_read.take().into_iter().any(|program| !self.catalog.programs[program].has_converged) {
+            let Output { columns, order, .. } = &mut plan.pipeline.output;
+            columns.insert(plan.columns.len(), Expr::Constant(0));
+            order.iter_mut().for_each(|key| key.column += usize::from(key.column >= plan.columns.len()));
+            plan.columns.push(Column { name: "converged".into(), shown_as: Type::Boolean });
+        }
+        Ok(plan)
     }
 
     pub(crate) fn query(&self, query: &ast::Query) -> Result<Plan> {
@@ -173,6 +207,7 @@ impl<'a> Planner<'a> {
             source,
             pipeline: Pipeline { filter, grouping, output, sets: Vec::new() },
             sets: binder.sets,
+            doubtful_ids: Vec::new(),
             columns: names.into_iter().zip(selected).map(|(name, it)| Column { name, shown_as: it.shown_as }).collect(),
         })
     }
@@ -236,6 +271,7 @@ impl<'a> Planner<'a> {
         let mut values = [0; N];
         for ((value, tree), (name, default, range)) in values.iter_mut().zip(trees).zip(parameters) {
             *value = match (tree, default) {
+                (Some(tree), None) if let Some(id) = subscriber(self, tree, Comparison::Equality)? => id,
                 (Some(tree), _) => self.constant(tree, &format!("{name} of {function}"), range)?,
                 (None, Some(default)) => default,
                 (None, None) => return invalid(format!("{function} needs the argument {name}")),

@@ -7,18 +7,22 @@ use tidewater_scan::{Batch, Expr};
 use crate::bind::{Binder, refuse_aggregates};
 use crate::error::{QueryError, Result};
 use crate::plan::{Planner, Set};
-use crate::syntax::with_condition;
+use crate::syntax::{on_large_stack, parse_condition};
 use crate::tables::{Catalog, Table};
 
 /// Plans a rule. Its outcome must change only when a row of one program does, in a way that the homes remember.
-pub fn plan_rule(text: &str, catalog: &Catalog) -> Result<Rule> {
-    let (mut condition, sets) = with_condition(text, |tree| {
-        let planner = Planner::new(catalog);
-        let mut binder = Binder::new(&planner, Some((Table::Subscribers, "subscribers")));
-        Ok((binder.condition(tree)?, binder.sets))
-    })?;
+pub async fn plan_rule(text: &str, catalog: &Catalog) -> Result<Rule> {
+    let (text, catalog) = (text.to_owned(), catalog.clone());
+    on_large_stack(move || plan(&text, &catalog)).await
+}
+
+fn plan(text: &str, catalog: &Catalog) -> Result<Rule> {
+    let planner = Planner::new(catalog);
+    let mut binder = Binder::new(&planner, Some((Table::Subscribers, "subscribers")));
+    // As in a `WHERE`, a row for which the condition is null does not match.
+    let mut condition = Expr::Is(Box::new(binder.condition(&parse_condition(text)?)?), 1);
     refuse_aggregates(&condition, "a rule")?;
-    let sets = sets.into_iter().map(|set| match set {
+    let sets = binder.sets.into_iter().map(|set| match set {
         Set::Listed(values) => Ok(values),
         Set::Selected(_) => unwatchable("a rule cannot have a subquery"),
     });
@@ -63,6 +67,10 @@ pub(crate) fn unwatchable<T>(why: impl ToString) -> Result<T> {
 mod tests {
     use super::*;
 
+    fn plan_rule(text: &str, catalog: &Catalog) -> Result<Rule> {
+        futures::executor::block_on(super::plan_rule(text, catalog))
+    }
+
     #[test]
     fn a_rule_is_refused_unless_the_changes_of_one_programs_rows_tell_all_about_it() {
         let catalog = Catalog { stream_time: None, ..crate::tests::catalog() };
@@ -75,7 +83,7 @@ mod tests {
             ("score IN (SELECT weight FROM edges)", "subquery"),
             ("score > stream_time()", "stream_time"),
             ("score < 5", "not in the graph"),
-            ("depth > 5", "not in the graph"),
+            ("depth IS NULL", "not in the graph"),
             ("false", "columns"),
         ] {
             let outcome = plan_rule(text, &catalog);

@@ -3,13 +3,16 @@
 //! The parser knows many dialects' syntax, and a clause that it parsed but the planner ignored would give a wrong
 //! answer. So it is shown only the keywords and symbols that the planner knows, and every other word is a name.
 
+use futures::channel::oneshot;
 use sqlparser::ast;
 use sqlparser::dialect::AnsiDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+use crate::dialect::MeteredDialect;
 use crate::error::{Result, invalid};
+use crate::literal::refuse_grouped_digits;
 
 /// The longest query.
 pub const SQL_BYTES_MAX: usize = 16 << 10;
@@ -37,37 +40,38 @@ pub(crate) fn too_deep<T>() -> Result<T> {
     invalid(format!("the query is nested too deep: the limit is {DEPTH_MAX}, and each + or * of a chain counts"))
 }
 
-/// Parses one statement, and has `plan` read its tree.
-pub(crate) fn with_query<T: Send>(sql: &str, plan: impl FnOnce(&ast::Query) -> Result<T> + Send) -> Result<T> {
-    let statement = |parser: &mut Parser| {
+/// Parses one statement. Call it [`on_large_stack`].
+pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
+    parse(sql, |parser| {
         let query = parser.parse_query()?;
         while parser.consume_token(&Token::SemiColon) {}
         Ok(query)
-    };
-    on_large_stack(|| plan(&*parse(sql, statement)?))
-}
-
-/// The same for what may follow a `WHERE`.
-pub(crate) fn with_condition<T: Send>(sql: &str, plan: impl FnOnce(&ast::Expr) -> Result<T> + Send) -> Result<T> {
-    on_large_stack(|| plan(&parse(sql, |parser| parser.parse_expr())?))
-}
-
-fn on_large_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().name("planner".into()).stack_size(STACK_BYTES);
-        let thread = thread.spawn_scoped(scope, work).expect("a gateway can start threads");
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }
 
+/// The same for what may follow a `WHERE`.
+pub(crate) fn parse_condition(sql: &str) -> Result<ast::Expr> {
+    parse(sql, |parser| parser.parse_expr())
+}
+
+/// Does work on a thread of its own, which leaves the caller's free to serve others, and to give the work up.
+pub(crate) async fn on_large_stack<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (sender, outcome) = oneshot::channel();
+    let thread = std::thread::Builder::new().name("planner".into()).stack_size(STACK_BYTES);
+    thread.spawn(move || drop(sender.send(work()))).expect("a gateway can start threads");
+    outcome.await.expect("the planner does not panic")
+}
+
 fn parse<Tree>(sql: &str, rule: fn(&mut Parser) -> std::result::Result<Tree, ParserError>) -> Result<Tree> {
-    let parser = Parser::new(&AnsiDialect {}).with_recursion_limit(3 * DEPTH_MAX);
-    let mut parser = parser.with_tokens_with_locations(tokens(sql)?);
+    let tokens = tokens(sql)?;
+    let dialect = MeteredDialect::new(tokens.len());
+    let mut parser = Parser::new(&dialect).with_recursion_limit(3 * DEPTH_MAX).with_tokens_with_locations(tokens);
     let outcome = rule(&mut parser).and_then(|tree| match parser.peek_token() {
         next if next.token == Token::EOF => Ok(tree),
         next => parser.expected("the end of the one statement or condition", next),
     });
     outcome.or_else(|error| match error {
+        _ if dialect.is_spent() => malformed("Its nesting takes too long to read"),
         ParserError::RecursionLimitExceeded => too_deep(),
         ParserError::TokenizerError(fault) | ParserError::ParserError(fault) => malformed(fault),
     })
@@ -111,5 +115,6 @@ fn tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
             return malformed(format!("{}{word} is not a number", pair[0].token));
         }
     }
+    refuse_grouped_digits(&tokens)?;
     Ok(tokens)
 }

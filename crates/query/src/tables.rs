@@ -1,22 +1,26 @@
 //! The tables, and the names and types of their columns.
 
+use std::collections::BTreeSet;
+
 use tidewater_cluster::control::Control;
 use tidewater_frontend::{Pin, ReadError, ensure_on};
-use tidewater_model::Time;
-use tidewater_programs::{Counters, Degrees, Meaning, RecentActivity, Schema, WindowActivity};
-use tidewater_protocol::results::{Layout, ResultColumn, Stamp};
+use tidewater_model::{Time, VertexId};
+use tidewater_programs::{ABSENT, Counters, Degrees, Meaning, RecentActivity, Schema, WindowActivity};
+use tidewater_protocol::results::{Layout, ResultColumn, Stamp, edge_columns};
+use tidewater_records::Numbering;
+use tidewater_scan::Expr;
 
 use crate::error::{Result, invalid};
 
-/// What a value stands for, and so how it is shown.
+/// What a value stands for, and so how it is shown. A value of any type may be null.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Type {
     /// 1 or 0. It may be used as a number.
     Boolean,
     /// A number that fits a `u64`.
     Unsigned,
-    /// The same, but [`ABSENT`](tidewater_programs::ABSENT) is shown as null.
-    Optional,
+    /// The same, which is a subscriber's id.
+    Id,
     /// Any number.
     Integer,
     /// A position among these names, which are in alphabetical order.
@@ -24,14 +28,18 @@ pub enum Type {
 }
 
 /// What a query's meaning depends on, besides its text.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub(crate) programs: Vec<Program>,
     /// A rule has none.
     pub(crate) stream_time: Option<Time>,
+    pub(crate) has_window: bool,
+    pub(crate) numbering: Numbering,
+    /// Digits that are known to be no id in the graph, and so are read as a national number.
+    pub(crate) absent_ids: BTreeSet<VertexId>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Program {
     pub(crate) schema: Schema,
     /// An error if it is switched off.
@@ -55,12 +63,14 @@ pub(crate) struct Field {
     pub(crate) name: String,
     pub(crate) number: usize,
     pub(crate) shown_as: Type,
+    /// The condition under which its stored value stands for nothing.
+    null_when: Option<Expr>,
 }
 
 impl Catalog {
     /// The catalog for queries of a pinned superstep.
-    pub fn of(pin: &Pin) -> Self {
-        Self::new(pin.control(), pin.layout(), pin.stamp(), Some(pin.summary().stream_time.time))
+    pub(crate) fn of(pin: &Pin, numbering: Numbering) -> Self {
+        Self { numbering, ..Self::new(pin.control(), pin.layout(), pin.stamp(), Some(pin.summary().stream_time.time)) }
     }
 
     /// The catalog for rules, which belong to no one superstep.
@@ -74,7 +84,12 @@ impl Catalog {
             state: ensure_on(control, layout, number),
             has_converged: stamp.has_converged(number),
         };
-        Self { programs: layout.schemas.iter().enumerate().map(program).collect(), stream_time }
+        Self {
+            programs: layout.schemas.iter().enumerate().map(program).collect(),
+            stream_time,
+            has_window: layout.epoch.settings.window.is_some(),
+            ..Self::default()
+        }
     }
 
     /// What `*` stands for. A program's column has its bare name if that is what the bare name means.
@@ -130,6 +145,26 @@ fn publisher<C: Counters>(column: &str) -> Option<&'static str> {
     C::COLUMNS.contains(&bare).then_some(C::NAME)
 }
 
+impl Field {
+    pub(crate) fn value(&self) -> Expr {
+        let stored = Expr::Column(self.number);
+        match self.null_when.clone() {
+            Some(condition) => Expr::Unless(Box::new([stored, condition])),
+            None => stored,
+        }
+    }
+
+    /// The time of an edge's earliest call, which only a cluster with a window keeps.
+    pub(crate) fn first_time() -> Self {
+        let number = edge_columns::FIRST_TIME;
+        Self { name: "first_time".into(), number, shown_as: Type::Unsigned, null_when: Some(is_absent(number)) }
+    }
+}
+
+fn is_absent(column: usize) -> Expr {
+    Expr::Is(Box::new(Expr::Column(column)), ABSENT.into())
+}
+
 impl Program {
     fn fields(&self, program: usize) -> impl Iterator<Item = Field> {
         (0..self.schema.columns.len()).map(move |column| self.field(program, column))
@@ -138,11 +173,16 @@ impl Program {
     fn field(&self, program: usize, column: usize) -> Field {
         let shown_as = match self.schema.columns[column].meaning {
             Meaning::Boolean | Meaning::Unscored => Type::Boolean,
-            Meaning::Optional => Type::Optional,
-            Meaning::Id | Meaning::Number | Meaning::Share { .. } | Meaning::Fraction { .. } => Type::Unsigned,
+            Meaning::Id => Type::Id,
+            Meaning::Optional | Meaning::Number | Meaning::Share { .. } | Meaning::Fraction { .. } => Type::Unsigned,
         };
         let number = ResultColumn::Published { program, column }.number();
-        Field { name: self.schema.columns[column].name.clone(), number, shown_as }
+        let unscored = self.schema.columns.iter().position(|column| column.meaning == Meaning::Unscored);
+        let unscored = unscored.filter(|_| shown_as == Type::Unsigned);
+        let unscored = unscored.map(|column| Expr::Column(ResultColumn::Published { program, column }.number()));
+        let absent = (self.schema.columns[column].meaning == Meaning::Optional).then(|| is_absent(number));
+        let null_when = absent.into_iter().chain(unscored).reduce(|first, second| Expr::Any(vec![first, second]));
+        Field { name: self.schema.columns[column].name.clone(), number, shown_as, null_when }
     }
 
     fn qualified(&self, field: Field) -> Field {
@@ -157,34 +197,36 @@ impl Table {
 
     /// The columns that do not depend on the programs.
     fn fixed_fields(self) -> Vec<Field> {
-        use Type::{Boolean, Kind, Optional, Unsigned};
-        let field = |(number, &(name, shown_as)): (usize, &(&str, Type))| Field { name: name.into(), number, shown_as };
+        use Type::{Boolean, Id, Kind, Unsigned};
+        let field = |(number, &(name, shown_as)): (usize, &(&str, Type))| Field {
+            name: name.into(),
+            number,
+            shown_as,
+            null_when: None,
+        };
         let in_order = |columns: &[(&str, Type)]| columns.iter().enumerate().map(field).collect();
-        let id = field((ResultColumn::Id.number(), &("id", Unsigned)));
+        let id = field((ResultColumn::Id.number(), &("id", Id)));
         match self {
             Self::Subscribers => vec![id],
             Self::Reached => vec![field((ResultColumn::Hops.number(), &("hops", Unsigned))), id],
             Self::Calls => in_order(&[
-                ("src", Unsigned),
-                ("dst", Unsigned),
+                ("src", Id),
+                ("dst", Id),
                 ("time", Unsigned),
                 ("duration", Unsigned),
                 ("kind", Kind(&["sms", "voice"])),
                 ("answered", Boolean),
             ]),
             Self::Links => in_order(&[
-                ("subscriber", Unsigned),
+                ("subscriber", Id),
                 ("kind", Kind(&["cell", "imei"])),
                 ("value", Unsigned),
                 ("time", Unsigned),
             ]),
-            Self::Edges => in_order(&[
-                ("src", Unsigned),
-                ("dst", Unsigned),
-                ("weight", Unsigned),
-                ("time", Unsigned),
-                ("first_time", Optional),
-            ]),
+            Self::Edges => {
+                let known = in_order(&[("src", Id), ("dst", Id), ("weight", Unsigned), ("time", Unsigned)]);
+                [known, vec![Field::first_time()]].concat()
+            }
         }
     }
 }

@@ -1,5 +1,9 @@
 //! The planner's refusals, its choices of what to read, and a fuzzer. The Python tests hold answers against DuckDB's.
 
+mod literals;
+mod nestings;
+mod nulls;
+
 use std::sync::Arc;
 
 use tidewater_frontend::ReadError;
@@ -22,11 +26,15 @@ pub(crate) fn catalog() -> Catalog {
         program("first", &[("community", Meaning::Id), ("score", Meaning::Number), ("flagged", Meaning::Boolean)]),
         program("second", &[("score", Meaning::Number), ("depth", Meaning::Optional)]),
     ];
-    Catalog { programs, stream_time: Some(1000) }
+    Catalog { programs, stream_time: Some(1000), has_window: true, ..Catalog::default() }
+}
+
+fn plan(sql: &str, catalog: &Catalog) -> Result<Plan, QueryError> {
+    futures::executor::block_on(Plan::new(sql, catalog))
 }
 
 fn names(sql: &str, catalog: &Catalog) -> String {
-    Vec::from_iter(Plan::new(sql, catalog).unwrap().columns().iter().map(|column| column.name.clone())).join(" ")
+    Vec::from_iter(plan(sql, catalog).unwrap().columns().iter().map(|column| column.name.clone())).join(" ")
 }
 
 /// A plan's pipeline, in which every subquery has found nothing.
@@ -44,7 +52,7 @@ fn run(plan: &Plan, values: &[Value]) -> Vec<Value> {
 }
 
 fn assert_refused(sql: &str, fault: &str) {
-    match Plan::new(sql, &catalog()) {
+    match plan(sql, &catalog()) {
         Err(QueryError::Invalid(detail)) => assert!(detail.contains(fault), "{sql:.80}: {detail}"),
         other => panic!("{sql:.80}: {:?}", other.map(drop)),
     }
@@ -85,7 +93,7 @@ fn a_refusal_names_the_fault() {
         ("SELECT src FROM edges ORDER BY 2", "position"),
         ("SELECT src FROM edges WHERE weight", "condition"),
         ("SELECT src FROM edges WHERE weight > 0.5", "0.5"),
-        ("SELECT src FROM edges WHERE src = '44'", "'44'"),
+        ("SELECT src FROM edges WHERE weight = '44'", "'44'"),
         ("SELECT src FROM edges WHERE src IN (dst)", "constants"),
         ("SELECT src FROM edges WHERE src IN (SELECT * FROM edges)", "one column"),
         ("SELECT src FROM edges e WHERE src IN (SELECT id FROM subscribers WHERE id = e.dst)", "correlated"),
@@ -106,7 +114,7 @@ fn a_refusal_names_the_fault() {
 
 #[test]
 fn a_handset_is_named_as_it_is_in_a_write() {
-    let plan = Plan::new("SELECT key('35-209900-176148-1'), key('352099001761481.0') FROM edges", &catalog());
+    let plan = plan("SELECT key('35-209900-176148-1'), key('352099001761481.0') FROM edges", &catalog());
     assert_eq!(run(&plan.unwrap(), &[1]), [352_099_001_761_481; 2]);
 }
 
@@ -132,7 +140,7 @@ fn no_length_or_depth_overflows_the_stack_or_takes_long() {
     let nested = |depth| selecting(&format!("{}src{}", "(".repeat(depth), ")".repeat(depth)));
     assert_refused(&nested(65), "too deep");
     for sql in [nested(64), selecting(&(filled("src=1 OR ") + "true"))] {
-        assert_eq!(run(&Plan::new(&sql, &catalog()).unwrap(), &[1]), [1]);
+        assert_eq!(run(&plan(&sql, &catalog()).unwrap(), &[1]), [1]);
     }
 }
 
@@ -142,7 +150,7 @@ fn a_bare_name_is_the_first_programs_and_never_falls_to_another_while_that_is_of
     assert_eq!(names("SELECT * FROM path(1, 2)", &catalog), "hops id community score flagged second_score depth");
     assert_eq!(names("SELECT COUNT(*), max(First_Score) AS \"Top\" FROM subscribers", &catalog), "count(*) Top");
     catalog.programs[0].state = Err(ReadError::Unavailable);
-    assert!(matches!(Plan::new("SELECT score FROM subscribers", &catalog), Err(QueryError::Read(_))));
+    assert!(matches!(plan("SELECT score FROM subscribers", &catalog), Err(QueryError::Read(_))));
     assert_eq!(names("SELECT *, second_score FROM subscribers", &catalog), "id second_score second_depth second_score");
 }
 
@@ -153,23 +161,19 @@ fn an_answer_that_rests_on_unconverged_results_says_so() {
     assert_eq!(names("SELECT score FROM subscribers", &catalog), "score");
     let sql = "SELECT src FROM edges WHERE dst NOT IN (SELECT depth FROM subscribers) ORDER BY -weight";
     assert_eq!(names(sql, &catalog), "src converged");
-    assert_eq!(
-        run(&Plan::new(sql, &catalog).unwrap(), &[4, 5]),
-        [5, 0, -5, 4, 0, -4],
-        "the key of the order comes last"
-    );
+    assert_eq!(run(&plan(sql, &catalog).unwrap(), &[4, 5]), [5, 0, -5, 4, 0, -4], "the key of the order comes last");
 }
 
 #[test]
 fn an_alias_hides_a_column_only_where_the_column_cannot_be_meant() {
     let sql = "SELECT src % 2, sum(weight) AS weight FROM edges WHERE weight > 1 GROUP BY 1 \
                HAVING weight > 7 AND min(weight) = 3";
-    assert_eq!(run(&Plan::new(sql, &catalog()).unwrap(), &[1, 2, 3, 4, 5]), [1, 8]);
+    assert_eq!(run(&plan(sql, &catalog()).unwrap(), &[1, 2, 3, 4, 5]), [1, 8]);
 }
 
 #[test]
 fn only_the_vertices_and_the_end_that_a_condition_needs_are_read() {
-    let pipeline = |rest: &str| pipeline_of(&Plan::new(&format!("SELECT dst FROM edges {rest}"), &catalog()).unwrap());
+    let pipeline = |rest: &str| pipeline_of(&plan(&format!("SELECT dst FROM edges {rest}"), &catalog()).unwrap());
     let named = |rest| named_ids(&pipeline(rest), [SRC, DST]);
     assert_eq!(named("WHERE src IN (3, -1, 2) AND weight = 1"), Some([vec![2, 3], vec![]]));
     assert_eq!(named("WHERE 1 + 1 = src OR (dst = 7 AND src IN (4, 5))"), Some([vec![2], vec![7]]));
@@ -212,7 +216,7 @@ fn no_mutation_of_a_query_makes_the_planner_or_its_plan_panic() {
         }
         let sql = query.join(" ");
         let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            Plan::new(&sql, &catalog).map(|plan| run(&plan, &[0, 1, 1, 37, u64::MAX.into()])).is_ok()
+            plan(&sql, &catalog).map(|plan| run(&plan, &[0, 1, 1, 37, u64::MAX.into()])).is_ok()
         }));
         planned += usize::from(outcome.unwrap_or_else(|_| panic!("seed {seed}: {sql}")));
     }

@@ -45,7 +45,7 @@ impl Batch {
             // The loop has no branch, since a condition's outcomes are seldom predictable.
             for (row, &outcome) in condition.evaluate(self, sets).iter().enumerate() {
                 kept[count] = row;
-                count += usize::from(outcome != 0);
+                count += usize::from(outcome > 0);
             }
             for column in self.columns.iter_mut().filter(|column| column.len() > count) {
                 kept[..count].iter().enumerate().for_each(|(place, &row)| column[place] = column[row]);

@@ -1,11 +1,13 @@
-//! Expressions over the columns of a row. None can fail: arithmetic saturates, and division by zero gives 0.
+//! Expressions over the columns of a row. None can fail: arithmetic saturates, and division by zero gives null.
+//!
+//! Null is SQL's: an operation on it gives null, unless its value could not matter.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Value};
+use crate::{Batch, NULL, Value};
 
 /// An expression. Whoever makes one bounds its depth.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +28,10 @@ pub enum Expr {
     In(Box<Expr>, usize),
     /// Whether a value's decimal digits begin with those of a positive number.
     StartsWith(Box<Expr>, Value),
+    /// Whether a value is this one, which may be null. The outcome is never null.
+    Is(Box<Expr>, Value),
+    /// The first, or null if the second holds.
+    Unless(Box<[Expr; 2]>),
 }
 
 /// An operator with two operands.
@@ -65,20 +71,33 @@ impl Expr {
             Self::Between(operands) => {
                 let [values, lows, highs] = operands.each_ref().map(of);
                 let rows = values.iter().zip(pairs(&lows, &highs));
-                rows.map(|(value, (low, high))| (low..=high).contains(value).into()).collect()
+                rows.map(|(value, (low, high))| and(at_most(low, *value), at_most(*value, high))).collect()
             }
             Self::All(conditions) => conditions.iter().fold(constant(1), |so_far, condition| {
-                pairs(&so_far, &of(condition)).map(|(left, right)| left & Value::from(right != 0)).collect()
+                pairs(&so_far, &of(condition)).map(|(left, right)| and(left, right)).collect()
             }),
             Self::Any(conditions) => conditions.iter().fold(constant(0), |so_far, condition| {
-                pairs(&so_far, &of(condition)).map(|(left, right)| left | Value::from(right != 0)).collect()
+                pairs(&so_far, &of(condition)).map(|(left, right)| or(left, right)).collect()
             }),
             Self::In(operand, set) => {
-                of(operand).iter().map(|value| sets[*set].binary_search(value).is_ok().into()).collect()
+                let set = &sets[*set];
+                let if_missing = if set.first() == Some(&NULL) { NULL } else { 0 };
+                let is_member = |value: &Value| match *value {
+                    NULL if !set.is_empty() => NULL,
+                    _ if set.binary_search(value).is_ok() => 1,
+                    _ => if_missing,
+                };
+                of(operand).iter().map(is_member).collect()
             }
             Self::StartsWith(operand, prefix) => {
                 let bounds = prefix_bounds(*prefix);
-                of(operand).iter().map(|value| (bounds.partition_point(|bound| bound <= value) % 2) as Value).collect()
+                let starts = |value| (bounds.partition_point(|&bound| bound <= value) % 2) as Value;
+                of(operand).iter().map(|&value| if value == NULL { NULL } else { starts(value) }).collect()
+            }
+            Self::Is(operand, wanted) => of(operand).iter().map(|value| (value == wanted).into()).collect(),
+            Self::Unless(operands) => {
+                let [values, conditions] = operands.each_ref().map(of);
+                pairs(&values, &conditions).map(|(value, condition)| if condition > 0 { NULL } else { value }).collect()
             }
         })
     }
@@ -87,10 +106,10 @@ impl Expr {
     pub fn operands(&self) -> &[Self] {
         match self {
             Self::Column(_) | Self::Constant(_) => &[],
-            Self::Binary(_, operands) => &**operands,
+            Self::Binary(_, operands) | Self::Unless(operands) => &**operands,
             Self::Between(operands) => &**operands,
             Self::All(operands) | Self::Any(operands) => operands,
-            Self::In(operand, _) | Self::StartsWith(operand, _) => std::slice::from_ref(operand),
+            Self::In(operand, _) | Self::StartsWith(operand, _) | Self::Is(operand, _) => std::slice::from_ref(operand),
         }
     }
 
@@ -98,10 +117,10 @@ impl Expr {
     pub fn operands_mut(&mut self) -> &mut [Self] {
         match self {
             Self::Column(_) | Self::Constant(_) => &mut [],
-            Self::Binary(_, operands) => &mut **operands,
+            Self::Binary(_, operands) | Self::Unless(operands) => &mut **operands,
             Self::Between(operands) => &mut **operands,
             Self::All(operands) | Self::Any(operands) => operands,
-            Self::In(operand, _) | Self::StartsWith(operand, _) => std::slice::from_mut(operand),
+            Self::In(operand, _) | Self::StartsWith(operand, _) | Self::Is(operand, _) => std::slice::from_mut(operand),
         }
     }
 
@@ -128,21 +147,47 @@ impl Operator {
     /// Each arm is a loop of its own, so that the operator is chosen once for a batch.
     fn apply(self, pairs: impl Iterator<Item = (Value, Value)>) -> Vec<Value> {
         match self {
-            Self::Add => pairs.map(|(left, right)| left.saturating_add(right)).collect(),
-            Self::Subtract => pairs.map(|(left, right)| left.saturating_sub(right)).collect(),
-            Self::Multiply => pairs.map(|(left, right)| left.saturating_mul(right)).collect(),
-            Self::Divide => {
-                pairs.map(|(left, right)| if right == 0 { 0 } else { left.saturating_div(right) }).collect()
-            }
-            Self::Remainder => pairs.map(|(left, right)| left.checked_rem(right).unwrap_or(0)).collect(),
-            Self::Equal => pairs.map(|(left, right)| (left == right).into()).collect(),
-            Self::NotEqual => pairs.map(|(left, right)| (left != right).into()).collect(),
-            Self::Less => pairs.map(|(left, right)| (left < right).into()).collect(),
-            Self::LessOrEqual => pairs.map(|(left, right)| (left <= right).into()).collect(),
-            Self::Greater => pairs.map(|(left, right)| (left > right).into()).collect(),
-            Self::GreaterOrEqual => pairs.map(|(left, right)| (left >= right).into()).collect(),
+            Self::Add => each(pairs, Value::saturating_add),
+            Self::Subtract => each(pairs, Value::saturating_sub),
+            Self::Multiply => each(pairs, Value::saturating_mul),
+            Self::Divide => each(without_zero_divisors(pairs), |left, right| left / right),
+            Self::Remainder => each(without_zero_divisors(pairs), |left, right| left % right),
+            Self::Equal => each(pairs, |left, right| left == right),
+            Self::NotEqual => each(pairs, |left, right| left != right),
+            Self::Less => each(pairs, |left, right| left < right),
+            Self::LessOrEqual => each(pairs, |left, right| left <= right),
+            Self::Greater => each(pairs, |left, right| left > right),
+            Self::GreaterOrEqual => each(pairs, |left, right| left >= right),
         }
     }
+}
+
+fn each<T: Into<Value>>(
+    pairs: impl Iterator<Item = (Value, Value)>,
+    operation: impl Fn(Value, Value) -> T,
+) -> Vec<Value> {
+    pairs.map(|(left, right)| unless_null(left, right, &operation)).collect()
+}
+
+#[inline]
+fn unless_null<T: Into<Value>>(left: Value, right: Value, operation: impl Fn(Value, Value) -> T) -> Value {
+    if left == NULL || right == NULL { NULL } else { operation(left, right).into().max(-Value::MAX) }
+}
+
+fn without_zero_divisors(pairs: impl Iterator<Item = (Value, Value)>) -> impl Iterator<Item = (Value, Value)> {
+    pairs.map(|(left, right)| (left, if right == 0 { NULL } else { right }))
+}
+
+fn at_most(left: Value, right: Value) -> Value {
+    unless_null(left, right, |left, right| left <= right)
+}
+
+fn and(left: Value, right: Value) -> Value {
+    if left == 0 || right == 0 { 0 } else { unless_null(left, right, |_, _| true) }
+}
+
+fn or(left: Value, right: Value) -> Value {
+    if left > 0 || right > 0 { 1 } else { unless_null(left, right, |_, _| false) }
 }
 
 fn pairs(left: &[Value], right: &[Value]) -> impl Iterator<Item = (Value, Value)> {
@@ -167,14 +212,14 @@ mod tests {
     fn arithmetic_saturates_truncates_and_never_fails() {
         for (operator, left, right, expected) in [
             (Operator::Add, Value::MAX, 1, Value::MAX),
-            (Operator::Subtract, Value::MIN, 1, Value::MIN),
-            (Operator::Multiply, Value::MAX, -2, Value::MIN),
+            (Operator::Subtract, -Value::MAX, 1, -Value::MAX),
+            (Operator::Multiply, Value::MAX, -2, -Value::MAX),
             (Operator::Divide, -7, 2, -3),
-            (Operator::Divide, 7, 0, 0),
-            (Operator::Divide, Value::MIN, -1, Value::MAX),
+            (Operator::Divide, 7, 0, NULL),
+            (Operator::Divide, -Value::MAX, -1, Value::MAX),
             (Operator::Remainder, -7, 2, -1),
-            (Operator::Remainder, 7, 0, 0),
-            (Operator::Remainder, Value::MIN, -1, 0),
+            (Operator::Remainder, 7, 0, NULL),
+            (Operator::Remainder, -Value::MAX, -1, 0),
         ] {
             assert_eq!(operator.apply([(left, right)].into_iter()), [expected], "{left} {operator:?} {right}");
         }
@@ -182,7 +227,7 @@ mod tests {
 
     #[test]
     fn a_prefix_matches_as_it_does_in_text() {
-        let values = Vec::from_iter((-20..2000).chain([u64::MAX.into(), Value::MAX, Value::MAX / 10, Value::MIN]));
+        let values = Vec::from_iter((-20..2000).chain([u64::MAX.into(), Value::MAX, Value::MAX / 10, -Value::MAX]));
         let batch = Batch::new(values.len(), vec![values.clone()]);
         for prefix in [1, 9, 10, 17, 18, 99, 170, 1999, Value::MAX] {
             let expected = values.iter().map(|value| value.to_string().starts_with(&prefix.to_string()).into());

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::row_set::RowSet;
-use crate::{Batch, Expr, OverBudget, ROWS_MAX, Value};
+use crate::{Batch, Expr, NULL, OverBudget, ROWS_MAX, Value};
 
 /// Makes one row of each group of rows. Its columns are the keys, and then the aggregates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,11 +16,12 @@ pub struct Grouping {
     pub having: Vec<Expr>,
 }
 
-/// A value that is computed over the rows of a group. Over no rows, each is 0.
+/// A value that is computed over the rows of a group. Nulls are passed over. With no other value, a count is 0 and the rest are null.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Aggregate {
     Count,
+    CountValues(Expr),
     CountDistinct(Expr),
     Sum(Expr),
     Min(Expr),
@@ -30,7 +31,7 @@ pub enum Aggregate {
 /// One aggregate of one group, so far.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Accumulator {
-    value: Value,
+    value: Option<Value>,
     /// How often a sum has wrapped upwards, less how often downwards. A sum that saturated on the way would depend on
     /// the order of its rows.
     wraps: i64,
@@ -58,17 +59,18 @@ impl Aggregate {
     pub fn operand(&self) -> Option<&Expr> {
         match self {
             Self::Count => None,
-            Self::CountDistinct(operand) | Self::Sum(operand) | Self::Min(operand) | Self::Max(operand) => {
-                Some(operand)
-            }
+            Self::CountValues(operand)
+            | Self::CountDistinct(operand)
+            | Self::Sum(operand)
+            | Self::Min(operand)
+            | Self::Max(operand) => Some(operand),
         }
     }
 
     fn identity(&self) -> Accumulator {
         let value = match self {
-            Self::Min(_) => Value::MAX,
-            Self::Max(_) => Value::MIN,
-            Self::Count | Self::CountDistinct(_) | Self::Sum(_) => 0,
+            Self::Count | Self::CountValues(_) | Self::CountDistinct(_) => Some(0),
+            Self::Sum(_) | Self::Min(_) | Self::Max(_) => None,
         };
         Accumulator { value, wraps: 0 }
     }
@@ -77,18 +79,23 @@ impl Aggregate {
 impl Accumulator {
     #[inline]
     fn add(&mut self, value: Value) {
-        let (sum, has_wrapped) = self.value.overflowing_add(value);
-        self.value = sum;
+        let (sum, has_wrapped) = self.value.unwrap_or(0).overflowing_add(value);
+        self.value = Some(sum);
         if has_wrapped {
             self.wraps += value.signum() as i64;
         }
     }
 
+    #[inline]
+    fn keep(&mut self, value: Value, better: impl Fn(Value, Value) -> Value) {
+        self.value = Some(better(self.value.unwrap_or(value), value));
+    }
+
     fn total(self) -> Value {
         match self.wraps {
-            0 => self.value,
+            0 => self.value.map_or(NULL, |value| value.max(-Value::MAX)),
             1.. => Value::MAX,
-            _ => Value::MIN,
+            _ => -Value::MAX,
         }
     }
 }
@@ -117,7 +124,12 @@ impl Groups {
         }));
         for (number, aggregate) in grouping.aggregates.iter().enumerate() {
             let values = aggregate.operand().unwrap_or(&Expr::Constant(1)).evaluate(batch, sets);
-            self.accumulate(number, aggregate, groups.iter().copied().zip(values.iter().copied()));
+            let values = groups.iter().copied().zip(values.iter().copied());
+            let values = values.filter(|&(_, value)| value != NULL);
+            match aggregate {
+                Aggregate::CountValues(_) => self.accumulate(number, aggregate, values.map(|(group, _)| (group, 1))),
+                _ => self.accumulate(number, aggregate, values),
+            }
         }
         self.check_budget()
     }
@@ -132,7 +144,11 @@ impl Groups {
                 self.accumulate(number, aggregate, pairs.map(|pair| (groups[pair[0] as usize], pair[1])));
             } else {
                 let parts = groups.iter().copied().zip(&partial.accumulators[number]);
-                self.accumulate(number, aggregate, parts.clone().map(|(group, part)| (group, part.value)));
+                self.accumulate(
+                    number,
+                    aggregate,
+                    parts.clone().filter_map(|(group, part)| Some((group, part.value?))),
+                );
                 parts.for_each(|(group, part)| self.accumulators[number][group].wraps += part.wraps);
             }
         }
@@ -143,9 +159,11 @@ impl Groups {
         let totals = &mut self.accumulators[number];
         totals.resize(self.keys.len(), aggregate.identity());
         match aggregate {
-            Aggregate::Count | Aggregate::Sum(_) => values.for_each(|(group, value)| totals[group].add(value)),
-            Aggregate::Min(_) => values.for_each(|(group, value)| totals[group].value = totals[group].value.min(value)),
-            Aggregate::Max(_) => values.for_each(|(group, value)| totals[group].value = totals[group].value.max(value)),
+            Aggregate::Count | Aggregate::CountValues(_) | Aggregate::Sum(_) => {
+                values.for_each(|(group, value)| totals[group].add(value))
+            }
+            Aggregate::Min(_) => values.for_each(|(group, value)| totals[group].keep(value, Value::min)),
+            Aggregate::Max(_) => values.for_each(|(group, value)| totals[group].keep(value, Value::max)),
             Aggregate::CountDistinct(_) => values.for_each(|(group, value)| {
                 let (_, is_new) = self.counted[number].insert(&[group as Value, value]);
                 totals[group].add(is_new.into());
@@ -170,7 +188,7 @@ impl Groups {
     pub(crate) fn drain(&mut self, grouping: &Grouping) -> Batch {
         let width = grouping.keys.len();
         if width == 0 && self.keys.len() == 0 {
-            return Batch::new(1, vec![vec![0]; grouping.aggregates.len()]);
+            return Batch::new(1, grouping.aggregates.iter().map(|it| vec![it.identity().total()]).collect());
         }
         let keys = (0..width).map(|key| self.keys.cells().iter().skip(key).step_by(width).copied().collect());
         let totals = self.accumulators.iter_mut().map(|totals| totals.drain(..).map(Accumulator::total).collect());

@@ -41,8 +41,11 @@ pub use self::groups::{Aggregate, Grouping};
 pub use self::output::{Output, SortKey};
 pub use self::pipeline::{Execution, Partial, Pipeline};
 
-/// What every expression gives. It holds any id, and the sum of any column. A condition is 1 or 0.
+/// What every expression gives. It holds any id, and the sum of any column. A condition is 1, 0 or [`NULL`].
 pub type Value = i128;
+
+/// SQL's null. No number is this, since arithmetic saturates just above it.
+pub const NULL: Value = Value::MIN;
 
 /// The most rows, groups, distinct values or values of a subquery that a query may have.
 pub const ROWS_MAX: usize = 100_000;

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use crate::row_set::RowSet;
-use crate::{Batch, Expr, Value};
+use crate::{Batch, Expr, NULL, Value};
 
 /// Under a limit, at least this many rows gather before the worst are dropped.
 const GATHERED_ROWS_MIN: usize = 64;
@@ -23,7 +23,7 @@ pub struct Output {
     pub limit: Option<usize>,
 }
 
-/// One of the output's columns, by which its rows are ordered.
+/// One of the output's columns, by which its rows are ordered. Nulls come last in both directions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct SortKey {
@@ -92,8 +92,9 @@ impl Collector {
     #[inline]
     fn compare(&self, row: impl Fn(usize) -> Value, other: &[Value]) -> Ordering {
         let mut orderings = self.order.iter().map(|key| {
-            let ordering = row(key.column).cmp(&other[key.column]);
-            if key.is_descending { ordering.reverse() } else { ordering }
+            let (own, other) = (row(key.column), other[key.column]);
+            // Null is the least value, so it is last already in a descending order.
+            if key.is_descending || own == NULL || other == NULL { other.cmp(&own) } else { own.cmp(&other) }
         });
         orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
     }

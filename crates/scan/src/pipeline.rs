@@ -123,7 +123,7 @@ impl Execution {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::SortKey;
+    use crate::{NULL, SortKey};
 
     const VALUE: Expr = Expr::Column(0);
 
@@ -151,15 +151,16 @@ mod tests {
         for share in 1..=5 {
             assert_eq!(run(&sum, &[Value::MAX, Value::MAX, 5, -Value::MAX, -Value::MAX], share), Ok(vec![5]));
             assert_eq!(run(&sum, &[Value::MAX, Value::MAX, -5], share), Ok(vec![Value::MAX]));
-            assert_eq!(run(&sum, &[Value::MIN, -1, 0], share), Ok(vec![Value::MIN]));
+            assert_eq!(run(&sum, &[-Value::MAX, -1, 0], share), Ok(vec![-Value::MAX]));
+            assert_eq!(run(&sum, &[-Value::MAX, -1, NULL, 3], share), Ok(vec![2 - Value::MAX]));
         }
     }
 
     #[test]
-    fn over_no_rows_each_aggregate_is_zero_and_there_are_no_groups() {
+    fn over_no_rows_a_count_is_zero_the_rest_are_null_and_there_are_no_groups() {
         let aggregates = vec![Aggregate::Count, Aggregate::Min(VALUE), Aggregate::Max(VALUE)];
         let of_none = |keys| Pipeline { filter: vec![Expr::Constant(0)], ..aggregating(keys, aggregates.clone()) };
-        assert_eq!(run(&of_none(Vec::new()), &[4, 5], 1), Ok(vec![0, 0, 0]));
+        assert_eq!(run(&of_none(Vec::new()), &[4, 5], 1), Ok(vec![0, NULL, NULL]));
         assert_eq!(run(&of_none(vec![VALUE]), &[4, 5], 1), Ok(Vec::new()));
     }
 

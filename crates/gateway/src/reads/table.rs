@@ -13,6 +13,7 @@ use parquet::schema::types::Type;
 use serde::{Serialize, Serializer};
 use tidewater_api::ExportFormat;
 use tidewater_programs::ABSENT;
+use tidewater_query::NULL;
 
 use crate::refusal::Refusal;
 
@@ -21,11 +22,26 @@ const ROW_GROUP_BYTES: usize = 16 << 20;
 const DECIMAL_DIGITS: u32 = 38;
 
 /// The integers of a table: `u64` in an export, and `i128` in a query's answer.
-pub trait Cell: Copy + Into<i128> + itoa::Integer + Serialize + Send + Sync + 'static {}
+pub trait Cell: Copy + Into<i128> + itoa::Integer + Serialize + Send + Sync + 'static {
+    /// The value that stands for nothing in a column of this form, if any does.
+    fn null(form: Form) -> Option<i128>;
 
-impl Cell for u64 {}
+    fn is_null(self, form: Form) -> bool {
+        Self::null(form) == Some(self.into())
+    }
+}
 
-impl Cell for i128 {}
+impl Cell for u64 {
+    fn null(form: Form) -> Option<i128> {
+        matches!(form, Form::Optional).then_some(ABSENT.into())
+    }
+}
+
+impl Cell for i128 {
+    fn null(_: Form) -> Option<i128> {
+        Some(NULL)
+    }
+}
 
 /// One column of a table.
 #[derive(Clone, Debug)]
@@ -83,9 +99,9 @@ impl<C: Cell> Serialize for JsonCell<C> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(form, cell) = *self;
         match form {
-            Form::Integer | Form::Wide | Form::Bytes => cell.serialize(serializer),
+            _ if cell.is_null(form) => serializer.serialize_none(),
+            Form::Integer | Form::Wide | Form::Optional | Form::Bytes => cell.serialize(serializer),
             Form::Boolean => serializer.serialize_bool(cell.into() != 0),
-            Form::Optional => (!is_absent(cell)).then_some(cell).serialize(serializer),
             Form::Over(divisor) => serializer.serialize_f64(cell.into() as f64 / divisor),
             Form::Name(names) => serializer.serialize_str(names[cell.into() as usize]),
         }
@@ -113,7 +129,9 @@ impl<C: Cell> Encoder<C> {
                 header.write_record(columns.iter().map(|column| &column.name)).map_err(Refusal::unavailable)?;
                 Output::Csv(header.into_inner().map_err(Refusal::unavailable)?)
             }
-            ExportFormat::Parquet => Output::Parquet { writer: Box::new(parquet_writer(&columns)?), cells: Vec::new() },
+            ExportFormat::Parquet => {
+                Output::Parquet { writer: Box::new(parquet_writer::<C>(&columns)?), cells: Vec::new() }
+            }
         };
         Ok(Self { columns, output })
     }
@@ -178,15 +196,11 @@ fn rows<'a, C: Cell>(columns: &[Column], mut cells: &'a [C]) -> impl Iterator<It
     })
 }
 
-fn is_absent(cell: impl Cell) -> bool {
-    cell.into() == i128::from(ABSENT)
-}
-
 fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[impl Cell]) {
     for (column, &cell) in columns.iter().zip(row) {
         match column.form {
             // Readers of CSV skip an empty line.
-            Form::Optional if is_absent(cell) => text.extend(if row.len() == 1 { &b"\"\""[..] } else { b"" }),
+            form if cell.is_null(form) => text.extend(if row.len() == 1 { &b"\"\""[..] } else { b"" }),
             Form::Integer | Form::Wide | Form::Boolean | Form::Optional | Form::Bytes => {
                 text.extend(itoa::Buffer::new().format(cell).as_bytes());
             }
@@ -199,25 +213,23 @@ fn write_line(text: &mut Vec<u8>, columns: &[Column], row: &[impl Cell]) {
     text.push(b'\n');
 }
 
-fn parquet_writer(columns: &[Column]) -> Result<SerializedFileWriter<Vec<u8>>, ParquetError> {
+fn parquet_writer<C: Cell>(columns: &[Column]) -> Result<SerializedFileWriter<Vec<u8>>, ParquetError> {
     let field = |Column { name, form }: &Column| {
-        let required = |physical, logical| {
-            Type::primitive_type_builder(name, physical)
-                .with_logical_type(logical)
-                .with_repetition(Repetition::REQUIRED)
+        let repetition = if C::null(*form).is_some() { Repetition::OPTIONAL } else { Repetition::REQUIRED };
+        let primitive = |physical, logical| {
+            Type::primitive_type_builder(name, physical).with_logical_type(logical).with_repetition(repetition)
         };
-        let unsigned = || required(PhysicalType::INT64, Some(LogicalType::integer(64, false)));
+        let unsigned = || primitive(PhysicalType::INT64, Some(LogicalType::integer(64, false)));
         let digits = DECIMAL_DIGITS as i32;
         let field = match form {
-            Form::Integer | Form::Boolean => unsigned(),
-            Form::Optional => unsigned().with_repetition(Repetition::OPTIONAL),
-            Form::Wide => required(PhysicalType::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::decimal(0, digits)))
+            Form::Integer | Form::Boolean | Form::Optional => unsigned(),
+            Form::Wide => primitive(PhysicalType::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::decimal(0, digits)))
                 .with_length(size_of::<i128>() as i32)
                 .with_precision(digits)
                 .with_scale(0),
-            Form::Over(_) => required(PhysicalType::DOUBLE, None),
-            Form::Name(_) => required(PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
-            Form::Bytes => required(PhysicalType::BYTE_ARRAY, None),
+            Form::Over(_) => primitive(PhysicalType::DOUBLE, None),
+            Form::Name(_) => primitive(PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+            Form::Bytes => primitive(PhysicalType::BYTE_ARRAY, None),
         };
         field.build().map(Arc::new)
     };
@@ -226,40 +238,39 @@ fn parquet_writer(columns: &[Column]) -> Result<SerializedFileWriter<Vec<u8>>, P
     SerializedFileWriter::new(Vec::new(), Arc::new(schema.build()?), Arc::new(properties))
 }
 
-fn write_row_group(
+fn write_row_group<C: Cell>(
     writer: &mut SerializedFileWriter<Vec<u8>>,
     columns: &[Column],
-    cells: &[impl Cell],
+    cells: &[C],
 ) -> Result<(), Refusal> {
     let mut group = writer.next_row_group()?;
     for (index, column) in columns.iter().enumerate() {
-        let values = rows(columns, cells).map(|row| -> i128 { row[index].into() });
+        let values = rows(columns, cells).map(|row| row[index]);
+        let levels =
+            C::null(column.form).map(|_| Vec::from_iter(values.clone().map(|it| i16::from(!it.is_null(column.form)))));
+        let levels = levels.as_deref();
+        let values = values.filter(|cell| !cell.is_null(column.form)).map(Into::<i128>::into);
         let mut sink = group.next_column()?.expect("the schema was made from these columns");
         match column.form {
-            Form::Optional => {
-                let levels: Vec<_> = values.clone().map(|cell| i16::from(!is_absent(cell))).collect();
-                let values: Vec<_> = values.filter(|&cell| !is_absent(cell)).map(|cell| cell as i64).collect();
-                sink.typed::<Int64Type>().write_batch(&values, Some(&levels), None)?
-            }
-            Form::Integer | Form::Boolean => {
+            Form::Integer | Form::Boolean | Form::Optional => {
                 let values: Vec<_> = values.map(|cell| cell as i64).collect();
-                sink.typed::<Int64Type>().write_batch(&values, None, None)?
+                sink.typed::<Int64Type>().write_batch(&values, levels, None)?
             }
             Form::Wide => {
                 let values: Vec<_> = values.map(decimal).collect::<Result<_, _>>()?;
-                sink.typed::<FixedLenByteArrayType>().write_batch(&values, None, None)?
+                sink.typed::<FixedLenByteArrayType>().write_batch(&values, levels, None)?
             }
             Form::Over(divisor) => {
                 let values: Vec<_> = values.map(|cell| cell as f64 / divisor).collect();
-                sink.typed::<DoubleType>().write_batch(&values, None, None)?
+                sink.typed::<DoubleType>().write_batch(&values, levels, None)?
             }
             Form::Bytes => {
                 let values: Vec<_> = rows(columns, cells).map(|row| byte_array(&row[index..])).collect();
-                sink.typed::<ByteArrayType>().write_batch(&values, None, None)?
+                sink.typed::<ByteArrayType>().write_batch(&values, levels, None)?
             }
             Form::Name(names) => {
                 let values: Vec<_> = values.map(|cell| ByteArray::from(names[cell as usize])).collect();
-                sink.typed::<ByteArrayType>().write_batch(&values, None, None)?
+                sink.typed::<ByteArrayType>().write_batch(&values, levels, None)?
             }
         };
         sink.close()?;

@@ -64,8 +64,13 @@ impl Watch {
     }
 
     /// The rule's columns choose the program, and `named` may only confirm that.
-    pub fn of_rule(condition: &str, named: Option<&str>, layout: &Layout, control: &Control) -> Result<Self, Refusal> {
-        let rule = plan_rule(condition, &Catalog::for_rules(control, layout))?;
+    pub async fn of_rule(
+        condition: &str,
+        named: Option<&str>,
+        layout: &Layout,
+        control: &Control,
+    ) -> Result<Self, Refusal> {
+        let rule = plan_rule(condition, &Catalog::for_rules(control, layout)).await?;
         let mut schema = layout.schemas[rule.program].clone();
         if let Some(named) = named.filter(|&named| named != schema.name) {
             return Err(Refusal::malformed(format!(

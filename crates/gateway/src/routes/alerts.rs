@@ -28,7 +28,7 @@ use utoipa::IntoParams;
 use crate::budget::{Account, Lease};
 use crate::cluster::Cluster;
 use crate::cluster::health::describe;
-use crate::http::{Query, background};
+use crate::http::Query;
 use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
 use crate::reads::floors::Asked;
 use crate::reads::watch::Watch;
@@ -131,10 +131,7 @@ pub async fn alerts(
     let watch = match interest {
         Interest::Threshold(subscription) => Watch::new(&subscription, &newest.layout, &scorers, reader.control())?,
         Interest::Rule { condition } => {
-            let layout = Arc::clone(&newest.layout);
-            let control = reader.control().clone();
-            background::run(async move { Watch::of_rule(&condition, watched.program.as_deref(), &layout, &control) })
-                .await?
+            Watch::of_rule(&condition, watched.program.as_deref(), &newest.layout, reader.control()).await?
         }
     };
     let program = [(PROGRAM_HEADER, watch.program().to_owned())];

@@ -10,7 +10,8 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
 use tidewater_api::{ExportFormat, QueryFormat, QueryOptions, Rows, STREAM_TIME_HEADER, Stamped, Statement, Wanted};
 use tidewater_frontend::Pin;
-use tidewater_query::{Catalog, Plan, Type};
+use tidewater_query::{Plan, Type};
+use tidewater_records::Numbering;
 
 use crate::http::streaming::ensure_framed;
 use crate::http::{Query, Upload};
@@ -34,6 +35,7 @@ use crate::stamps::{stamp_headers, stamped};
 pub async fn query(
     State(pins): State<Arc<Pins>>,
     State(security): State<Arc<Security>>,
+    State(numbering): State<Arc<Numbering>>,
     Extension(caller): Extension<Caller>,
     Query(options): Query<QueryOptions>,
     moment: Moment,
@@ -57,7 +59,7 @@ pub async fn query(
         let work = async |shared: Arc<SharedPin>| {
             // The line is synced while the workers scan, and no answer or refusal leaves without it.
             let (audited, answer) =
-                futures::join!(audit(shared.pin().stamp().superstep), answer(shared.pin(), &sql, format));
+                futures::join!(audit(shared.pin().stamp().superstep), answer(shared.pin(), &sql, *numbering, format));
             audited.and(answer)
         };
         return pins.inquire(&caller.account, moment, work).await;
@@ -66,15 +68,15 @@ pub async fn query(
     let download = Download::admit(pins, Arc::clone(&caller.account), moment).await?;
     let pin = download.pin().clone();
     audit(pin.stamp().superstep).await?;
-    let plan = Plan::new(&sql, &Catalog::of(&pin))?;
+    let plan = Plan::of(&sql, &pin, *numbering).await?;
     let pages = async { Ok(tidewater_query::stream(&plan, &pin).await?.err_into().boxed()) };
     let response = download.begin(format.unwrap_or_default(), columns(&plan), pages).await?;
     Ok(([(STREAM_TIME_HEADER, pin.summary().stream_time.time)], response).into_response())
 }
 
 /// The whole answer, as a table or else as JSON.
-async fn answer(pin: &Pin, sql: &str, format: Option<ExportFormat>) -> Result<Response, Refusal> {
-    let plan = Plan::new(sql, &Catalog::of(pin))?;
+async fn answer(pin: &Pin, sql: &str, numbering: Numbering, format: Option<ExportFormat>) -> Result<Response, Refusal> {
+    let plan = Plan::of(sql, pin, numbering).await?;
     let cells = tidewater_query::answer(&plan, pin).await?;
     let columns = columns(&plan);
     let stream_time = pin.summary().stream_time.time;
@@ -92,8 +94,7 @@ async fn answer(pin: &Pin, sql: &str, format: Option<ExportFormat>) -> Result<Re
 fn columns(plan: &Plan) -> Vec<Column> {
     let form = |shown_as| match shown_as {
         Type::Boolean => Form::Boolean,
-        Type::Unsigned => Form::Integer,
-        Type::Optional => Form::Optional,
+        Type::Unsigned | Type::Id => Form::Integer,
         Type::Integer => Form::Wide,
         Type::Kind(names) => Form::Name(names),
     };
