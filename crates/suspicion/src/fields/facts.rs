@@ -7,6 +7,7 @@ use tidewater_model::{Activity, VertexId};
 use tidewater_programs::{Prefixes, UserCounts};
 
 use super::FieldFeatures;
+use super::busiest_hour::BusiestHour;
 use super::calling::{Calling, HOURS, SHIFT_HOURS};
 use crate::standing::{SUSPECT_LEVEL, Standing};
 
@@ -31,6 +32,7 @@ pub(crate) type OtherUser = (VertexId, Standing);
 /// What is known of a subscriber that has an activity.
 pub(crate) struct FieldFacts {
     calling: Calling,
+    busiest_hour: BusiestHour,
     /// The noun for a bucket, and a sentence that says where buckets begin.
     day: (&'static str, String),
     /// Those who took a day's longest call abroad, the longest first, and whether each is in a costly range.
@@ -57,7 +59,7 @@ impl FieldFacts {
             }
             step => ("period", format!("Its periods last {step} s, and one begins at Unix time {start}.")),
         };
-        Some(Self { calling, day, callees_abroad, shared })
+        Some(Self { calling, busiest_hour: BusiestHour::of(activity)?, day, callees_abroad, shared })
     }
 
     /// What a round sees. Only the last sees which other users are suspects.
@@ -106,11 +108,11 @@ impl FieldFacts {
                 or_more(calling.cells, Activity::CELLS_MAX, "cell")
             ),
             FieldTheme::Bursts => format!(
-                "It called or texted {} on {}, up to {} in one {day} and {} in one hour of the clock. {days_note}",
+                "It called or texted {} on {}, up to {} in one {day} and {}. {days_note}",
                 counted(calling.records(), "time"),
                 counted(calling.days, day),
                 calling.busiest_day,
-                calling.busiest_hour
+                self.text_of_busiest_hour()
             ),
             FieldTheme::Hours => self.text_of_hours(),
             FieldTheme::Abroad if calling.abroad_calls == 0 => "It made no voice call to another country code.".into(),
@@ -137,6 +139,17 @@ impl FieldFacts {
                     others.iter().filter(|(_, it)| it.is_suspect()).count()
                 )
             }
+        }
+    }
+
+    fn text_of_busiest_hour(&self) -> String {
+        match self.busiest_hour {
+            BusiestHour::OfClock(records) => format!("{records} in one hour of the clock"),
+            BusiestHour::OfBucket { records, hour, start } => format!(
+                "{records} in all at times of day from {hour:02}:00 to {hour:02}:59 UTC, over the {} that begins at Unix time \
+                 {start}",
+                self.day.0
+            ),
         }
     }
 

@@ -3,6 +3,7 @@
 //! Only what lasts for the whole window counts, and not the last hour's calls, so a score does not fall an hour after an
 //! attack. Every feature is 0 for a subscriber without an activity.
 
+mod busiest_hour;
 mod calling;
 mod facts;
 mod network;
@@ -195,4 +196,17 @@ fn share(part: u64, whole: u64) -> u8 {
 #[inline]
 fn mean(sum: u64, count: u64) -> u8 {
     scaled(sum / count.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hours_of_day_is_the_one_count_that_is_not_scaled() {
+        let features = FieldFeatures::of(&Calling { records_by_hour: [1; 24], active_hours: 24, ..Calling::default() });
+        let names = NAMES.iter().flat_map(|(_, names)| names.iter().copied());
+        let values = std::collections::BTreeMap::from_iter(names.zip(features.0));
+        assert_eq!(["hours_of_day", "active_hours", "voice_calls"].map(|name| values[name]), [24, 20, 20]);
+    }
 }

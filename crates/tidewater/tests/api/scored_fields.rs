@@ -92,7 +92,7 @@ fn counted(count: usize, noun: &str) -> String {
 /// A kind of sentence: words that only it has, how it should read for one subscriber, and the numbers that it is about.
 type Due = (&'static str, String, BTreeSet<u64>);
 
-fn sentences_of_own_calls(id: u64, own: &[Call]) -> [Due; 7] {
+fn sentences_of_own_calls(id: u64, own: &[Call]) -> [Due; 8] {
     let day_start = (mix(id) + 1) % DAY;
     let day = |call: &Call| (call.time - day_start) / DAY;
     let hour = |call: &Call| call.time / 3_600 % 24;
@@ -126,11 +126,19 @@ fn sentences_of_own_calls(id: u64, own: &[Call]) -> [Due; 7] {
     };
     let equipment =
         format!("Its records name {} and {}.", links(|it| it.imei, 16, "handset"), links(|it| it.cell, 8, "cell"));
-    let bursts = format!(
-        "It called or texted {times} on {}, up to {} in one day and {} in one hour of the clock. {days_note}",
-        counted(own.iter().map(day).unique().count(), "day"),
-        own.iter().counts_by(day).into_values().max().unwrap(),
-        own.iter().counts_by(|it| (day(it), hour(it))).into_values().max().unwrap(),
+    let bursts = |busiest_hour: String| {
+        format!(
+            "It called or texted {times} on {}, up to {} in one day and {busiest_hour}. {days_note}",
+            counted(own.iter().map(day).unique().count(), "day"),
+            own.iter().counts_by(day).into_values().max().unwrap(),
+        )
+    };
+    let of_clock =
+        format!("{} in one hour of the clock", own.iter().counts_by(|it| it.time / 3_600).into_values().max().unwrap());
+    let by_day_and_hour = own.iter().counts_by(|it| (day_start + day(it) * DAY, hour(it)));
+    let ((start, at), most) = by_day_and_hour.into_iter().min_by_key(|&(when, count)| (Reverse(count), when)).unwrap();
+    let of_day = format!(
+        "{most} in all at times of day from {at:02}:00 to {at:02}:59 UTC, over the day that begins at Unix time {start}"
     );
     let in_shift = |start: &u64| own.iter().filter(|it| (hour(it) + 24 - start) % 24 < 8).count();
     let shift = |start: u64| format!("{} from {start:02}:00 to {:02}:00", in_shift(&start), (start + 8) % 24);
@@ -167,7 +175,8 @@ fn sentences_of_own_calls(id: u64, own: &[Call]) -> [Due; 7] {
         (", and sent ", traffic, BTreeSet::new()),
         ("unanswered", answers, BTreeSet::new()),
         ("Its records name", equipment, BTreeSet::new()),
-        ("of the clock", bursts, BTreeSet::new()),
+        ("of the clock", bursts(of_clock), BTreeSet::new()),
+        ("at times of day", bursts(of_day), BTreeSet::new()),
         ("24 hours", hours, BTreeSet::new()),
         ("country code", abroad, far_days.iter().map(longest_callee).collect()),
         ("costly", costly, costly_days.iter().map(longest_callee).collect()),
@@ -218,7 +227,7 @@ async fn every_reason_about_fields_states_what_can_be_counted_in_the_calls() {
             }
         }
     }
-    assert_eq!(kinds.len(), 8, "only these came up: {kinds:?}");
+    assert_eq!(kinds.len(), 9, "only these came up: {kinds:?}");
 }
 
 #[tokio::test]
