@@ -1,7 +1,9 @@
 //! Several exports and queries of one superstep.
 
 use serde::de::DeserializeOwned;
-use tidewater_api::{Community, Export, ExportOptions, QueryOptions, Rows, Stamp, Stamped, Statement, Wanted};
+use tidewater_api::{
+    Community, Export, ExportOptions, Found, Lookup, QueryOptions, Rows, Stamp, Stamped, Statement, Wanted,
+};
 
 use crate::{Client, Download, Error};
 
@@ -43,6 +45,13 @@ impl Pin {
     ) -> Result<Community<P, R>, Error> {
         let query = [("pin", &*self.name), ("program", program), ("limit", "1024")];
         self.client.read_pinned(&format!("/v1/rings/{label}"), &query).await
+    }
+
+    /// Those of up to 10,000 subscribers that are members of one of a program's communities. `P` has its columns as fields.
+    pub async fn members_among<P: DeserializeOwned>(&self, ids: &[u64], program: &str) -> Result<Vec<P>, Error> {
+        let query = [("pin", &*self.name), ("program", program), ("members_only", "true")];
+        let found: Found<P> = self.client.ask_pinned("/v1/lookup", &query, &Lookup { ids: ids.to_vec() }).await?;
+        Ok(found.subscribers)
     }
 
     /// Lets the cluster free the superstep. If the gateway cannot be told, the pin lapses by itself.

@@ -99,10 +99,15 @@ impl Inquiry {
         containment::call_async(self.names.program, explaining).await?
     }
 
-    /// The label of each of some subscribers' communities. Those that are not in the graph are left out.
-    pub async fn labels(&self, ids: &[VertexId]) -> Result<Vec<(VertexId, VertexId)>, ReadError> {
-        let results = self.pin.lookup(ids).await?;
-        Ok(results.iter().flatten().map(|result| (result.id, self.row(result)[self.community_column])).collect())
+    /// The label of each of some subscribers' communities. Those that are members of none are left out.
+    pub async fn labels(&self, ids: &[VertexId]) -> Result<Vec<(VertexId, VertexId)>, InquiryError> {
+        let mut labels = Vec::new();
+        for result in self.pin.lookup(ids).await?.iter().flatten() {
+            if self.is_member(result)? {
+                labels.push((result.id, self.row(result)[self.community_column]));
+            }
+        }
+        Ok(labels)
     }
 
     /// The community that a subscriber is in.

@@ -19,7 +19,8 @@ use utoipa::ToSchema;
 pub const FOLDER: &str = "cases";
 const ID_DIGITS: usize = 12;
 
-/// The first hex digits of a digest of a case's cluster, superstep and label.
+/// The first hex digits of a digest of all that a case says but the time. So two cases never share a file, even if
+/// they are opened at once, and a repeated request opens no second one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CaseId(String);
 
@@ -68,7 +69,7 @@ pub struct Standing {
     pub case: String,
     /// `continues` if one community has at least half of the original members and at least two, and else `dissolved`.
     pub state: &'static str,
-    /// The community with most of the original members, unless none of them is in the graph.
+    /// The community with most of the original members, unless none of them is in any.
     pub label: Option<u64>,
     /// The original members that it has.
     pub kept: Vec<u64>,
@@ -112,10 +113,11 @@ impl CaseId {
 
 /// The id and the file of a new case, given the gateway's whole answer with a ring's evidence.
 pub fn encode(mut evidence: Value, note: Option<&str>) -> Result<(CaseId, Bytes)> {
-    let identity = json!([evidence["cluster"], evidence["superstep"], evidence["label"]]);
-    let id = format!("{:.ID_DIGITS$}", Digest::of(identity.to_string().as_bytes()));
     let fields = evidence.as_object_mut().context("this is no evidence")?;
-    fields.extend([("case".into(), json!(id)), ("note".into(), json!(note))]);
+    fields.insert("note".into(), json!(note));
+    let timeless = Vec::from_iter(fields.iter().filter(|(name, _)| *name != "exported_at"));
+    let id = format!("{:.ID_DIGITS$}", Digest::of(&serde_json::to_vec(&timeless)?));
+    fields.insert("case".into(), json!(id));
     Ok((CaseId(id), serde_json::to_vec_pretty(&evidence)?.into()))
 }
 
@@ -142,7 +144,7 @@ impl Case {
         self.members.iter().map(|member| member.id).sorted().collect()
     }
 
-    /// Where it stands, given the present label of each original member that is in the graph. Nobody has joined until
+    /// Where it stands, given the present label of each original member that is in a community. Nobody has joined until
     /// [`Standing::add_members`] says who.
     pub fn standing(&self, labels: impl IntoIterator<Item = (VertexId, VertexId)>) -> Standing {
         let by_label = labels.into_iter().sorted().map(|(id, label)| (label, id)).into_group_map();

@@ -12,7 +12,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::SerializedFileWriter;
-use parquet::record::{Field, RowAccessor};
+use parquet::record::{Field, Row, RowAccessor};
 use parquet::schema::types::Type;
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -51,6 +51,9 @@ pub struct Metadata {
     pub model: Option<String>,
     /// It has those who reach this score, and all who are flagged.
     pub min_score: u64,
+    /// The region in which the cluster read numbers, which is empty if it had none. Older files do not say.
+    #[serde(skip)]
+    pub region: Option<String>,
 }
 
 /// What some snapshots say of one number.
@@ -129,8 +132,9 @@ pub fn encode(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
         ("model", metadata.model.clone().unwrap_or_default()),
         ("min_score", metadata.min_score.to_string()),
     ];
+    let entries = entries.into_iter().chain(metadata.region.clone().map(|region| ("region", region)));
     let properties = WriterProperties::builder()
-        .set_key_value_metadata(Some(entries.map(|(key, value)| KeyValue::new(key.into(), value)).into()))
+        .set_key_value_metadata(Some(entries.map(|(key, value)| KeyValue::new(key.into(), value)).collect()))
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_column_dictionary_enabled("id".into(), false)
         .set_column_encoding("id".into(), Encoding::DELTA_BINARY_PACKED);
@@ -159,6 +163,11 @@ pub fn encode(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
     Ok(writer.into_inner()?.into())
 }
 
+/// A file's metadata.
+pub fn metadata(file: Bytes) -> Result<Metadata> {
+    metadata_of(&SerializedFileReader::new(file)?)
+}
+
 /// A file's metadata, and one number's row if it has that.
 pub fn find(file: Bytes, id: VertexId) -> Result<(Metadata, Option<Map<String, Value>>)> {
     let reader = SerializedFileReader::new(file)?;
@@ -175,7 +184,7 @@ pub fn find(file: Bytes, id: VertexId) -> Result<(Metadata, Option<Map<String, V
     Ok((metadata, None))
 }
 
-/// A file's metadata, and every row's score.
+/// A file's metadata, and the score of every row that has one.
 pub fn scores(file: Bytes) -> Result<(Metadata, Vec<Scored>)> {
     let reader = SerializedFileReader::new(file)?;
     let metadata = metadata_of(&reader)?;
@@ -183,7 +192,8 @@ pub fn scores(file: Bytes) -> Result<(Metadata, Vec<Scored>)> {
     let position = |name| columns.iter().position(|it| it.name() == name).with_context(|| format!("it has no {name}"));
     let score = position("score")?;
     let flagged = position("flagged")?;
-    let rows = reader.get_row_iter(None)?.map(|row| {
+    let is_unscored = |row: &Row| row.get_column_iter().nth(score).is_some_and(|(_, cell)| *cell == Field::Null);
+    let rows = reader.get_row_iter(None)?.filter_ok(|row| !is_unscored(row)).map(|row| {
         let row = row?;
         Ok(Scored { id: row.get_ulong(0)?, score: row.get_ulong(score)?, is_flagged: row.get_bool(flagged)? })
     });
@@ -201,6 +211,7 @@ fn metadata_of(reader: &SerializedFileReader<Bytes>) -> Result<Metadata> {
         cutoff: entry("cutoff")?.parse()?,
         model: Some(entry("model")?).filter(|digest| !digest.is_empty()),
         min_score: entry("min_score")?.parse()?,
+        region: entry("region").ok(),
     })
 }
 
@@ -234,8 +245,13 @@ mod tests {
             has_nulls: name == "same",
             values: ids.iter().copied().map(value).collect(),
         };
-        let metadata =
-            Metadata { cluster: "00ff00ff00ff00ff".parse().unwrap(), cutoff: 4, model: None, min_score: 300 };
+        let metadata = Metadata {
+            cluster: "00ff00ff00ff00ff".parse().unwrap(),
+            cutoff: 4,
+            model: None,
+            min_score: 300,
+            region: Some("GB".into()),
+        };
         let columns = [column("id", |id| id), column("odd", |id| id % 2), column("same", |id| id)];
         let file = encode(&metadata, &columns).unwrap();
         for id in [0, 65_534, 65_536, u64::MAX - 79_998, u64::MAX] {

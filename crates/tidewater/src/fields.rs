@@ -167,6 +167,16 @@ impl Region {
         named.chain(listed).collect()
     }
 
+    /// Takes `numbering`, unless a region was given.
+    pub fn or(self, numbering: Option<Numbering>) -> Self {
+        Self { region: self.region.or(numbering), ..self }
+    }
+
+    /// The id that a number's digits are as they stand, if [`Self::parse`] reads them otherwise.
+    pub fn as_printed(self, number: &str) -> Option<VertexId> {
+        self.read(number).as_printed
+    }
+
     /// A number on the command line, where there is no cluster to ask.
     pub fn parse(self, number: &str) -> Result<VertexId> {
         self.read(number).by_rule.map_err(|flaw| unreadable(number, flaw))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::{QueryOptions, Rows, Stamp, Stamped, Statement, Wanted};
 
@@ -79,6 +80,21 @@ impl Client {
         self.session
             .persist(QUERY_LIMIT, |at| async move { at.fetch(at.request(Method::GET, path).query(query)).await })
             .await
+    }
+
+    /// The same for one that has a body.
+    pub(crate) async fn ask_pinned<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, &str)],
+        question: &impl Serialize,
+    ) -> Result<T, Error> {
+        let body = &serde_json::to_vec(question).expect("plain data always serialises");
+        let asking = self.session.persist(QUERY_LIMIT, |at| async move {
+            let request = at.request(Method::POST, path).query(query);
+            at.fetch(request.header(CONTENT_TYPE, "application/json").body(body.clone())).await
+        });
+        asking.await
     }
 
     fn query_request(

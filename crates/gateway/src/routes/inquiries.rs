@@ -54,8 +54,16 @@ impl Length {
     }
 }
 
+/// Which of the subscribers.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Membership {
+    /// Leave out those that are members of no community, even if they have one's label.
+    members_only: Option<bool>,
+}
+
 /// Many subscribers at once
-#[utoipa::path(post, path = "/v1/lookup", tag = "Reads", params(Score, PinName, Wanted), request_body = Lookup,
+#[utoipa::path(post, path = "/v1/lookup", tag = "Reads", params(Score, Membership, PinName, Wanted), request_body = Lookup,
     responses((status = OK, description = "Their results", body = Stamped<Found>)),
 )]
 pub async fn lookup(
@@ -63,6 +71,7 @@ pub async fn lookup(
     State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Query(score): Query<Score>,
+    Query(Membership { members_only }): Query<Membership>,
     moment: Moment,
     headers: HeaderMap,
     body: Upload,
@@ -70,6 +79,10 @@ pub async fn lookup(
     let received = body.receive(LOOKUP_BODY).await?;
     let ids = at_most(LOOKUP_IDS_MAX, received.json(&headers)?)?;
     let answer = async |shared: Arc<SharedPin>| {
+        let ids = match members_only {
+            Some(true) => score.open(&scorers, &shared)?.labels(&ids).await?.into_iter().map(|(id, _)| id).collect(),
+            _ => ids.clone(),
+        };
         let program = scorers.choose(shared.pin().layout(), score.program.as_deref())?;
         Ok(stamped(shared.pin().stamp(), inquiry::lookup(shared.pin(), program, &ids).await?))
     };

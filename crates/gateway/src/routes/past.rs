@@ -151,7 +151,7 @@ pub async fn open_case(
     let (case, file) =
         encode(evidence, note.as_deref()).map_err(|why| Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, why))?;
     caller.account.spend(Allowance::Cases, file.len())?;
-    in_turn(&caller.account, past.save(&case, note.as_deref(), file)).await?;
+    in_turn(&caller.account, past.save(&case, file)).await?;
     Ok(stamped(stamp, OpenedCase { case: case.to_string() }))
 }
 

@@ -59,6 +59,10 @@ async fn history_tells_what_each_snapshot_served_and_nothing_of_those_below_its_
 async fn a_threshold_keeps_the_new_alerts_within_a_days_budget() {
     const FIRST: u32 = 1_700_000_000;
     let cluster = start(&["--workers", "2", "--window", "20d", "--programs", "suspicion"]).await;
+    // A trial, long before the week that counts.
+    apply(&cluster, "trial", &[insert(9_998, 9_999, 1, FIRST - 15 * 86_400)]).await;
+    run(&cluster, &["snapshot", "--to", "past"]).unwrap();
+    apply(&cluster, "after", &[Change::Expire { src: 9_998, dst: 9_999 }]).await;
     // Each day, twenty more numbers ring forty strangers each.
     for day in 0..3 {
         let calls =
@@ -114,7 +118,7 @@ async fn a_case_survives_a_change_of_label_and_dissolves_with_its_ring() {
 }
 
 #[tokio::test]
-async fn a_case_that_a_gateway_opens_is_the_command_lines_too_and_keeps_its_first_note() {
+async fn a_case_that_a_gateway_opens_is_the_command_lines_too_and_no_other_replaces_its_note() {
     let cluster = start(&["--workers", "1", "--programs", "fraud"]).await;
     apply(&cluster, "ring", &Vec::from_iter(pairs(&[1, 2, 3]).map(|(src, dst)| insert(src, dst, 9, 70)))).await;
     let pin = post(&cluster, "/v1/pins", "application/json", "").await.json();
@@ -122,10 +126,64 @@ async fn a_case_that_a_gateway_opens_is_the_command_lines_too_and_keeps_its_firs
     let open = |note| post(&cluster, &path, "application/json", json!({ "id": 2, "note": note }).to_string());
     let opened = open("first").await.json();
     assert_eq!(open("first").await.json(), opened);
-    open("second").await.assert_refused(409, opened["case"].as_str().unwrap());
     let listed = json_of(&cluster, "case list --in past");
     assert_eq!([&listed[0]["case"], &listed[0]["note"]], [&opened["case"], &json!("first")]);
     assert_eq!(get(&cluster, "/v1/cases").await.json()["cases"][0]["case"], opened["case"]);
+
+    // The cluster is still, so all of these are of one ring in one superstep.
+    let mut confirmed = vec![(opened["case"].clone(), "first"), (open("second").await.json()["case"].take(), "second")];
+    for note in ["third", "fourth"] {
+        let printed = run(&cluster, &["case", "open", "3", "--in", "past", "--note", note]).unwrap();
+        confirmed.push((printed.trim().into(), note));
+    }
+    let listed = json_of(&cluster, "case list --in past");
+    for (case, note) in confirmed {
+        assert!(
+            listed.as_array().unwrap().iter().any(|it| it["case"] == case && it["note"] == note),
+            "{note}: {listed}"
+        );
+    }
     get(&cluster, "/v1/cases/0123456789ab").await.assert_refused(404, "no case 0123456789ab");
     get(&cluster, "/v1/cases/..%2Fcluster").await.assert_refused(400, "12 hex digits");
+}
+
+#[tokio::test]
+async fn a_case_keeps_nobody_who_is_no_longer_a_suspect() {
+    let cluster = start(&["--workers", "2", "--programs", "suspicion"]).await;
+    let mut ring = Vec::from_iter(1..=10);
+    ring.sort_by_key(|&id| tidewater_model::hash::mix(id));
+    let calls = pairs(&ring).map(|(src, dst)| insert(src, dst, 20, 70));
+    apply(&cluster, "ring", &Vec::from_iter(calls.chain(ring[7..].iter().copied().map(Change::Flag)))).await;
+    let case = run(&cluster, &["case", "open", &ring[9].to_string(), "--in", "past"]).unwrap();
+    let assert_left = async |left: Value| {
+        assert_eq!(json_of(&cluster, &format!("case show {} --in past", case.trim()))["left"], left);
+        assert_eq!(get(&cluster, &format!("/v1/cases/{}", case.trim())).await.json()["left"], left);
+    };
+
+    // The ring's namesake keeps one flagged contact, so it is a suspect in an early round, and the ring keeps its label.
+    let ended = pairs(&ring[..9]).filter(|&(src, dst)| src == ring[0] || dst == ring[0]);
+    apply(&cluster, "leave", &Vec::from_iter(ended.map(|(src, dst)| Change::Expire { src, dst }))).await;
+    assert_eq!(get(&cluster, &format!("/v1/subscribers/{}", ring[9])).await.json()["community"], ring[0]);
+    assert_left(json!([ring[0]])).await;
+    apply(&cluster, "clear", &Vec::from_iter((1..=10).map(Change::Clear))).await;
+    assert_left((1..=10).collect()).await;
+}
+
+#[tokio::test]
+async fn history_reads_a_number_as_its_cluster_did_and_no_snapshot_replaces_a_fuller_one() {
+    const HOME: u64 = 12_025_550_100;
+    /// In Singapore, and also a national number of the US.
+    const ABROAD: u64 = 6_598_765_432;
+    let cluster = start(&["--workers", "1", "--programs", "fraud", "--region", "US"]).await;
+    apply(&cluster, "calls", &[insert(HOME, ABROAD, 1, 70)]).await;
+    // Requests share a superstep for as long as one of them holds it.
+    post(&cluster, "/v1/pins", "application/json", "").await.json();
+    for min_score in ["0", "1001"] {
+        run(&cluster, &["snapshot", "--to", "past", "--min-score", min_score]).unwrap();
+    }
+    for (written, id) in [("2025550100", HOME), ("202-555-0100", HOME), ("12025550100", HOME), ("6598765432", ABROAD)] {
+        let found = json_of(&cluster, &format!("history {written} --from past"));
+        assert_eq!(found["history"][0]["row"]["id"], id, "{written}");
+        assert_eq!(get(&cluster, &format!("/v1/subscribers/{written}/history")).await.json(), found);
+    }
 }

@@ -125,3 +125,33 @@ async fn a_walk_over_a_million_contacts_is_refused() {
     let walk = json!({ "sql": "SELECT count(*) FROM neighbours(0, hops => 3)" });
     ask(&cluster, "", walk).await.assert_refused(422, "1000000 contacts");
 }
+
+#[tokio::test]
+async fn a_query_means_the_subscriber_that_a_route_means() {
+    let cluster = start(&["--workers", "2", "--programs", "fraud", "--region", "US"]).await;
+    apply(&cluster, "calls", &[insert(12_025_550_100, 6_598_765_432, 1, 70), insert(16_598_765_432, 7, 1, 70)]).await;
+    for written in ["2025550100", "12025550100", "6598765432", "0116598765432", "'659-876-5432'", "7"] {
+        let meant = get(&cluster, &format!("/v1/subscribers/{}", written.trim_matches('\''))).await.json()["id"].take();
+        for rest in [format!("subscribers WHERE id = {written}"), format!("neighbours({written}) WHERE hops = 0")] {
+            assert_eq!(rows(&cluster, &format!("SELECT id FROM {rest}")).await, json!([[meant]]), "{rest}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_hub_that_is_not_scored_has_no_score_in_queries_or_snapshots() {
+    let model = concat!(env!("CARGO_MANIFEST_DIR"), "/../suspicion/tests/model-0.1.0.json");
+    let cluster = start(&["--workers", "2", "--programs", "suspicion", "--window", "7d", "--model", model]).await;
+    for time in [1_700_000_000, 1_700_003_600] {
+        let calls = (10..4_010).map(|dst| insert(dst % 2, dst, 1, time));
+        apply(&cluster, &format!("at{time}"), &Vec::from_iter(calls.chain([Change::Flag(1)]))).await;
+        run(&cluster, &["snapshot", "--to", "past"]).unwrap();
+    }
+    let hubs = rows(&cluster, "SELECT id, score, flagged FROM subscribers WHERE id < 2").await;
+    assert_eq!(hubs, json!([[0, null, false], [1, null, true]]));
+    let row = &get(&cluster, "/v1/subscribers/1/history").await.json()["history"][0]["row"];
+    assert_eq!((row.get("score"), &row["flagged"]), (Some(&Value::Null), &json!(true)));
+    for options in [&[][..], &["--from", "past"]] {
+        run(&cluster, &[&["threshold", "--alerts-a-day", "5"], options].concat()).unwrap();
+    }
+}

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use tidewater_client::{Client, Community, Pin, Wanted};
 use tidewater_model::{Superstep, VertexId};
@@ -14,9 +14,6 @@ use crate::connection::Connection;
 use crate::fields::Region;
 use crate::output::{Output, listing, table};
 use crate::settings::Written;
-
-/// So many of the longest ids fit in a query.
-const IDS_PER_QUERY: usize = 512;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -61,6 +58,12 @@ pub struct Cases {
     place: Written<StoreSpec>,
 }
 
+#[derive(Deserialize)]
+struct Labelled {
+    id: VertexId,
+    community: VertexId,
+}
+
 #[derive(Serialize)]
 struct Shown {
     superstep: Superstep,
@@ -97,13 +100,8 @@ async fn open(client: &Client, member: VertexId, note: Option<String>, place: &P
 }
 
 async fn follow(case: Case, pin: &Pin) -> Result<Shown> {
-    let mut labels = Vec::new();
-    for ids in case.originals().chunks(IDS_PER_QUERY) {
-        let column = format!("{}_community", case.program.replace('"', "\"\""));
-        let sql = format!("SELECT id, \"{column}\" FROM subscribers WHERE id IN ({})", ids.iter().join(","));
-        labels.extend(pin.query::<(VertexId, VertexId)>(&sql).await?.value.rows);
-    }
-    let mut standing = case.standing(labels);
+    let members: Vec<Labelled> = pin.members_among(&case.originals(), &case.program).await?;
+    let mut standing = case.standing(members.iter().map(|member| (member.id, member.community)));
     if let Some(label) = standing.label {
         let ring: Community<Member, Value> = pin.ring(label, &case.program).await?;
         standing.add_members(ring.members.iter().map(|member| member.id), ring.truncated);

@@ -1,11 +1,13 @@
 //! `tidewater history`: what the snapshots say of one number.
 
-use anyhow::{Result, bail};
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use tidewater_model::Time;
+use tidewater_model::{Time, VertexId};
 use tidewater_past::snapshot::{self, Entry, History, Moment};
-use tidewater_records::TimeFormat;
+use tidewater_records::{Numbering, TimeFormat};
 use tidewater_storage::StoreSpec;
 
 use super::Place;
@@ -14,10 +16,12 @@ use crate::output::{Output, utc};
 use crate::settings::Written;
 
 const FILES_AT_ONCE: usize = 4;
+/// The lengths that national numbers have, in any region, where they begin with no zero.
+const NATIONAL_DIGITS: RangeInclusive<usize> = 5..=11;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// The subscriber's number
+    /// The subscriber's number, read by default in the region of the cluster that the snapshots are of
     number: String,
     /// Where `tidewater snapshot` has written
     #[arg(long, value_name = "PLACE")]
@@ -32,7 +36,6 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> Result<()> {
-    let id = region.parse(&number)?;
     let place = &Place::open(from)?;
     let keys = place.list(snapshot::FOLDER).await?;
     let moments = Moment::among(&keys);
@@ -43,12 +46,46 @@ pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> R
     if moments.is_empty() {
         bail!("{} has no snapshot{}", place.name, at.map(|at| format!(" up to {}", utc(at))).unwrap_or_default());
     }
-    let entries = stream::iter(moments).map(|moment| async move {
+    let newest = Moment::among(&keys).next_back().expect("there is a snapshot");
+    let saved_region = place.read(&newest.key(), snapshot::metadata).await?.region;
+    let knows_region = region.is_given() || saved_region.is_some();
+    let numbering = saved_region.filter(|name| !name.is_empty()).map(|name| name.parse::<Numbering>()).transpose()?;
+    let found = history_of_number(place, &moments, &number, region.or(numbering)).await?;
+    ensure!(
+        knows_region || has_rows(&found) || !may_be_national(&number),
+        "no snapshot has the id {}, and they do not say in which region it would be a national number; write it with a + and \
+         its country's code, or give --region",
+        found.id
+    );
+    output.print(&found, |found| format!("Subscriber {}\n{}", found.id, found.history.iter().map(describe).join("\n")))
+}
+
+/// The snapshots stand in for the graph: digits that are the id of a subscriber in them name that subscriber.
+async fn history_of_number(place: &Place, moments: &[Moment], number: &str, region: Region) -> Result<History> {
+    if let Some(id) = region.as_printed(number) {
+        let found = history_of(place, moments, id).await?;
+        if has_rows(&found) || !may_be_national(number) {
+            return Ok(found);
+        }
+    }
+    history_of(place, moments, region.parse(number)?).await
+}
+
+async fn history_of(place: &Place, moments: &[Moment], id: VertexId) -> Result<History> {
+    let entries = stream::iter(moments).map(|&moment| async move {
         let (metadata, row) = place.read(&moment.key(), |file| snapshot::find(file, id)).await?;
         anyhow::Ok(Entry { moment, metadata, row })
     });
-    let history = entries.buffered(FILES_AT_ONCE).try_collect().await?;
-    output.print(&History { id, history }, |found| found.history.iter().map(describe).join("\n"))
+    Ok(History { id, history: entries.buffered(FILES_AT_ONCE).try_collect().await? })
+}
+
+fn has_rows(found: &History) -> bool {
+    found.history.iter().any(|entry| entry.row.is_some())
+}
+
+fn may_be_national(number: &str) -> bool {
+    let digits = number.trim();
+    NATIONAL_DIGITS.contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 fn describe(entry: &Entry) -> String {

@@ -51,6 +51,11 @@ impl Place {
         outcome.with_context(|| format!("cannot write {key} in {}", self.name))
     }
 
+    async fn contains(&self, key: &str) -> Result<bool> {
+        let outcome = persist(async || self.store.contains(key).await).await;
+        outcome.with_context(|| format!("cannot look for {key} in {}", self.name))
+    }
+
     /// Reads a file, and names it in any error of `parse`.
     async fn read<T>(&self, key: &str, parse: impl FnOnce(Bytes) -> Result<T>) -> Result<T> {
         let file = persist(async || self.store.get(key).await).await;

@@ -71,7 +71,17 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
     let (moment, columns) = outcome?;
 
     let scorer = status.programs.into_iter().find(|program| program.columns.iter().any(|name| name == "score"));
-    let metadata = Metadata { cluster: status.cluster, cutoff, model: scorer.and_then(|it| it.model), min_score };
+    let region = Some(client.region().await?.unwrap_or_default());
+    let metadata =
+        Metadata { cluster: status.cluster, cutoff, model: scorer.and_then(|it| it.model), min_score, region };
+    // A cluster that gets no updates stays in one superstep, and a higher score must not replace that superstep's rows.
+    if place.contains(&moment.key()).await?
+        && let Ok(saved) = place.read(&moment.key(), snapshot::metadata).await
+        && saved.min_score < min_score
+    {
+        println!("{} has these subscribers already, and all others from the score {}.", moment.key(), saved.min_score);
+        return Ok(());
+    }
     place.put(&moment.key(), snapshot::encode(&metadata, &columns)?).await?;
     println!("Saved {} subscribers as {}.", columns[0].values.len(), moment.key());
     Ok(())

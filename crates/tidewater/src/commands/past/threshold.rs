@@ -91,7 +91,7 @@ async fn estimate(client: &Client) -> Result<Crossings> {
     let window = client.status(Wanted::LATEST).await?.value.window_s;
     let seconds =
         window.context("without a window, nothing says how long an alert lasts; take snapshots, and give --from")?;
-    let sql = "SELECT score, count(*) FROM subscribers WHERE NOT flagged GROUP BY score";
+    let sql = "SELECT score, count(*) FROM subscribers WHERE NOT flagged AND score > 0 GROUP BY score";
     let mut crossings = Crossings { seconds, ..Crossings::default() };
     for (score, count) in client.query(sql, Wanted::LATEST).await.context("cannot read the scores")?.value.rows {
         crossings.add(0, score, count);
@@ -99,7 +99,7 @@ async fn estimate(client: &Client) -> Result<Crossings> {
     Ok(crossings)
 }
 
-/// Goes back from the newest snapshot, for as long as the cluster and its model are the same.
+/// Goes back from the newest snapshot, for a week, or as long as the cluster and its model are the same.
 async fn measure(place: &Place) -> Result<Crossings> {
     let keys = place.list(snapshot::FOLDER).await?;
     let mut moments = Moment::among(&keys).rev();
@@ -107,6 +107,10 @@ async fn measure(place: &Place) -> Result<Crossings> {
     let (present, mut later) = place.read(&newest.key(), snapshot::scores).await?;
     let mut crossings = Crossings { lowest: present.min_score, ..Crossings::default() };
     for moment in moments {
+        // An alert that came and went between two snapshots is in neither, so a longer time would only dilute the count.
+        if newest.time - moment.time > MEASURED_SECONDS + DAY_SECONDS {
+            break;
+        }
         let (metadata, earlier) = place.read(&moment.key(), snapshot::scores).await?;
         if (metadata.cluster, &metadata.model) != (present.cluster, &present.model) {
             break;
@@ -122,7 +126,11 @@ async fn measure(place: &Place) -> Result<Crossings> {
         }
         later = earlier;
     }
-    ensure!(crossings.seconds > 0, "{} needs two snapshots of the newest model, at different stream times", place.name);
+    ensure!(
+        crossings.seconds > 0,
+        "{} needs two snapshots of the newest model, at different stream times within a week",
+        place.name
+    );
     Ok(crossings)
 }
 
