@@ -21,8 +21,8 @@ pub struct BatchAcknowledgement {
     /// How many of its inserts are known to have left the window already, and so have no effect. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub late: u64,
-    /// How many of its inserts are far ahead of stream time, and so may wait before they count. The status has
-    /// `waiting_calls` if any do. Left out if none.
+    /// How many of its inserts wait before they count, because they are far ahead of stream time. If the workers are slow
+    /// to say, it is how many may. The status has `waiting_calls` if any do. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub early: u64,
 }
@@ -73,6 +73,17 @@ pub struct ImportEnd {
 pub struct PartOfImport {
     /// The position that `/v1/imports/begin` answered with.
     pub import: Option<u64>,
+    /// The sender has checked its dates. No call then waits, or is refused for being far from stream time.
+    #[serde(default)]
+    pub trust_times: bool,
+}
+
+/// What `tidewater import` holds the dates of its files against.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ImportTimes {
+    /// Stream time, and how many calls are dated in each recent seventieth of the window.
+    #[schema(value_type = Object)]
+    pub counts: tidewater_model::leap::StreamCounts,
 }
 
 /// The longest [`MarkReason`].

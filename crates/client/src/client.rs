@@ -16,10 +16,10 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{
     Acknowledgement, Activities, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime,
     Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning,
-    ImportEnd, ImportedFiles, Interest, LogEnd, Marked, MigrationCap, Neighbourhoods, Number, Orders, Pinned, Profile,
-    ProgramSwitch, Reasons, Recomputation, ReservedIds, Retirement, Ring, Rings, Serving, ShadowOrder, Skip, Skipped,
-    SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk, Subscriber, Subscription, Suspects,
-    Trust, Wanted,
+    ImportEnd, ImportTimes, ImportedFiles, Interest, LogEnd, Marked, MigrationCap, Neighbourhoods, Number, Orders,
+    PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds, Retirement, Ring, Rings,
+    Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk,
+    Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
 
@@ -106,7 +106,7 @@ impl Client {
 
     /// Returns once the whole batch is durable.
     pub async fn write(&self, batch: &Batch) -> Result<Position, Error> {
-        self.write_as(batch, None).await
+        self.write_as(batch, PartOfImport::default()).await
     }
 
     /// The same for a batch with flags, clears or unflags. Each mark keeps the reason, as does the audit log.
@@ -119,7 +119,7 @@ impl Client {
         sending.await.map(|answer: Acknowledgement| answer.position)
     }
 
-    pub(crate) async fn write_as(&self, batch: &Batch, import: Option<Position>) -> Result<Position, Error> {
+    pub(crate) async fn write_as(&self, batch: &Batch, import: PartOfImport) -> Result<Position, Error> {
         let body = Record::Batch(batch.clone()).encode();
         let answer: Acknowledgement =
             self.session.post(&part_of("/v1/updates", import), BINARY, body, ANSWER_LIMIT).await?;
@@ -134,10 +134,10 @@ impl Client {
 
     /// Gives a stored chunk its place in the log, which makes it apply.
     pub async fn log_chunk(&self, chunk: &StoredChunk) -> Result<Position, Error> {
-        self.log_chunk_as(chunk, None).await
+        self.log_chunk_as(chunk, PartOfImport::default()).await
     }
 
-    pub(crate) async fn log_chunk_as(&self, chunk: &StoredChunk, import: Option<Position>) -> Result<Position, Error> {
+    pub(crate) async fn log_chunk_as(&self, chunk: &StoredChunk, import: PartOfImport) -> Result<Position, Error> {
         let answer: Acknowledgement =
             self.session.post_json(&part_of("/v1/imports", import), chunk, CHUNK_LIMIT).await?;
         Ok(answer.position)
@@ -151,6 +151,13 @@ impl Client {
 
     pub(crate) async fn end_import(&self, import: Position) -> Result<Acknowledgement, Error> {
         self.session.post_json("/v1/imports/end", &ImportEnd { import }, ANSWER_LIMIT).await
+    }
+
+    /// The cluster's stream time and counts of recent calls, as of all that has been written.
+    pub async fn import_times(&self) -> Result<ImportTimes, Error> {
+        self.session
+            .persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/imports/times")).await })
+            .await
     }
 
     /// Says which files some sources stand for. Only the [list of sources](Self::sources) shows whether it took effect.
@@ -602,6 +609,6 @@ impl Client {
     }
 }
 
-fn part_of(path: &str, import: Option<Position>) -> String {
-    import.map_or_else(|| path.into(), |import| format!("{path}?import={import}"))
+fn part_of(path: &str, PartOfImport { import, trust_times }: PartOfImport) -> String {
+    import.map_or_else(|| path.into(), |import| format!("{path}?import={import}&trust_times={trust_times}"))
 }

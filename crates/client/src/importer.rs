@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tidewater_api::StoredChunk;
+use tidewater_api::{PartOfImport, StoredChunk};
 use tidewater_model::{Batch, Import, Position};
 use tokio::sync::Mutex;
 
@@ -17,6 +17,7 @@ const HELD_BACK_AFTER: Duration = Duration::from_secs(3);
 pub struct Importer {
     client: Client,
     import: Import,
+    trust_times: bool,
     rows_sent: AtomicU64,
     /// The position of the declaration, while the import is open.
     began: Mutex<Option<Position>>,
@@ -25,7 +26,18 @@ pub struct Importer {
 impl Importer {
     /// Sends nothing yet.
     pub fn new(client: &Client, import: Import) -> Self {
-        Self { client: client.clone(), import, rows_sent: AtomicU64::new(0), began: Mutex::default() }
+        Self {
+            client: client.clone(),
+            import,
+            trust_times: false,
+            rows_sent: AtomicU64::new(0),
+            began: Mutex::default(),
+        }
+    }
+
+    /// For rows whose dates have been checked. None then waits, or is refused for being far from stream time.
+    pub fn trusting_times(self) -> Self {
+        Self { trust_times: true, ..self }
     }
 
     /// Returns once the whole batch is durable.
@@ -50,9 +62,9 @@ impl Importer {
     async fn send<Write: Future<Output = Result<Position, Error>>>(
         &self,
         rows: u64,
-        write: impl Fn(Client, Option<Position>) -> Write,
+        write: impl Fn(Client, PartOfImport) -> Write,
     ) -> Result<Position, Error> {
-        let import = Some(self.begin().await?);
+        let import = PartOfImport { import: Some(self.begin().await?), trust_times: self.trust_times };
         let position = match write(self.client.with_patience(HELD_BACK_AFTER), import).await {
             Err(error) if error.is_temporary() => {
                 if matches!(&error, Error::Refused(problem) if problem.status == 429) {

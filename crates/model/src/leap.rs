@@ -1,19 +1,30 @@
 //! What decides whether stream time may leap: what a gateway logs of the time, and what is remembered of the log.
 //!
-//! `docs/api.md` states the rule. The engine and the reference each implement it, and share only these types.
+//! `docs/api.md` states the [`Rule`], and `journal/leaps.md` has the reasons. The reference shares only the stored types.
+
+mod call_times;
+mod rule;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::call_times::{CallTimes, Strays, StreamCounts};
+pub use self::rule::Rule;
 use crate::{Edge, Fields, Position, Time};
 
 /// Once so many calls wait, they are evidence enough for any leap.
 pub const WAITING_CALLS_MAX: u64 = 30_000;
 
-/// The most calls that a leap may end for each call that is as early.
-pub const ENDED_CALLS_PER_EARLY_CALL: u64 = 10;
+/// The most calls that a move of stream time may end for each call that speaks for it,
+pub const ENDED_CALLS_PER_CALL: u64 = 10;
 
-/// The most calls that a step of up to a [`stride`] may end for each call that is about as early.
-pub const ENDED_CALLS_PER_NEAR_CALL: u64 = 100;
+/// and for each that came [in order](is_in_order), as those of a stream that has gone quiet do.
+const ENDED_CALLS_PER_CALL_IN_ORDER: u64 = 100;
+
+/// A leap that ends no more calls than this is not worth a checkpoint.
+pub const KEPT_CALLS_MIN: u64 = 10;
+
+/// So many late calls are taken whatever the graph.
+const LATE_CALLS_MIN: u64 = 1_000;
 
 /// Calls are counted by so many slices of the window.
 pub const SLICES_PER_WINDOW: Time = 70;
@@ -28,6 +39,39 @@ pub fn stride(window: Time) -> Time {
     window.div_ceil(10)
 }
 
+/// Whether a call at `time` is dated within a stride of the one before it.
+#[inline]
+pub fn is_in_order(window: Time, previous: Time, time: Time) -> bool {
+    time.abs_diff(previous) <= stride(window)
+}
+
+/// Whether a call at `time` shows that the stream had not reached the date of the one before it.
+#[inline]
+pub fn contradicts(window: Time, previous: Time, time: Time) -> bool {
+    previous.saturating_sub(time) > stride(window)
+}
+
+/// How many late calls are taken, if stream time rests on so many. Any more say that it is stream time which is wrong.
+pub fn late_calls_max(counted: u64) -> u64 {
+    counted.saturating_mul(ENDED_CALLS_PER_CALL).max(LATE_CALLS_MIN)
+}
+
+/// The calls that are dated in some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    /// How many there are,
+    pub calls: u64,
+    /// and how many came [in order](is_in_order).
+    pub in_order: u64,
+}
+
+impl std::ops::AddAssign for Count {
+    fn add_assign(&mut self, other: Self) {
+        self.calls += other.calls;
+        self.in_order += other.in_order;
+    }
+}
+
 /// What a gateway knew of the time when it logged a record. The inserts of a record without one never wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dating {
@@ -40,10 +84,15 @@ pub struct Dating {
 }
 
 impl Dating {
-    /// Whether the record's calls need evidence for a leap. A stream that `is_live` has been at the present before, so
+    /// Whether a wrong date in the record could harm the graph. A stream that `is_live` has been at the present before, so
     /// it leaps no further than real time has gone.
+    pub fn may_leap(self, is_live: bool) -> bool {
+        !is_live || self.basis == TimeBasis::Unproven
+    }
+
+    /// Whether the record's calls need evidence for a leap.
     pub fn may_wait(self, is_live: bool) -> bool {
-        self.sender == Sender::Writer && (!is_live || self.basis == TimeBasis::Unproven)
+        matches!(self.sender, Sender::Writer | Sender::ReleasedWriter) && self.may_leap(is_live)
     }
 }
 
@@ -61,15 +110,28 @@ pub enum TimeBasis {
 /// Who sent a dated record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sender {
+    /// A writer, as earlier builds logged one.
+    ReleasedWriter,
+    /// Likewise any declared import.
+    ReleasedImporter,
+    /// Likewise an operator.
+    ReleasedOperator,
     /// An ordinary writer, whose calls may have to wait.
     Writer,
-    /// A declared import, which has checked its own dates.
+    /// One whose dates have been checked, or are to be trusted.
     Importer,
     /// An operator who has confirmed the time. No call that is dated up to `time_max` waits any longer.
     Operator,
 }
 
-/// A leap that ended most of the graph.
+impl Sender {
+    /// Whether only earlier builds log it. Their rule holds until the log has a record from any other sender.
+    pub fn is_released(self) -> bool {
+        matches!(self, Self::ReleasedWriter | Self::ReleasedImporter | Self::ReleasedOperator)
+    }
+}
+
+/// A leap that ended much of the graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leap {
     /// The record that brought it about.
@@ -89,4 +151,22 @@ pub struct LeapState {
     pub waiting: Vec<(Edge, Option<Fields>)>,
     /// The leap from before which the graph is kept.
     pub kept_leap: Option<Leap>,
+    /// From the first record on whose sender is not [released](Sender::is_released).
+    pub support: Option<Support>,
+}
+
+/// What speaks for stream time, and for the dates of the calls that wait.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Support {
+    /// The time of the last call in a batch.
+    pub previous: Time,
+    /// How many waiting calls are evidence. A call that counts, or that [`contradicts`] the last, takes one away.
+    pub evidence: u64,
+    /// How many calls of each slice came [in order](is_in_order), whether they wait or not.
+    pub in_order_by_slice: Vec<(Time, u64)>,
+    /// On how many calls stream time rests: those that have counted since its last leap. An operator's word makes it the
+    /// greatest number.
+    pub counted: u64,
+    /// The first `time_max` that followed from the present since the kept leap.
+    pub kept_since: Option<Time>,
 }

@@ -3,6 +3,7 @@
 mod layout;
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{Format, FormatError, append, take};
 use crate::hash::Digest;
+use crate::leap::Count;
 use crate::{Batch, ClusterId, Dating, Edge, FieldColumn, Inserts, Omission, Source, SourceChange, Time};
 
 pub(crate) const RECORD: Format = Format { name: "update record", tag: *b"TWup", version: 3 };
@@ -198,6 +200,10 @@ pub struct BulkChunk {
     pub latest: Option<Time>,
     /// By which gateways estimate the memory that its rows take, without reading them. It may be empty.
     pub sketch: Vec<u8>,
+    /// How many of its calls are dated in each slice of the window, by which the leader judges leaps. It may be empty.
+    /// Only a [`Record`] stores it.
+    #[serde(skip)]
+    pub slices: BTreeMap<Time, Count>,
 }
 
 impl BulkChunk {
@@ -230,6 +236,7 @@ impl BulkChunk {
                 rows: edges.len() as u64,
                 latest,
                 sketch: Vec::new(),
+                slices: BTreeMap::new(),
             },
             object,
         )
@@ -237,7 +244,7 @@ impl BulkChunk {
 
     /// The record as workers need it. Only gateways read the sketch, which is nearly all of its bytes.
     pub fn without_sketch(&self) -> Self {
-        Self { source: self.source.clone(), sketch: Vec::new(), ..*self }
+        Self { source: self.source.clone(), sketch: Vec::new(), slices: BTreeMap::new(), ..*self }
     }
 
     /// The numbers of its rows, unless they run out of 64 bits. A chunk in the log always has them.
@@ -319,8 +326,11 @@ mod tests {
 
     #[test]
     fn a_dating_comes_before_its_record_and_keeps_its_layout() {
-        let dating =
-            Some(Dating { time_max: 300, basis: crate::TimeBasis::SurelyReached, sender: crate::Sender::Operator });
+        let dating = Some(Dating {
+            time_max: 300,
+            basis: crate::TimeBasis::SurelyReached,
+            sender: crate::Sender::ReleasedOperator,
+        });
         let attributed = Attributed { dating, ..Record::Advance(7).into() };
         assert_eq!(*RECORD.open(&attributed.encode()).unwrap(), [1, 0xAC, 2, 1, 2, 2, 7]);
         assert_eq!(Attributed::decode(&attributed.encode()), Ok(attributed));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Host};
+use tidewater_model::leap::StreamCounts;
 use tidewater_model::{Position, Superstep, VertexId};
 use tidewater_programs::Row;
 
@@ -201,6 +202,8 @@ requests! {
         Sources { position: Position, page: SourcePage } -> Option<(Position, Vec<SourceReport>)>;
         /// Likewise the marks that it skipped in these records.
         SkippedIn { positions: RangeInclusive<Position> } -> Option<(Position, SkippedMarks)>;
+        /// Likewise its stream time, and its counts of recent calls.
+        CountCalls { position: Position } -> Option<(Position, StreamCounts)>;
         /// Which run of the worker this is, its clock, and whether it is at work.
         Probe -> Pulse;
         /// What is in its store. `None` if the store does not answer.

@@ -130,8 +130,8 @@ impl Graph {
 
     fn apply_dated(&mut self, record: &Record, dating: Option<Dating>, chunk_rows: &Inserts) {
         self.position += 1;
-        if self.leaps.is_none() && dating.is_some() {
-            self.leaps = self.window.seconds.map(|window| Leaps::new(window, self.stream_time()));
+        if let Some((window, Dating { sender, .. })) = self.window.seconds.zip(dating) {
+            self.leaps.get_or_insert_with(|| Leaps::new(window, self.window.stream_time, sender)).begin(sender);
         }
         match record {
             Record::Batch(batch) => {
@@ -158,7 +158,7 @@ impl Graph {
                     }
                 }
                 if let Some(leaps) = self.leaps.as_mut().filter(|_| dating.is_some()) {
-                    leaps.count_chunk(self.window.stream_time, new_rows);
+                    leaps.count_chunk(self.window.stream_time, new_rows, &chunk.slices);
                 }
             }
             Record::Advance(time) => self.advance(*time),

@@ -1,8 +1,9 @@
 //! Which calls wait because they are far ahead of stream time, as `docs/api.md` defines it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use tidewater_model::leap::LeapState;
+use tidewater_model::leap::{Count, LeapState};
 use tidewater_model::{Dating, Edge, Fields, Sender, Time, TimeBasis, VertexId, clock_lead_max};
 
 const WAITING_MAX: usize = 30_000;
@@ -15,21 +16,46 @@ pub(crate) struct Leaps {
     /// By seventieth of the window.
     applied: BTreeMap<Time, u64>,
     waiting: Vec<(Edge, Option<Fields>)>,
+    /// `None` while only earlier builds have written to the log, whose rule then holds.
+    order: Option<Order>,
+}
+
+/// What is known of the order in which calls came.
+#[derive(Clone, Debug, Default)]
+struct Order {
+    previous: Time,
+    evidence: u64,
+    /// By seventieth of the window.
+    in_order: BTreeMap<Time, u64>,
 }
 
 impl Leaps {
-    /// Calls from before the first dated record count as many, made at stream time.
-    pub(crate) fn new(window: Time, now: Time) -> Self {
+    /// Calls from before the first dated record count as many, spread over the window. Earlier builds put them at its end.
+    pub(crate) fn new(window: Time, now: Time, first: Sender) -> Self {
         let mut leaps = Self::resume(window, LeapState::default());
-        if now > 0 {
+        if now > 0 && first.is_released() {
             leaps.count(now, 10 * WAITING_MAX as u64);
+        } else if now > 0 {
+            leaps.spread(now, 10 * WAITING_MAX as u64);
         }
         leaps
     }
 
     pub(crate) fn resume(window: Time, state: LeapState) -> Self {
         let applied = state.calls_by_slice.into_iter().collect();
-        Self { window, is_live: state.is_live, applied, waiting: state.waiting }
+        let order = state.support.map(|it| Order {
+            previous: it.previous,
+            evidence: it.evidence,
+            in_order: it.in_order_by_slice.into_iter().collect(),
+        });
+        Self { window, is_live: state.is_live, applied, waiting: state.waiting, order }
+    }
+
+    /// To be called before each dated record.
+    pub(crate) fn begin(&mut self, sender: Sender) {
+        if !sender.is_released() {
+            self.order.get_or_insert_with(|| Order { in_order: self.applied.clone(), ..Order::default() });
+        }
     }
 
     pub(crate) fn waiting(&self) -> &[(Edge, Option<Fields>)] {
@@ -38,8 +64,20 @@ impl Leaps {
 
     /// Whether a new call counts at once. Otherwise it is kept.
     pub(crate) fn admit(&mut self, call: Edge, fields: Option<Fields>, now: Time, dating: Dating) -> bool {
-        let is_believed = dating.sender != Sender::Writer || (self.is_live && dating.basis != TimeBasis::Unproven);
-        let must_wait = !is_believed && self.is_leap(now, call.time);
+        let is_guarded = !self.is_live || dating.basis == TimeBasis::Unproven;
+        let tenth = self.window.div_ceil(10);
+        let is_early = || match &self.order {
+            Some(order) => call.time > now.saturating_add(tenth) || !self.is_allowed(order, now, call.time, 0),
+            None => self.is_leap(now, call.time),
+        };
+        let must_wait = is_guarded && matches!(dating.sender, Sender::Writer | Sender::ReleasedWriter) && is_early();
+        let slice = call.time / self.slice();
+        if let Some(order) = self.order.as_mut().filter(|_| is_guarded) {
+            let is_against = !must_wait || call.time.saturating_add(tenth) < order.previous;
+            order.evidence = order.evidence.saturating_sub(is_against.into()) + u64::from(must_wait);
+            *order.in_order.entry(slice).or_default() += u64::from(call.time.abs_diff(order.previous) <= tenth);
+            order.previous = call.time;
+        }
         if must_wait {
             self.waiting.push((call, fields))
         } else {
@@ -52,8 +90,21 @@ impl Leaps {
         self.waiting.retain(|(call, _)| (call.src, call.dst) != (src, dst));
     }
 
-    /// A chunk's rows count as spread over the last seventy slices, with what is left over in the last.
-    pub(crate) fn count_chunk(&mut self, now: Time, rows: u64) {
+    /// Counts a chunk's rows as its record dates them, if it does and any of them are new.
+    pub(crate) fn count_chunk(&mut self, now: Time, new_rows: u64, slices: &BTreeMap<Time, Count>) {
+        if slices.is_empty() || new_rows == 0 {
+            return self.spread(now, new_rows);
+        }
+        for (&slice, count) in slices.range(..=now / self.slice()) {
+            *self.applied.entry(slice).or_default() += count.calls;
+            if let Some(order) = &mut self.order {
+                *order.in_order.entry(slice).or_default() += count.in_order;
+            }
+        }
+    }
+
+    /// Counts rows as spread over the last seventy slices, with what is left over in the last.
+    fn spread(&mut self, now: Time, rows: u64) {
         let newest = now / self.slice();
         for slice in (0..70).filter_map(|age| newest.checked_sub(age)) {
             *self.applied.entry(slice).or_default() += rows / 70;
@@ -64,17 +115,19 @@ impl Leaps {
     /// The calls that stop waiting at the end of a record.
     pub(crate) fn release(&mut self, mut now: Time, dating: Option<Dating>) -> Vec<(Edge, Option<Fields>)> {
         let time_max = dating.map_or(now, |dating| dating.time_max);
-        let is_confirmed = dating.is_some_and(|dating| dating.sender == Sender::Operator);
+        let is_confirmed =
+            dating.is_some_and(|dating| matches!(dating.sender, Sender::Operator | Sender::ReleasedOperator));
         self.waiting.sort_by_key(|(call, _)| call.time);
         let possible = self.waiting.partition_point(|(call, _)| call.time <= time_max);
         let mut released = 0;
         while released < possible {
             let time = self.waiting[released].0.time;
-            let is_held = self.is_leap(now, time)
-                && !is_confirmed
-                && self.waiting.len() - released < WAITING_MAX
-                && self.ended(now, time) > 10 * (possible - released) as u64;
-            if is_held {
+            let others = (possible - released) as u64;
+            let is_held = match &self.order {
+                Some(order) => !self.is_allowed(order, now, time, order.evidence.min(others)),
+                None => self.is_leap(now, time) && self.ended(now, time) > 10 * others,
+            };
+            if is_held && !is_confirmed && self.waiting.len() - released < WAITING_MAX {
                 break;
             }
             if dating.is_some() {
@@ -82,13 +135,33 @@ impl Leaps {
             }
             now = now.max(time);
             released += 1;
+            self.order.iter_mut().for_each(|order| order.evidence = order.evidence.saturating_sub(1));
         }
+        let left = (self.waiting.len() - released) as u64;
+        self.order.iter_mut().for_each(|order| order.evidence = order.evidence.min(left));
         let lag = time_max.saturating_sub(clock_lead_max(self.window)).saturating_sub(now);
         self.is_live |=
             dating.is_some_and(|it| it.basis == TimeBasis::Present) && lag <= self.window.div_ceil(10).max(60);
         self.waiting.drain(..released).collect()
     }
 
+    /// Whether enough calls speak for a move, counted from each slice of the last four fifths of the window.
+    fn is_allowed(&self, order: &Order, now: Time, time: Time, evidence: u64) -> bool {
+        let tenth = self.window.div_ceil(10);
+        let is_near = time <= now.saturating_add(tenth);
+        let [from, to] = [now, time].map(|time| time / self.slice());
+        let [window, tenth] = [self.window, tenth].map(|seconds| seconds.div_ceil(self.slice()));
+        let ended = |start: Time| sum(&self.applied, start.saturating_sub(window)..to.saturating_sub(window));
+        let credit = (10 * evidence).max(if is_near { 100 } else { 10 });
+        let is_paid = |start: Time| {
+            let since = start + 1..from + 1;
+            (is_near && to - start <= 2 * tenth)
+                || ended(start) <= 10 * sum(&self.applied, since.clone()) + 90 * sum(&order.in_order, since) + credit
+        };
+        to <= from || ended(from) == 0 || (from.saturating_sub(window * 4 / 5)..=from).all(is_paid)
+    }
+
+    /// Whether earlier builds had a call wait.
     fn is_leap(&self, now: Time, time: Time) -> bool {
         let tenth = self.window.div_ceil(10);
         let is_lone = || {
@@ -101,7 +174,7 @@ impl Leaps {
 
     fn ended(&self, now: Time, time: Time) -> u64 {
         let [first, end] = [now, time].map(|time| time.saturating_sub(self.window) / self.slice());
-        self.applied.range(first..end).map(|(_, calls)| calls).sum()
+        sum(&self.applied, first..end)
     }
 
     fn count(&mut self, time: Time, calls: u64) {
@@ -111,4 +184,8 @@ impl Leaps {
     fn slice(&self) -> Time {
         self.window.div_ceil(70)
     }
+}
+
+fn sum(counts: &BTreeMap<Time, u64>, slices: Range<Time>) -> u64 {
+    counts.range(slices).map(|(_, calls)| calls).sum()
 }

@@ -18,6 +18,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod case;
+pub mod dates;
 mod example_cluster;
 mod judge;
 mod shrink;

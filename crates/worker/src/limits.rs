@@ -89,11 +89,6 @@ pub(crate) mod leader_import_wait {
     pub(crate) const FIRST_HOLD_PER_ROW: Duration = Duration::from_micros(20);
 }
 
-pub(crate) mod leader_leap_guard {
-    /// A leap that ends no more calls than this is not worth a checkpoint.
-    pub(crate) const KEPT_CALLS_MIN: u64 = 10;
-}
-
 pub(crate) mod leader_log_end {
     use super::Duration;
 

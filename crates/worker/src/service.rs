@@ -126,6 +126,9 @@ impl WorkerService {
                 let marks = leader_requests.consult(*positions.end(), |it| it.skipped_marks().part(&positions));
                 reply.with(host.runtime.within(WATCH_HOLD, marks).await)
             }
+            ToWorker::CountCalls { position, reply } => {
+                reply.with(host.runtime.within(WATCH_HOLD, leader_requests.stream_counts(position)).await)
+            }
             ToWorker::Pin { known, moment, reply } => {
                 let granted = leader_requests.pin(known.epoch, moment, pins.count()).await;
                 reply.with(granted.and_then(|(pin, _)| Some((pin, pins.renew(pin)?.published().news(Some(known))))))

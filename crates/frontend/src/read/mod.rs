@@ -26,6 +26,7 @@ use futures::future::{join, join_all, join3};
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_host::{Host, Semaphore, Task};
+use tidewater_model::leap::StreamCounts;
 use tidewater_model::{Position, Superstep, Time, VertexId};
 use tidewater_programs::Row;
 use tidewater_protocol::anchor::Objection;
@@ -361,6 +362,11 @@ impl Reader {
         wait: Duration,
     ) -> Result<SkippedMarks, ReadError> {
         Ok(self.ask_leader(to_worker::SkippedIn { positions }, wait).await?.1)
+    }
+
+    /// The leader's stream time and counts of calls, as of `position` or later.
+    pub async fn stream_counts(&self, position: Position, wait: Duration) -> Result<StreamCounts, ReadError> {
+        Ok(self.ask_leader(to_worker::CountCalls { position }, wait).await?.1)
     }
 
     /// `None` if the cluster has not started, or has a window and too few clocks that agree, even after `wait`.

@@ -14,7 +14,7 @@ use tidewater_api::{ReplicaStatus, Wanted};
 use tidewater_cluster::store::SharedStore;
 use tidewater_frontend::{Answer, Frontend, Health, Monitor, ReadError, Reader, Writer};
 use tidewater_host::{Host, Log};
-use tidewater_model::{Batch, Change, ClusterId, Window};
+use tidewater_model::{ClusterId, Time};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::results::Summary;
@@ -25,6 +25,7 @@ use self::replicas::{deciding, is_in_step};
 use crate::limits::WAIT_MAX;
 use crate::parse::Clock;
 use crate::refusal::Refusal;
+use crate::wall_clock::unix_time;
 
 /// How long a write waits for a cluster that is just starting.
 pub const START_WAIT: Duration = Duration::from_secs(5);
@@ -189,6 +190,16 @@ impl Cluster {
         }
     }
 
+    /// The window's length, if the cluster has started and has one.
+    pub fn window(&self) -> Option<Time> {
+        self.connected()?.control().read(|state| state.cluster_settings()?.window)
+    }
+
+    /// The time on which the cluster's clocks agree. Only if they do not is this gateway's own clock believed.
+    pub fn present(&self) -> Time {
+        self.connected().and_then(Reader::agreed_time).unwrap_or_else(unix_time)
+    }
+
     /// No write is taken until it is known which times are allowed.
     pub async fn clock(&self) -> Result<Clock, Refusal> {
         let present = self.reader(START_WAIT).await?.present(START_WAIT).await;
@@ -203,15 +214,6 @@ impl Cluster {
         let clock = present.map(Clock::from).or_else(|| reader.safe_time_max().map(Clock::in_doubt));
         self.are_clocks_in_doubt.store(clock.is_some_and(|clock| clock.is_in_doubt), Ordering::Relaxed);
         clock.ok_or_else(no_clock)
-    }
-
-    /// How many of a batch's calls have left the window, by the newest superstep that this gateway has heard of.
-    pub fn count_late(&self, batch: &Batch) -> u64 {
-        let Some(latest) = self.latest() else { return 0 };
-        let Some(window) = latest.layout.epoch.settings.window.map(Window::new) else { return 0 };
-        let now = latest.value.stream_time.time;
-        let is_late = |change| matches!(change, Change::Insert(call) if !window.counts(call.src, call.time, now));
-        batch.updates.iter().filter(|update| is_late(update.change)).count() as u64
     }
 }
 

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_api::{Acknowledgement, ImportBeginning, ImportEnd, ImportedFiles};
+use tidewater_api::{Acknowledgement, ImportBeginning, ImportEnd, ImportTimes, ImportedFiles};
 use tidewater_model::{Import, KnownFile, SourceChange};
 use tidewater_protocol::sources::Intent;
 
@@ -16,8 +16,8 @@ use crate::http::Upload;
 use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
-use crate::writes::Writes;
 use crate::writes::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, known_files};
+use crate::writes::{Writes, stream_counts};
 
 const CHECKS_AT_ONCE: usize = 8;
 
@@ -58,6 +58,16 @@ pub async fn end(
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let ImportEnd { import } = body.json(&headers).await?;
     Ok(Json(Acknowledgement { position: writes.end_import(&caller, import).await? }))
+}
+
+/// Count the recent calls
+///
+/// For `tidewater import`, which rejects a few rows whose dates would end many of those calls.
+#[utoipa::path(get, path = "/v1/imports/times", tag = "Writes",
+    responses((status = OK, description = "As of all that was logged", body = ImportTimes)),
+)]
+pub async fn times(State(cluster): State<Arc<Cluster>>) -> Result<Json<ImportTimes>, Refusal> {
+    Ok(Json(ImportTimes { counts: stream_counts(&cluster).await? }))
 }
 
 /// Say which files some sources stand for

@@ -1,5 +1,6 @@
 //! Updates and bulk imports. A write is checked whole, becomes one record, and is acknowledged when the log says so.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -15,7 +16,8 @@ use tidewater_api::{
 use tidewater_frontend::Writer;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
-use tidewater_model::{BulkChunk, ClusterId, Inserts, Record, Source};
+use tidewater_model::leap::CallTimes;
+use tidewater_model::{BulkChunk, ClusterId, Inserts, Record, Source, Time};
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::EndCounts;
 use tidewater_protocol::record_id::RecordId;
@@ -35,7 +37,10 @@ use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, UnloggedChunks, Write, Writes, count_early, dating};
+use crate::writes::{EarlyCalls, Kind, UnloggedChunks, Write, Writes, dating, ensure_timely};
+
+/// How many slices of time a chunk's record counts its rows in. That is over fifty windows, in a few tens of KB.
+const CHUNK_SLICES_MAX: usize = 4096;
 
 /// Write a batch of updates
 ///
@@ -55,7 +60,10 @@ pub async fn updates(
     State(security): State<Arc<Security>>,
     (State(pins), State(numbering)): (State<Arc<Pins>>, State<Arc<Numbering>>),
     Extension(caller): Extension<Caller>,
-    (Query(PartOfImport { import }), Query(MarkReason { reason })): (Query<PartOfImport>, Query<MarkReason>),
+    (Query(PartOfImport { import, trust_times }), Query(MarkReason { reason })): (
+        Query<PartOfImport>,
+        Query<MarkReason>,
+    ),
     headers: HeaderMap,
     body: Upload,
 ) -> Result<impl IntoResponse, Refusal> {
@@ -64,7 +72,9 @@ pub async fn updates(
         (parser_for(&media_type(&headers))?, cluster.clock_for_batch().await?, body.bytes.clone());
     let token = caller.name.clone();
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
+    let shared = (Arc::clone(&cluster), Arc::clone(&writes));
     let prepare = move || {
+        let (cluster, writes) = shared;
         let mut subscribers = Subscribers::new(*numbering);
         let mut batch = parse(&bytes, clock, &mut subscribers)?;
         if !batch.fields.is_empty() {
@@ -72,10 +82,10 @@ pub async fn updates(
         }
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         let marks = SentMarks::of(&batch, reason.as_deref())?;
-        batch.note = marks.as_ref().map(|marks| Box::new(marks.note(token.as_deref())));
-        let late = cluster.count_late(&batch);
-        let dating = dating(&cluster, clock, import.is_some());
-        let early = count_early(&cluster, &batch, dating);
+        batch.note = marks.as_ref().map(|marks| Box::new(marks.note(token.as_deref(), cluster.present())));
+        let late = writes.admit_late(&batch, trust_times)?;
+        let dating = dating(&cluster, clock, trust_times);
+        let early = EarlyCalls::of(&cluster, &batch, dating)?;
         let write = Write::of_updates(&Record::Batch(batch), intent, dating, sketch_key);
         Ok::<_, Refusal>((write, marks, late, early, subscribers.into_doubts()))
     };
@@ -95,6 +105,7 @@ pub async fn updates(
         security.audit().await_outcome(caller, position, marks);
     }
     writes.note_late(late);
+    let early = early.count(&cluster, position).await;
     Ok((anchored::header_of(record), Json(BatchAcknowledgement { position, late, early })))
 }
 
@@ -128,7 +139,7 @@ pub async fn store_chunk(
     let generation = cluster.writer(START_WAIT).await?.chunk_generation();
     let (stored, chunk) = offload(move || {
         let stored = StoredChunk { source, seq, digest: Digest::of(&object) };
-        describe(unexamined(&stored, generation), &object, clock, None).map(|(chunk, ..)| (stored, chunk))
+        describe(unexamined(&stored, generation), &object, clock, None, None).map(|(chunk, ..)| (stored, chunk))
     })
     .await??;
     let store = cluster.store().await?;
@@ -151,7 +162,7 @@ pub async fn log_chunk(
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
-    Query(PartOfImport { import }): Query<PartOfImport>,
+    Query(PartOfImport { import, trust_times }): Query<PartOfImport>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
@@ -164,11 +175,16 @@ pub async fn log_chunk(
     writer.store().confirm(&chunk.key(cluster.known_id()?)).await?;
     let clock = cluster.clock().await?;
     let sketch_key = writes.sketch_key();
-    let copy = object.clone();
-    let (chunk, ends, call_records) = offload(move || describe(chunk, &object, clock, sketch_key)).await??;
+    let (copy, window) = (object.clone(), cluster.window());
+    let (chunk, ends, call_records, times) =
+        offload(move || describe(chunk, &object, clock, sketch_key, window)).await??;
+    let dating = dating(&cluster, clock, true);
+    if let Some((times, dating)) = times.zip(dating).filter(|_| !trust_times) {
+        ensure_timely(&cluster, &chunk, times, dating).await?;
+    }
     let seqs = chunk.seqs().and_then(Iterator::max).map(|last| (&chunk.source, chunk.seq..=last));
     let intent = Intent::new(caller.name.as_deref(), seqs);
-    let write = Write::of_updates(&Record::Bulk(chunk.clone()), intent, dating(&cluster, clock, true), sketch_key);
+    let write = Write::of_updates(&Record::Bulk(chunk.clone()), intent, dating, sketch_key);
     let mut write = write.with_rows(&ends, call_records);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
@@ -207,17 +223,19 @@ fn unexamined(StoredChunk { source, seq, digest }: &StoredChunk, generation: u64
         rows: 0,
         latest: None,
         sketch: Vec::new(),
+        slices: BTreeMap::new(),
     }
 }
 
-/// A chunk's record, worked out from its object and not taken from the client. Also its rows' ends, and how many of them
-/// have fields.
+/// A chunk's record, worked out from its object and not taken from the client. Also its rows' ends, how many of them
+/// have fields, and with a window their times.
 fn describe(
     chunk: BulkChunk,
     object: &[u8],
     clock: Clock,
     sketch_key: Option<u64>,
-) -> Result<(BulkChunk, EndCounts, u64), Refusal> {
+    window: Option<Time>,
+) -> Result<(BulkChunk, EndCounts, u64, Option<CallTimes>), Refusal> {
     let rows_max = if BulkChunk::has_fields(object) { CHUNK_ROWS_WITH_FIELDS_MAX } else { CHUNK_ROWS_MAX };
     let Some(Inserts { edges, fields }) = chunk.unpack_up_to(rows_max, object).map_err(Refusal::malformed)? else {
         let detail = format!("a chunk holds at most {rows_max} inserts; split it");
@@ -231,9 +249,12 @@ fn describe(
         ends.add(*edge);
         clock.check(edge.time).map_err(|fault| fault.in_row(row))?;
     }
-    let latest = edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time).max();
+    let dates = || edges.iter().filter(|edge| edge.src != edge.dst).map(|edge| edge.time);
+    let (latest, mut times) = (dates().max(), window.map(CallTimes::new));
+    times.iter_mut().for_each(|times| dates().for_each(|time| times.add(time)));
+    let slices = times.as_ref().map(|times| times.latest_slices(CHUNK_SLICES_MAX)).unwrap_or_default();
     let sketch = sketch_key.map(|key| GraphSketch::of_edges(edges.iter().copied(), key).into_bytes());
-    let chunk = BulkChunk { rows: edges.len() as u64, latest, sketch: sketch.unwrap_or_default(), ..chunk };
+    let chunk = BulkChunk { rows: edges.len() as u64, latest, sketch: sketch.unwrap_or_default(), slices, ..chunk };
     chunk.seqs().ok_or_else(|| Refusal::malformed("the numbers of its rows run out of 64 bits; start lower"))?;
-    Ok((chunk, ends, fields.iter().count() as u64))
+    Ok((chunk, ends, fields.iter().count() as u64, times))
 }

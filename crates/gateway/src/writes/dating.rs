@@ -1,69 +1,114 @@
-//! What a gateway logs of the time with each write, by which the leader decides whether stream time may leap.
+//! What a gateway logs of the time with each write, and what it does about calls that are far ahead of stream time.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::time::Duration;
 
-use tidewater_model::leap::stride;
-use tidewater_model::{Batch, Change, Dating, Sender, Time, TimeBasis};
-use tidewater_protocol::results::Reach;
+use axum::http::StatusCode;
+use tidewater_model::leap::{CallTimes, Strays, StreamCounts, WAITING_CALLS_MAX, late_calls_max, stride};
+use tidewater_model::{Batch, BulkChunk, Change, Dating, Position, Sender, Time, TimeBasis};
+use tidewater_protocol::results::StreamTime;
+use tokio::time::timeout;
 
+use super::{LEADER_LIMIT, late_calls};
 use crate::cluster::Cluster;
+use crate::http::offload;
 use crate::parse::Clock;
+use crate::refusal::Refusal;
+
+/// How long an acknowledgement waits to hear which of its calls wait.
+const VERDICT_WAIT: Duration = Duration::from_millis(250);
 
 /// For a write whose times were held against `clock`. `None` without a window, where time ends no call.
-pub fn dating(cluster: &Cluster, clock: Clock, is_import: bool) -> Option<Dating> {
+pub fn dating(cluster: &Cluster, clock: Clock, is_checked: bool) -> Option<Dating> {
     let basis = match clock {
         Clock { time_max: Time::MAX, .. } => return None,
         _ if cluster.connected().is_none_or(|reader| reader.is_present_unproven()) => TimeBasis::Unproven,
         Clock { is_in_doubt: true, .. } => TimeBasis::SurelyReached,
         _ => TimeBasis::Present,
     };
-    Some(Dating { time_max: clock.time_max, basis, sender: if is_import { Sender::Importer } else { Sender::Writer } })
+    Some(Dating { time_max: clock.time_max, basis, sender: if is_checked { Sender::Importer } else { Sender::Writer } })
 }
 
-/// How many of a batch's calls may have to wait, by the newest superstep that this gateway has heard of.
-pub fn count_early(cluster: &Cluster, batch: &Batch, dating: Option<Dating>) -> u64 {
-    let Some((latest, dating)) = cluster.latest().zip(dating) else { return 0 };
-    let (stream_time, Some(window)) = (latest.value.stream_time, latest.layout.epoch.settings.window) else { return 0 };
-    if !dating.may_wait(stream_time.is_live) || stream_time.time == 0 {
-        return 0;
-    }
-    let uncounted = Reach { time: stream_time.time.saturating_add(stride(window)), calls_per_stride: 0 };
-    let times = batch.updates.iter().filter_map(|update| match update.change {
-        Change::Insert(call) if call.src != call.dst && call.time > stream_time.time => Some(call.time),
-        _ => None,
-    });
-    count_beyond(stream_time.reach.unwrap_or(uncounted), stride(window), times)
-}
+/// The times of those of a batch's calls that may have to wait, by the newest superstep that this gateway has heard of.
+pub struct EarlyCalls(Vec<Time>);
 
-/// How many of these times are beyond the reach, which the others extend.
-fn count_beyond(mut reach: Reach, stride: Time, times: impl Iterator<Item = Time>) -> u64 {
-    let mut latest = BinaryHeap::new();
-    let mut beyond = 0;
-    for time in times {
-        if time > reach.time {
-            beyond += 1;
-            continue;
+impl EarlyCalls {
+    /// Refuses stray dates that would add to many waiting calls, since the leader can keep only so many from counting.
+    pub fn of(cluster: &Cluster, batch: &Batch, dating: Option<Dating>) -> Result<Self, Refusal> {
+        let StreamTime { is_live, reach, waiting, .. } = stream_time(cluster);
+        if !dating.is_some_and(|dating| dating.may_wait(is_live)) {
+            return Ok(Self(Vec::new()));
         }
-        latest.push(Reverse(time));
-        if latest.len() as u64 >= reach.calls_per_stride
-            && let Some(Reverse(supported)) = latest.pop()
+        let rows = (1..).zip(&batch.updates).filter_map(|(row, update)| match update.change {
+            Change::Insert(call) if call.src != call.dst => Some((row, call.time)),
+            _ => None,
+        });
+        let times = rows.clone().map(|(_, time)| time);
+        if let Some(waiting) = waiting.filter(|waiting| waiting.calls >= WAITING_CALLS_MAX / 2)
+            && let Some(window) = cluster.window()
+            && let Some(limit) = time_of_most(times.clone().collect()).map(|time| time.saturating_add(stride(window)))
+            && let Some((row, _)) = rows.filter(|(_, time)| *time > limit.max(reach)).min_by_key(|(_, time)| *time)
         {
-            reach.time = reach.time.max(supported.saturating_add(stride));
+            let why = format!(
+                "its time is far ahead of the other calls, and {} such calls wait already. Correct its date, or if they \
+                 are right, run `tidewater confirm-time`",
+                waiting.calls
+            );
+            return Err(Refusal::bad_row(row, why));
         }
+        Ok(Self(times.filter(|&time| time > reach).collect()))
     }
-    beyond
+
+    /// How many wait, now that they are logged at `position`. Only the leader knows, so without its answer all may.
+    pub async fn count(self, cluster: &Cluster, position: Position) -> u64 {
+        let Some(reader) = cluster.connected().filter(|_| !self.0.is_empty()) else { return 0 };
+        let answer = timeout(VERDICT_WAIT, reader.stream_counts(position, LEADER_LIMIT)).await;
+        let reached = answer.ok().and_then(Result::ok).map_or_else(|| stream_time(cluster).time, |counts| counts.time);
+        self.0.into_iter().filter(|&time| time > reached).count() as u64
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn calls_extend_the_reach_only_if_there_are_enough_in_each_stride() {
-        let beyond = |calls_per_stride, step| {
-            count_beyond(Reach { time: 100, calls_per_stride }, 100, (step..=500).step_by(step as usize))
-        };
-        assert_eq!([beyond(0, 100), beyond(10, 100), beyond(10, 5), beyond(0, 101)], [0, 4, 0, 4]);
+/// Refuses a chunk that `tidewater import` would refuse for its dates. Workers read its rows without the leader, so they
+/// cannot wait.
+pub async fn ensure_timely(
+    cluster: &Cluster,
+    chunk: &BulkChunk,
+    times: CallTimes,
+    dating: Dating,
+) -> Result<(), Refusal> {
+    let StreamTime { is_live, reach, counted, .. } = stream_time(cluster);
+    let may_leap = dating.may_leap(is_live) && chunk.latest > Some(reach);
+    if !may_leap && chunk.rows <= late_calls_max(counted) {
+        return Ok(());
     }
+    let counts = stream_counts(cluster).await?;
+    let judge = move || {
+        if let Some(rows) = times.voided_by(&counts) {
+            return Err(late_calls::refusal(rows, counts.time, counts.counted));
+        }
+        let Some(Strays { after, rows, ended_calls }) = times.strays(&counts).filter(|_| may_leap) else {
+            return Ok(());
+        };
+        let detail = format!(
+            "the rows with a time after {after} ({rows} in all) are far ahead of the other calls, and would take about \
+             {ended_calls} of those out of the window. If their dates are right, pass trust_times=true"
+        );
+        Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
+    };
+    offload(judge).await?
+}
+
+/// The leader's counts, once it has read all that is logged.
+pub async fn stream_counts(cluster: &Cluster) -> Result<StreamCounts, Refusal> {
+    let end = cluster.update_log().await?.end().await?;
+    Ok(cluster.reader(LEADER_LIMIT).await?.stream_counts(end, LEADER_LIMIT).await?)
+}
+
+fn stream_time(cluster: &Cluster) -> StreamTime {
+    cluster.latest().map(|latest| latest.value.stream_time).unwrap_or_default()
+}
+
+/// The time that nine in ten of these do not pass.
+fn time_of_most(mut times: Vec<Time>) -> Option<Time> {
+    let rank = (times.len() - times.len() / 10).checked_sub(1)?;
+    Some(*times.select_nth_unstable(rank).1)
 }

@@ -10,6 +10,7 @@ mod declared;
 mod grants;
 mod handovers;
 pub mod indexes;
+mod late_calls;
 mod memory_admission;
 #[cfg(test)]
 mod open_bug;
@@ -28,7 +29,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_cluster::chunk_copy;
 use tidewater_frontend::Writer;
 use tidewater_model::{
-    Attributed, BATCH_UPDATES_MAX, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
+    Attributed, BATCH_UPDATES_MAX, Batch, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
     TimeBasis, clock_lead_max,
 };
 use tidewater_protocol::control::ControlState;
@@ -40,11 +41,12 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
 pub use self::admission::Kind;
-pub use self::dating::{count_early, dating};
+pub use self::dating::{EarlyCalls, dating, ensure_timely, stream_counts};
 use self::declared::Declarations;
 pub use self::grants::LEADER_LIMIT;
 use self::grants::SourceGrants;
 pub use self::handovers::announce as announce_handover;
+use self::late_calls::LateCalls;
 use self::memory_admission::{MemoryAdmission, Reservation};
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
@@ -163,6 +165,7 @@ pub struct Writes {
     grants: SourceGrants,
     declarations: Declarations,
     room: MemoryAdmission,
+    late_calls: LateCalls,
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
     /// Whether the store has refused the last chunk's marker.
@@ -187,6 +190,7 @@ impl Writes {
             grants: SourceGrants::default(),
             declarations: Declarations::default(),
             room: MemoryAdmission::default(),
+            late_calls: LateCalls::default(),
             taken_unheard: AtomicU64::new(0),
             is_marker_refused: AtomicBool::new(false),
             imports_in_store_only,
@@ -310,14 +314,10 @@ impl Writes {
 
     /// Logs an operator's word that the time is `present`, so that the calls which wait up to then count.
     pub async fn confirm_time(&self, present: Time) -> Result<Option<Position>, Refusal> {
-        let Some(window) = self.window() else { return Ok(None) };
+        let Some(window) = self.cluster.window() else { return Ok(None) };
         let time_max = present.saturating_add(clock_lead_max(window));
         let dating = Dating { time_max, basis: TimeBasis::Present, sender: Sender::Operator };
         self.append_unbudgeted(Record::Advance(0).encode_dated(None, Some(dating))).await.map(Some)
-    }
-
-    fn window(&self) -> Option<Time> {
-        self.cluster.connected()?.control().read(|state| state.cluster_settings()?.window)
     }
 
     async fn append_unbudgeted(&self, record: Bytes) -> Result<Position, Refusal> {
@@ -362,6 +362,11 @@ impl Writes {
             let replicas = reader.control().read(ControlState::replica_numbers);
             replicas.filter_map(|replica| reader.latest_of(replica)).any(|it| it.value.limit_bytes().is_some())
         })
+    }
+
+    /// How many of a batch's calls have left the window. Too long a run of those is refused.
+    pub fn admit_late(&self, batch: &Batch, trust_times: bool) -> Result<u64, Refusal> {
+        self.late_calls.admit(&self.cluster, batch, trust_times)
     }
 
     /// Counts acknowledged calls that had left the window before they came.
@@ -415,7 +420,7 @@ impl Writes {
         }
         let sketch_key = self.sketch_key().unwrap_or_default();
         let Some((summary, is_at_work)) = self.cluster.memory() else { return Ok(None) };
-        let demand = if summary.is_memory_full { demand.with_window(self.window(), &summary) } else { demand };
+        let demand = if summary.is_memory_full { demand.with_window(self.cluster.window(), &summary) } else { demand };
         let outcome = if !is_at_work && demand.inserts + demand.marks > 0 && self.cluster.is_out_of_memory() {
             Err(Refusal::busy("no replica is in step, and one has run out of memory (memory_limit); add workers"))
         } else {

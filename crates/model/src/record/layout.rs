@@ -2,9 +2,11 @@
 //! that it always had, and a reader that knows nothing of those refuses the record and does not drop them.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::leap::Count;
 use crate::{Batch, BulkChunk, FieldColumn, MarkNote, Omission, Record, Source, SourceChange, Time, Update};
 
 #[derive(Serialize, Deserialize)]
@@ -18,6 +20,7 @@ enum Stored<'a> {
     Restored,
     BatchWithFields(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>),
     BatchWithNote(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Cow<'a, MarkNote>),
+    BulkWithSlices(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>),
 }
 
 impl Serialize for Record {
@@ -32,7 +35,8 @@ impl Serialize for Record {
             Self::Batch(Batch { sources, updates, fields, note: None }) => {
                 Stored::BatchWithFields(sources.into(), updates.into(), Cow::Borrowed(fields))
             }
-            Self::Bulk(chunk) => Stored::Bulk(Cow::Borrowed(chunk)),
+            Self::Bulk(chunk) if chunk.slices.is_empty() => Stored::Bulk(Cow::Borrowed(chunk)),
+            Self::Bulk(chunk) => Stored::BulkWithSlices(Cow::Borrowed(chunk), Cow::Borrowed(&chunk.slices)),
             Self::Advance(time) => Stored::Advance(*time),
             Self::Source(change) => Stored::Source(Cow::Borrowed(change)),
             Self::Omitted(omission) => Stored::Omitted(Cow::Borrowed(omission)),
@@ -55,6 +59,9 @@ impl<'a> Deserialize<'a> for Record {
                 batch(sources, updates, fields.into_owned(), Some(Box::new(note.into_owned())))
             }
             Stored::Bulk(chunk) => Self::Bulk(chunk.into_owned()),
+            Stored::BulkWithSlices(chunk, slices) => {
+                Self::Bulk(BulkChunk { slices: slices.into_owned(), ..chunk.into_owned() })
+            }
             Stored::Advance(time) => Self::Advance(time),
             Stored::Source(change) => Self::Source(change.into_owned()),
             Stored::Omitted(omission) => Self::Omitted(omission.into_owned()),
@@ -84,6 +91,15 @@ mod tests {
         let record = record(Change::Insert(CALL), 0, FIELDS);
         let payload = [0, 7, 1, 1, b's', 1, 0, 9, 0, 1, 2, 1, 3, 1, 1, 4, 0, 1, 5, 6];
         assert_eq!(*RECORD.open(&record.encode()).unwrap(), payload);
+        assert_eq!(Record::decode(&record.encode()), Ok(record));
+    }
+
+    #[test]
+    fn a_chunks_slices_follow_it_and_keep_their_layout() {
+        let chunk = BulkChunk::pack(Source::new("s").unwrap(), 0, &[CALL]).0;
+        let plain = RECORD.open(&Record::Bulk(chunk.clone()).encode()).unwrap().to_vec();
+        let record = Record::Bulk(BulkChunk { slices: [(7, Count { calls: 5, in_order: 4 })].into(), ..chunk });
+        assert_eq!(*RECORD.open(&record.encode()).unwrap(), [&[0, 9], &plain[2..], &[1, 7, 5, 4]].concat());
         assert_eq!(Record::decode(&record.encode()), Ok(record));
     }
 

@@ -14,4 +14,4 @@ pub use self::pins::{
     Contact, Contacts, Cursor, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Selection, pinned_query,
 };
 pub use self::scans::{ResultColumn, Scan, ScanPage, ScannedTable, edge_columns};
-pub use self::summary::{Reach, StreamTime, Summary, Traffic, Waiting, WorkerReport};
+pub use self::summary::{StreamTime, Summary, Traffic, Waiting, WorkerReport};

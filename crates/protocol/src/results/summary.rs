@@ -34,21 +34,14 @@ pub struct StreamTime {
     pub is_advanced: bool,
     /// Whether it has ever been at the present, so that punctual calls move it by any amount.
     pub is_live: bool,
-    /// How far calls may take it without waiting. `None` until calls are counted, and once it is live.
-    pub reach: Option<Reach>,
+    /// The latest time at which a writer's lone call is sure to count at once.
+    pub reach: Time,
+    /// On how many calls it rests.
+    pub counted: u64,
     /// The calls that are too far ahead of it to count yet.
     pub waiting: Option<Waiting>,
-    /// The record at which it leapt and ended most of the graph, while the graph from before is to be kept.
+    /// The record at which it leapt and ended much of the graph, while the graph from before is to be kept.
     pub kept_leap: Option<tidewater_model::Position>,
-}
-
-/// How far ahead a writer's calls may be, and still count at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reach {
-    /// The latest time that a lone call may have.
-    pub time: Time,
-    /// How many calls must come within a stride, for the next stride to be open.
-    pub calls_per_stride: u64,
 }
 
 /// Calls that are acknowledged, and wait for stream time.

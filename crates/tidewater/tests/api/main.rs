@@ -50,6 +50,7 @@ mod trimming;
 mod verify;
 mod whole_imports;
 mod writes;
+mod wrong_dates;
 
 use std::process::Command;
 use std::time::Duration;

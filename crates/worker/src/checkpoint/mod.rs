@@ -26,9 +26,9 @@ pub(crate) use self::plan::Planner;
 pub use self::plan::{Barrier, Urgency};
 pub(crate) use self::restore::Restored;
 
-const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 8 };
-/// Release 0.1.0's objects differ only in the sequencer, whose reader takes both.
-const RELEASED_OBJECT: Format = OBJECT.at_version(7);
+const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 9 };
+/// Earlier builds' objects differ only in the sequencer, whose reader takes them all.
+const RELEASED_OBJECTS: [Format; 2] = [OBJECT.at_version(7), OBJECT.at_version(8)];
 /// The quickest. Higher ones save little more of a delta.
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -50,7 +50,7 @@ fn open(key: &str, object: &[u8]) -> Result<Vec<u8>, FormatError> {
 }
 
 fn open_envelope(object: &[u8]) -> Result<Cow<'_, [u8]>, FormatError> {
-    if RELEASED_OBJECT.labels(object) { RELEASED_OBJECT.open(object) } else { OBJECT.open(object) }
+    RELEASED_OBJECTS.iter().find(|format| format.labels(object)).unwrap_or(&OBJECT).open(object)
 }
 
 fn without_key<'a>(key: &str, mut payload: &'a [u8]) -> Result<&'a [u8], FormatError> {

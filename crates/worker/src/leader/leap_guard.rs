@@ -1,26 +1,33 @@
 //! Keeps a few calls with wrong dates from emptying a windowed graph. Stream time leaps only on evidence.
 //!
-//! An insert that is more than a [`stride`] ahead of stream time waits, until stream time nears it, or until so many
-//! wait that the leap would end at most ten calls for each. So does a nearer one that would end many calls when
-//! hardly any have led up to it. This is a function of the log alone, so replicas agree.
-//! `journal/leaps.md` has the reasons.
+//! An insert waits while the [`Rule`] does not allow stream time to go there, and the graph from before a leap is kept.
+//! This is a function of the log alone, so replicas agree. `journal/leaps.md` has the reasons.
 
-use crate::limits::leader_leap_guard::KEPT_CALLS_MIN;
+mod arrivals;
+#[cfg(test)]
+mod patterns;
 mod recent_calls;
+mod released;
 #[cfg(test)]
 mod tests;
 mod waiting_calls;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Checked;
 use tidewater_model::leap::{
-    ENDED_CALLS_PER_EARLY_CALL, ENDED_CALLS_PER_NEAR_CALL, Leap, LeapState, WAITING_CALLS_MAX, slice_length, stride,
+    Count, ENDED_CALLS_PER_CALL, Leap, LeapState, Rule, Support, WAITING_CALLS_MAX, slice_length, stride,
 };
 use tidewater_model::{Change, Dating, Edge, Fields, Position, Sender, Time, TimeBasis, VertexId, clock_lead_max};
-use tidewater_protocol::results::{Reach, Waiting};
+use tidewater_protocol::results::Waiting;
 
+use self::arrivals::Arrivals;
 use self::recent_calls::RecentCalls;
 use self::waiting_calls::WaitingCalls;
+
+/// However short the window, the graph from before a leap is kept for so many seconds of real time.
+const KEPT_SECONDS_MIN: Time = 3600;
 
 /// However short the window, a stream that is this many seconds behind is at the present.
 const LIVE_LAG_MIN: Time = 60;
@@ -34,14 +41,22 @@ pub(super) struct LeapGuard {
     recent: RecentCalls,
     waiting: WaitingCalls,
     kept_leap: Option<Leap>,
+    /// `None` while the [`released`] rule holds.
+    arrivals: Option<Arrivals>,
+    /// See [`Support`] for these two.
+    counted: u64,
+    kept_since: Option<Time>,
 }
 
 /// The guard at work on one record.
 pub(super) struct Judge<'a> {
     guard: &'a mut LeapGuard,
     window: Time,
+    position: Position,
     dating: Option<Dating>,
-    /// Whether this record's inserts need evidence to move stream time.
+    /// Whether this record's dates could harm the graph,
+    may_leap: bool,
+    /// and whether its inserts need evidence to move stream time.
     may_wait: bool,
     /// The length of the slices of time by which calls are counted.
     slice: Time,
@@ -50,13 +65,21 @@ pub(super) struct Judge<'a> {
 
 impl LeapGuard {
     /// Begins at the log's first dated record. Earlier calls were not counted, so they are taken to be many.
-    pub(super) fn new(window: Time, stream_time: Time) -> Self {
+    pub(super) fn new(window: Time, stream_time: Time, first: Sender) -> Self {
         let mut guard = Self::default();
+        let count = if first.is_released() { RecentCalls::add } else { RecentCalls::spread };
         if stream_time > 0 {
-            let slice = stream_time / slice_length(window);
-            guard.recent.add(slice, WAITING_CALLS_MAX * ENDED_CALLS_PER_EARLY_CALL);
+            count(&mut guard.recent, stream_time / slice_length(window), WAITING_CALLS_MAX * ENDED_CALLS_PER_CALL);
         }
         guard
+    }
+
+    /// Leaves the released rule for good, unless this sender is released too. The calls so far count as in order.
+    pub(super) fn hear_from(&mut self, sender: Sender) {
+        if self.arrivals.is_none() && !sender.is_released() {
+            let support = Support { in_order_by_slice: self.recent.iter().collect(), ..Support::default() };
+            (self.arrivals, self.counted) = (Some(Arrivals::resume(&support)), self.recent.sum(..));
+        }
     }
 
     pub(super) fn is_live(&self) -> bool {
@@ -71,41 +94,35 @@ impl LeapGuard {
         self.kept_leap
     }
 
-    /// What a gateway needs to tell a writer which of its calls may wait.
-    pub(super) fn reach(&self, window: Time, now: Time) -> Reach {
-        let (slice, limit) = (slice_length(window), now.saturating_add(stride(window)));
-        // A step's support changes only where one of its three bounds enters another slice.
-        let bounds = [window, window.saturating_add(stride(window)), 2 * stride(window)].into_iter().flat_map(|lag| {
-            let first = now.saturating_add(slice - now.saturating_sub(lag) % slice);
-            (first..=limit).step_by(slice as usize)
-        });
-        let unsupported = bounds.filter(|&time| !self.supports_step(window, now, time)).min();
-        let counting = || self.recent.iter().filter(|(number, _)| *number >= now.saturating_sub(window) / slice);
-        let fullest = counting().map(|(_, calls)| calls).max().unwrap_or(0);
-        let total = self.recent.sum(now.saturating_sub(window) / slice..);
-        let ended_max = total.min(fullest.saturating_mul(u64::from(stride(window).div_ceil(slice))));
-        Reach {
-            time: unsupported.map_or(limit, |time| time - 1),
-            calls_per_stride: (ended_max / ENDED_CALLS_PER_NEAR_CALL).min(WAITING_CALLS_MAX),
-        }
+    /// On how many calls stream time rests.
+    pub(super) fn counted(&self) -> u64 {
+        if self.arrivals.is_some() { self.counted } else { self.recent.sum(..) }
     }
 
-    /// Whether enough calls have led up to `time`, which is within a stride of `now`. A few wrong dates could
-    /// otherwise climb through the window, each near the last.
-    fn supports_step(&self, window: Time, now: Time, time: Time) -> bool {
-        let slice_before = |time: Time, lag| time.saturating_sub(lag) / slice_length(window);
-        let ended_since = |then| self.recent.sum(slice_before(then, window)..slice_before(time, window));
-        if slice_before(now, window) >= slice_before(time, window) || ended_since(now) == 0 {
-            return true;
-        }
-        let leading_up = self.recent.sum(slice_before(time, 2 * stride(window))..);
-        leading_up >= WAITING_CALLS_MAX
-            || ended_since(time.saturating_sub(stride(window))) <= ENDED_CALLS_PER_NEAR_CALL * (leading_up + 1)
+    pub(super) fn slices(&self) -> BTreeMap<Time, Count> {
+        self.recent.iter().map(|(slice, _)| (slice, self.count(slice))).collect()
     }
 
-    pub(super) fn judge(&mut self, window: Time, stream_time: Time, dating: Option<Dating>) -> Judge<'_> {
+    /// The latest time at which a writer's lone call would count at once.
+    pub(super) fn reach(&self, window: Time, now: Time) -> Time {
+        let (slice, limit, rule) = (slice_length(window), now.saturating_add(stride(window)), self.rule(window, now));
+        let mut starts = (now / slice..limit / slice).map(|number| (number + 1) * slice);
+        starts.find(|&time| !rule.allows(time, 0)).map_or(limit, |time| time - 1)
+    }
+
+    fn rule(&self, window: Time, now: Time) -> Rule<impl Fn(Time) -> Count> {
+        Rule { window, now, count: |slice| self.count(slice) }
+    }
+
+    fn count(&self, slice: Time) -> Count {
+        let calls = self.recent.get(slice);
+        Count { calls, in_order: self.arrivals.as_ref().map_or(calls, |arrivals| arrivals.in_order(slice)) }
+    }
+
+    pub(super) fn judge(&mut self, window: Time, now: Time, position: Position, dating: Option<Dating>) -> Judge<'_> {
+        let may_leap = dating.is_some_and(|dating| dating.may_leap(self.is_live()));
         let may_wait = dating.is_some_and(|dating| dating.may_wait(self.is_live()));
-        Judge { guard: self, window, dating, may_wait, slice: slice_length(window), now: stream_time }
+        Judge { guard: self, window, position, dating, may_leap, may_wait, slice: slice_length(window), now }
     }
 }
 
@@ -113,9 +130,12 @@ impl Judge<'_> {
     /// Whether a new call counts at once. If not, it waits.
     #[inline]
     pub(super) fn admit(&mut self, call: Edge, fields: Option<Fields>) -> bool {
-        let is_near = !self.may_wait || self.is_near(call.time);
+        let is_near = !self.may_wait || call.time <= self.now || self.is_near(call.time);
+        if let Some(arrivals) = self.guard.arrivals.as_mut().filter(|_| self.may_leap) {
+            arrivals.note(self.window, call.time, call.time / self.slice, !is_near);
+        }
         if is_near {
-            self.count(call.time)
+            self.count(call.time, 1)
         } else {
             self.guard.waiting.push(call, fields)
         }
@@ -128,90 +148,114 @@ impl Judge<'_> {
         self.guard.waiting.remove_edge(src, dst);
     }
 
-    /// Counts the rows of a chunk that has taken stream time to where it is. Their times are not known here.
-    pub(super) fn count_chunk(&mut self, rows: u64) {
-        if self.dating.is_some() {
-            self.guard.recent.spread(self.now / self.slice, rows);
+    /// Counts a chunk of so many new rows, which takes stream time to `time`. Without `slices` their dates are not known.
+    pub(super) fn count_chunk(&mut self, slices: &BTreeMap<Time, Count>, rows: u64, time: Time) {
+        for (&slice, count) in slices.range(..=time / self.slice) {
+            self.count(slice * self.slice, count.calls);
+            self.guard.arrivals.iter_mut().for_each(|arrivals| arrivals.add_in_order(slice, count.in_order));
+        }
+        self.move_to(time);
+        if slices.is_empty() && self.dating.is_some() {
+            self.guard.recent.spread(time / self.slice, rows);
+            self.guard.counted = self.guard.counted.saturating_add(rows);
         }
     }
 
-    /// Applies the waiting calls that may now count, and returns the stream time after the record at `position`.
-    pub(super) fn finish(mut self, position: Position, mut apply: impl FnMut(Change, Option<Fields>)) -> Time {
+    /// Applies the waiting calls that may now count, and returns the stream time after the record.
+    pub(super) fn finish(mut self, mut apply: impl FnMut(Change, Option<Fields>)) -> Time {
         let time_max = self.dating.map_or(self.now, |dating| dating.time_max);
-        let is_confirmed = self.dating.is_some_and(|dating| dating.sender == Sender::Operator);
+        let is_confirmed =
+            self.dating.is_some_and(|it| matches!(it.sender, Sender::Operator | Sender::ReleasedOperator));
+        if is_confirmed {
+            // This comes first, since the operator has not seen what the calls that wait will do.
+            self.guard.kept_leap.take_if(|leap| leap.position < self.position && leap.time <= time_max);
+            self.guard.counted = if self.now > 0 { u64::MAX } else { 0 };
+        }
         // A call beyond `time_max` was dated by clocks that have since been set back, and is evidence of nothing.
-        while let Some(time) = self.guard.waiting.earliest().filter(|&time| time <= time_max) {
-            if !self.is_near(time) && !is_confirmed {
-                if !self.has_evidence(time, time_max) {
-                    break;
-                }
-                self.note_leap(Leap { position, time });
-            }
+        while let Some(time) = self.guard.waiting.earliest().filter(|&time| time <= time_max)
+            && (time <= self.now || is_confirmed || self.has_evidence(time, time_max))
+        {
             let (call, fields) = self.guard.waiting.pop_earliest().expect("it has an earliest time");
-            self.count(time);
+            self.guard.arrivals.iter_mut().for_each(Arrivals::spend_evidence);
+            self.count(time, 1);
             apply(Change::Insert(call), fields);
         }
+        if let Some(arrivals) = &mut self.guard.arrivals {
+            arrivals.limit_evidence(self.guard.waiting.len());
+            arrivals.forget_old(self.now / self.slice);
+        }
 
-        let is_settled = |leap: &mut Leap| {
-            (is_confirmed && leap.time <= time_max) || self.now.saturating_sub(leap.time) >= self.window
-        };
-        // The rest of a record that leaps may span any time, and is no sign that the leap was right.
-        self.guard.kept_leap.take_if(|leap| leap.position < position && is_settled(leap));
+        let present = self.dating.filter(|dating| dating.basis == TimeBasis::Present).map(|dating| dating.time_max);
+        self.age_hold(present);
         let lag_max = stride(self.window).max(LIVE_LAG_MIN) + clock_lead_max(self.window);
-        if self
-            .dating
-            .is_some_and(|it| it.basis == TimeBasis::Present && it.time_max <= self.now.saturating_add(lag_max))
-        {
+        if present.is_some_and(|present| present <= self.now.saturating_add(lag_max)) {
             self.guard.is_live = Checked::new(1);
         }
         self.now
     }
 
+    /// Gives up the graph from before a leap once both stream time and real time have gone on for a window. Wrong dates
+    /// move the first, and only the second gives anyone time to go back.
+    fn age_hold(&mut self, present: Option<Time>) {
+        let Some(leap) = self.guard.kept_leap else { return };
+        let is_old = |present: Time| {
+            present.saturating_sub(*self.guard.kept_since.get_or_insert(present)) >= self.window.max(KEPT_SECONDS_MIN)
+        };
+        let has_aged = self.guard.arrivals.is_none() || present.is_some_and(is_old);
+        if has_aged && leap.position < self.position && self.now.saturating_sub(leap.time) >= self.window {
+            self.guard.kept_leap = None;
+        }
+    }
+
     #[inline]
-    fn count(&mut self, time: Time) {
-        self.now = self.now.max(time);
+    fn count(&mut self, time: Time, calls: u64) {
+        self.move_to(time);
         if self.dating.is_some() {
-            self.guard.recent.add(time / self.slice, 1);
+            self.guard.recent.add(time / self.slice, calls);
+        }
+        if self.now - time < self.window {
+            self.guard.counted = self.guard.counted.saturating_add(calls);
         }
     }
 
+    /// Every call that moves stream time does so here, so no leap goes unnoted, whoever brings it about.
     #[inline]
-    fn is_near(&self, time: Time) -> bool {
-        time <= self.now
-            || (time - self.now <= stride(self.window) && self.guard.supports_step(self.window, self.now, time))
-    }
-
-    fn has_evidence(&self, time: Time, time_max: Time) -> bool {
-        let waiting = &self.guard.waiting;
-        waiting.len() >= WAITING_CALLS_MAX
-            || self.ended_by(time) <= ENDED_CALLS_PER_EARLY_CALL * waiting.count_until(time_max)
-    }
-
-    /// Keeps the graph from before a leap that ends most of it. A second mistake must not cost the graph before the first.
-    fn note_leap(&mut self, leap: Leap) {
-        let ended = self.ended_by(leap.time);
-        let counting = self.guard.recent.sum(self.oldest_slice(self.now)..);
-        if let Some(kept) = &mut self.guard.kept_leap {
-            kept.time = leap.time;
-        } else if ended > KEPT_CALLS_MIN.max(counting / 2) {
-            self.guard.kept_leap = Some(leap);
+    fn move_to(&mut self, time: Time) {
+        if time <= self.now {
+            return;
         }
+        if self.may_leap && self.guard.arrivals.is_some() && self.guard.rule(self.window, self.now).is_leap(time) {
+            // A second mistake must not cost the graph before the first.
+            let position = self.guard.kept_leap.map_or(self.position, |kept| kept.position);
+            (self.guard.kept_leap, self.guard.kept_since, self.guard.counted) =
+                (Some(Leap { position, time }), None, 0);
+        }
+        self.now = time;
     }
 
-    /// About how many calls would end if stream time went to `time`.
-    fn ended_by(&self, time: Time) -> u64 {
-        self.guard.recent.sum(self.oldest_slice(self.now)..self.oldest_slice(time))
+    /// Whether a new call that is later than stream time needs no evidence.
+    fn is_near(&self, time: Time) -> bool {
+        if self.guard.arrivals.is_none() {
+            return self.was_near(time);
+        }
+        time - self.now <= stride(self.window) && self.guard.rule(self.window, self.now).allows(time, 0)
     }
 
-    fn oldest_slice(&self, stream_time: Time) -> Time {
-        stream_time.saturating_sub(self.window) / self.slice
+    fn has_evidence(&mut self, time: Time, time_max: Time) -> bool {
+        let (Some(arrivals), waiting) = (&self.guard.arrivals, &self.guard.waiting) else {
+            return self.was_released(time, time_max);
+        };
+        let evidence = arrivals.evidence().min(waiting.count_until(time_max));
+        waiting.len() >= WAITING_CALLS_MAX || self.guard.rule(self.window, self.now).allows(time, evidence)
     }
 }
 
 impl From<LeapState> for LeapGuard {
     fn from(state: LeapState) -> Self {
-        let mut guard =
-            Self { is_live: Checked::new(state.is_live.into()), kept_leap: state.kept_leap, ..Self::default() };
+        let arrivals = state.support.as_ref().map(Arrivals::resume);
+        let Support { counted, kept_since, .. } = state.support.unwrap_or_default();
+        let (is_live, kept_leap) = (Checked::new(state.is_live.into()), state.kept_leap);
+        let mut guard = Self { is_live, kept_leap, arrivals, counted, kept_since, ..Self::default() };
         state.calls_by_slice.into_iter().for_each(|(slice, calls)| guard.recent.add(slice, calls));
         state.waiting.into_iter().for_each(|(call, fields)| guard.waiting.push(call, fields));
         guard
@@ -220,11 +264,13 @@ impl From<LeapState> for LeapGuard {
 
 impl From<LeapGuard> for LeapState {
     fn from(guard: LeapGuard) -> Self {
+        let LeapGuard { counted, kept_since, .. } = guard;
         Self {
             is_live: guard.is_live(),
             calls_by_slice: guard.recent.iter().collect(),
             waiting: guard.waiting.iter().collect(),
             kept_leap: guard.kept_leap,
+            support: guard.arrivals.map(|arrivals| Support { counted, kept_since, ..arrivals.save() }),
         }
     }
 }

@@ -283,7 +283,7 @@ impl Leader {
         // The preview is ahead of the applier, and writers whose claims it has read must not wait for its end.
         self.requests.withdraw_sources();
         let wave = preview.wave(updates);
-        self.requests.show_sources(preview.sequencer().position(), preview.sequencer().sources());
+        self.requests.show(preview.sequencer(), self.epoch.settings.window);
         if wave.purpose != Purpose::Preview {
             self.applier.take_import(preview.position(), self.scheduler.edges());
             self.preview = None;
@@ -294,7 +294,7 @@ impl Leader {
     async fn applied_wave(&mut self, updates: &mut SendBuffers) -> Result<Wave, EpochError> {
         self.requests.withdraw_sources();
         let mut wave = self.applier.wave(updates)?;
-        self.requests.show_sources(self.position(), self.applier.sequencer().sources());
+        self.requests.show(self.applier.sequencer(), self.epoch.settings.window);
         wave.plan = self.applier.finish(self.cutoffs.as_mut()).await?.map(|applied| self.declare(applied));
         Ok(wave)
     }

@@ -1,13 +1,16 @@
-//! Where readers ask the leader for a pinned superstep, and about sources.
+//! Where readers ask the leader for a pinned superstep, and about sources and stream time.
 
 use std::sync::Arc;
 
 use futures::channel::oneshot;
 use tidewater_compute::publish::PINS_MAX;
 use tidewater_host::Watched;
-use tidewater_model::{Position, Superstep};
+use tidewater_model::leap::StreamCounts;
+use tidewater_model::{Position, Superstep, Time};
 use tidewater_protocol::results::{PinId, PinMoment, Summary};
 use tidewater_protocol::sources::Sources;
+
+use super::sequencer::Sequencer;
 
 pub(super) struct PinRequest {
     pub moment: PinMoment,
@@ -23,6 +26,8 @@ pub struct LeaderRequests {
     to_pass: Watched<Superstep>,
     /// As of a position, which may be past the last cutoff: they follow from the log, whatever becomes of the epoch.
     sources: Watched<Option<(Position, Arc<Sources>)>>,
+    /// Likewise.
+    counts: Watched<Option<(Position, StreamCounts)>>,
 }
 
 impl LeaderRequests {
@@ -32,8 +37,14 @@ impl LeaderRequests {
         self.withdraw_sources();
     }
 
-    pub(super) fn show_sources(&self, position: Position, sources: &Arc<Sources>) {
-        self.sources.update(|shown| *shown = Some((position, Arc::clone(sources))));
+    pub(super) fn show(&self, sequencer: &Sequencer, window: Option<Time>) {
+        self.sources.update(|shown| *shown = Some((sequencer.position(), Arc::clone(sequencer.sources()))));
+        self.counts.update(|shown| *shown = Some((sequencer.position(), sequencer.stream_counts(window))));
+    }
+
+    /// Waits until the leader has taken in the log up to `position`, and gives its counts of calls.
+    pub(crate) async fn stream_counts(&self, position: Position) -> (Position, StreamCounts) {
+        self.counts.until(|shown| shown.as_ref().filter(|(reached, _)| *reached >= position).cloned()).await
     }
 
     /// Lets the leader change them without making a copy.

@@ -68,7 +68,7 @@ impl Leader {
         if sequencer.log_checksum() != log_checksum {
             return Err(EpochError::CannotRepair("the log has other records than the workers have applied"));
         }
-        self.requests.show_sources(sequencer.position(), sequencer.sources());
+        self.requests.show(sequencer, self.epoch.settings.window);
         Ok(())
     }
 }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
-use tidewater_model::leap::LeapState;
+use tidewater_model::leap::{LeapState, StreamCounts};
 use tidewater_model::{
-    Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Source, SourceChange, Time, Window,
+    Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Sender, Source, SourceChange, Time,
+    Window,
 };
 use tidewater_protocol::log_mismatch::running_checksum;
 use tidewater_protocol::record_id::RecordId;
@@ -99,7 +100,8 @@ pub struct Sequencer {
 impl Sequencer {
     /// Reads the contents of a checkpoint's object.
     pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
-        // Release 0.1.0's object ends before the last field, for which this byte says `None`. Later ones leave it unread.
+        // Version 7 ends before the leap guard, and version 8 before that guard's last field. This byte says `None` for
+        // either, and is otherwise left unread.
         bytes.push(0);
         take(&mut &*bytes)
     }
@@ -158,11 +160,27 @@ impl Sequencer {
             is_advanced: self.advanced_to == Some(self.stream_time()),
             is_live: guard.is_some_and(LeapGuard::is_live),
             reach: guard
-                .filter(|guard| !guard.is_live())
                 .zip(window)
-                .map(|(guard, window)| guard.reach(window, self.stream_time())),
+                .map_or(self.stream_time(), |(guard, window)| guard.reach(window, self.stream_time())),
+            counted: guard.map_or(0, LeapGuard::counted),
             waiting: guard.and_then(LeapGuard::waiting),
             kept_leap: guard.and_then(LeapGuard::kept_leap).map(|leap| leap.position),
+        }
+    }
+
+    /// What the dates of a file or a chunk are held against.
+    pub(super) fn stream_counts(&self, window: Option<Time>) -> StreamCounts {
+        let time = self.stream_time();
+        let describe = |guard: &LeapGuard| StreamCounts {
+            time,
+            is_live: guard.is_live(),
+            counted: guard.counted(),
+            slices: guard.slices(),
+        };
+        match (&self.leap_guard, window) {
+            (Some(guard), _) => describe(guard),
+            (None, Some(window)) => describe(&LeapGuard::new(window, time, Sender::Importer)),
+            (None, None) => StreamCounts { time, ..StreamCounts::default() },
         }
     }
 
@@ -245,23 +263,27 @@ impl Sequencer {
         if record.updates() > 0 {
             self.record_id = Some(RecordId { position: self.position(), checksum: self.last_checksum });
         }
-        if let Some(window) = settings.window.filter(|_| dating.is_some() && self.leap_guard.is_none()) {
-            self.leap_guard = Some(LeapGuard::new(window, self.stream_time()));
+        let time_before = self.stream_time();
+        if let Some((window, Dating { sender, .. })) = settings.window.zip(dating) {
+            self.leap_guard.get_or_insert_with(|| LeapGuard::new(window, time_before, sender)).hear_from(sender);
         }
         let mut admitted = None;
         match record {
             Record::Batch(batch) => self.admit_batch(&batch, dating, settings, &mut apply),
-            Record::Bulk(chunk) => admitted = self.admit_chunk(chunk),
+            Record::Bulk(mut chunk) => admitted = Some(std::mem::take(&mut chunk.slices)).zip(self.admit_chunk(chunk)),
             Record::Source(change) => self.change_source(change),
             Record::Advance(time) => self.advance(time),
             Record::Omitted(_) | Record::Meeting | Record::Restored => {}
         }
+        let (time, position) = (self.stream_time(), self.position());
         if let Some((guard, window)) = self.leap_guard.as_mut().zip(settings.window) {
-            let mut judge = guard.judge(window, self.stream_time.get() as Time, dating);
-            admitted.iter().for_each(|chunk| judge.count_chunk(new_rows(&chunk.chunk, &chunk.repeats)));
-            self.stream_time = CrossChecked::new(judge.finish(self.position.get(), apply).into());
+            let mut judge = guard.judge(window, if admitted.is_some() { time_before } else { time }, position, dating);
+            if let Some((slices, AdmittedChunk { chunk, repeats, .. })) = &admitted {
+                judge.count_chunk(slices, new_rows(chunk, repeats), time);
+            }
+            self.stream_time = CrossChecked::new(judge.finish(apply).into());
         }
-        admitted
+        admitted.map(|(_, chunk)| chunk)
     }
 
     fn admit_batch(
@@ -273,7 +295,7 @@ impl Sequencer {
     ) {
         let mut now = self.stream_time();
         let guard = self.leap_guard.as_mut().zip(settings.window);
-        let mut judge = guard.map(|(guard, window)| guard.judge(window, now, dating));
+        let mut judge = guard.map(|(guard, window)| guard.judge(window, now, self.position.get(), dating));
         let sources = Arc::make_mut(&mut self.sources);
         let mut indexes = 0..;
         let mut skipped_marks = Vec::new();

@@ -4,13 +4,12 @@
 //! the outcome follows in lines of its own, and no write waits for them.
 
 use tidewater_api::MarkReason;
-use tidewater_model::{Batch, Change, Mark, MarkNote, Position, Source, VertexId};
+use tidewater_model::{Batch, Change, Mark, MarkNote, Position, Source, Time, VertexId};
 use tidewater_protocol::sources::SkippedMarks;
 
 use super::Action;
 use crate::refusal::Refusal;
 use crate::security::Caller;
-use crate::wall_clock::unix_time;
 
 /// The marks of one request.
 pub struct SentMarks {
@@ -55,8 +54,8 @@ impl SentMarks {
     }
 
     /// What the marks themselves keep of this request.
-    pub fn note(&self, token: Option<&str>) -> MarkNote {
-        MarkNote { token: token.map(String::from), time: unix_time(), reason: self.reason.clone() }
+    pub fn note(&self, token: Option<&str>, time: Time) -> MarkNote {
+        MarkNote { token: token.map(String::from), time, reason: self.reason.clone() }
     }
 
     pub(super) fn count(&self) -> usize {

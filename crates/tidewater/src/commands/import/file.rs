@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use tidewater_model::leap::CallTimes;
 use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileVersion, KnownFile, RowClaim, SampledLine, Time};
 use tidewater_records::{CallFile, Convention, Edition, Flaw, Place, Row};
 
 use super::rejects::Rejects;
 use super::row::{GoodRow, RunningHash};
 use super::search::{Findings, Probes, Sampler, Search};
-use super::stray_times::CallTimes;
+use super::stray_times::StrayRows;
 use crate::fields::{Fields, stop_at_row};
 
 /// How to read a file.
@@ -19,10 +20,12 @@ pub struct Rules {
     pub fields: Fields,
     /// The latest time that a windowed cluster takes.
     pub time_max: Option<u64>,
-    /// Empty counts for each file to fill, if stray times could harm the cluster.
+    /// Empty counts for each file to fill, if its dates are to be judged.
     pub call_times: Option<CallTimes>,
-    /// Once they have been found, the time after which rows are stray.
-    pub stray_after: Option<Time>,
+    /// Those that have been found so far.
+    pub strays: StrayRows,
+    /// Whether rows that an earlier import of the file rejected for their dates are rejected again.
+    pub repeats_rejections: bool,
     /// Whether to take a last line that has no line end.
     pub is_finished: bool,
     /// Whether a bad row is set aside, and does not stop the import.
@@ -65,13 +68,14 @@ struct Reading<'a> {
     rules: &'a Rules,
     progress: &'a ProgressBar,
     rows: u64,
+    good_rows: u64,
     bytes_reported: u64,
 }
 
 impl<'a> Reading<'a> {
     fn begin(path: &Path, rules: &'a Rules, progress: &'a ProgressBar) -> Result<Self> {
         ensure!(path.metadata()?.is_file(), "this is not an ordinary file, and an import reads its input twice");
-        Ok(Self { file: rules.fields.open(path)?, rules, progress, rows: 0, bytes_reported: 0 })
+        Ok(Self { file: rules.fields.open(path)?, rules, progress, rows: 0, good_rows: 0, bytes_reported: 0 })
     }
 
     #[inline]
@@ -79,10 +83,11 @@ impl<'a> Reading<'a> {
         let Some(mut row) = self.file.next_row()? else { return Ok(None) };
         if row.call.as_ref().is_ok_and(|call| self.rules.time_max.is_some_and(|max| u64::from(call.time) > max)) {
             row.call = Err(Flaw::Early);
-        } else if row.call.as_ref().is_ok_and(|call| self.rules.stray_after.is_some_and(|after| call.time > after)) {
+        } else if row.call.as_ref().is_ok_and(|call| self.rules.strays.has(self.good_rows, call.time)) {
             row.call = Err(Flaw::Stray);
         }
         self.rows += 1;
+        self.good_rows += u64::from(row.call.is_ok());
         if self.rows.is_multiple_of(1 << 16) {
             let bytes = self.file.bytes_read().max(self.bytes_reported);
             self.progress.inc(bytes - std::mem::replace(&mut self.bytes_reported, bytes));
@@ -121,7 +126,7 @@ impl CheckedFile {
                     search.look(&hash, &row);
                     summary.add(call);
                     summary.rows_with_fields += u64::from(fields.is_some());
-                    call_times.iter_mut().filter(|_| call.src != call.dst).for_each(|times| times.add(call.time, 1));
+                    call_times.iter_mut().filter(|_| call.src != call.dst).for_each(|times| times.add(call.time));
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
                         batches.push(hash.version());
                     }
@@ -245,8 +250,17 @@ impl CheckedFile {
         self.summary
     }
 
-    pub fn take_call_times(&mut self) -> Option<CallTimes> {
-        self.call_times.take()
+    pub fn call_times(&self) -> Option<&CallTimes> {
+        self.call_times.as_ref()
+    }
+
+    pub fn strays(&self) -> StrayRows {
+        self.rules.strays
+    }
+
+    /// Checks the file anew, with these rows as bad ones.
+    pub fn without(&self, strays: StrayRows, probes: &Probes) -> Result<Self> {
+        Self::check(self.path.clone(), &Rules { strays, ..self.rules.clone() }, probes, &ProgressBar::hidden())
     }
 
     pub fn rejects(&self) -> &Rejects {

@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 use itertools::Itertools;
 use rayon::prelude::*;
 use tempfile::TempDir;
+use tidewater_model::leap::{CallTimes, StreamCounts};
 use tidewater_model::{Edge, Time};
 use tidewater_programs::ProgramSpec;
 
@@ -17,7 +18,7 @@ use super::file::{CheckedFile, Rules};
 use super::known::{KnownFiles, Target};
 use super::search::Probes;
 use super::session::EqualRows;
-use super::stray_times::CallTimes;
+use super::stray_times::StrayRows;
 use super::{check_without_strays, refusals};
 use crate::fields::Fields;
 
@@ -56,7 +57,15 @@ impl LocalImport {
         let pipes = paths.iter_mut().filter(is_pipe).map(keep_copy).try_collect()?;
         let guarded_window = window.filter(|_| !options.trust_times);
         let call_times = guarded_window.map(CallTimes::new);
-        let rules = Rules { fields, time_max: None, call_times, stray_after: None, is_finished: true, keeps_rejects };
+        let rules = Rules {
+            fields,
+            time_max: None,
+            call_times,
+            strays: StrayRows::default(),
+            repeats_rejections: false,
+            is_finished: true,
+            keeps_rejects,
+        };
         let mut files = check_times(paths, rules, guarded_window)?;
         find_beginnings(&mut files)?;
 
@@ -105,7 +114,12 @@ fn keep_copy(path: &mut PathBuf) -> Result<TempDir> {
 /// Rows that are ahead of the clock are bad, as in a cluster, unless all are, as made-up calls may be.
 fn check_times(paths: Vec<PathBuf>, rules: Rules, window: Option<Time>) -> Result<Vec<CheckedFile>> {
     let check = |time_max| {
-        check_without_strays(paths.clone(), Rules { time_max, ..rules.clone() }, &KnownFiles::default(), None)
+        check_without_strays(
+            paths.clone(),
+            &Rules { time_max, ..rules.clone() },
+            &KnownFiles::default(),
+            &StreamCounts::default(),
+        )
     };
     let files = check(None)?;
     let Some(window) = window else { return Ok(files) };

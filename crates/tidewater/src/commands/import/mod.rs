@@ -31,9 +31,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use rayon::prelude::*;
 use tidewater_client::{Status, Wanted};
 use tidewater_model::Import;
+use tidewater_model::leap::CallTimes;
 use tidewater_programs::ProgramSpec;
 use tokio::task::block_in_place;
 
@@ -43,7 +43,7 @@ use self::known::KnownFiles;
 pub use self::local::{LocalImport, LocalOptions};
 use self::search::Probes;
 use self::session::{EqualRows, Options, Session};
-use self::stray_times::{CallTimes, Strays};
+use self::stray_times::{StrayRows, check_without_strays, for_each};
 use crate::call_fields::CallFields;
 use crate::connection::Connection;
 use crate::fields::Fields;
@@ -133,7 +133,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         fields,
         time_max: None,
         call_times: None,
-        stray_after: None,
+        strays: StrayRows::default(),
+        repeats_rejections: false,
         is_finished: finished,
         keeps_rejects: rejects.is_some(),
     };
@@ -151,13 +152,15 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let present = status.present.map_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), u64::from);
     let parameters = status.programs.iter().flat_map(|program| &program.parameters);
     rules.time_max = status.window_s.map(|window| present + u64::from(ProgramSpec::clock_lead_max(parameters, window)));
-    rules.call_times = CallTimes::for_cluster(&status).filter(|_| !trust_times);
+    rules.call_times = status.window_s.filter(|_| !trust_times).map(CallTimes::new);
+    rules.repeats_rejections = rules.call_times.is_some() && rules.keeps_rejects && !same_calls;
     let client = client.with_patience(PATIENCE);
 
     let equal_rows = EqualRows::of(same_calls, anyway);
     let prepare = async {
         let known = KnownFiles::read(&client, 0).await?;
-        let mut files = block_in_place(|| check_without_strays(files, rules, &known, Some(&status)))?;
+        let counts = if rules.call_times.is_some() { client.import_times().await?.counts } else { Default::default() };
+        let mut files = block_in_place(|| check_without_strays(files, &rules, &known, &counts))?;
         block_in_place(|| earlier::recognise(&mut files, &known, equal_rows, reindex))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
         anyhow::Ok((known, files))
@@ -182,38 +185,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if left_out.is_empty() { Ok(()) } else { bail!(RowsLeftOut(left_out.join("\n"))) }
 }
 
-/// Reads the files, and if they have stray times, reads them again with those rows as bad ones.
-fn check_without_strays(
-    paths: Vec<PathBuf>,
-    rules: Rules,
-    known: &KnownFiles,
-    status: Option<&Status>,
-) -> Result<Vec<CheckedFile>> {
-    let mut files = check(paths.clone(), &rules, known)?;
-    let times = files.iter_mut().filter_map(CheckedFile::take_call_times).reduce(CallTimes::merge);
-    let (stream_time, edges) = status.map_or((0, 0), |status| (status.stream_time, status.edges));
-    let Some(Strays { after, rows, ended_calls }) = times.and_then(|it| it.strays(stream_time, edges)) else {
-        return Ok(files);
-    };
-    eprintln!(
-        "The rows that are dated after {} ({} in all) are far ahead of the other calls, and would take about {} of those out \
-         of the window. If their dates are right, give --trust-times.",
-        humantime::format_rfc3339(SystemTime::UNIX_EPOCH + Duration::from_secs(after.into())),
-        HumanCount(rows),
-        HumanCount(ended_calls)
-    );
-    check(paths, &Rules { stray_after: Some(after), call_times: None, ..rules }, known)
-}
-
 /// Reads the files side by side.
 fn check(paths: Vec<PathBuf>, rules: &Rules, known: &KnownFiles) -> Result<Vec<CheckedFile>> {
     let bytes = paths.iter().filter_map(|path| path.metadata().ok()).map(|metadata| metadata.len()).sum();
     let progress = progress_bar(bytes, "Checking  {wide_bar} {bytes} of {total_bytes}, {eta} left")?;
     let probes = Probes::of(known.files());
-    let checks: Vec<_> =
-        paths.into_par_iter().map(|path| CheckedFile::check(path, rules, &probes, &progress)).collect();
-    // Collected in two steps, so that the error is that of the first bad file and not of the quickest.
-    checks.into_iter().collect()
+    for_each(paths, |path| CheckedFile::check(path, rules, &probes, &progress))
 }
 
 fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &Status, reads_fields: bool) {

@@ -22,7 +22,8 @@ fn rules() -> Rules {
         fields: Reading::parse_from(["import"]).fields,
         time_max: None,
         call_times: None,
-        stray_after: None,
+        strays: Default::default(),
+        repeats_rejections: false,
         is_finished: false,
         keeps_rejects: false,
     }

@@ -6,8 +6,8 @@ use tidewater_graph::Checked;
 use tidewater_model::Time;
 use tidewater_model::leap::SLICES_PER_WINDOW;
 
-/// More than a window has, so a slice gives up its place only after its calls have ended.
-const RING_SLICES: usize = 128;
+/// As many as the rule reads: those of the window, and of four fifths of the one before.
+pub(super) const RING_SLICES: usize = 128;
 
 /// Counts of calls by slice of time, in a ring. Each place has a slice's number, and its count.
 #[derive(Clone, Debug)]
@@ -36,6 +36,11 @@ impl RecentCalls {
             self.add(slice, calls / u64::from(SLICES_PER_WINDOW));
         }
         self.add(newest, calls % u64::from(SLICES_PER_WINDOW));
+    }
+
+    pub(super) fn get(&self, slice: Time) -> u64 {
+        let [held, calls] = self.0[slice as usize % RING_SLICES].get();
+        if held == u64::from(slice) { calls } else { 0 }
     }
 
     pub(super) fn sum(&self, slices: impl RangeBounds<Time>) -> u64 {

@@ -9,16 +9,17 @@ use tidewater_protocol::settings::Settings;
 use super::*;
 use crate::leader::sequencer::Sequencer;
 
-const DAY: Time = 86_400;
+pub(super) const DAY: Time = 86_400;
 const WEEK: Time = 7 * DAY;
-const PRESENT: Time = 1_800_000_000;
+pub(super) const PRESENT: Time = 1_800_000_000;
 const LAST_MONTH: Time = PRESENT - 30 * DAY;
-const WRITER: Dating = Dating { time_max: PRESENT + 3600, basis: TimeBasis::Present, sender: Sender::Writer };
+pub(super) const WRITER: Dating =
+    Dating { time_max: PRESENT + 3600, basis: TimeBasis::Present, sender: Sender::Writer };
 const OPERATOR: Dating = Dating { sender: Sender::Operator, ..WRITER };
 
 #[derive(Default)]
-struct Log {
-    sequencer: Sequencer,
+pub(super) struct Log {
+    pub sequencer: Sequencer,
     next_seq: u64,
     applied: u64,
 }
@@ -31,7 +32,7 @@ impl Log {
         log
     }
 
-    fn send(&mut self, dating: Option<Dating>, changes: impl IntoIterator<Item = Change>) {
+    pub(super) fn send(&mut self, dating: Option<Dating>, changes: impl IntoIterator<Item = Change>) {
         let batch = Batch::numbered(Source::new("switch").unwrap(), self.next_seq, changes);
         self.next_seq += batch.updates.len() as u64;
         self.log(dating, Record::Batch(batch));
@@ -50,17 +51,17 @@ impl Log {
     }
 
     /// Stream time, and how many calls have been applied and are waiting.
-    fn state(&self) -> (Time, u64, u64) {
+    pub(super) fn state(&self) -> (Time, u64, u64) {
         let time = self.sequencer.describe_time(Some(WEEK));
         (time.time, self.applied, time.waiting.map_or(0, |waiting| waiting.calls))
     }
 
-    fn kept_leap(&self) -> Option<Position> {
+    pub(super) fn kept_leap(&self) -> Option<Position> {
         self.sequencer.describe_time(Some(WEEK)).kept_leap
     }
 }
 
-fn calls(callers: Range<u64>, time: Time) -> impl Iterator<Item = Change> {
+pub(super) fn calls(callers: Range<u64>, time: Time) -> impl Iterator<Item = Change> {
     callers.map(move |src| Change::Insert(Edge { src, dst: u64::MAX, weight: 1, time }))
 }
 
@@ -75,7 +76,10 @@ fn early_calls_wait_until_there_is_one_for_every_ten_that_would_end_and_the_grap
         assert_eq!(log.kept_leap(), Some(3));
         log.send(Some(WRITER), calls(0..1, PRESENT - 8 * DAY + half_days * DAY / 2));
     }
-    assert_eq!(log.kept_leap(), None);
+    for (elapsed, kept) in [(0, Some(3)), (WEEK - 1, Some(3)), (WEEK, None)] {
+        log.send(Some(Dating { time_max: WRITER.time_max + elapsed, ..WRITER }), [Change::Flag(1)]);
+        assert_eq!(log.kept_leap(), kept);
+    }
 }
 
 #[test]
@@ -171,8 +175,37 @@ fn a_graph_from_before_records_were_dated_is_guarded_too() {
     append(&mut released_layout, &log.sequencer);
     assert_eq!(released_layout.pop(), Some(0));
     log.sequencer = Sequencer::decode(released_layout).unwrap();
-    log.send(Some(WRITER), calls(0..1, PRESENT));
-    assert_eq!(log.state(), (LAST_MONTH, 1000, 1));
+    log.send(Some(WRITER), calls(0..1, PRESENT).chain(calls(0..1, LAST_MONTH + 6 * DAY)));
+    assert_eq!(log.state(), (LAST_MONTH, 1000, 2));
+}
+
+#[test]
+fn an_earlier_builds_log_and_checkpoint_keep_their_rule_until_this_build_writes() {
+    let week = |last: Time| (0..7000).rev().flat_map(move |step| calls(0..1, last - step * 86));
+    let scattered = |first: Time| (1..=100).rev().flat_map(move |step| calls(0..1, first + DAY + step * DAY / 10));
+    let (released, start) = (Some(Dating { sender: Sender::ReleasedWriter, ..WRITER }), LAST_MONTH - 100 * DAY);
+    let mut log = Log::default();
+    log.send(released, week(start));
+    let mut released_layout = Vec::new();
+    append(&mut released_layout, &log.sequencer);
+    assert_eq!(released_layout.pop(), Some(0));
+    log.sequencer = Sequencer::decode(released_layout).unwrap();
+    log.send(released, scattered(start).chain(scattered(start)));
+    assert_eq!((log.state(), log.kept_leap()), ((start + 11 * DAY, 7200, 0), None));
+
+    log.send(Some(WRITER), week(start + 11 * DAY));
+    log.send(Some(WRITER), scattered(start + 13 * DAY).chain(scattered(start + 13 * DAY)));
+    assert_eq!(log.state(), (start + 11 * DAY, 14_200, 200));
+}
+
+#[test]
+fn a_leap_that_an_operator_brings_about_is_kept_until_the_next_confirmation() {
+    let mut log = Log::replaying();
+    log.send(Some(WRITER), calls(0..1, PRESENT - DAY));
+    for kept in [Some(3), None] {
+        log.log(Some(OPERATOR), Record::Advance(0));
+        assert_eq!((log.state().2, log.kept_leap()), (0, kept));
+    }
 }
 
 #[test]
@@ -198,8 +231,8 @@ fn the_reach_is_the_last_time_at_which_a_lone_call_counts() {
     for lead in [0, 1] {
         let mut log = Log::replaying();
         log.send(Some(WRITER), calls(0..1, LAST_MONTH + WEEK - DAY / 2));
-        let reach = log.sequencer.describe_time(Some(WEEK)).reach.unwrap();
-        log.send(Some(WRITER), calls(0..1, reach.time + lead));
-        assert_eq!((log.state().2, reach.calls_per_stride), (u64::from(lead), 10));
+        let reach = log.sequencer.describe_time(Some(WEEK)).reach;
+        log.send(Some(WRITER), calls(0..1, reach + lead));
+        assert_eq!(log.state().2, u64::from(lead));
     }
 }

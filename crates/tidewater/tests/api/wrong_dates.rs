@@ -1,0 +1,168 @@
+//! Wrong dates by every way in, and what writers are told of them.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use fastrand::Rng;
+use tidewater_client::{Error, Importer, Status};
+use tidewater_model::{BATCH_UPDATES_MAX, BulkChunk, Import, Time};
+use tidewater_testkit::dates::{WEEK, with_wrong_dates};
+
+use super::*;
+
+const DAY: Time = 86_400;
+const START: Time = 1_600_000_000;
+const CALLS: u64 = 5_040;
+const OPTIONS: [&str; 2] = ["--workers=1", "--window=7d"];
+
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    Batches,
+    DeclaredBatches,
+    Chunk,
+    File,
+    BulkFile,
+}
+
+const WAYS: [Way; 5] = [Way::Batches, Way::DeclaredBatches, Way::Chunk, Way::File, Way::BulkFile];
+
+fn week() -> Vec<Time> {
+    (START..START + WEEK).step_by(WEEK as usize / CALLS as usize).collect()
+}
+
+/// Sends a call at each time, each an edge of its own to `callee`. The error is what a refusal said.
+async fn send(cluster: &Cluster, way: Way, callee: u64, times: &[Time]) -> Result<(), String> {
+    let (client, name) = (cluster.client(), format!("calls-{callee}"));
+    let source = Source::new(&*name).unwrap();
+    let calls = Vec::from_iter(times.iter().zip(100..).map(|(&time, src)| Edge { src, dst: callee, weight: 1, time }));
+    let batches = calls.chunks(BATCH_UPDATES_MAX).zip((0..).step_by(BATCH_UPDATES_MAX));
+    let batches =
+        batches.map(|(calls, seq)| Batch::numbered(source.clone(), seq, calls.iter().copied().map(Change::Insert)));
+    let import = |options: &[&str]| {
+        let rows = String::from_iter(calls.iter().map(|call| format!("{},{callee},{}\n", call.src, call.time)));
+        std::fs::write(cluster.dir().join(&name), format!("src,dst,time\n{rows}")).unwrap();
+        drop(std::fs::remove_file(cluster.dir().join("rejects")));
+        run(cluster, &[&["import", &name, "--rejects", "rejects"], options].concat()).map(drop)
+    };
+    let sending = async {
+        match way {
+            Way::File => return Ok(import(&[])),
+            Way::BulkFile => return Ok(import(&["--bulk"])),
+            Way::Batches => {
+                for batch in batches {
+                    client.write(&batch).await?;
+                }
+            }
+            Way::DeclaredBatches => {
+                let import = Import { sources: vec![source.clone()], rows: calls.len() as u64, latest: None };
+                let importer = Importer::new(&client, import);
+                for batch in batches {
+                    importer.write(&batch).await?;
+                }
+                importer.end().await?;
+            }
+            Way::Chunk => {
+                let (chunk, object) = BulkChunk::pack(source.clone(), 0, &calls);
+                client.log_chunk(&client.store_chunk(&chunk, object).await?).await?;
+            }
+        }
+        Ok::<_, Error>(Ok(()))
+    };
+    sending.await.map_err(|error| error.to_string())?
+}
+
+/// As of all that has been written.
+async fn status(cluster: &Cluster) -> Status {
+    await_position(cluster, cluster.client().log_end().await.unwrap().position).await;
+    cluster.client().status(Wanted::LATEST).await.unwrap().value
+}
+
+#[tokio::test]
+async fn random_patterns_of_wrong_dates_leave_most_of_the_graph_by_every_way_in_however_often_they_are_sent() {
+    for (way, seed) in WAYS.into_iter().cycle().zip(0..15) {
+        let (cluster, times) = (start(&OPTIONS).await, with_wrong_dates(&week(), &mut Rng::with_seed(seed)));
+        let (first, rest) = times.split_at(if seed % 2 == 0 { times.len() / 2 } else { times.len() - 100 });
+        let mut refused = 0;
+        for (callee, times) in [(1, first), (2, rest), (1, first), (2, rest)] {
+            match (send(&cluster, way, callee, times).await, way) {
+                (Ok(()), _) => {}
+                (Err(said), Way::File | Way::BulkFile) => assert!(said.contains("Imported "), "seed {seed}: {said}"),
+                (Err(said), Way::Chunk) if said.contains("far ahead") => refused += times.len() as u64,
+                (Err(said), _) => panic!("seed {seed}: {said}"),
+            }
+        }
+        let Status { edges, stream_time, .. } = status(&cluster).await;
+        assert!(
+            stream_time < START + WEEK * 136 / 100 && edges + refused > CALLS * 2 / 3,
+            "seed {seed}: {edges} edges"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_leap_keeps_the_graph_before_it_by_every_way_in_though_its_dates_span_a_window() {
+    for way in WAYS {
+        let cluster = start(&OPTIONS).await;
+        send(&cluster, way, 1, &week()).await.unwrap();
+        assert_eq!(status(&cluster).await.position_before_leap, None, "{way:?}");
+        send(&cluster, way, 2, &Vec::from_iter((0..800).map(|step| START + 300 * DAY + step * 900))).await.unwrap();
+        apply(&cluster, "later", &[Change::Unflag(1)]).await;
+        eventually("the graph to be kept", async || status(&cluster).await.position_before_leap.is_some()).await;
+    }
+}
+
+#[tokio::test]
+async fn one_row_that_is_under_a_window_ahead_is_rejected_each_time_even_once_it_would_do_no_harm() {
+    let cluster = start(&OPTIONS).await;
+    send(&cluster, Way::BulkFile, 1, &week()).await.unwrap();
+    let mut hour = Vec::from_iter((0..30).map(|step| START + WEEK + step * 120));
+    hour[15] += 13 * DAY / 2;
+    assert!(send(&cluster, Way::Chunk, 4, &hour).await.unwrap_err().contains("(1 in all)"));
+    for imported in ["Imported 29 rows", "Imported 0 rows"] {
+        assert!(send(&cluster, Way::File, 2, &hour).await.unwrap_err().contains(imported));
+        assert!(status(&cluster).await.edges >= CALLS);
+    }
+    send(&cluster, Way::File, 3, &Vec::from_iter(week().iter().map(|time| time + WEEK))).await.unwrap();
+    let said = send(&cluster, Way::File, 2, &hour).await.unwrap_err();
+    assert!(said.contains("Imported 0 rows") && said.contains("rejected again"), "{said}");
+    let said = run(&cluster, &["import", "calls-2", "--trust-times", "--same-calls"]).unwrap();
+    assert!(said.contains("Imported 1 rows"), "{said}");
+}
+
+#[tokio::test]
+async fn a_replay_that_a_trial_call_would_void_is_refused_until_the_time_is_confirmed() {
+    let cluster = start(&OPTIONS).await;
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as Time;
+    apply(&cluster, "trial", &[insert(1, 2, 1, now)]).await;
+    assert_eq!(status(&cluster).await.edges, 1);
+    for (way, callee) in WAYS.into_iter().zip(1..) {
+        let said = send(&cluster, way, callee, &week()).await.unwrap_err();
+        assert!(said.contains("have already left the window"), "{way:?}: {said}");
+    }
+    eventually("the clocks to be read", async || run(&cluster, &["confirm-time"]).is_ok()).await;
+    status(&cluster).await;
+    send(&cluster, Way::Batches, 1, &week()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_first_batch_is_told_that_a_call_waits() {
+    let cluster = start(&OPTIONS).await;
+    let times = (START..START + 1000).chain([START + 30 * DAY]);
+    let rows = Vec::from_iter(times.map(|time| format!("replay,{time},insert,{},1,1,{time}", time - START + 2)));
+    let early = post_rows(&cluster, &rows.join("\n")).await.json()["early"].as_u64();
+    // The second figure is that of a gateway which has not heard from the leader in time.
+    assert!(matches!(early, Some(1 | 1001)), "{early:?}");
+}
+
+#[tokio::test]
+async fn stray_dates_are_refused_before_so_many_wait_that_they_would_count() {
+    let cluster = start(&OPTIONS).await;
+    let times = Vec::from_iter((0..15_000).flat_map(|second| [START + 30 * DAY, START + second]));
+    send(&cluster, Way::Batches, 1, &week()).await.unwrap();
+    send(&cluster, Way::Batches, 2, &times).await.unwrap();
+    assert_eq!(status(&cluster).await.waiting_calls.map(|calls| calls.count), Some(15_000));
+    let said = send(&cluster, Way::Batches, 3, &[week(), vec![START + 30 * DAY]].concat()).await.unwrap_err();
+    assert!(said.contains("such calls wait already"), "{said}");
+    // A stream that has truly moved on is taken.
+    send(&cluster, Way::Batches, 4, &[START + 30 * DAY; 3_000]).await.unwrap();
+    assert_eq!(status(&cluster).await.waiting_calls, None);
+}

@@ -1,0 +1,83 @@
+//! Seeded patterns of wrong dates and of honest streams, as a writer's batches and as a file's rows.
+
+use fastrand::Rng;
+use tidewater_model::Time;
+use tidewater_model::leap::{CallTimes, StreamCounts};
+use tidewater_testkit::dates::{WEEK, with_wrong_dates};
+
+use super::tests::{DAY, Log, PRESENT, WRITER, calls};
+
+const START: Time = PRESENT - 1000 * DAY;
+const WEEKLY_CALLS: Time = 10_080;
+
+/// So many calls in each of these days after the start.
+fn evenly(days: std::ops::Range<Time>, daily_calls: Time) -> impl Iterator<Item = Time> {
+    (START + days.start * DAY..START + days.end * DAY).step_by((DAY / daily_calls) as usize)
+}
+
+fn replay(times: &[Time], rng: &mut Rng) -> Log {
+    let mut log = Log::default();
+    for batch in times.chunks(rng.choice([50, 1_000, 10_000]).unwrap()) {
+        log.send(Some(WRITER), batch.iter().flat_map(|&time| calls(0..1, time)));
+    }
+    log
+}
+
+/// The latest time that an import of these rows would take.
+fn latest_imported(rows: &[Time], cluster: &StreamCounts) -> Time {
+    let mut times = CallTimes::new(WEEK);
+    rows.iter().for_each(|&time| times.add(time));
+    times.strays(cluster).map_or(*rows.iter().max().unwrap(), |strays| strays.after)
+}
+
+#[test]
+fn a_few_wrong_dates_leave_most_of_the_window_however_they_are_spread() {
+    for seed in 0..200 {
+        let mut rng = Rng::with_seed(seed);
+        let right = Vec::from_iter(evenly(0..rng.choice([7, 7, 21, 70]).unwrap(), WEEKLY_CALLS / 7));
+        let (times, limit) = (with_wrong_dates(&right, &mut rng), right.last().unwrap() + WEEK * 36 / 100);
+        let log = replay(&times, &mut rng);
+        let (time, applied, _) = log.state();
+        assert!(time <= limit && applied >= right.len() as u64, "seed {seed}: {:?} against {limit}", log.state());
+        for cluster in [StreamCounts::default(), log.sequencer.stream_counts(Some(WEEK))] {
+            assert!(latest_imported(&times, &cluster) <= limit, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn no_call_of_an_honest_stream_is_left_waiting_or_is_rejected() {
+    let dense = |days| evenly(days, WEEKLY_CALLS / 7);
+    for seed in 0..10 {
+        let mut rng = Rng::with_seed(seed);
+        let mut shuffled = Vec::from_iter(dense(0..rng.u32(8..40)));
+        rng.shuffle(&mut shuffled);
+        let streams: [(_, Vec<_>); _] = [
+            ("shuffled", shuffled),
+            ("one call a day", evenly(0..100, 1).collect()),
+            ("gone quiet", dense(0..7).chain(evenly(7..30, 20)).collect()),
+            ("quiet after a pause", dense(0..7).chain(evenly(8..20, 72)).collect()),
+            ("after a month's pause", dense(0..7).chain(dense(37..38)).collect()),
+            ("dated by the day", dense(0..30).map(|time| time - time % DAY).collect()),
+            ("on weekdays", dense(0..30).filter(|time| time / DAY % 7 < 5).collect()),
+            ("two sources apart", dense(0..20).flat_map(|time| [time, time + 2 * DAY]).collect()),
+            (
+                "with late calls",
+                dense(0..30).map(|time| time - rng.u32(..10 * DAY) * u32::from(rng.u8(..10) == 0)).collect(),
+            ),
+        ];
+        for (name, times) in streams {
+            let latest = *times.iter().max().unwrap();
+            assert_eq!(replay(&times, &mut rng).state(), (latest, times.len() as u64, 0), "{name}, seed {seed}");
+            assert_eq!(latest_imported(&times, &StreamCounts::default()), latest, "{name}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_leap_in_small_steps_keeps_the_graph_and_a_steady_replay_keeps_none() {
+    let mut rng = Rng::with_seed(0);
+    let week = || evenly(0..7, WEEKLY_CALLS / 7);
+    assert!(replay(&Vec::from_iter(week().chain(evenly(7..14, 30))), &mut rng).kept_leap().is_some());
+    assert_eq!(replay(&Vec::from_iter(week().chain(evenly(7..40, 480))), &mut rng).kept_leap(), None);
+}
