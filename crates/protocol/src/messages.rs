@@ -202,6 +202,8 @@ requests! {
         Sources { position: Position, page: SourcePage } -> Option<(Position, Vec<SourceReport>)>;
         /// Likewise the marks that it skipped in these records.
         SkippedIn { positions: RangeInclusive<Position> } -> Option<(Position, SkippedMarks)>;
+        /// Likewise those whose conditions failed. Only a record's conditional marks with new ids are numbered here.
+        UnmetIn { positions: RangeInclusive<Position> } -> Option<(Position, SkippedMarks)>;
         /// Likewise its stream time, and its counts of recent calls.
         CountCalls { position: Position } -> Option<(Position, StreamCounts)>;
         /// Which run of the worker this is, its clock, and whether it is at work.

@@ -126,6 +126,9 @@ impl WorkerService {
                 let marks = leader_requests.consult(*positions.end(), |it| it.skipped_marks().part(&positions));
                 reply.with(host.runtime.within(WATCH_HOLD, marks).await)
             }
+            ToWorker::UnmetIn { positions, reply } => {
+                reply.with(host.runtime.within(WATCH_HOLD, leader_requests.unmet_in(&positions)).await)
+            }
             ToWorker::CountCalls { position, reply } => {
                 reply.with(host.runtime.within(WATCH_HOLD, leader_requests.stream_counts(position)).await)
             }

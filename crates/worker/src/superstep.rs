@@ -307,6 +307,7 @@ impl<'a> Driver<'a> {
             outbox.add(Overlap(1));
         }
         shard.report(migrator.is_migrating(), &mut outbox);
+        shard.report_conditions(peers.epoch().leader(), &mut outbox);
         if !programs.continue_compaction(shard.partition(), &peers.epoch().settings.limits) {
             outbox.add(CompactionVotes::FOLLOWING);
         }
@@ -358,6 +359,7 @@ impl<'a> Driver<'a> {
         }
         if let Some(leader) = &mut self.leader {
             leader.conclude(summary, &inbox, digest);
+            leader.note_conditions(&inbox)?;
         }
         Ok(())
     }

@@ -91,6 +91,8 @@ pub enum Channel {
     CallRecords,
     /// The notes of a wave's marks, from the leader to everyone.
     MarkNotes,
+    /// The numbers of the conditional marks that took effect, for the leader.
+    MetConditions,
     /// Vertices' uses of handsets, for the handsets' homes.
     HandsetUses(u8),
     /// Counts of the other users of vertices' handsets, for the vertices' owners.
@@ -105,7 +107,7 @@ impl Channel {
     pub(super) fn traffic(self) -> Traffic {
         match self {
             Self::Updates | Self::Imported | Self::Expiries | Self::Places | Self::Vanished => Traffic::Updates,
-            Self::CallRecords | Self::MarkNotes => Traffic::Updates,
+            Self::CallRecords | Self::MarkNotes | Self::MetConditions => Traffic::Updates,
             Self::Backfill(_) | Self::Values(_) | Self::Repeats(_) | Self::Votes(_) => Traffic::Values,
             Self::Crossings | Self::Neighbours | Self::Common => Traffic::Values,
             Self::HandsetUses(_) | Self::OtherUsers(_) => Traffic::Values,

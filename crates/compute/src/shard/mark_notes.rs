@@ -15,12 +15,21 @@ use crate::exchange::{Channel, Inbox, Outbox, SendBuffers};
 pub struct MarkNotes(Vec<MarkNote>);
 
 impl MarkNotes {
-    /// Like [`address`](super::address), for a mark that has a note.
-    pub fn address(&mut self, mark: Change, note: &MarkNote, updates: &mut SendBuffers, homes: &Homes) {
+    /// Like [`address`](super::address), for a mark that has a note. If its `condition` is numbered, the leader
+    /// hears of that number on [`Channel::MetConditions`] if it holds.
+    pub fn address(
+        &mut self,
+        mark: Change,
+        note: &MarkNote,
+        condition: Option<u32>,
+        updates: &mut SendBuffers,
+        homes: &Homes,
+    ) {
         if self.0.last() != Some(note) {
             self.0.push(note.clone());
         }
-        updates.write_plain(homes.of(mark.ends().1), &RoutedUpdate::new(mark).with_note(self.0.len() - 1));
+        let update = RoutedUpdate::new(mark).with_note(self.0.len() - 1);
+        updates.write_plain(homes.of(mark.ends().1), &condition.map_or(update, |number| update.with_condition(number)));
     }
 
     /// Sends them with their wave, and begins the next one's.

@@ -74,6 +74,8 @@ pub struct Shard {
     /// Set while an import that has been placed is being applied.
     staging: Option<Staging>,
     memory: MemoryGuard,
+    /// The numbers of this superstep's conditional marks that have taken effect here.
+    met_conditions: Vec<u32>,
 }
 
 impl Shard {
@@ -89,6 +91,7 @@ impl Shard {
             directory: Directory::new(peers.epoch(), peers.rank()),
             compactor: Compactor::new(peers),
             staging: None,
+            met_conditions: Vec::new(),
             memory: peers.memory().clone(),
         }
     }
@@ -159,11 +162,11 @@ impl Shard {
         rows: Option<Inserts>,
         times: Range<Time>,
     ) -> Result<(), EpochError> {
-        let Self { partition, directory, compactor, staging, memory } = self;
+        let Self { partition, directory, compactor, staging, memory, met_conditions } = self;
         let mut to_callers = SendBuffers::default();
         let calls = call_records::received(&inbox)?;
         let notes = mark_notes::received(&inbox)?;
-        updates::place_callees(directory, inbox, &mut to_callers)?;
+        updates::place_callees(directory, inbox, &mut to_callers, met_conditions)?;
         let inbox = peers.exchange(Outbox::of(Channel::Updates, to_callers)).await?;
 
         let mut outbox = Outbox::default();
@@ -187,7 +190,7 @@ impl Shard {
 
         expiry.finish(peers, partition, compactor, &inbox).await?;
         let staged = staging.as_mut().map(|staging| staging.begin_wave(&inbox, partition, memory)).transpose()?;
-        updates::apply_changes(partition, &inbox, &notes, staged.flatten(), memory)?;
+        updates::apply_changes(partition, &inbox, &notes, met_conditions, staged.flatten(), memory)?;
         call_records::apply(partition, &inbox, memory)
     }
 
@@ -312,6 +315,13 @@ impl Shard {
     pub fn report(&mut self, is_migrating: bool, outbox: &mut Outbox) {
         outbox.add(Checksums::of(&self.partition, &self.directory));
         outbox.add(self.compactor.vote(&mut self.partition, is_migrating));
+    }
+
+    /// Tells the leader which conditional marks have taken effect since the last call.
+    pub fn report_conditions(&mut self, leader: Rank, outbox: &mut Outbox) {
+        let mut buffers = SendBuffers::default();
+        std::mem::take(&mut self.met_conditions).iter().for_each(|number| buffers.write(leader, number));
+        outbox.post(Channel::MetConditions, buffers);
     }
 
     /// Takes in every worker's load, which decides where the next superstep's new vertices may go.

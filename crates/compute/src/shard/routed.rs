@@ -17,7 +17,8 @@ const UNFLAG: u8 = 3;
 const CLEAR: u8 = 4;
 /// Its `weight` holds the expected mark, and its `time` the new one.
 const MARK_IF: u8 = 5;
-/// The bits of a mark's `weight` above these number its note among those of its wave, from 1.
+/// The bits of a mark's `weight` above these number its note among those of its wave, from 1. Those of its `time`
+/// likewise number its condition among those of its superstep.
 const MARK_BITS: u32 = 2;
 
 /// An update, with the places of its ends as far as their homes have filled them in.
@@ -61,7 +62,7 @@ impl RoutedUpdate {
             MARK_IF => Ok(Change::MarkIf {
                 id: src,
                 expected: unpack_mark(weight % (1 << MARK_BITS))?,
-                mark: unpack_mark(time)?,
+                mark: unpack_mark(time % (1 << MARK_BITS))?,
             }),
             _ => Err(FormatError::Malformed("message")),
         }
@@ -70,6 +71,16 @@ impl RoutedUpdate {
     /// The same mark, with the note at this index of its wave's.
     pub(super) fn with_note(self, index: usize) -> Self {
         Self { weight: self.weight | (index as u32 + 1) << MARK_BITS, ..self }
+    }
+
+    /// The same conditional mark, with the number by which its owner is to report it.
+    pub(super) fn with_condition(self, number: u32) -> Self {
+        Self { time: self.time | (number + 1) << MARK_BITS, ..self }
+    }
+
+    /// That number.
+    pub(super) fn condition(self) -> Option<u32> {
+        (self.time >> MARK_BITS).checked_sub(1)
     }
 
     /// The index of a mark's note.

@@ -19,6 +19,7 @@ pub(super) fn place_callees(
     directory: &mut Directory,
     inbox: Inbox,
     to_callers: &mut SendBuffers,
+    met_conditions: &mut Vec<u32>,
 ) -> Result<(), FormatError> {
     let homes = directory.homes();
     for batch in inbox.plain_batches::<RoutedUpdate>(Channel::Updates)? {
@@ -27,6 +28,9 @@ pub(super) fn place_callees(
             let [src, dst] = update.ends();
             if let Some(callee) = place(directory, dst, update.change()?, None) {
                 to_callers.write_plain(homes.of(src), &update.with_callee(callee));
+            } else if let Change::MarkIf { expected: None, .. } = update.change()? {
+                // A vertex that does not exist is unmarked, and has no owner to say so.
+                met_conditions.extend(update.condition());
             }
         }
     }
@@ -68,6 +72,7 @@ pub(super) fn apply_changes(
     partition: &mut Partition,
     inbox: &Inbox,
     notes: &[MarkNote],
+    met_conditions: &mut Vec<u32>,
     mut staged: Option<&mut StagedCalls>,
     memory: &MemoryGuard,
 ) -> Result<(), EpochError> {
@@ -100,7 +105,11 @@ pub(super) fn apply_changes(
                 Change::Clear(_) => partition.set_noted_mark(src, |_| true, Some(Mark::Cleared), note()),
                 Change::Unflag(_) => partition.set_noted_mark(src, |_| true, None, None),
                 Change::MarkIf { expected, mark, .. } => {
-                    partition.set_noted_mark(src, |old| old == expected, mark, note())
+                    let condition = |old| {
+                        met_conditions.extend(update.condition().filter(|_| old == expected));
+                        old == expected
+                    };
+                    partition.set_noted_mark(src, condition, mark, note())
                 }
             }
         }

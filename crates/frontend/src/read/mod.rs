@@ -364,6 +364,15 @@ impl Reader {
         Ok(self.ask_leader(to_worker::SkippedIn { positions }, wait).await?.1)
     }
 
+    /// Which of these records' conditional marks with new ids had no effect, once a superstep has had them all.
+    pub async fn unmet_conditions(
+        &self,
+        positions: RangeInclusive<Position>,
+        wait: Duration,
+    ) -> Result<SkippedMarks, ReadError> {
+        Ok(self.ask_leader(to_worker::UnmetIn { positions }, wait).await?.1)
+    }
+
     /// The leader's stream time and counts of calls, as of `position` or later.
     pub async fn stream_counts(&self, position: Position, wait: Duration) -> Result<StreamCounts, ReadError> {
         Ok(self.ask_leader(to_worker::CountCalls { position }, wait).await?.1)

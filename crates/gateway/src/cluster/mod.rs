@@ -25,7 +25,6 @@ use self::replicas::{deciding, is_in_step};
 use crate::limits::WAIT_MAX;
 use crate::parse::Clock;
 use crate::refusal::Refusal;
-use crate::wall_clock::unix_time;
 
 /// How long a write waits for a cluster that is just starting.
 pub const START_WAIT: Duration = Duration::from_secs(5);
@@ -193,11 +192,6 @@ impl Cluster {
     /// The window's length, if the cluster has started and has one.
     pub fn window(&self) -> Option<Time> {
         self.connected()?.control().read(|state| state.cluster_settings()?.window)
-    }
-
-    /// The time on which the cluster's clocks agree. Only if they do not is this gateway's own clock believed.
-    pub fn present(&self) -> Time {
-        self.connected().and_then(Reader::agreed_time).unwrap_or_else(unix_time)
     }
 
     /// No write is taken until it is known which times are allowed.

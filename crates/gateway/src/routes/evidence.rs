@@ -17,7 +17,6 @@ use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 use crate::stamps::stamped;
-use crate::wall_clock::unix_time;
 
 /// A subscriber's community, as evidence
 ///
@@ -80,7 +79,7 @@ pub(super) async fn gather(
         program: layout.schemas[inquiry.program()].name.clone(),
         model: inquiry.spec().model.as_ref().map(|model| model.digest().to_string()),
         window_s: layout.epoch.settings.window,
-        exported_at: unix_time(),
+        exported_at: security.audit().now(),
         exported_by: caller.name.as_deref().map(String::from),
         label,
         ring,

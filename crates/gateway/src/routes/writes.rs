@@ -72,6 +72,7 @@ pub async fn updates(
         (parser_for(&media_type(&headers))?, cluster.clock_for_batch().await?, body.bytes.clone());
     let token = caller.name.clone();
     let sketch_key = if import.is_some() { writes.sketch_key() } else { None };
+    let now = security.audit().now();
     let shared = (Arc::clone(&cluster), Arc::clone(&writes));
     let prepare = move || {
         let (cluster, writes) = shared;
@@ -82,7 +83,7 @@ pub async fn updates(
         }
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         let marks = SentMarks::of(&batch, reason.as_deref())?;
-        batch.note = marks.as_ref().map(|marks| Box::new(marks.note(token.as_deref(), cluster.present())));
+        batch.note = marks.as_ref().map(|marks| Box::new(marks.note(token.as_deref(), now)));
         let late = writes.admit_late(&batch, trust_times)?;
         let dating = dating(&cluster, clock, trust_times);
         let early = EarlyCalls::of(&cluster, &batch, dating)?;
@@ -97,7 +98,7 @@ pub async fn updates(
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let admitted = writes.admit(&caller, kind, write).await?;
     if let Some(marks) = &marks {
-        security.audit().record(&caller, marks.actions()).await?;
+        security.audit().record_marks(&caller, marks).await?;
     }
     security.audit().count_expiries(&caller, demand.expiries);
     let record @ RecordId { position, .. } = admitted.append_named().await?;

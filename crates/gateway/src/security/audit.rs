@@ -12,7 +12,7 @@ mod marks;
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::body::HttpBody;
@@ -22,7 +22,8 @@ use axum::response::Response;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_frontend::Reader;
-use tidewater_model::{Position, Source, Superstep, VertexId};
+use tidewater_model::{Position, Source, Superstep, Time, VertexId};
+use tidewater_protocol::sources::SkippedMarks;
 use tokio::sync::Notify;
 
 use self::counts::{Activity, Count, Counts, Subject};
@@ -51,6 +52,7 @@ pub enum Action<'a> {
     Unflag(MarkLine<'a>),
     Skipped(MarkLine<'a>),
     Applied { request: &'a str, position: Position, marks: usize },
+    Withdrawn { request: &'a str },
     Expire { edges: u64 },
     Request { route: &'a str, requests: u64, answer_bytes: u64 },
     Refused { route: &'a str, status: u16, requests: u64 },
@@ -110,12 +112,25 @@ pub struct AuditLog {
     /// With the number of marks in them.
     awaiting_outcome: Mutex<(Vec<LoggedMarks>, usize)>,
     marks_logged: Notify,
+    /// Knows the cluster's time, once the gateway has joined.
+    reader: OnceLock<Reader>,
 }
 
 impl AuditLog {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let file = AuditFile::open(path).map_err(|why| FileError::new(path, why))?;
-        Ok(Self { file, counts: Mutex::default(), awaiting_outcome: Mutex::default(), marks_logged: Notify::new() })
+        Ok(Self {
+            file,
+            counts: Mutex::default(),
+            awaiting_outcome: Mutex::default(),
+            marks_logged: Notify::new(),
+            reader: OnceLock::new(),
+        })
+    }
+
+    /// The date of all that is accounted for. Only if the cluster's clocks agree on none is this gateway's believed.
+    pub fn now(&self) -> Time {
+        self.reader.get().and_then(Reader::agreed_time).unwrap_or_else(unix_time)
     }
 
     /// Whether the last attempt to write to the file failed, or is overdue.
@@ -144,7 +159,7 @@ impl AuditLog {
         let subject = Subject::new(caller, Activity::Requests(route));
         let one = Count { times: 1, bytes: 0 };
         if policy == Policy::CountedAfterFirst && (self.is_failing() || !self.counts.lock().knows(&subject)) {
-            self.write(caller, vec![subject.action(one)], Durability::Written).await?;
+            self.write(caller, vec![subject.action(one)], None, Durability::Written).await?;
             self.counts.lock().add(&subject, Count::default(), Instant::now() + AUDIT_COUNT_PERIOD);
         } else {
             self.counts.lock().add(&subject, one, Instant::now());
@@ -179,17 +194,28 @@ impl AuditLog {
 
     /// Writes and syncs a line for each action, within the caller's allowance.
     pub async fn record(&self, caller: &Caller, actions: Vec<Action<'_>>) -> Result<(), Refusal> {
-        self.write(caller, actions, Durability::Synced).await
+        self.write(caller, actions, None, Durability::Synced).await
     }
 
-    async fn write(&self, caller: &Caller, actions: Vec<Action<'_>>, durability: Durability) -> Result<(), Refusal> {
+    /// The same for marks that are about to be logged. If the file takes their lines too late, it says that they were not.
+    pub async fn record_marks(&self, caller: &Caller, marks: &SentMarks) -> Result<(), Refusal> {
+        self.write(caller, marks.actions(), Some(marks.withdrawal()), Durability::Synced).await
+    }
+
+    async fn write(
+        &self,
+        caller: &Caller,
+        actions: Vec<Action<'_>>,
+        withdrawal: Option<Action<'_>>,
+        durability: Durability,
+    ) -> Result<(), Refusal> {
         if actions.is_empty() {
             return Ok(());
         }
-        let lines = encode(actions.into_iter().map(|action| (caller.name.as_deref(), caller.address, action)));
+        let (lines, withdrawal) = (self.encode_for(caller, actions), self.encode_for(caller, withdrawal));
         let bytes = lines.len();
         caller.account.spend(Allowance::AuditLog, bytes)?;
-        self.file.append_in_time(lines, durability).await.map_err(|why| {
+        self.file.append_in_time(lines, withdrawal, durability).await.map_err(|why| {
             caller.account.refund(Allowance::AuditLog, bytes);
             Refusal::unavailable(format!("this gateway cannot write its audit log: {why}"))
         })
@@ -207,20 +233,29 @@ impl AuditLog {
 
     /// Asks the leader what became of marks, and writes that, through any outage of the workers or the file.
     pub async fn keep_writing_outcomes(&self, reader: &Reader) -> Infallible {
+        self.reader.get_or_init(|| reader.clone());
         loop {
             self.marks_logged.notified().await;
             let (mut logged, _) = std::mem::take(&mut *self.awaiting_outcome.lock());
             logged.sort_by_key(|marks| marks.position);
             let Some((first, last)) = logged.first().zip(logged.last()) else { continue };
-            let known = loop {
-                if let Ok(known) = reader.skipped_marks(first.position..=last.position, AUDIT_COUNT_PERIOD).await {
-                    break known;
+            let (positions, wait) = (|| first.position..=last.position, AUDIT_COUNT_PERIOD);
+            let has_conditions = logged.iter().any(|marks| marks.sent.has_conditions());
+            let (repeats, unmet) = loop {
+                let repeats = reader.skipped_marks(positions(), wait).await;
+                let unmet = if has_conditions {
+                    reader.unmet_conditions(positions(), wait).await
+                } else {
+                    Ok(SkippedMarks::default())
+                };
+                if let (Ok(repeats), Ok(unmet)) = (repeats, unmet) {
+                    break (repeats, unmet);
                 }
             };
-            let lines = encode(logged.iter().flat_map(|marks| {
-                let Caller { name, address, .. } = &marks.caller;
-                marks.outcome(&known).into_iter().map(|action| (name.as_deref(), *address, action))
-            }));
+            let lines =
+                Vec::from_iter(logged.iter().flat_map(|marks| {
+                    self.encode_for(&marks.caller, marks.outcome(&repeats, &unmet).unwrap_or_default())
+                }));
             while self.file.append(lines.clone()).await.is_err() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
@@ -232,7 +267,7 @@ impl AuditLog {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let due = self.counts.lock().take_due(Instant::now());
-            if !due.is_empty() && self.file.append(encode_counts(&due)).await.is_err() {
+            if !due.is_empty() && self.file.append(self.encode_counts(&due)).await.is_err() {
                 let mut counts = self.counts.lock();
                 due.iter().for_each(|(subject, count)| counts.add(subject, *count, Instant::now()));
             }
@@ -242,23 +277,29 @@ impl AuditLog {
     /// Writes all counts, for a gateway that is stopping. It blocks.
     pub fn write_last_counts(&self) {
         let due = self.counts.lock().take_due(Instant::now() + AUDIT_COUNT_PERIOD);
-        if let Err(error) = self.file.append_blocking(encode_counts(&due)) {
+        if let Err(error) = self.file.append_blocking(self.encode_counts(&due)) {
             tracing::error!(%error, "the last counts are missing from the audit log");
         }
     }
-}
 
-fn encode_counts(counts: &[(Subject, Count)]) -> Vec<u8> {
-    encode(counts.iter().map(|(subject, count)| (subject.who.as_deref(), subject.from, subject.action(*count))))
-}
-
-fn encode<'a>(actions: impl Iterator<Item = (Option<&'a str>, IpAddr, Action<'a>)>) -> Vec<u8> {
-    let (mut lines, time) = (Vec::new(), unix_time());
-    for (who, from, action) in actions {
-        serde_json::to_writer(&mut lines, &Line { time, who, from, action }).expect("plain data always serialises");
-        lines.push(b'\n');
+    fn encode_counts(&self, counts: &[(Subject, Count)]) -> Vec<u8> {
+        self.encode(
+            counts.iter().map(|(subject, count)| (subject.who.as_deref(), subject.from, subject.action(*count))),
+        )
     }
-    lines
+
+    fn encode_for<'a>(&self, caller: &'a Caller, actions: impl IntoIterator<Item = Action<'a>>) -> Vec<u8> {
+        self.encode(actions.into_iter().map(|action| (caller.name.as_deref(), caller.address, action)))
+    }
+
+    fn encode<'a>(&self, actions: impl Iterator<Item = (Option<&'a str>, IpAddr, Action<'a>)>) -> Vec<u8> {
+        let (mut lines, time) = (Vec::new(), self.now());
+        for (who, from, action) in actions {
+            serde_json::to_writer(&mut lines, &Line { time, who, from, action }).expect("plain data always serialises");
+            lines.push(b'\n');
+        }
+        lines
+    }
 }
 
 #[cfg(test)]
@@ -289,8 +330,33 @@ mod tests {
     #[tokio::test]
     async fn a_file_that_cannot_be_synced_at_all_will_do() {
         let file = AuditFile::open_with(Path::new("/dev/null"), std::fs::File::sync_data).unwrap();
-        let outcome = file.append_in_time(b"line\n".into(), Durability::Synced).await;
+        let outcome = file.append_in_time(b"line\n".into(), Vec::new(), Durability::Synced).await;
         assert!(outcome.as_ref().err().is_none_or(|error| error.kind() == std::io::ErrorKind::TimedOut), "{outcome:?}");
+    }
+
+    #[tokio::test]
+    async fn lines_that_are_written_after_their_request_has_ended_are_withdrawn() {
+        static DISK: Mutex<()> = Mutex::new(());
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("audit.log");
+        let file = AuditFile::open_with(&path, |_| {
+            drop(DISK.lock());
+            Ok(())
+        })
+        .unwrap();
+        let append = |name: &str| {
+            file.append_in_time(format!("{name}\n").into(), format!("not {name}\n").into(), Durability::Synced)
+        };
+        append("prompt").await.unwrap();
+        {
+            let _stall = DISK.lock();
+            assert!(futures::FutureExt::now_or_never(append("stalled")).is_none());
+        }
+        // The second of these is queued after the withdrawal.
+        for _ in 0..2 {
+            file.append(Vec::new()).await.unwrap();
+        }
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "prompt\nstalled\nnot stalled\n");
     }
 
     #[tokio::test]

@@ -1,4 +1,4 @@
-//! Which recent flags, clears and unflags were skipped as seen, so that a gateway's audit log can say so.
+//! Which recent flags, clears and unflags were skipped, so that a gateway's audit log can say so.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -27,8 +27,8 @@ impl SkippedMarks {
         Self { known_from: self.known_from, skipped: self.within(positions.clone()).collect() }
     }
 
-    /// Must be called for every batch, in the order of the log.
-    pub(crate) fn note(&mut self, position: Position, indexes: Vec<u32>, kept_max: usize) {
+    /// Must be called in the order of the log. Nothing is known before the first call's position.
+    pub fn note(&mut self, position: Position, indexes: Vec<u32>, kept_max: usize) {
         self.known_from.get_or_insert(position);
         self.skipped.extend(indexes.into_iter().map(|index| (position, index)));
         if let Some((forgotten, _)) = self.skipped.drain(..self.skipped.len().saturating_sub(kept_max)).next_back() {

@@ -62,4 +62,13 @@ async fn a_gateway_whose_clock_is_a_year_ahead_dates_and_judges_calls_by_the_clu
     assert_eq!(send("a,2,insert,3,4,1,".into()).await.status, 200);
     let edges = edges(&cluster).await;
     assert!(matches!(&edges[..], [edge] if edge[3].abs_diff(now()) < YEAR / 100), "{edges:?}");
+
+    let position = send("a,3,flag,3,,,".into()).await.json()["position"].clone();
+    let mark = get(&cluster, &format!("/v1/subscribers/3/mark?min_cutoff={position}")).await.json();
+    let audit = std::fs::read_to_string(cluster.dir().join("skewed.audit")).unwrap();
+    let line: Value = serde_json::from_str(audit.lines().find(|line| line.contains("flag")).unwrap()).unwrap();
+    let evidence = Reply::to(http.get(format!("http://{address}/v1/subscribers/3/evidence"))).await.json();
+    for date in [&mark["mark"]["set_at"], &line["time"], &evidence["exported_at"]] {
+        assert!(date.as_u64().unwrap().abs_diff(now()) < YEAR / 100, "{date}");
+    }
 }

@@ -4,6 +4,7 @@
 mod admission;
 mod alerts;
 mod algorithms;
+mod audited_marks;
 mod awkward_values;
 mod backup;
 mod budgets;

@@ -215,7 +215,8 @@ async fn only_the_audit_log_names_a_subscriber() {
     Reply::to(stray).await.assert_refused(404, "no such path");
 
     let audit = cluster.dir().join("data/gateway-0.audit");
-    let is_later = |line: &Value| ["request", "refused", "applied"].iter().any(|action| line["action"] == *action);
+    let is_later =
+        |line: &Value| ["request", "refused", "applied", "skipped"].iter().any(|action| line["action"] == *action);
     let lines = Vec::from_iter(guarded.audit_log().into_iter().filter(|line| !is_later(line)));
     let actions: Vec<_> = lines.iter().map(|line| [&line["who"], &line["action"]]).collect();
     assert_eq!(actions, [["Wil", "flag"], ["Wil", "clear"], ["Wil", "unflag"], ["Wil", "clear"], ["Rae", "export"]]);

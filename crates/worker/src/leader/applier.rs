@@ -17,6 +17,7 @@ use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::sources::SourceFigures;
 
+use super::conditions::SentConditions;
 use super::full_run::{FullRun, is_large_backlog};
 use super::log_end::LogEnd;
 use super::plan::{Purpose, Wave};
@@ -63,6 +64,7 @@ pub(super) struct LogApplier {
     /// The fields of the last wave's inserts, addressed to their callers' homes.
     call_records: SendBuffers,
     mark_notes: MarkNotes,
+    conditions: SentConditions,
 }
 
 /// Where the next wave is to come from.
@@ -123,6 +125,7 @@ impl LogApplier {
             log_end: None,
             read_ahead: ReadAhead::start(host, &sequencer, control, wave_bytes_max),
             wave_bytes_max,
+            conditions: SentConditions::after(sequencer.position()),
             sequencer,
             taken: LogRange::empty(control.declared().cutoff),
             phase: Phase::Idle,
@@ -154,6 +157,7 @@ impl LogApplier {
             self.examine_next_chunk().await?;
             self.wave(&mut SendBuffers::default())?;
             self.send_details(&mut Outbox::default());
+            self.take_conditions();
         }
         self.phase = Phase::Idle;
         self.cutoff = None;
@@ -336,7 +340,11 @@ impl LogApplier {
             let note = if let Record::Batch(batch) = &mut logged.record { batch.note.take() } else { None };
             let apply = |update: Change, fields| {
                 match &note {
-                    Some(note) if update.is_mark() => self.mark_notes.address(update, note, updates, &homes),
+                    Some(note) if update.is_mark() => {
+                        let condition =
+                            matches!(update, Change::MarkIf { .. }).then(|| self.conditions.add(logged.position));
+                        self.mark_notes.address(update, note, condition, updates, &homes)
+                    }
                     _ => address(update, updates, &homes),
                 }
                 if let (Change::Insert(call), Some(fields)) = (update, fields) {
@@ -354,6 +362,11 @@ impl LogApplier {
     pub(super) fn send_details(&mut self, outbox: &mut Outbox) {
         outbox.post(Channel::CallRecords, std::mem::take(&mut self.call_records));
         self.mark_notes.send(outbox);
+    }
+
+    /// The conditional marks that have been sent since the last call.
+    pub(super) fn take_conditions(&mut self) -> SentConditions {
+        std::mem::replace(&mut self.conditions, SentConditions::after(self.sequencer.position()))
     }
 
     /// Ends the superstep, unless another wave must follow the one that was just taken.

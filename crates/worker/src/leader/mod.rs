@@ -6,6 +6,7 @@
 mod applier;
 mod cadence;
 mod catch_up;
+mod conditions;
 mod declaring;
 mod full_run;
 mod import_wait;
@@ -233,6 +234,15 @@ impl Leader {
         if let Some(record) = self.scheduler.conclude(summary, reports.sum()) {
             self.committing = Some(self.propose_in_background(record));
         }
+    }
+
+    /// Takes note of what became of the superstep's conditional marks, given the same inbox.
+    pub fn note_conditions(&mut self, reports: &Inbox) -> Result<(), EpochError> {
+        let met = reports.items(Channel::MetConditions).map(|item| item.map(|(_, number)| number));
+        let (met, sent) = (met.collect::<Result<_, _>>()?, self.applier.take_conditions());
+        let kept_max = self.epoch.settings.limits.skipped_marks_max;
+        self.requests.update_unmet(|unmet| unmet.note(sent, met, self.position(), kept_max));
+        Ok(())
     }
 
     /// Takes note of what became of migration after the superstep.

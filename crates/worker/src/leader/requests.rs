@@ -1,5 +1,6 @@
 //! Where readers ask the leader for a pinned superstep, and about sources and stream time.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
@@ -8,8 +9,9 @@ use tidewater_host::Watched;
 use tidewater_model::leap::StreamCounts;
 use tidewater_model::{Position, Superstep, Time};
 use tidewater_protocol::results::{PinId, PinMoment, Summary};
-use tidewater_protocol::sources::Sources;
+use tidewater_protocol::sources::{SkippedMarks, Sources};
 
+use super::conditions::UnmetConditions;
 use super::sequencer::Sequencer;
 
 pub(super) struct PinRequest {
@@ -28,6 +30,7 @@ pub struct LeaderRequests {
     sources: Watched<Option<(Position, Arc<Sources>)>>,
     /// Likewise.
     counts: Watched<Option<(Position, StreamCounts)>>,
+    unmet: Watched<UnmetConditions>,
 }
 
 impl LeaderRequests {
@@ -47,7 +50,16 @@ impl LeaderRequests {
         self.counts.until(|shown| shown.as_ref().filter(|(reached, _)| *reached >= position).cloned()).await
     }
 
-    /// Lets the leader change them without making a copy.
+    pub(super) fn update_unmet(&self, change: impl FnOnce(&mut UnmetConditions)) {
+        self.unmet.update(change);
+    }
+
+    /// Waits until a superstep has had these records, and says which of their marks' conditions failed.
+    pub(crate) async fn unmet_in(&self, positions: &RangeInclusive<Position>) -> (Position, SkippedMarks) {
+        self.unmet.until(|unmet| unmet.part(positions)).await
+    }
+
+    /// Lets the leader change the sources without making a copy.
     pub(super) fn withdraw_sources(&self) {
         self.sources.with(|shown| *shown = None);
     }

@@ -67,21 +67,27 @@ impl AuditFile {
 
     /// Waits for as long as it takes, so after an error the lines are not in the file.
     pub async fn append(&self, lines: Vec<u8>) -> io::Result<()> {
-        self.append_as(lines, Durability::Written).await
+        self.append_as(lines, Vec::new(), Durability::Written).await
     }
 
-    async fn append_as(&self, lines: Vec<u8>, durability: Durability) -> io::Result<()> {
+    async fn append_as(&self, lines: Vec<u8>, withdrawal: Vec<u8>, durability: Durability) -> io::Result<()> {
         let (done, outcome) = oneshot::channel();
-        self.hand_over(lines, durability, |written| drop(done.send(written)));
+        let jobs = self.jobs.clone();
+        self.hand_over(lines, durability, move |written| {
+            if matches!(done.send(written), Err(Ok(()))) && !withdrawal.is_empty() {
+                drop(jobs.send(Job { lines: withdrawal, durability: Durability::Written, done: Box::new(drop) }));
+            }
+        });
         outcome.await.map_err(io::Error::other)?
     }
 
-    /// Gives up on a file that stalls, which may take the lines later all the same. Nothing more queues behind them.
-    pub async fn append_in_time(&self, lines: Vec<u8>, durability: Durability) -> io::Result<()> {
+    /// Gives up on a file that stalls, which may take the lines later all the same. The `withdrawal` then follows them.
+    /// Nothing more queues behind them.
+    pub async fn append_in_time(&self, lines: Vec<u8>, withdrawal: Vec<u8>, durability: Durability) -> io::Result<()> {
         if self.condition.lock().is_stalled() {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        tokio::time::timeout(AUDIT_WRITE_LIMIT, self.append_as(lines, durability))
+        tokio::time::timeout(AUDIT_WRITE_LIMIT, self.append_as(lines, withdrawal, durability))
             .await
             .map_err(|_| io::ErrorKind::TimedOut)?
     }

@@ -1,7 +1,9 @@
 //! What became of the flags, clears and unflags that the audit log shows as sent.
 //!
-//! A mark's line is written before its batch is logged, and only the leader knows later whether its id was new. So
-//! the outcome follows in lines of its own, and no write waits for them.
+//! A mark's line is written before its batch is logged, and only the workers know later whether its id was new and
+//! its condition held. So the outcome follows in lines of its own, and no write waits for them.
+
+use std::collections::HashMap;
 
 use tidewater_api::MarkReason;
 use tidewater_model::{Batch, Change, Mark, MarkNote, Position, Source, Time, VertexId};
@@ -27,6 +29,12 @@ struct SentMark {
     change: Change,
 }
 
+impl SentMark {
+    fn is_conditional(&self) -> bool {
+        matches!(self.change, Change::MarkIf { .. })
+    }
+}
+
 /// Marks that are durable, and whose outcome is not in the file yet.
 pub(super) struct LoggedMarks {
     pub caller: Caller,
@@ -40,6 +48,14 @@ impl SentMarks {
         let reason = reason.map(MarkReason::checked).transpose().map_err(Refusal::malformed)?;
         let reason = reason.filter(|text| !text.is_empty());
         let marks = batch.updates.iter().zip(0..).filter(|(update, _)| update.change.is_mark());
+        // A copy of an earlier row is the same mark, and a line that called it skipped would disown that.
+        let mut firsts = HashMap::new();
+        let marks = marks.filter(|&(update, index)| {
+            let (first, change) = *firsts
+                .entry((&batch.sources[usize::from(update.source)], update.seq))
+                .or_insert((index, update.change));
+            first == index || change != update.change
+        });
         let marks = Vec::from_iter(marks.map(|(update, index)| SentMark {
             index,
             source: batch.sources[usize::from(update.source)].clone(),
@@ -62,8 +78,17 @@ impl SentMarks {
         self.marks.len()
     }
 
+    pub(super) fn has_conditions(&self) -> bool {
+        self.marks.iter().any(SentMark::is_conditional)
+    }
+
+    /// The line which says that none of them was logged.
+    pub(super) fn withdrawal(&self) -> Action<'_> {
+        Action::Withdrawn { request: &self.request }
+    }
+
     /// A line for each.
-    pub fn actions(&self) -> Vec<Action<'_>> {
+    pub(super) fn actions(&self) -> Vec<Action<'_>> {
         let actions = self.marks.iter().map(|mark| {
             let line = MarkLine { reason: self.reason.as_deref(), ..self.line(mark) };
             match mark.change {
@@ -81,6 +106,7 @@ impl SentMarks {
             source: &mark.source,
             seq: mark.seq,
             request: &self.request,
+            row: mark.index + 1,
             only_if: match mark.change {
                 Change::MarkIf { expected, .. } => Some(Mark::state_name(expected)),
                 _ => None,
@@ -91,14 +117,18 @@ impl SentMarks {
 }
 
 impl LoggedMarks {
-    /// A line for each mark that was skipped, and one that counts the rest. There are none if the leader has forgotten.
-    pub(super) fn outcome(&self, known: &SkippedMarks) -> Vec<Action<'_>> {
-        let Some(indexes) = known.of(self.position) else { return Vec::new() };
+    /// A line for each mark that was skipped, and one that counts the rest. `None` if the leader has forgotten.
+    pub(super) fn outcome(&self, repeats: &SkippedMarks, unmet: &SkippedMarks) -> Option<Vec<Action<'_>>> {
         let SentMarks { request, marks, .. } = &self.sent;
-        let skipped = marks.iter().filter(|mark| indexes.binary_search(&mark.index).is_ok());
+        let repeats = repeats.of(self.position)?;
+        let unmet = if self.sent.has_conditions() { unmet.of(self.position)? } else { Vec::new() };
+        let mut conditions = (0..).map(|number| unmet.binary_search(&number).is_err());
+        let skipped = marks.iter().filter(|mark| {
+            repeats.binary_search(&mark.index).is_ok() || (mark.is_conditional() && conditions.next() == Some(false))
+        });
         let mut actions = Vec::from_iter(skipped.map(|mark| Action::Skipped(self.sent.line(mark))));
         actions.push(Action::Applied { request, position: self.position, marks: marks.len() - actions.len() });
-        actions
+        Some(actions)
     }
 }
 
@@ -109,6 +139,8 @@ pub struct MarkLine<'a> {
     source: &'a Source,
     seq: u64,
     request: &'a str,
+    /// Its place in its request, from 1. Two marks there may have one id.
+    row: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     only_if: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
