@@ -58,12 +58,23 @@ impl EarlyCalls {
         Ok(Self(times.filter(|&time| time > reach).collect()))
     }
 
-    /// How many wait, now that they are logged at `position`. Only the leader knows, so without its answer all may.
+    /// How many wait, now that they are logged at `position`. Only the leader knows, so without its answer all may, but
+    /// for those with which a stream begins.
     pub async fn count(self, cluster: &Cluster, position: Position) -> u64 {
-        let Some(reader) = cluster.connected().filter(|_| !self.0.is_empty()) else { return 0 };
+        let Self(mut times) = self;
+        let Some((reader, window)) = cluster.connected().zip(times.first().and_then(|_| cluster.window())) else {
+            return 0;
+        };
         let answer = timeout(VERDICT_WAIT, reader.stream_counts(position, LEADER_LIMIT)).await;
-        let reached = answer.ok().and_then(Result::ok).map_or_else(|| stream_time(cluster).time, |counts| counts.time);
-        self.0.into_iter().filter(|&time| time > reached).count() as u64
+        times.sort_unstable();
+        let counted = match answer {
+            Ok(Ok(counts)) => times.partition_point(|&time| time <= counts.time),
+            _ if cluster.latest().is_some_and(|latest| latest.value.stream_time.time == 0) => {
+                1 + times.array_windows().take_while(|[time, next]| next - time <= stride(window)).count()
+            }
+            _ => 0,
+        };
+        (times.len() - counted) as u64
     }
 }
 

@@ -148,9 +148,7 @@ async fn a_first_batch_is_told_that_a_call_waits() {
     let cluster = start(&OPTIONS).await;
     let times = (START..START + 1000).chain([START + 30 * DAY]);
     let rows = Vec::from_iter(times.map(|time| format!("replay,{time},insert,{},1,1,{time}", time - START + 2)));
-    let early = post_rows(&cluster, &rows.join("\n")).await.json()["early"].as_u64();
-    // The second figure is that of a gateway which has not heard from the leader in time.
-    assert!(matches!(early, Some(1 | 1001)), "{early:?}");
+    assert_eq!(post_rows(&cluster, &rows.join("\n")).await.json()["early"], 1);
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! Seeded patterns of wrong dates and of honest streams, as a writer's batches and as a file's rows.
 
 use fastrand::Rng;
-use tidewater_model::Time;
 use tidewater_model::leap::{CallTimes, StreamCounts};
+use tidewater_model::{Attributed, Batch, Dating, Inserts, Record, Sender, Source, Time};
 use tidewater_testkit::dates::{WEEK, with_wrong_dates};
 
 use super::tests::{DAY, Log, PRESENT, WRITER, calls};
@@ -41,6 +41,26 @@ fn a_few_wrong_dates_leave_most_of_the_window_however_they_are_spread() {
         assert!(time <= limit && applied >= right.len() as u64, "seed {seed}: {:?} against {limit}", log.state());
         for cluster in [StreamCounts::default(), log.sequencer.stream_counts(Some(WEEK))] {
             assert!(latest_imported(&times, &cluster) <= limit, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn the_reference_agrees_on_a_log_that_an_earlier_build_began() {
+    for seed in 0..40 {
+        let mut rng = Rng::with_seed(seed);
+        let times = with_wrong_dates(&Vec::from_iter(evenly(0..14, WEEKLY_CALLS / 7)), &mut rng);
+        let (mut log, mut reference, upgrade) =
+            (Log::default(), tidewater_reference::Graph::new(Some(WEEK)), rng.u64(..25_000));
+        for (batch, seq) in times.chunks(1_000).zip((0..).step_by(1_000)) {
+            let dating =
+                Some(Dating { sender: if seq < upgrade { Sender::ReleasedWriter } else { Sender::Writer }, ..WRITER });
+            let changes = || batch.iter().flat_map(|&time| calls(0..1, time));
+            log.send(dating, changes());
+            let record = Record::Batch(Batch::numbered(Source::new("switch").unwrap(), seq, changes()));
+            reference.apply_attributed(&Attributed { dating, ..record.into() }, &Inserts::default());
+            let (time, _, waiting) = log.state();
+            assert_eq!((time, waiting), (reference.stream_time(), reference.waiting().len() as u64), "seed {seed}");
         }
     }
 }
