@@ -28,14 +28,14 @@ An ordinary call costs one comparison, one division and one counter. No time was
 
 ## The graph before the leap
 
-If wrong dates go on, they become evidence. So a leap that ends over half of the calls keeps the checkpoints before it, and `backup --up-to` reaches them. A backup's `Hold` would not do, since it lapses five minutes after its taker
-falls silent. The sequencer knows the leap, and the leader has the control log mirror that, so any later leader finishes the job. The hold ends once stream time has gone on for a window, or an operator confirms the time.
+If wrong dates go on, they become evidence. So a leap that ends over a third of the calls keeps the checkpoints before it, and `backup --up-to` reaches them. A backup's `Hold` would not do, since it lapses five minutes after its taker
+falls silent. The sequencer knows the leap, and the leader has the control log mirror that, so any later leader finishes the job. The hold ends once both stream time and real time have gone on for a window, or an operator confirms the time.
 Until then the log is not trimmed, which at the full rate is 3 TB for a week. That is why it raises an alert.
 
 ## Files
 
-Workers read a bulk chunk's rows without the leader, so those cannot wait. But the importer reads its files whole before it sends a row, and there a refusal is both possible and plainer. It counts rows by the same slices, with the cluster's edges at stream time,
-and looks for a gap after which a few rows would end over half of the calls before it. Those are bad rows, so `--rejects` works on them. Since it sees all rows at once, it also catches dates that climb by small gaps, if each ends a hundred calls.
+Workers read a bulk chunk's rows without the leader, so those cannot wait. But the importer reads its files whole before it sends a row, and there a refusal is both possible and plainer. It counts rows by the same slices, asks the leader for its counts,
+and walks through them with the leader's rule. The rows that would wait are bad rows, so `--rejects` works on them. A few that end under a third of the graph are taken, since a small file after a weekend is no mistake.
 
 ## Dates that climb
 
@@ -46,7 +46,26 @@ Those are also what a stream that has gone quiet looks like, but waiting can be 
 - *Counting only what the one step ends* lets smaller steps through: 70 calls would empty a graph of 100,000.
 - *Looking back one tenth for the calls that lead up* has an ordinary call wait after a pause of nearly a tenth. With two, wrong dates can cost a graph two tenths of its window.
 
+## One rule, counted from every starting point
+
+There were three judges: of near calls, of waiting ones and of files. Each had a way through, for [scattered dates](bugs/scattered-wrong-dates-empty-the-graph.md), [the same in a file](bugs/import-takes-scattered-wrong-dates.md) and [one row](bugs/one-imported-row-ends-most-of-the-graph.md).
+`leap::Rule` replaces them. For each recent slice as a starting point, it holds all that has ended since against all that has come since. So small steps cost what one long step does, and no state says when a leap began.
+
+These options were weighed by arithmetic, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| One ratio for all calls | At ten, a stream waits whose nights have a twentieth of its days' calls. At a hundred, one wrong date in a hundred empties the graph |
+| Only waiting calls within a window of the step are evidence | A stream that is thin after a pause would wait until 30,000 had come |
+| Trust the median of the last few calls | One short burst of wrong dates turns all that have gathered into evidence |
+| **Use the order of arrival** | A quiet stream's calls follow each other, and earn a hundred. A wrong date among right ones earns ten, and as a waiting call nothing, since the next call goes back. So wrong dates do not add up over a long replay |
+
+Every move of stream time passes one function, which notes a leap: over a third of the graph has ended in a time that has under a tenth as many calls. To tell that from a chunk of dense history, a chunk's record now has its rows' counts by slice.
+
+A changed rule would replay a stored log to another graph. So gateways log new kinds of `Sender`, and the old rule holds until the first of those.
+
 ## What it does not stop
 
-- A wrong date that is the only call so far. The right ones that follow are then `late`.
-- A graph that is itself only a few calls: ten against one wrong date, or 300 against eleven that climb.
+- Wrong dates can cost any graph two or three tenths of its window, and by a file a third.
+- Wrong dates that come together, and are a tenth of the graph, or a hundredth if they climb in order. That is just what a stream looks like that has moved on. The graph is kept from where a third had ended.
+- A wrong date in a graph of a few calls. Up to 1,000 right calls are then `late` at each gateway, and [the rest are refused](bugs/trial-call-voids-a-replay.md).

@@ -97,7 +97,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: Calls are far ahead of stream time. They wait, or have ended most of the graph.
+          summary: Calls are far ahead of stream time. They wait, or have ended much of the graph.
 
       - alert: TidewaterRecoveringOften
         expr: max(delta(tidewater_epoch[15m])) > 5 or max(delta(tidewater_repairs_total[15m])) > 5

@@ -96,24 +96,18 @@ Stream time never goes back, so a cluster with a window guards it against wrong 
 | 422 | A time is ahead of the present by over a tenth of the window, or over an hour, or over five minutes if `recent` runs | Correct the sender's clock |
 | `late` in the acknowledgement, and `tidewater_gateway_late_inserts_total` | So many inserts, at least, had already left the window, and have no effect | The same |
 | `early` in the acknowledgement, and `waiting_calls` in the status and the metrics | Calls are [far ahead of stream time](#leaps), as one live call is during a replay. They are durable, but no read has them yet | None while more calls come. Otherwise run `tidewater confirm-time` if their dates are right, or expire their edges |
-| `position_before_leap` in the status | A leap has ended most of the graph. The graph before it is kept, and the log is not trimmed, until stream time has gone on for a window | If the dates were wrong, [restore](../../docs/backups.md) `tidewater backup --up-to` that position. If not, run `tidewater confirm-time` |
+| `position_before_leap` in the status | A leap has ended over a third of the graph. The graph before it is kept, and the log is not trimmed, until both stream time and real time have gone on for a window | If the dates were wrong, [restore](../../docs/backups.md) `tidewater backup --up-to` that position. If not, run `tidewater confirm-time` |
 | 503 for live calls, and no `present` in the status | The [clocks](#clocks) are in doubt | Correct the `wrong_clocks`, and start the workers. If the date is right, run `tidewater confirm-time` |
 
 ### Leaps
 
-An insert that is over a tenth of the window ahead of stream time *waits*. So does a nearer one that would end calls, if the tenth before it ends over a hundred for each call of the two tenths before it, and those are fewer than 30,000.
-At the end of each batch, waiting calls count, earliest first, for as long as one of these holds for the next:
-
-- It would not have to wait if it came now.
-- Moving there would end at most ten calls for each one that waits. Calls are counted by seventieths of the window, and those of a bulk chunk as if spread over it.
-- 30,000 calls wait.
-- `tidewater confirm-time` has just been run.
+[The manual](../../docs/api.md#leaps) has the rule. Calls are counted by seventieths of the window. One that is over a tenth of the window ahead is judged at the end of its batch, when waiting calls count, earliest first, for as long as the rule allows.
 
 A call that is dated beyond the present, by clocks that have since been corrected, goes on waiting. An `expire` removes its edge's waiting calls too.
 
 No call waits once stream time has been within a tenth of the window, or a minute, of the present (`stream_time_live`). So a live stream never waits, even after an outage.
 
-Nor does an import. Instead `tidewater import` takes a few rows for bad ones if they follow the others after a gap, and would end most of the graph. `--trust-times` overrides that.
+Nor does an import. Instead `tidewater import` takes the rows that would wait for bad ones, if they would end over a third of the graph. `--trust-times` overrides that.
 
 ### Clocks
 

@@ -114,7 +114,7 @@ pub struct Status {
     pub stream_time_live: bool,
     /// The acknowledged calls that are not in the graph yet, because they are far ahead of stream time.
     pub waiting_calls: Option<WaitingCalls>,
-    /// If stream time has leapt and ended most of the graph, the position up to which a backup still has that graph.
+    /// If stream time has leapt and ended much of the graph, the position up to which a backup still has that graph.
     pub position_before_leap: Option<u64>,
     /// The time that the machines' clocks agree on, in Unix seconds. Without one, a cluster with a window may refuse inserts.
     pub present: Option<u32>,

@@ -11,7 +11,7 @@ use tidewater_protocol::messages::Hop;
 use super::aggregate::Aggregates;
 use super::messages::{Channel, Message};
 
-const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 11 };
+const MESSAGE: Format = Format { name: "frame", tag: *b"TWfr", version: 12 };
 
 #[derive(Debug, Default)]
 pub(super) struct Frame {

@@ -1,4 +1,4 @@
-//! Keeps the graph from before a leap of stream time that ended most of it, in case the leap was a mistake.
+//! Keeps the graph from before a leap of stream time that ended much of it, in case the leap was a mistake.
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
@@ -30,7 +30,7 @@ impl LeapHold {
 }
 
 impl ControlState {
-    /// The last position before a leap that ended most of the graph, while a backup can still be made up to there.
+    /// The last position before a leap that ended much of the graph, while a backup can still be made up to there.
     pub fn position_before_leap(&self) -> Option<Position> {
         self.leap_hold.log_after.and(self.leap_hold.leap).map(|leap| leap - 1)
     }

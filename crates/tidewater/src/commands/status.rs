@@ -169,7 +169,7 @@ fn leaps(status: &Status) -> String {
     });
     let leap = status.position_before_leap.map(|position| {
         format!(
-            "; LEAPT, which ended most calls. If the dates were wrong, restore `tidewater backup --up-to {position}`, \
+            "; LEAPT, which ended many calls. If the dates were wrong, restore `tidewater backup --up-to {position}`, \
              and otherwise run `tidewater confirm-time`, so that the log can be trimmed"
         )
     });

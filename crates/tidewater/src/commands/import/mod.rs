@@ -87,7 +87,7 @@ pub struct Arguments {
     /// Make the index of these files again, if they were imported before and the store has lost or damaged it
     #[arg(long)]
     reindex: bool,
-    /// Take a few rows that are dated so far ahead of the other calls that most of those leave the window
+    /// Take a few rows whose dates would end many other calls, or very many that have already left the window
     #[arg(long)]
     trust_times: bool,
     #[command(flatten)]
