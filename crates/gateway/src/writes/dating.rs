@@ -110,7 +110,7 @@ pub async fn ensure_timely(
 
 /// The leader's counts, once it has read all that is logged.
 pub async fn stream_counts(cluster: &Cluster) -> Result<StreamCounts, Refusal> {
-    let end = cluster.update_log().await?.end().await?;
+    let end = cluster.update_log().await?.end_hint().await?;
     Ok(cluster.reader(LEADER_LIMIT).await?.stream_counts(end, LEADER_LIMIT).await?)
 }
 
