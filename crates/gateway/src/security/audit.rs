@@ -360,6 +360,16 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn half_a_line_that_another_gateway_has_left_does_not_spoil_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("audit.log");
+        let file = AuditFile::open(&path).unwrap();
+        std::fs::write(&path, "whole\nha").unwrap();
+        file.append(b"next\n".into()).await.unwrap();
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "whole\nha\nnext\n");
+    }
+
+    #[tokio::test]
     async fn a_file_that_is_renamed_keeps_its_lines_and_a_new_one_takes_the_rest() {
         let folder = tempfile::tempdir().unwrap();
         let [path, rotated] = ["audit.log", "audit.log.1"].map(|name| folder.path().join(name));

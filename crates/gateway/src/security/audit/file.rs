@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
@@ -138,10 +139,19 @@ fn append_whole(path: &Path, jobs: &[Job]) -> io::Result<File> {
     {
         drop(folder.sync_all());
     }
+    if about.is_file() && ends_within_a_line(path, about.len()) {
+        file.write_all(b"\n")?;
+    }
     jobs.iter().try_for_each(|job| file.write_all(&job.lines)).inspect_err(|_| drop(file.set_len(about.len())))?;
     // Another gateway may share the file, and need not wait for this one's sync.
     drop(file.unlock());
     Ok(file)
+}
+
+/// A gateway that is killed while it writes leaves half a line. Nothing is known of a file that may only be written.
+fn ends_within_a_line(path: &Path, length: u64) -> bool {
+    let mut last = [0];
+    length > 0 && File::open(path).and_then(|file| file.read_exact_at(&mut last, length - 1)).is_ok() && last != *b"\n"
 }
 
 /// A pipe or a terminal has nothing to sync, and says so.
