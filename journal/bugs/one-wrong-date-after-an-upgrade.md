@@ -22,4 +22,4 @@ They are assumed to be spread over the window. A log in which an earlier build h
 
 ## Cost
 
-A small graph of 0.1.0 is taken for a large one. If its stream has paused for over a tenth of the window, the next calls wait for `confirm-time`.
+If the stream has paused for over a tenth of the window, its next calls may wait for evidence.

@@ -38,6 +38,11 @@ impl Ids {
         is_new
     }
 
+    /// How many have been seen or closed.
+    pub(crate) fn count(&self) -> u64 {
+        self.sources.values().map(Numbers::count).fold(0, u64::saturating_add)
+    }
+
     /// Whether a token has lost a source whose ids this record would take.
     pub(crate) fn is_shut_out(&self, token: &str, record: &Record) -> bool {
         takes_ids_of(record, |source| {
@@ -121,8 +126,23 @@ impl Numbers {
         self.above_highest = self.above_highest.max(last.saturating_add(1));
     }
 
+    fn count(&self) -> u64 {
+        let mut all = Self { passed_over: self.passed_over.clone(), ..Self::default() };
+        self.closed_below.checked_sub(1).into_iter().for_each(|last| all.pass_over(0, last));
+        let used = self
+            .words
+            .iter()
+            .flat_map(|(at, word)| (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| at * 64 + bit));
+        let used = used.filter(|&seq| !all.is_passed_over(seq)).count() as u64;
+        all.passed_over.iter().map(|(first, last)| (last - first).saturating_add(1)).fold(used, u64::saturating_add)
+    }
+
+    fn is_passed_over(&self, seq: u64) -> bool {
+        self.passed_over.range(..=seq).next_back().is_some_and(|(_, &last)| seq <= last)
+    }
+
     fn insert(&mut self, seq: u64) -> bool {
-        let is_passed_over = self.passed_over.range(..=seq).next_back().is_some_and(|(_, &last)| seq <= last);
+        let is_passed_over = self.is_passed_over(seq);
         let (word, bit) = (self.words.entry(seq / 64).or_default(), 1 << (seq % 64));
         let is_new = *word & bit == 0 && seq >= self.closed_below && !is_passed_over;
         *word |= bit;

@@ -30,13 +30,14 @@ struct Order {
 }
 
 impl Leaps {
-    /// Calls from before the first dated record count as many, spread over the window. Earlier builds put them at its end.
-    pub(crate) fn new(window: Time, now: Time, first: Sender) -> Self {
+    /// Calls from before the first dated record count as one for each id, spread over the window. Earlier builds put
+    /// the greatest number at its end.
+    pub(crate) fn new(window: Time, now: Time, first: Sender, ids: u64) -> Self {
         let mut leaps = Self::resume(window, LeapState::default());
         if now > 0 && first.is_released() {
             leaps.count(now, 10 * WAITING_MAX as u64);
         } else if now > 0 {
-            leaps.spread(now, 10 * WAITING_MAX as u64);
+            leaps.spread(now, ids.min(10 * WAITING_MAX as u64));
         }
         leaps
     }

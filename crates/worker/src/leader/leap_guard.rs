@@ -21,6 +21,7 @@ use tidewater_model::leap::{
 };
 use tidewater_model::{Change, Dating, Edge, Fields, Position, Sender, Time, TimeBasis, VertexId, clock_lead_max};
 use tidewater_protocol::results::Waiting;
+use tidewater_protocol::sources::Sources;
 
 use self::arrivals::Arrivals;
 use self::recent_calls::RecentCalls;
@@ -64,12 +65,16 @@ pub(super) struct Judge<'a> {
 }
 
 impl LeapGuard {
-    /// Begins at the log's first dated record. Earlier calls were not counted, so they are taken to be many.
-    pub(super) fn new(window: Time, stream_time: Time, first: Sender) -> Self {
-        let mut guard = Self::default();
-        let count = if first.is_released() { RecentCalls::add } else { RecentCalls::spread };
-        if stream_time > 0 {
-            count(&mut guard.recent, stream_time / slice_length(window), WAITING_CALLS_MAX * ENDED_CALLS_PER_CALL);
+    /// Begins at the log's first dated record. Earlier calls were not counted, so each id that has been seen is taken for
+    /// one, up to as many as can hold a leap back.
+    pub(super) fn new(window: Time, stream_time: Time, first: Sender, sources: &Sources) -> Self {
+        let (mut guard, slice) = (Self::default(), stream_time / slice_length(window));
+        let calls_max = WAITING_CALLS_MAX * ENDED_CALLS_PER_CALL;
+        if stream_time > 0 && first.is_released() {
+            guard.recent.add(slice, calls_max);
+        } else if stream_time > 0 {
+            let ids: u64 = sources.seen().map(|(_, run)| (run.end() - run.start()).min(calls_max) + 1).sum();
+            guard.recent.spread(slice, ids.min(calls_max));
         }
         guard
     }

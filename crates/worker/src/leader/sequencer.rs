@@ -179,7 +179,7 @@ impl Sequencer {
         };
         match (&self.leap_guard, window) {
             (Some(guard), _) => describe(guard),
-            (None, Some(window)) => describe(&LeapGuard::new(window, time, Sender::Importer)),
+            (None, Some(window)) => describe(&LeapGuard::new(window, time, Sender::Importer, &self.sources)),
             (None, None) => StreamCounts { time, ..StreamCounts::default() },
         }
     }
@@ -265,7 +265,9 @@ impl Sequencer {
         }
         let time_before = self.stream_time();
         if let Some((window, Dating { sender, .. })) = settings.window.zip(dating) {
-            self.leap_guard.get_or_insert_with(|| LeapGuard::new(window, time_before, sender)).hear_from(sender);
+            self.leap_guard
+                .get_or_insert_with(|| LeapGuard::new(window, time_before, sender, &self.sources))
+                .hear_from(sender);
         }
         let mut admitted = None;
         match record {

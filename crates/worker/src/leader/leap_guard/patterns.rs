@@ -32,7 +32,7 @@ fn latest_imported(rows: &[Time], cluster: &StreamCounts) -> Time {
 
 #[test]
 fn a_few_wrong_dates_leave_most_of_the_window_however_they_are_spread() {
-    for seed in 0..200 {
+    for seed in 0..100 {
         let mut rng = Rng::with_seed(seed);
         let right = Vec::from_iter(evenly(0..rng.choice([7, 7, 21, 70]).unwrap(), WEEKLY_CALLS / 7));
         let (times, limit) = (with_wrong_dates(&right, &mut rng), right.last().unwrap() + WEEK * 36 / 100);

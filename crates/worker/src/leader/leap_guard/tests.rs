@@ -180,6 +180,15 @@ fn a_graph_from_before_records_were_dated_is_guarded_too() {
 }
 
 #[test]
+fn a_thin_replay_goes_on_from_records_that_were_not_dated() {
+    let hourly = |hours: Range<Time>| hours.flat_map(|hour| calls(0..1, LAST_MONTH + hour * 3600));
+    let mut log = Log::default();
+    log.send(None, hourly(0..100));
+    log.send(Some(WRITER), hourly(100..500));
+    assert_eq!(log.state(), (LAST_MONTH + 499 * 3600, 500, 0));
+}
+
+#[test]
 fn an_earlier_builds_log_and_checkpoint_keep_their_rule_until_this_build_writes() {
     let week = |last: Time| (0..7000).rev().flat_map(move |step| calls(0..1, last - step * 86));
     let scattered = |first: Time| (1..=100).rev().flat_map(move |step| calls(0..1, first + DAY + step * DAY / 10));
