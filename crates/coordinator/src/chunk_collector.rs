@@ -10,6 +10,7 @@ use tidewater_protocol::control::{Chunks, ControlRecord, ControlState};
 
 use crate::CoordinatorError;
 use crate::limits::chunk_collector::{GENERATION_MAX, GENERATION_MIN};
+use crate::limits::witness_follower::LOOK_LIMIT;
 
 #[derive(Default)]
 pub(crate) struct ChunkCollector {
@@ -18,6 +19,8 @@ pub(crate) struct ChunkCollector {
     /// The generations below the first number are closed, and none of their acknowledged chunks is logged after the
     /// second.
     closed: Option<(u64, Position)>,
+    /// The last position that was to be trimmed, and that the log still gave.
+    outlasted_trim: Position,
 }
 
 /// An object in the store, by its key.
@@ -44,6 +47,7 @@ impl ChunkCollector {
         trimmed: Position,
     ) -> Result<(), CoordinatorError> {
         let (Some(cluster), Some(settings)) = (state.cluster(), state.cluster_settings()) else { return Ok(()) };
+        self.make_trim_final(control, trimmed.saturating_sub(1)).await?;
         let (host, generation) = (control.host(), state.chunks().generation);
         let period = settings.trim_after.unwrap_or(GENERATION_MAX).clamp(GENERATION_MIN, GENERATION_MAX);
         let now = host.runtime.now();
@@ -82,6 +86,22 @@ impl ChunkCollector {
         self.looked = Some((generation, host.runtime.now()));
         Ok(())
     }
+
+    /// Has the records up to `last` count as trimmed for good, if the log has let go of them.
+    ///
+    /// A restart of Kafka can bring them back. Its copies are not compared behind a trim, so one may then serve a record
+    /// that was never acknowledged. A log that trims a file at a time keeps the rest, which stays of use.
+    async fn make_trim_final(&mut self, control: &Control, last: Position) -> Result<(), CoordinatorError> {
+        let (host, chunks) = (control.host(), control.read(ControlState::chunks));
+        if last <= chunks.collected.max(self.outlasted_trim) {
+            return Ok(());
+        }
+        match host.runtime.within(LOOK_LIMIT, host.updates.read_after(last - 1).next()).await {
+            Some(Ok(_)) => self.outlasted_trim = last,
+            _ => control.propose(&ControlRecord::Chunks(Chunks { collected: last, ..chunks })).await?,
+        }
+        Ok(())
+    }
 }
 
 /// The chunks of the generations below this one that have no marker.
@@ -101,6 +121,7 @@ async fn delete(host: &Host, keys: &BTreeSet<&str>) -> Result<(), StoreError> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_cluster::log::{Prefix, with_whole_log};
     use tidewater_host::LogError;
     use tidewater_model::{BulkChunk, Source};
     use tidewater_testkit::example_cluster;
@@ -133,6 +154,26 @@ mod tests {
             assert_eq!(stored_after(1, 2).await, [false, false]);
             assert_eq!(host.updates.read_after(0).next().await, Err(LogError::Trimmed(1)));
             assert_eq!(host.store.list("log").await.unwrap(), [""; 0]);
+        });
+    }
+
+    #[test]
+    fn records_that_return_after_a_trim_are_not_read() {
+        let cluster = example_cluster(1);
+        let mut trimmed = ControlState::default();
+        trimmed.apply(1, ControlRecord::Chunks(Chunks { generation: 0, collected: 2 }));
+        let before_restart = with_whole_log(&cluster.host(), move || Prefix::of(&trimmed));
+        cluster.block_on(async {
+            let control = Control::connect(&before_restart).await.unwrap();
+            let state = control.until(|state| state.cluster_settings().map(|_| state.clone())).await.unwrap();
+            for _ in 0..3 {
+                control.host().updates.append(Record::Advance(0).encode()).await.unwrap();
+            }
+            ChunkCollector::default().run(&control, &state, 3).await.unwrap();
+
+            let after_restart = Control::connect(&cluster.host()).await.unwrap();
+            assert_eq!(after_restart.host().updates.read_after(1).next().await, Err(LogError::Trimmed(2)));
+            assert!(after_restart.host().updates.read_after(2).next().await.is_ok());
         });
     }
 }
