@@ -166,7 +166,7 @@ mod tests {
         async fn answer(&self, request: Bytes) -> Bytes {
             serve(request, async |request| match request {
                 ToCoordinator::Attest { motion, reply } if motion.depth <= self.1 => {
-                    reply.with(Ok(Vote { witness: self.0, control_end: 0, losses_accepted: 0 }))
+                    reply.with(Ok(Vote { witness: self.0, ..Vote::default() }))
                 }
                 _ => std::future::pending().await,
             })
@@ -212,7 +212,7 @@ mod tests {
             serve(request, async |request| match request {
                 ToCoordinator::Attest { motion, reply } => reply.with(match motion.ranges.control {
                     Some(range) if range.until <= self.0 => Err(Objection::TooOld),
-                    _ => Ok(Vote { witness: 1, control_end: 0, losses_accepted: 0 }),
+                    _ => Ok(Vote { witness: 1, ..Vote::default() }),
                 }),
                 _ => std::future::pending().await,
             })

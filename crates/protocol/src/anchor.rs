@@ -144,13 +144,15 @@ impl Motion {
 }
 
 /// A witness's vote for a motion.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct Vote {
     /// Drawn for each run, so that a coordinator which is listed under two addresses counts once.
     pub witness: u64,
     /// How far it has read the control log.
     pub control_end: Position,
+    /// The records of the update log that it has read since the last declaration.
+    pub last_updates: LogRange,
     /// How many losses operators had accepted, by its anchors.
     pub losses_accepted: usize,
 }

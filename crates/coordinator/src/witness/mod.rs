@@ -181,9 +181,11 @@ impl Witness {
             self.known.update(|known| known.logs.updates.is_suspect = true);
         }
         outcome?;
+        let declared = control.read(|state| state.declared().cutoff);
         Ok(self.known.with(|known| Vote {
             witness: self.id,
             control_end: known.logs.control.chain.end(),
+            last_updates: known.logs.updates.chain.range_after(declared),
             losses_accepted: known.on_disk.map_or(0, |anchors| anchors.losses_accepted),
         }))
     }

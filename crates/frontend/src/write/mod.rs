@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::WitnessedEnds;
 use tidewater_cluster::quorum::await_majority;
 use tidewater_cluster::store::SharedStore;
 use tidewater_host::{Log, LogError, Store, StoreError, Task};
@@ -82,6 +83,16 @@ impl Writer {
     /// The update log, for code that takes any log. Its appends are those of [`Writer::append`].
     pub fn log(&self) -> &dyn Log {
         &*self.0.updates.log
+    }
+
+    /// How far the logs go, by the word of most witnesses. It fails within seconds if they do not give it.
+    pub async fn witnessed_ends(&self) -> Result<WitnessedEnds, LogError> {
+        self.0.updates.log.witnessed_ends().await
+    }
+
+    /// Fails if the witnesses have said that this gateway's logs are not the cluster's.
+    pub fn ensure_not_foreign(&self) -> Result<(), UnverifiedLogs> {
+        if self.0.updates.log.is_foreign() { Err(UnverifiedLogs::Foreign) } else { Ok(()) }
     }
 
     /// The control log, which takes operators' orders, and says which chunks are kept.

@@ -10,10 +10,11 @@ use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
 use futures::{FutureExt, StreamExt, stream};
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::WitnessedEnds;
 use tidewater_cluster::quorum::{await_majority, put_to_vote};
 use tidewater_host::{Log, LogError, LogReader, RETRY_PAUSE, Semaphore, Watched, race};
 use tidewater_model::Position;
-use tidewater_protocol::anchor::{Depth, LogRange, Motion, Objection};
+use tidewater_protocol::anchor::{Anchors, Depth, LogRange, Motion, Objection};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::messages::to_coordinator;
@@ -103,6 +104,22 @@ impl WitnessedLog {
         outcome.unwrap_or_else(|| Err(LogError::Unavailable(format!("it does not give position {}", record.position))))
     }
 
+    /// Asks most witnesses how far the logs go. Only the cluster's own control log says who they are.
+    pub(crate) async fn witnessed_ends(&self) -> Result<WitnessedEnds, LogError> {
+        let runtime = &self.control.host().runtime;
+        let asking = async {
+            loop {
+                match WitnessedEnds::ask(&self.control, self.last_write()).await {
+                    Err(Objection::Halted(reason)) => return Err(LogError::Untrustworthy(reason)),
+                    _ if self.is_foreign() => return Err(LogError::Untrustworthy(UnverifiedLogs::Foreign.to_string())),
+                    Ok(ends) if self.is_own() => return Ok(ends),
+                    _ => runtime.sleep(RETRY_PAUSE).await,
+                }
+            }
+        };
+        runtime.within(WAIT, asking).await.unwrap_or_else(|| Err(LogError::Unavailable(NO_MAJORITY.into())))
+    }
+
     /// Runs until the control log fails.
     pub(crate) async fn run(&self, queue: AppendQueue) -> Result<(), ControlError> {
         self.control.until(|state| state.witnesses().first().map(drop)).await?;
@@ -190,9 +207,12 @@ impl WitnessedLog {
         }
     }
 
+    fn last_write(&self) -> Option<Anchors> {
+        self.control.read(|state| self.known.with(|known| known.last_write.anchors(state)))
+    }
+
     fn motion_on(&self, range: LogRange) -> Motion {
-        let last_write = self.control.read(|state| self.known.with(|known| known.last_write.anchors(state)));
-        Motion { last_write, ..Motion::on_updates(range, Depth::Disk) }
+        Motion { last_write: self.last_write(), ..Motion::on_updates(range, Depth::Disk) }
     }
 
     /// Waits until a majority has anchored records that have just been appended, in a log that has the earlier writes.
@@ -297,7 +317,7 @@ mod tests {
                     self.writes.with(|writes| writes.extend(motion.ranges.updates.filter(|_| !motion.may_be_old)));
                     reply.with(match self.is_far_ahead.load(Ordering::Relaxed) {
                         true => Err(Objection::TooOld),
-                        false => Ok(Vote { witness: 1, control_end: 0, losses_accepted: 0 }),
+                        false => Ok(Vote { witness: 1, ..Vote::default() }),
                     })
                 }
                 _ => std::future::pending().await,
