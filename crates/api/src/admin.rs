@@ -68,7 +68,7 @@ pub struct Skipped {
 pub struct Hold {
     /// Any random number. The same one renews the hold.
     pub id: u64,
-    /// Append an empty record to the update log, which proves that every acknowledged update comes before it.
+    /// For a backup: have most coordinators confirm how far the update log goes, and append an empty record there.
     #[serde(default)]
     pub mark_end: bool,
 }

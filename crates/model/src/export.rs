@@ -4,12 +4,24 @@
 //! one frame. A bulk record is followed by another, with the chunk that it names. Both carry their own checksums. A
 //! position that was skipped or cannot be read has a [`Record::Omitted`] instead.
 
+use std::sync::LazyLock;
+
 use bytes::{Buf, Bytes, BytesMut};
 
 use crate::format::FormatError;
 use crate::{Attributed, Dating, Inserts, Record};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// Stands for a position that has no bytes, which would be a frame without a checksum. It changes nothing, and no
+/// gateway logs it, since no token has an empty name.
+pub static EMPTY_POSITION: LazyLock<Bytes> =
+    LazyLock::new(|| Attributed { token: Some(String::new()), ..Record::Advance(0).into() }.encode());
+
+/// The bytes that an exported record has in the log.
+pub fn as_logged(record: Bytes) -> Bytes {
+    if record == *EMPTY_POSITION { Bytes::new() } else { record }
+}
 
 /// What goes before these bytes to make a frame of them, unless they are too many.
 pub fn frame_length(bytes: &[u8]) -> Option<[u8; LENGTH_BYTES]> {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tidewater_cluster::chunk_copy;
 use tidewater_host::{Entry, Host, Store, StoreError};
+use tidewater_model::export::EMPTY_POSITION;
 use tidewater_model::{ClusterId, Omission, Position, Record};
 use tidewater_protocol::control::{ControlState, Skips};
 
@@ -46,8 +47,7 @@ impl ExportedLog {
                     None => Omission::of_chunk(&chunk, self.cluster, loss?),
                 }
             }
-            // An empty position would be a frame without a checksum.
-            Ok(record) if entry.payload.is_empty() => return Ok((record.encode(), None)),
+            Ok(_) if entry.payload.is_empty() => return Ok((EMPTY_POSITION.clone(), None)),
             Ok(_) => return Ok((entry.payload, None)),
         };
         Ok((Record::Omitted(omission).encode(), None))

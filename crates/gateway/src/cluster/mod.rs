@@ -1,9 +1,11 @@
 //! A gateway's connection to its cluster, through which all reads and writes go.
 
 pub mod anchored;
+pub mod backups_begun;
 pub mod entries;
 pub mod exported_log;
 pub mod health;
+mod log_ends;
 pub mod replicas;
 
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 //!
 //! None of it needs a worker, so it works on a cluster that has halted.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -14,13 +15,13 @@ use serde::Deserialize;
 use tidewater_api::{BINARY, Hold, HoldEnd};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{Record, Time};
-use tidewater_protocol::control::FinishedBackup;
+use tidewater_protocol::control::{FinishedBackup, HoldAnswer, Vouched};
 use tidewater_protocol::store::checkpoint_keys;
 use utoipa::IntoParams;
 
 use super::admin::in_time;
 use super::log::caught_up;
-use crate::cluster::{Cluster, START_WAIT};
+use crate::cluster::{Cluster, START_WAIT, backups_begun};
 use crate::http::{Query, Upload};
 use crate::refusal::Refusal;
 use crate::security::Caller;
@@ -40,22 +41,34 @@ pub async fn hold(
     body: Upload,
 ) -> Result<Response, Refusal> {
     let Hold { id, mark_end } = body.json(&headers).await?;
+    let witnessed = OptionFuture::from(mark_end.then(|| cluster.catch_up_with_witnesses())).await.transpose()?;
     let control = caught_up(&cluster).await?;
     let not_started = || Refusal::unavailable("the cluster has not started");
     control.read(|state| state.cluster_settings()).ok_or_else(not_started)?;
     let marker = if mark_end { Some(writes.admit_order(&caller, &Record::Advance(0)).await?) } else { None };
-    // A full disk calls for a backup, so neither append is insisted on. A log that takes no record acknowledges no
-    // update and commits no checkpoint, and an object that is collected all the same fails the backup.
+    // A full disk calls for a backup, so neither append is insisted on. The witnesses have said how far the backup must
+    // go, and an object that is collected for want of the hold fails it.
     if in_time(control.hold(id)).await == Ok(false) {
         return Err(Refusal::busy("too many backups and verifications are under way"));
     }
     let marked = OptionFuture::from(marker.map(Admitted::append)).await;
-    let end = match marked {
+    let readable = match marked {
         Some(Ok(position)) => position,
         _ => cluster.update_log().await?.end_hint().await?,
     };
-    let held = control.read(|state| state.held(id, end)).ok_or_else(not_started)?;
-    Ok(([(CONTENT_TYPE, BINARY)], held.encode()).into_response())
+    let witnessed = witnessed.unwrap_or_default().updates;
+    let (held, declared, last_backup) =
+        control.read(|state| (state.held(id, readable.max(witnessed.until)), state.declared(), state.last_backup()));
+    let mut held = held.ok_or_else(not_started)?;
+    let mut backups_begun = BTreeSet::new();
+    if mark_end {
+        backups_begun = backups_begun::note(control, held.cluster, id).await;
+    } else {
+        // The log may have lost what was declared, and the rest is all that can be saved.
+        held.log_end = readable.max(held.checkpoints.first().map_or(0, |newest| newest.cutoff));
+    }
+    let answer = HoldAnswer { held, vouched: Vouched { declared, witnessed }, backups_begun, last_backup };
+    Ok(([(CONTENT_TYPE, BINARY)], answer.encode()).into_response())
 }
 
 /// End a hold

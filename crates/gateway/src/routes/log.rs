@@ -78,21 +78,20 @@ pub async fn log(
 
 /// Where the log ends
 ///
-/// It needs no worker either.
+/// No acknowledged write comes after it. It needs most coordinators, but no worker.
 #[utoipa::path(get, path = "/v1/log/end", tag = "Administration",
     responses((status = OK, description = "Its last position", body = LogEnd)),
 )]
 pub async fn end(State(cluster): State<Arc<Cluster>>) -> Result<Json<LogEnd>, Refusal> {
+    let end = cluster.confirmed_end().await?;
     let known = caught_up(&cluster).await?.read(|state| Some((state.cluster_settings()?, state.declared().cutoff)));
     let (settings, declared) = known.ok_or_else(|| Refusal::unavailable("the cluster has not started"))?;
-    Ok(Json(LogEnd {
-        position: cluster.update_log().await?.end_hint().await?.max(declared),
-        window_s: settings.window,
-    }))
+    Ok(Json(LogEnd { position: end.max(declared), window_s: settings.window }))
 }
 
-/// The control log with every decision so far. Nothing is appended to make sure, since a full disk calls for a backup.
+/// The control log as far as this gateway can read it. It waits for no witness, so that what is left of a log can be saved.
 pub(super) async fn caught_up(cluster: &Cluster) -> Result<&Control, Refusal> {
+    cluster.writer(Wanted::LATEST.wait()).await?.ensure_not_foreign().map_err(Refusal::unavailable)?;
     let (control, end) =
         (cluster.reader(Wanted::LATEST.wait()).await?.control(), cluster.control_log().end_hint().await?);
     in_time(control.until(|state| (state.position() >= end).then_some(()))).await?;

@@ -34,8 +34,7 @@ pub async fn list(
 ) -> Result<Json<SourceList>, Refusal> {
     caller.account.scans.admit(SOURCE_PAGE_COST).await;
     let owner = if caller.is_analyst() { caller.name } else { None };
-    let (page, end) =
-        (SourcePage { prefix, after, owner, limit: PAGE_SOURCES }, cluster.update_log().await?.end_hint().await?);
+    let (page, end) = (SourcePage { prefix, after, owner, limit: PAGE_SOURCES }, cluster.confirmed_end().await?);
     let (position, reports) =
         cluster.reader(LEADER_LIMIT).await?.sources(page, min_cutoff.max(end), LEADER_LIMIT).await?;
     let next = reports.get(PAGE_SOURCES - 1).map(|last| last.source.clone());
@@ -161,7 +160,7 @@ async fn ensure_forges_no_mark(cluster: &Cluster, source: &Source) -> Result<(),
         return Ok(());
     }
     let page = SourcePage { prefix: Some(source.clone()), after: None, owner: None, limit: 1 };
-    let end = cluster.update_log().await?.end_hint().await?;
+    let end = cluster.confirmed_end().await?;
     let (_, listed) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
     if listed.first().is_some_and(|first| first.source == *source) {
         return Ok(());

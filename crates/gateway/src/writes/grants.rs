@@ -17,6 +17,7 @@ use tidewater_protocol::sources::{Intent, SourceBudgets, SourceFigures, Verdict}
 
 use super::handovers::Handovers;
 use super::reserved::{RESERVED_PREFIX, reserved_prefix};
+use crate::cluster::{Cluster, START_WAIT};
 use crate::limits::{JUDGED_RUN_COST, JUDGED_SOURCE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
@@ -97,10 +98,10 @@ impl SourceGrants {
         &self,
         caller: &Caller,
         intent: &Intent,
-        reader: &Reader,
-        log: &dyn Log,
+        cluster: &Cluster,
         budgets: SourceBudgets,
     ) -> Result<Option<Record>, Refusal> {
+        let (reader, log) = (cluster.reader(START_WAIT).await?, cluster.update_log().await?);
         let horizon = self.horizon(intent, reader, log).await?.unwrap_or(0);
         self.cache.lock().note_horizon(horizon);
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
@@ -125,7 +126,13 @@ impl SourceGrants {
             (verdict, declared)
         } else {
             let end = log.end_hint().await?.max(horizon);
-            (judge(caller, intent, reader, end, budgets).await?, end)
+            match judge(caller, intent, reader, end, budgets).await? {
+                verdict if is_refusal(caller, &verdict) => match cluster.confirmed_end().await? {
+                    later if later > end => (judge(caller, intent, reader, later, budgets).await?, later),
+                    _ => (verdict, end),
+                },
+                verdict => (verdict, end),
+            }
         };
         let Verdict::Unclaimed(sources) = verdict else {
             return self.accept(caller, intent, verdict, as_of, budgets).map(|()| None);
@@ -190,6 +197,14 @@ async fn judge(
     caller.account.uploads.admit(cost).await;
     let verdict = reader.judge(intent.clone(), budgets, position, LEADER_LIMIT).await;
     verdict.map_err(|_| Refusal::unavailable("the workers cannot check this source just now; try again"))
+}
+
+fn is_refusal(caller: &Caller, verdict: &Verdict) -> bool {
+    match verdict {
+        Verdict::Granted { .. } => false,
+        Verdict::Unclaimed(sources) => sources.iter().any(|source| !may_claim(caller, source)),
+        _ => true,
+    }
 }
 
 /// Reserved sources are for the token that they are named for. An analyst may take no other source but those that bear

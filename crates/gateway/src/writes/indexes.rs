@@ -31,7 +31,7 @@ pub type KnownFiles = BTreeMap<Source, (Option<Arc<str>>, Arc<KnownFile>)>;
 
 /// The files that importers know, as of the log's end.
 pub async fn known_files(cluster: &Cluster) -> Result<KnownFiles, Refusal> {
-    let end = cluster.update_log().await?.end_hint().await?;
+    let end = cluster.confirmed_end().await?;
     let prefix = Source::new(KnownFile::SOURCE_PREFIX).ok();
     let mut files = KnownFiles::new();
     let mut after = None;

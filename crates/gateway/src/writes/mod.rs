@@ -232,7 +232,7 @@ impl Writes {
             budgets.sources_per_token = u64::MAX;
         }
         let horizon = self.grants.horizon(&intent, reader, log).await?;
-        if let Some(claim) = self.grants.ensure(caller, &intent, reader, log, budgets).await? {
+        if let Some(claim) = self.grants.ensure(caller, &intent, &self.cluster, budgets).await? {
             let encoded = claim.encode();
             let reservation = self.reserve_room(Demand::of(&claim, encoded.len()), None, false).await?;
             spend_allowance(caller, &encoded)?;
@@ -343,7 +343,7 @@ impl Writes {
             let Some(import) = self.declarations.get(began, log).await? else { return Ok(log.end_hint().await?) };
             let intent = Intent::without_ids(Some(token), import.sources.first().cloned());
             let reader = self.cluster.reader(START_WAIT).await?;
-            self.grants.ensure(caller, &intent, reader, log, grants::budgets(reader)?).await?;
+            self.grants.ensure(caller, &intent, &self.cluster, grants::budgets(reader)?).await?;
         }
         self.admit_order(caller, &Record::Source(SourceChange::EndImport { began })).await?.append().await
     }

@@ -38,10 +38,7 @@ async fn a_backup_is_replaced_only_when_that_is_asked_for_and_only_by_a_whole_on
     assert_eq!(edges(&start_restored(&cluster, "backup", &["--workers", "1"]).await).await, edges(&cluster).await);
 
     run(&heir, &["backup", "--out", out, "--overwrite", "--accept-loss"]).unwrap();
-    assert_eq!(
-        Vec::from_iter(files(&backup).into_iter().filter(|file| good.contains(file))),
-        [backup.join("manifest")]
-    );
+    assert!(files(&backup).iter().all(|file| !good.contains(file)), "something of the old backup is left");
 }
 
 #[tokio::test]

@@ -32,6 +32,7 @@ mod models;
 mod monitoring;
 mod numbers;
 mod overlaps;
+mod overwrites;
 mod past;
 mod pressure;
 mod queries;

@@ -1,5 +1,7 @@
 //! Logs that go back, or are left behind, under real processes: nothing acknowledged or shown is lost unnoticed.
 
+mod stale_logs;
+
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};

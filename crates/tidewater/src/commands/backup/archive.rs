@@ -2,21 +2,21 @@
 //!
 //! | | |
 //! |---|---|
-//! | `manifest` | What the backup is, and the SHA-256 of each of its objects. It is written last |
+//! | `manifests/NUMBER-RUN/manifest` | What the backup is, and the SHA-256 of each of its objects. It is written last |
 //! | `backup-RUN/checkpoint/` | The graph and the ids seen |
 //! | `backup-RUN/records/`, `backup-RUN/imports/` | The log since, and the chunks that it names |
 //! | `backup-RUN/indexes/` | The indexes of imported files |
 //! | `backup-RUN/settings.toml`, `backup-RUN/model.json` | The `[engine]` settings, and the model if there is one |
 //! | `backup-RUN/time` | With a window, the last time that the cluster's clocks agreed on |
 //!
-//! Each run of the command writes under a name of its own. So a backup that is being replaced stays whole until the new
-//! manifest takes the place of its own.
+//! No name is ever given two contents, and the manifest with the highest number counts. So a backup that is being replaced
+//! stays whole until the new one is, and a request that a frozen server carries out late spoils nothing.
 
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -27,15 +27,19 @@ use tidewater_host::{Store, StoreError};
 use tidewater_model::format::{Format, FormatError};
 use tidewater_model::hash::{Digest, checksum};
 use tidewater_model::{BulkChunk, ClusterId, Omission, Position, Record, Superstep, Time};
-use tidewater_protocol::control::{Cause, Checkpoint, Held, SwitchOff};
+use tidewater_protocol::control::{Cause, Checkpoint, SwitchOff};
 use tidewater_storage::{StoreSpec, open_store};
 use tidewater_worker::Sequencer;
 use tidewater_worker::checkpoint::portable;
 
+use super::checksums::Checksums;
+use super::succession::ADVICE;
 use crate::settings::Written;
 
 const MANIFEST: Format = Format { name: "backup's manifest", tag: *b"TWbk", version: 3 };
-const MANIFEST_KEY: &str = "manifest";
+const MANIFESTS: &str = "manifests";
+/// Where earlier releases put every manifest. It sorts before those with numbers.
+const UNNUMBERED_MANIFEST: &str = "manifest";
 pub const SETTINGS: &str = "settings.toml";
 pub const MODEL: &str = "model.json";
 pub const TIME: &str = "time";
@@ -120,6 +124,50 @@ pub fn index_name(name: &str) -> String {
     format!("indexes/{name}")
 }
 
+/// The manifests that a place had at one time.
+#[derive(Default)]
+pub struct Occupant {
+    /// In order. All but the last are left over from replacements that were interrupted, or were written late.
+    keys: Vec<String>,
+    /// The last as it is stored, sound or not.
+    stored: Option<Bytes>,
+}
+
+impl Occupant {
+    /// `None` if there is no backup.
+    pub fn digest(&self) -> Option<Digest> {
+        self.stored.as_deref().map(Digest::of)
+    }
+
+    /// `None` if no build could restore from the place.
+    pub fn sound_manifest(&self, place: &Written<StoreSpec>) -> Result<Option<Manifest>> {
+        match self.stored.as_deref().map(|stored| MANIFEST.decode(stored)) {
+            Some(Ok(manifest)) => Ok(Some(manifest)),
+            None | Some(Err(FormatError::Foreign(_) | FormatError::Checksum(_))) => Ok(None),
+            Some(Err(error)) => bail!(
+                "the backup in {place} is whole, and may hold updates that this one would lack, but {error}; {ADVICE}"
+            ),
+        }
+    }
+
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.keys.last().is_some_and(|key| key == UNNUMBERED_MANIFEST)
+    }
+
+    /// The clock puts it above a failed run's manifest too, which may yet arrive.
+    fn next_key(&self, run: &str) -> String {
+        let last = self.keys.last().and_then(|key| number_of(key)).unwrap_or(0);
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        format!("{MANIFESTS}/{:020}-{run}/{UNNUMBERED_MANIFEST}", now.max(last + 1))
+    }
+}
+
+/// `None` for a file that is no numbered manifest, such as one that a file manager has left.
+fn number_of(key: &str) -> Option<u128> {
+    let [MANIFESTS, name, UNNUMBERED_MANIFEST] = Vec::from_iter(key.split('/'))[..] else { return None };
+    name.split_once('-')?.0.parse().ok()
+}
+
 /// A place for one backup.
 pub struct Archive {
     store: Arc<dyn Store>,
@@ -143,38 +191,23 @@ impl Archive {
         Ok(Self { store: open_store(&place, &tokio::runtime::Handle::current())?, place })
     }
 
-    /// The manifest as it is stored, sound or not, if there is one.
-    pub async fn stored_manifest(&self) -> Result<Option<Bytes>> {
-        match persist(async || self.store.get(MANIFEST_KEY).await).await {
-            Err(StoreError::Missing(_)) => Ok(None),
-            stored => Ok(Some(stored.with_context(|| format!("cannot read {}", self.place))?)),
-        }
+    /// What is here now.
+    pub async fn occupant(&self) -> Result<Occupant> {
+        let look = async || {
+            let keys = self.manifest_keys().await?;
+            let Some(last) = keys.last() else { return Ok(Occupant::default()) };
+            Ok(Occupant { stored: Some(self.store.get(last).await?), keys })
+        };
+        persist(look).await.with_context(|| format!("cannot read {}", self.place))
     }
 
-    /// Refuses to replace a sound backup with one that would lack some of its updates. A nightly job always says
-    /// `--overwrite`, and goes on running after the cluster has been lost and started anew.
-    pub fn ensure_superseded(&self, stored: &[u8], held: &Held, cutoff: Position) -> Result<()> {
-        let old = match MANIFEST.decode::<Manifest>(stored) {
-            Ok(old) => old,
-            // No build could restore from it.
-            Err(FormatError::Foreign(_) | FormatError::Checksum(_)) => return Ok(()),
-            Err(error) => bail!(
-                "the backup in {} is whole, and may hold updates that this one would lack, but {error}; \
-                 choose another --out, or delete that backup yourself",
-                self.place
-            ),
-        };
-        let is_ancestor = old.cluster == held.cluster || held.restored_from == Some(Digest::of(stored));
-        ensure!(
-            is_ancestor && old.cutoff <= cutoff,
-            "the backup in {} is of cluster {} to position {}, and may hold updates that one of cluster {} to position \
-             {cutoff} would lack; choose another --out, or delete that backup yourself",
-            self.place,
-            old.cluster,
-            old.cutoff,
-            held.cluster
-        );
-        Ok(())
+    async fn manifest_keys(&self) -> Result<Vec<String>, StoreError> {
+        let is_unnumbered = self.store.contains(UNNUMBERED_MANIFEST).await?;
+        let mut keys = self.store.list(MANIFESTS).await?;
+        keys.retain(|key| number_of(key).is_some());
+        keys.extend(is_unnumbered.then(|| UNNUMBERED_MANIFEST.into()));
+        keys.sort();
+        Ok(keys)
     }
 
     pub async fn put(&self, run: &str, name: &str, object: Bytes) -> Result<()> {
@@ -183,31 +216,39 @@ impl Archive {
         outcome.with_context(|| format!("cannot write to {}", self.place))
     }
 
-    /// Makes these objects the backup that is here, and then deletes those of the one that `replaced` describes.
-    pub async fn commit(&self, manifest: &Manifest, replaced: Option<Bytes>) -> Result<()> {
-        let place = &self.place;
-        ensure!(self.stored_manifest().await? == replaced, "another backup has been written to {place} meanwhile");
-        let outcome = persist(async || self.store.put(MANIFEST_KEY, MANIFEST.encode(manifest)).await).await;
-        outcome.with_context(|| format!("cannot write to {place}"))?;
-        if let Some(old) = replaced.and_then(|bytes| MANIFEST.decode::<Manifest>(&bytes).ok()) {
-            self.discard(&old.run).await;
+    /// Makes these objects the backup that is here, and then deletes those that it has `replaced`.
+    pub async fn commit(&self, manifest: &Manifest, replaced: &Occupant) -> Result<()> {
+        let (place, key, stored) = (&self.place, replaced.next_key(&manifest.run), MANIFEST.encode(manifest));
+        if self.occupant().await?.keys.last() > replaced.keys.last() {
+            self.discard(&manifest.run).await;
+            bail!("another backup has been written to {place} meanwhile");
+        }
+        // A put that seems to have failed may yet be carried out, so from here on the run's objects stay.
+        let putting = async || {
+            self.store.put(&key, stored.clone()).await?;
+            self.store.get(&key).await
+        };
+        let found = persist(putting).await.with_context(|| format!("cannot write to {place}"))?;
+        ensure!(found == stored, "the manifest in {place} did not read back as it was written");
+        for key in &replaced.keys {
+            let Ok(old) = self.store.get(key).await else { continue };
+            if let (Ok(()), Ok(old)) = (self.store.delete(key).await, MANIFEST.decode::<Manifest>(&old)) {
+                self.discard(&old.run).await;
+            }
         }
         Ok(())
     }
 
-    /// Deletes a run's objects, as far as it can, unless they are the backup that is here.
+    /// Deletes the objects of a run that no manifest which counts will ever name, as far as it can.
     pub async fn discard(&self, run: &str) {
-        let is_other = |bytes: Bytes| MANIFEST.decode::<Manifest>(&bytes).is_ok_and(|manifest| manifest.run != run);
-        if self.stored_manifest().await.is_ok_and(|stored| stored.is_none_or(is_other)) {
-            let keys = stream::iter(self.store.list(run).await.unwrap_or_default());
-            keys.for_each_concurrent(OBJECTS_AT_ONCE, async |key| drop(self.store.delete(&key).await)).await;
-        }
+        let keys = stream::iter(self.store.list(run).await.unwrap_or_default());
+        keys.for_each_concurrent(OBJECTS_AT_ONCE, async |key| drop(self.store.delete(&key).await)).await;
     }
 
     /// The backup that is here, once all of it has been read and found sound.
     pub async fn read(self) -> Result<Backup> {
         let place = self.place.clone();
-        let stored = self.stored_manifest().await?;
+        let stored = self.occupant().await?.stored;
         let stored = stored.with_context(|| format!("there is no finished backup in {place}: it has no manifest"))?;
         let checking = async {
             let manifest = MANIFEST.decode(&stored)?;
@@ -228,15 +269,19 @@ impl Archive {
             stream::iter(manifest.checkpoint_names().map(Ok)).try_for_each_concurrent(OBJECTS_AT_ONCE, check).await?;
             sequencer = portable::read_sequencer(&checkpoint, &get(&checkpoint.sequencer_name()).await?)?;
         }
-        let mut log = LogParts::default();
         let mut position = manifest.saved_cutoff();
+        let mut log =
+            LogParts { checksums: Checksums::after(position, sequencer.log_checksum()), ..LogParts::default() };
         while position < manifest.cutoff {
             let first = position + 1;
             log.segments.push(first);
             for bytes in Segment::decode(first, &self.get(manifest, &segment_name(first)).await?)?.records {
                 position += 1;
-                sequencer.reach(position, checksum(0, &bytes));
-                if let Record::Bulk(chunk) = Record::decode(&bytes)? {
+                let checksum = checksum(0, &bytes);
+                sequencer.reach(position, checksum);
+                let record = Record::decode(&bytes)?;
+                log.checksums.push((!matches!(record, Record::Omitted(_))).then_some(checksum));
+                if let Record::Bulk(chunk) = record {
                     chunk.unpack(&self.get(manifest, &chunk_name(&chunk)).await?)?;
                     log.chunks.push(chunk);
                 }
@@ -287,6 +332,7 @@ pub struct LogParts {
     pub chunks: Vec<BulkChunk>,
     /// The running checksum that a leader will have at its end.
     pub checksum: u64,
+    pub checksums: Checksums,
 }
 
 /// A backup that has been checked.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, Hold, HoldEnd};
 use tidewater_model::Position;
-use tidewater_protocol::control::{Checkpoint, Held};
+use tidewater_protocol::control::{Checkpoint, Held, HoldAnswer};
 use tidewater_worker::checkpoint::portable;
 
 use super::origin::Origin;
@@ -16,30 +16,50 @@ use super::origin::Origin;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const DOWNLOADS_AT_ONCE: usize = 8;
 
-/// Does `work` under a hold. If that makes a backup, `backed_up` gives its cutoff, and the cluster is told.
-pub async fn holding<T>(
-    client: &Client,
-    backed_up: Option<fn(&T) -> Position>,
-    work: impl AsyncFnOnce(Held) -> Result<T>,
-) -> Result<T> {
-    let id = getrandom::u64()?;
-    let held = client.hold(Hold { id, mark_end: backed_up.is_some() }).await?;
-    let held = Held::decode(&held).context("use the same version of Tidewater as the cluster runs")?;
-    let renewer = client.clone();
-    let renewing = tokio::spawn(async move {
-        loop {
-            tokio::time::sleep(RENEWAL_INTERVAL).await;
-            // If the hold lapses, an object may go missing, and that fails the work.
-            drop(renewer.hold(Hold { id, mark_end: false }).await);
-        }
-    });
-    let outcome = work(held).await;
-    renewing.abort();
-    let backed_up = backed_up.zip(outcome.as_ref().ok()).map(|(cutoff_of, made)| cutoff_of(made));
-    if let Err(error) = client.with_patience(Duration::from_secs(2)).end_hold(HoldEnd { id, backed_up }).await {
-        eprintln!("The cluster could not be told that this has ended: {error}");
+/// A hold that the cluster has granted.
+pub struct Holding<'a> {
+    client: &'a Client,
+    pub id: u64,
+    pub answer: HoldAnswer,
+}
+
+impl<'a> Holding<'a> {
+    /// With `mark_end` it is granted only if most witnesses confirm that the gateway's log has every acknowledged update.
+    pub async fn take(client: &'a Client, mark_end: bool) -> Result<Self> {
+        let id = getrandom::u64()?;
+        let answer = client.hold(Hold { id, mark_end }).await?;
+        let answer = HoldAnswer::decode(&answer).context("use the same version of Tidewater as the cluster runs")?;
+        Ok(Self { client, id, answer })
     }
-    outcome
+
+    /// Keeps the hold during `work`, and ends it. If that makes a backup, `backed_up` gives the cutoff to tell the cluster.
+    pub async fn during<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+        backed_up: fn(&T) -> Option<Position>,
+    ) -> Result<T> {
+        let (renewer, id) = (self.client.clone(), self.id);
+        let renewing = tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                // If the hold lapses, an object may go missing, and that fails the work.
+                drop(renewer.hold(Hold { id, mark_end: false }).await);
+            }
+        });
+        let outcome = work.await;
+        renewing.abort();
+        let end = HoldEnd { id, backed_up: outcome.as_ref().ok().and_then(backed_up) };
+        if let Err(error) = self.client.with_patience(Duration::from_secs(2)).end_hold(end).await {
+            eprintln!("The cluster could not be told that this has ended: {error}");
+        }
+        outcome
+    }
+}
+
+/// Does `work`, which makes no backup, under a hold.
+pub async fn holding<T>(client: &Client, work: impl AsyncFnOnce(Held) -> Result<T>) -> Result<T> {
+    let holding = Holding::take(client, false).await?;
+    holding.during(work(holding.answer.held.clone()), |_| None).await
 }
 
 /// An object of a checkpoint that is missing or damaged in the cluster's store. An older checkpoint may be whole.

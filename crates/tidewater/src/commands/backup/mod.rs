@@ -1,27 +1,33 @@
 //! `tidewater backup`: a checkpoint, the log since, and the settings, copied through a gateway while the cluster runs.
 
 pub mod archive;
+mod checksums;
 pub mod hold;
 pub mod origin;
+mod succession;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use tidewater_client::Client;
 use tidewater_cluster::log::Segment;
+use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
-use tidewater_protocol::control::Held;
+use tidewater_protocol::control::{Held, HoldAnswer, Vouched};
 use tidewater_storage::StoreSpec;
 
 use self::archive::{
-    Archive, MODEL, Manifest, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, index_name, segment_name,
+    Archive, MODEL, Manifest, Occupant, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, index_name, segment_name,
 };
-use self::hold::{Unusable, download, holding};
+use self::checksums::Checksums;
+use self::hold::{Holding, Unusable, download};
 use self::origin::{Exported, Origin};
+use self::succession::{ensure_lacks_no_more, ensure_may_follow, ensure_same_history};
 use crate::connection::Connection;
 use crate::settings::{self, Written};
 
@@ -55,17 +61,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { out, overwrite, min_cutoff, up_to, accept_loss, connection } = arguments;
     let client = connection.client()?;
     let archive = Archive::create(out.clone())?;
-    let replaced = archive.stored_manifest().await?;
+    let replaced = archive.occupant().await?;
     ensure!(
-        replaced.is_none() || overwrite,
+        replaced.digest().is_none() || overwrite,
         "there is a backup in {out} already; choose another --out, or --overwrite"
     );
 
-    let copying = async |held: Held| {
-        let cutoff = up_to.unwrap_or(held.log_end.max(min_cutoff));
-        write(&client.with_patience(PATIENCE), &archive, replaced, held, cutoff, accept_loss).await
-    };
-    let manifest = holding(&client, Some(|manifest: &Manifest| manifest.cutoff), copying).await?;
+    let holding = take_hold(&client, accept_loss || up_to.is_some()).await?;
+    let answer @ HoldAnswer { held, vouched, .. } = &holding.answer;
+    let cutoff = up_to.unwrap_or(held.log_end.max(min_cutoff));
+    let plan = Plan { id: holding.id, held, vouched: *vouched, cutoff, accepts_loss: accept_loss };
+    let origin = client.with_patience(PATIENCE);
+    let approve = async |new: &Finished| ensure_same_history(&origin, &archive, &replaced, answer, new).await;
+    let manifest = holding.during(write(&origin, &archive, &replaced, plan, approve), |it| Some(it.cutoff)).await?;
     let (Manifest { cluster, cutoff, .. }, saved) = (&manifest, manifest.saved_cutoff());
     let records = cutoff - saved;
     println!(
@@ -74,46 +82,93 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Writes a backup up to `cutoff`, reads it back, and puts it in place of the one that `replaced` describes.
+/// Takes a hold that reaches every acknowledged update, or else, if the backup `may_lack_some`, one on what can be read.
+async fn take_hold(client: &Client, may_lack_some: bool) -> Result<Holding<'_>> {
+    let is_unconfirmed = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(tidewater_client::Error::Refused(problem)) if problem.status == 503);
+    match Holding::take(client, true).await {
+        Err(error) if is_unconfirmed(&error) && may_lack_some => {
+            eprintln!("This backup may lack acknowledged updates: {error}");
+            Holding::take(client, false).await
+        }
+        Err(error) if is_unconfirmed(&error) => bail!(
+            "{error}. No backup was made, since it might lack acknowledged updates. Start the coordinators, or give another \
+             gateway as --url. If the logs have gone back, `tidewater rebuild` brings those updates back, and --accept-loss \
+             saves the rest without them"
+        ),
+        holding => holding,
+    }
+}
+
+/// What a backup is to hold.
+#[derive(Clone, Copy)]
+pub struct Plan<'a> {
+    /// A random number, which names its objects.
+    pub id: u64,
+    pub held: &'a Held,
+    pub vouched: Vouched,
+    pub cutoff: Position,
+    pub accepts_loss: bool,
+}
+
+/// A backup that has been written and read back, and that lacks only its manifest.
+pub struct Finished {
+    manifest: Manifest,
+    checksums: Checksums,
+    /// The folders of which the cluster could not give every object.
+    unread_folders: Vec<String>,
+}
+
+/// What the folders of the backup with this id begin with.
+fn run_name(id: u64) -> String {
+    format!("backup-{id:016x}")
+}
+
+/// Writes a backup and reads it back. If `approve` passes it too, it takes the place of what is `replaced`.
 pub async fn write(
     origin: &impl Origin,
     archive: &Archive,
-    replaced: Option<Bytes>,
-    held: Held,
-    cutoff: Position,
-    accepts_loss: bool,
+    replaced: &Occupant,
+    plan: Plan<'_>,
+    approve: impl AsyncFnOnce(&Finished) -> Result<()>,
 ) -> Result<Manifest> {
-    replaced.iter().try_for_each(|stored| archive.ensure_superseded(stored, &held, cutoff))?;
-    let run = format!("backup-{:016x}", getrandom::u64()?);
+    ensure_may_follow(archive, replaced, plan.held, plan.cutoff)?;
+    let mut draft = Draft { origin, archive, run: run_name(plan.id), objects: RefCell::default() };
     let writing = async {
-        let draft = Draft { origin, archive, run: &run, objects: RefCell::default() };
-        let manifest = draft.write(held, cutoff, accepts_loss).await?;
-        archive.check(&manifest).await.context("what was written does not read back")?;
-        archive.commit(&manifest, replaced).await.map(|()| manifest)
+        let new = draft.write(plan).await?;
+        if let Some(old) = replaced.sound_manifest(&archive.place)? {
+            ensure_lacks_no_more(archive, &old, &new)?;
+        }
+        approve(&new).await.map(|()| new.manifest)
     };
-    let outcome = writing.await;
-    if outcome.is_err() {
-        archive.discard(&run).await;
+    match writing.await {
+        Ok(manifest) => archive.commit(&manifest, replaced).await.map(|()| manifest),
+        Err(error) => {
+            archive.discard(&draft.run).await;
+            Err(error)
+        }
     }
-    outcome
 }
 
 /// A backup that has no manifest yet.
 struct Draft<'a, O> {
     origin: &'a O,
     archive: &'a Archive,
-    run: &'a str,
+    run: String,
     objects: RefCell<BTreeMap<String, Digest>>,
 }
 
 impl<O: Origin> Draft<'_, O> {
-    async fn write(self, held: Held, cutoff: Position, accepts_loss: bool) -> Result<Manifest> {
-        let saved = self.copy_checkpoint(&held, cutoff).await?;
-        let Held { cluster, settings, superstep, mut skipped, switched_off, time_note, .. } = held;
+    async fn write(&mut self, plan: Plan<'_>) -> Result<Finished> {
+        let Plan { held, vouched, cutoff, accepts_loss, .. } = plan;
+        let saved = self.copy_checkpoint(plan).await?;
+        let Held { cluster, settings, superstep, mut skipped, switched_off, time_note, .. } = held.clone();
         skipped.retain(|position, _| *position <= cutoff);
         let after = saved.as_ref().map_or(0, |saved| saved.cutoff);
         self.copy_log(after, cutoff, accepts_loss, &mut skipped).await?;
-        self.origin.copy_indexes(async |name, object| self.put(&index_name(name), object).await).await?;
+        let mut unread_folders = Vec::new();
+        if !self.origin.copy_indexes(async |name, object| self.put(&index_name(name), object).await).await? {
+            unread_folders.push(index_name(""));
+        }
 
         let mut file = settings::Engine::of(&settings)?.to_file()?;
         file.extend(self.origin.region().await?.map(|region| format!("\n[gateway]\nregion = {region:?}\n")));
@@ -124,21 +179,34 @@ impl<O: Origin> Draft<'_, O> {
         if let Some(note) = time_note {
             self.put(TIME, note.encode()).await?;
         }
-        let (run, objects) = (self.run.into(), self.objects.into_inner());
+        let (run, objects, window) = (self.run.clone(), self.objects.take(), settings.window);
         let switched_off = switched_off.into_iter().map(Into::into).collect();
-        Ok(Manifest { cluster, window: settings.window, superstep, cutoff, saved, skipped, switched_off, run, objects })
+        let manifest = Manifest { cluster, window, superstep, cutoff, saved, skipped, switched_off, run, objects };
+
+        let checksums = self.archive.check(&manifest).await.context("what was written does not read back")?.checksums;
+        if let Some(position) = checksums.contradiction(vouched) {
+            let what = format!("records up to position {position} are not all those that the cluster acknowledged");
+            ensure!(
+                accepts_loss,
+                "the log's {what}. Try another gateway, put the right log back, or run `tidewater rebuild`. With \
+                 --accept-loss they are saved as they are"
+            );
+            eprintln!("This backup's {what}.");
+        }
+        Ok(Finished { manifest, checksums, unread_folders })
     }
 
     /// The newest one that is whole. With none, the log must stand in from its beginning.
-    async fn copy_checkpoint(&self, held: &Held, cutoff: Position) -> Result<Option<Saved>> {
-        for checkpoint in held.checkpoints.iter().filter(|checkpoint| checkpoint.cutoff <= cutoff) {
+    async fn copy_checkpoint(&mut self, Plan { id, held, cutoff, .. }: Plan<'_>) -> Result<Option<Saved>> {
+        for (checkpoint, attempt) in held.checkpoints.iter().filter(|it| it.cutoff <= cutoff).zip(1..) {
             let keep = async |name: &str, object| self.put(&checkpoint_name(name), object).await;
             match download(self.origin, checkpoint, keep).await {
                 Ok(()) => return Ok(Some(Saved::of(checkpoint))),
                 Err(error) if error.is::<Unusable>() => eprintln!("Going back to an older checkpoint: {error}"),
                 Err(error) => return Err(error),
             }
-            self.archive.discard(self.run).await;
+            // Checkpoints share names, and a put or a delete may be carried out late.
+            self.archive.discard(&std::mem::replace(&mut self.run, format!("{}-{attempt}", run_name(id)))).await;
             self.objects.borrow_mut().clear();
         }
         Ok(None)
@@ -151,12 +219,16 @@ impl<O: Origin> Draft<'_, O> {
         accepts_loss: bool,
         skipped: &mut BTreeMap<Position, Omission>,
     ) -> Result<()> {
+        if after == cutoff {
+            return Ok(());
+        }
         let mut log = self.origin.log_after(after, cutoff).await?;
         let mut segment = Segment { first: after + 1, records: Vec::new() };
         let mut segment_bytes = 0;
         for position in after + 1..=cutoff {
             let exported = log.try_next().await?.with_context(|| format!("the log ends before position {position}"))?;
-            let Exported { record: mut bytes, object } = exported;
+            let Exported { record, object } = exported;
+            let mut bytes = as_logged(record);
             match (Record::decode(&bytes)?, object) {
                 (Record::Omitted(omission), _) => {
                     let Omission { reason, may_lose_updates, is_accepted } = &omission;
@@ -188,6 +260,6 @@ impl<O: Origin> Draft<'_, O> {
 
     async fn put(&self, name: &str, object: Bytes) -> Result<()> {
         self.objects.borrow_mut().insert(name.into(), Digest::of(&object));
-        self.archive.put(self.run, name, object).await
+        self.archive.put(&self.run, name, object).await
     }
 }

@@ -24,8 +24,8 @@ pub trait Origin {
     /// The positions after `after`, in order, and at least up to `cutoff`.
     async fn log_after(&self, after: Position, cutoff: Position) -> Result<LocalBoxStream<'_, Result<Exported>>>;
 
-    /// Gives `keep` each object of the imported files' indexes, with its name.
-    async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<()>;
+    /// Gives `keep` each object of the imported files' indexes, with its name. Returns whether all could be read.
+    async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<bool>;
 
     /// The name of the region by which numbers are read. Only a gateway knows it.
     async fn region(&self) -> Result<Option<String>> {
@@ -58,14 +58,14 @@ impl Origin for Client {
 
     /// They hold no update, and an importer notices one that is missing, damaged or of another version. So the backup is
     /// made without those that the cluster cannot give.
-    async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<()> {
+    async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<bool> {
         let warn = |error| {
             eprintln!(
                 "Not all indexes of imported files are in this backup: {error}. A cluster that is restored from it may \
                  ask for those files again."
             );
         };
-        let names = self.index_names().await.map_err(warn).unwrap_or_default();
+        let Ok(names) = self.index_names().await.map_err(warn) else { return Ok(false) };
         let fetch = async |name: String| (self.index_segment(&name).await, name);
         let mut segments = std::pin::pin!(stream::iter(names).map(fetch).buffer_unordered(OBJECTS_AT_ONCE));
         while let Some((object, name)) = segments.next().await {
@@ -74,11 +74,16 @@ impl Origin for Client {
                 // Each of the others would use up the patience again.
                 Err(error) if error.is_temporary() => {
                     warn(error);
-                    break;
+                    return Ok(false);
                 }
                 Err(error) => warn(error),
             }
         }
-        Ok(())
+        Ok(true)
     }
+}
+
+/// Whether a gateway has refused to give a part of the log because that has been trimmed.
+pub fn is_trimmed(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(tidewater_client::Error::Refused(problem)) if problem.status == 410)
 }

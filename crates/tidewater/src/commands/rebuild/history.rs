@@ -14,7 +14,7 @@ use tidewater_host::{Entry, Host, LogName, PerLog, StoreError};
 use tidewater_model::hash::checksum;
 use tidewater_model::{ClusterId, FileIndex, Position};
 use tidewater_protocol::anchor::{Anchors, LogRange};
-use tidewater_protocol::control::{ControlRecord, ControlState, Held};
+use tidewater_protocol::control::{ControlRecord, ControlState, Held, Vouched};
 
 use super::disks::Disk;
 use super::merge::{Merge, MergedUpdates, Witness, Witnesses};
@@ -74,6 +74,11 @@ impl History {
         Ok(is_unchanged)
     }
 
+    /// What the control log says of the records.
+    pub fn vouched(&self) -> Vouched {
+        Vouched { declared: self.state.declared(), ..Vouched::default() }
+    }
+
     fn cluster(&self) -> ClusterId {
         self.held.cluster
     }
@@ -120,14 +125,14 @@ impl Origin for History {
         Ok(self.restored_records(after).chain(witnessed).and_then(export).boxed_local())
     }
 
-    async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<()> {
+    async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<bool> {
         let folder = FileIndex::folder(self.cluster());
         for key in persist(async || self.host.store.list(&folder).await).await? {
             if let Some(object) = self.object(&key).await? {
                 keep(&key[folder.len() + 1..], object).await?;
             }
         }
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -18,6 +18,7 @@ use tidewater_storage::{LogSpec, StoreSpec};
 
 use self::disks::{Disk, DiskService};
 use self::history::History;
+use super::backup::Plan;
 use super::backup::archive::{Archive, Backup, Manifest};
 use super::{backup, restore, up};
 use crate::node;
@@ -88,8 +89,9 @@ pub async fn back_up(
         let is_current =
             |it: &Manifest| (it.cutoff, it.superstep, &it.skipped) == (held.log_end, held.superstep, &held.skipped);
         if !earlier.is_some_and(|it| is_current(&it.manifest)) {
-            let replaced = archive.stored_manifest().await?;
-            backup::write(&history, &archive, replaced, held.clone(), held.log_end, accepts_loss).await?;
+            let plan =
+                Plan { id: getrandom::u64()?, held, vouched: history.vouched(), cutoff: held.log_end, accepts_loss };
+            backup::write(&history, &archive, &archive.occupant().await?, plan, async |_| Ok(())).await?;
         }
         if history.seal().await? {
             return Ok((place, archive.read().await?, held.clone()));

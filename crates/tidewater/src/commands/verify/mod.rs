@@ -113,7 +113,7 @@ async fn verify_replica(
         ensure!(later.programs == status.programs, "the cluster's programs changed meanwhile; try again");
         Ok((replay(&client, &held, observed.stamp.cutoff).await?, observed))
     };
-    let (Replayed { graph, trusted, skipped }, observed) = holding(&client, None, gathering).await?;
+    let (Replayed { graph, trusted, skipped }, observed) = holding(&client, gathering).await?;
     Ok(Verdict { trusted, ..spawn_blocking(move || compare::compare(&graph, skipped, observed)).await? })
 }
 

@@ -69,7 +69,7 @@ pub async fn recompute(client: &Client, catalog: &Catalog, cutoff: Position, opt
         let description = format!("{spec}{}", model.unwrap_or_default());
         Ok((OneMachine::new(catalog, spec)?, description, replay(client, &held, cutoff).await?))
     };
-    let (program, description, Replayed { graph, trusted, skipped }) = holding(client, None, gathering).await?;
+    let (program, description, Replayed { graph, trusted, skipped }) = holding(client, gathering).await?;
     trusted.inspect(|saved| println!("The log is trimmed, so the checkpoint at position {saved} is taken on trust."));
     skipped.iter().for_each(|position| println!("Position {position} of the log was skipped, and is left out."));
     let columns = program.columns().join(",");

@@ -1,0 +1,46 @@
+//! What a gateway tells the taker of a hold: what is held, and what a copy of it can be checked against.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_model::format::{Format, FormatError};
+
+use super::backups::{FinishedBackup, Held};
+use super::replica::Declaration;
+use crate::anchor::LogRange;
+
+const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", version: 1 };
+
+/// What the control log and the witnesses know of the update log's records. One broker may serve others.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Vouched {
+    /// Its checksum covers every record up to its cutoff.
+    pub declared: Declaration,
+    /// The records after about there, as a witness has read them.
+    pub witnessed: LogRange,
+}
+
+/// A gateway's answer to a hold. It is never stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct HoldAnswer {
+    pub held: Held,
+    pub vouched: Vouched,
+    /// The ids of the holds under which backups of this history were begun, as far as the store tells.
+    pub backups_begun: BTreeSet<u64>,
+    /// The backup that goes furthest.
+    pub last_backup: Option<FinishedBackup>,
+}
+
+impl HoldAnswer {
+    /// As a gateway sends it.
+    pub fn encode(&self) -> Bytes {
+        HOLD_ANSWER.encode(self)
+    }
+
+    /// The inverse of [`HoldAnswer::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        HOLD_ANSWER.decode(bytes)
+    }
+}

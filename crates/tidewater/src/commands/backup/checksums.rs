@@ -1,0 +1,77 @@
+//! The checksums of a backup's records, and whether those are the records that the cluster acknowledged.
+
+use tidewater_model::Position;
+use tidewater_protocol::anchor::LogRange;
+use tidewater_protocol::control::Vouched;
+use tidewater_protocol::log_mismatch::Stretch;
+use tidewater_protocol::record_id::RecordId;
+
+/// The records that follow a backup's checkpoint.
+#[derive(Default)]
+pub struct Checksums {
+    /// The checkpoint's cutoff, and the log's running checksum there.
+    saved: (Position, u64),
+    /// Each as it was logged. `None` for one that the backup leaves out.
+    records: Vec<Option<u64>>,
+}
+
+impl Checksums {
+    pub fn after(position: Position, running_checksum: u64) -> Self {
+        Self { saved: (position, running_checksum), records: Vec::new() }
+    }
+
+    pub fn push(&mut self, checksum: Option<u64>) {
+        self.records.push(checksum);
+    }
+
+    /// The log's running checksum at a position, if the backup has every record from its checkpoint to there.
+    pub fn running_at(&self, position: Position) -> Option<u64> {
+        let (saved, checksum) = self.saved;
+        Some(self.between(saved, position)?.into_iter().fold(Stretch::empty(saved, checksum), Stretch::and).checksum)
+    }
+
+    /// A position up to which these records are not those that the cluster vouches for, if there is one.
+    pub fn contradiction(&self, Vouched { declared, witnessed }: Vouched) -> Option<Position> {
+        if self.running_at(declared.cutoff).is_some_and(|own| own != declared.log_checksum) {
+            return Some(declared.cutoff);
+        }
+        let records = self.between(witnessed.after, witnessed.until)?;
+        let own = records.into_iter().fold(LogRange::empty(witnessed.after), LogRange::and);
+        (own.sum != witnessed.sum).then_some(witnessed.until)
+    }
+
+    fn between(&self, after: Position, until: Position) -> Option<Vec<RecordId>> {
+        let index = |position: Position| usize::try_from(position.checked_sub(self.saved.0)?).ok();
+        let records = self.records.get(index(after)?..index(until)?)?.iter().zip(after + 1..);
+        records.map(|(&checksum, position)| Some(RecordId { position, checksum: checksum? })).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::control::Declaration;
+
+    use super::*;
+
+    /// The records from position 11 on. A question mark is one that is left out.
+    fn backup(letters: &str) -> Checksums {
+        let mut checksums = Checksums::after(10, 77);
+        letters.bytes().for_each(|letter| checksums.push((letter != b'?').then_some(letter.into())));
+        checksums
+    }
+
+    #[test]
+    fn another_record_is_found_before_the_last_declaration_and_after_it() {
+        let log_checksum = backup("ab").running_at(12).unwrap();
+        let last = [(13, b'c'), (14, b'd')].map(|(position, letter)| RecordId { position, checksum: letter.into() });
+        let vouched = Vouched {
+            declared: Declaration { cutoff: 12, log_checksum, ..Declaration::default() },
+            witnessed: last.into_iter().fold(LogRange::empty(12), LogRange::and),
+        };
+        for (letters, found) in
+            [("abcde", None), ("a", None), ("a?cd", None), ("xbcd", Some(12)), ("abxd", Some(14)), ("?bcx", Some(14))]
+        {
+            assert_eq!(backup(letters).contradiction(vouched), found, "{letters}");
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Whether a new backup may take an old one's place: only if it has everything that the old one has.
+//!
+//! A nightly job always says `--overwrite`. It goes on running after the cluster has been lost and started anew, or has
+//! gone back to a cold copy, and the old backup may then be the last copy of what came after.
+
+use anyhow::{Result, ensure};
+use futures::TryStreamExt;
+use tidewater_model::Position;
+use tidewater_model::export::as_logged;
+use tidewater_model::hash::checksum;
+use tidewater_protocol::control::{Held, HoldAnswer};
+
+use super::archive::{Archive, Manifest, Occupant};
+use super::origin::{Origin, is_trimmed};
+use super::{Finished, run_name};
+
+/// What can be told before anything is copied.
+pub fn ensure_may_follow(archive: &Archive, occupant: &Occupant, held: &Held, cutoff: Position) -> Result<()> {
+    let Some(old) = occupant.sound_manifest(&archive.place)? else { return Ok(()) };
+    let is_ancestor = old.cluster == held.cluster || held.restored_from == occupant.digest();
+    ensure!(
+        is_ancestor && old.cutoff <= cutoff,
+        "the backup in {} is of cluster {} to position {}, and may hold updates that one of cluster {} to position \
+         {cutoff} would lack; {ADVICE}",
+        archive.place,
+        old.cluster,
+        old.cutoff,
+        held.cluster
+    );
+    Ok(())
+}
+
+/// Refuses a backup that has had to leave out what the old one has.
+pub fn ensure_lacks_no_more(archive: &Archive, old: &Manifest, new: &Finished) -> Result<()> {
+    let place = &archive.place;
+    for (position, omission) in new.manifest.skipped.range(..=old.cutoff) {
+        ensure!(
+            !omission.may_lose_updates || old.skipped.contains_key(position),
+            "the backup in {place} has position {position}, which this one would lack; {ADVICE}"
+        );
+    }
+    let is_missed = |name: &&String| {
+        new.unread_folders.iter().any(|folder| name.starts_with(folder)) && !new.manifest.objects.contains_key(*name)
+    };
+    match old.objects.keys().find(is_missed) {
+        Some(name) => anyhow::bail!("the backup in {place} has {name}, which this one would lack; {ADVICE}"),
+        None => Ok(()),
+    }
+}
+
+/// Refuses unless the cluster's log has gone on from the old backup's. The same identity does not show that.
+pub async fn ensure_same_history(
+    origin: &impl Origin,
+    archive: &Archive,
+    occupant: &Occupant,
+    answer: &HoldAnswer,
+    new: &Finished,
+) -> Result<()> {
+    let old = occupant.sound_manifest(&archive.place)?.filter(|old| old.cluster == answer.held.cluster);
+    let Some(old) = old else { return Ok(()) };
+    if answer.backups_begun.iter().any(|&id| old.run.starts_with(&run_name(id))) {
+        return Ok(());
+    }
+    let outcome = match leads_to(origin, archive, &old, new).await {
+        // Earlier releases left no notes in the store, so only the control log remembers their backups.
+        Err(error) if is_trimmed(&error) && occupant.is_of_earlier_release() => {
+            Ok(answer.last_backup.is_some_and(|last| last.cutoff >= old.cutoff))
+        }
+        outcome => outcome,
+    };
+    let why = outcome.as_ref().err().map(|error| format!(" ({error:#})")).unwrap_or_default();
+    ensure!(
+        outcome.unwrap_or(false),
+        "this cluster cannot show that it has gone on from the backup in {}{why}. After a return to a cold copy or a loss \
+         of writes, that backup holds updates which this one would lack; {ADVICE}",
+        archive.place
+    );
+    Ok(())
+}
+
+/// Whether the records after the old backup take its running checksum to the new one's.
+async fn leads_to(origin: &impl Origin, archive: &Archive, old: &Manifest, new: &Finished) -> Result<bool> {
+    let meeting = old.cutoff.max(new.manifest.saved_cutoff());
+    let mut checksums = archive.check(old).await?.checksums;
+    if meeting > old.cutoff {
+        let mut log = origin.log_after(old.cutoff, meeting).await?;
+        while let Some(exported) = log.try_next().await? {
+            checksums.push(Some(checksum(0, &as_logged(exported.record))));
+        }
+    }
+    Ok(checksums.running_at(meeting).is_some_and(|own| Some(own) == new.checksums.running_at(meeting)))
+}
+
+pub const ADVICE: &str = "choose another --out, or delete that backup yourself";

@@ -1,0 +1,106 @@
+//! `backup --overwrite`: no backup is replaced or spoilt by a worse one, and a better one is not kept out.
+
+use std::fs;
+use std::path::Path;
+
+use super::restore::files;
+use super::*;
+
+const OPTIONS: [&str; 1] = ["--workers=1"];
+
+fn nightly(cluster: &Cluster) -> Result<String, String> {
+    run(cluster, &["backup", "--out", "backup", "--overwrite"])
+}
+
+fn copy(from: &Path, to: &Path) {
+    drop(fs::remove_dir_all(to));
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_backup_from_after_a_cold_copy_outlasts_the_return_to_it_and_one_from_before_is_replaced() {
+    let mut cluster = start(&OPTIONS).await;
+    let [data, cold] = ["data", "cold"].map(|name| cluster.dir().join(name));
+    apply(&cluster, "sunday", &test_vector()).await;
+    run(&cluster, &["backup", "--out", "weekly"]).unwrap();
+    cluster.supervisor().stop();
+    copy(&data, &cold);
+    cluster.resume(&OPTIONS);
+    apply(&cluster, "monday", &[insert(20, 21, 1, 70)]).await;
+    nightly(&cluster).unwrap();
+    let kept = files(&cluster.dir().join("backup"));
+
+    cluster.supervisor().stop();
+    copy(&cold, &data);
+    cluster.resume(&OPTIONS);
+    for number in 30..40 {
+        apply(&cluster, &format!("tuesday-{number}"), &[insert(number, 21, 1, 70)]).await;
+    }
+    let said = nightly(&cluster).unwrap_err();
+    assert!(said.contains("cold copy") && said.contains("another --out"), "{said}");
+    assert_eq!(files(&cluster.dir().join("backup")), kept);
+    run(&cluster, &["backup", "--out", "weekly", "--overwrite"]).unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_is_known_by_the_log_if_the_store_has_no_note_of_it_and_by_that_note_if_the_log_is_trimmed() {
+    let mut cluster = start(&["--workers=1", "--checkpoint-interval=50ms"]).await;
+    apply(&cluster, "a", &test_vector()).await;
+    nightly(&cluster).unwrap();
+    super::restore::await_checkpoint(&cluster, apply(&cluster, "b", &[insert(20, 21, 1, 70)]).await).await;
+    fs::remove_dir_all(cluster.dir().join("data/store/backups-begun")).unwrap();
+    nightly(&cluster).unwrap();
+
+    // The local log counts as trimmed as far as its imports have been collected.
+    cluster.supervisor().stop();
+    cluster.resume(&["--workers=1", "--checkpoint-interval=50ms", "--trim-after=10ms"]);
+    fs::write(cluster.dir().join("calls"), "src,dst,weight,time\n900,901,3,70\n").unwrap();
+    run(&cluster, &["import", "--bulk", "calls"]).unwrap();
+    let (end, mut number) = (cluster.client().log_end().await.unwrap().position, 100);
+    eventually("the log to be trimmed", async || {
+        number += 1;
+        apply(&cluster, &format!("call-{number}"), &[insert(number, 21, 1, 70)]).await;
+        get(&cluster, &format!("/v1/log?after={}&cutoff={end}", end - 1)).await.status == 410
+    })
+    .await;
+    nightly(&cluster).unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_that_has_a_record_is_not_replaced_by_one_that_leaves_it_out() {
+    let cluster = start(&OPTIONS).await;
+    super::restore::await_checkpoint(&cluster, 0).await;
+    let identity = cluster.client().status(Wanted::LATEST).await.unwrap().value.cluster;
+    cluster.node("worker-0").freeze();
+    let call = Edge { src: 1, dst: 2, weight: 1, time: 50 };
+    let (chunk, object) = tidewater_model::BulkChunk::pack(Source::new("import").unwrap(), 0, &[call]);
+    let stored = cluster.dir().join("data/store").join(chunk.key(identity));
+    fs::create_dir_all(stored.parent().unwrap()).and_then(|()| fs::write(&stored, object)).unwrap();
+    super::halts::log(&cluster, "updates").append(tidewater_model::Record::Bulk(chunk).encode()).await.unwrap();
+    nightly(&cluster).unwrap();
+
+    fs::write(&stored, "rot").unwrap();
+    let said = run(&cluster, &["backup", "--out", "backup", "--overwrite", "--accept-loss"]).unwrap_err();
+    assert!(said.contains("which this one would lack"), "{said}");
+}
+
+/// As when a frozen S3 server carries out its requests after all.
+#[tokio::test]
+async fn no_put_of_an_earlier_backup_spoils_a_later_one_by_arriving_late() {
+    let cluster = start(&OPTIONS).await;
+    let place = cluster.dir().join("backup");
+    let mut puts = Vec::new();
+    for number in 1..=3 {
+        puts.extend(place.exists().then(|| files(&place)).into_iter().flatten().map(|it| (fs::read(&it).unwrap(), it)));
+        apply(&cluster, &format!("day-{number}"), &[insert(number, 21, 1, 70)]).await;
+        nightly(&cluster).unwrap();
+    }
+    for (object, path) in puts {
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, object)).unwrap();
+    }
+    assert_eq!(edges(&start_restored(&cluster, "backup", &OPTIONS).await).await, edges(&cluster).await);
+
+    let before = files(&place);
+    nightly(&cluster).unwrap();
+    assert!(before.iter().all(|file| !file.exists()), "the next backup clears them all away");
+}
