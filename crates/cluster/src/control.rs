@@ -7,8 +7,8 @@ use std::time::Duration;
 use tidewater_host::{Host, Log, LogError, RETRY_PAUSE, Task, Watched};
 use tidewater_model::Position;
 use tidewater_protocol::control::{
-    ControlRecord, ControlState, FinishedBackup, Held, Orders, Promotion, Restoration, SkipError, SwitchError,
-    TimeNote, Trial, TrialError, TrustError,
+    ControlRecord, ControlState, FinishedBackup, Orders, Promotion, Restoration, SkipError, SwitchError, TimeNote,
+    Trial, TrialError, TrustError,
 };
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::ControlError;
@@ -315,12 +315,6 @@ impl Control {
     /// Ends a hold, and notes the backup that was made with it.
     pub async fn end_hold(&self, id: u64, backup: Option<FinishedBackup>) -> Result<(), ControlError> {
         self.propose(&ControlRecord::EndHold { id, backup }).await
-    }
-
-    /// Has logs that are being rebuilt go on serving what the old ones served.
-    pub async fn inherit(&self, old: &Held) -> Result<(), ControlError> {
-        let configuration = Box::new(old.configuration.clone());
-        self.propose(&ControlRecord::Inherit { configuration, served: old.settings.programs.clone() }).await
     }
 
     /// Begins or completes a restore. Returns false if something else has taken these logs.

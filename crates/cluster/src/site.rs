@@ -98,10 +98,15 @@ async fn await_admission(control: &Control, is_own: impl Fn(&Site) -> bool) -> R
     }
 }
 
-/// Whether the cluster has used this store, or an operator has said that it is to.
+/// Whether the cluster's site has used this store, or the cluster itself.
 async fn has_trace(store: &dyn Store, logged: &Site, voters: &Voters) -> Result<bool, StoreError> {
+    Ok(has_trace_of_cluster(store, voters).await? || store.contains(&logged.mark_key()).await?)
+}
+
+/// Whether the cluster has used this store, or an operator has said that it is to.
+pub async fn has_trace_of_cluster(store: &dyn Store, voters: &Voters) -> Result<bool, StoreError> {
     let marks = voters.cluster.into_iter().flat_map(|cluster| [mark_key(cluster), adoption_key(cluster)]);
-    for key in Vec::from_iter(marks.chain([logged.mark_key()])).iter().chain(&voters.checkpoint_keys) {
+    for key in Vec::from_iter(marks).iter().chain(&voters.checkpoint_keys) {
         if store.contains(key).await? {
             return Ok(true);
         }

@@ -10,22 +10,28 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
 use serde::Deserialize;
 use tidewater_api::{BINARY, Hold, HoldEnd};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{Record, Time};
-use tidewater_protocol::control::{FinishedBackup, HoldAnswer, Vouched};
+use tidewater_past::{case, snapshot};
+use tidewater_protocol::control::{FinishedBackup, HoldAnswer, PAST_PREFIX, Vouched};
 use tidewater_protocol::store::checkpoint_keys;
+use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::admin::in_time;
 use super::log::caught_up;
 use crate::cluster::{Cluster, START_WAIT, backups_begun};
 use crate::http::{Query, Upload};
+use crate::limits::ORDER_LIMIT;
+use crate::reads::past::Past;
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::{Admitted, Writes};
+
+const PAST_FOLDERS: [&str; 2] = [case::FOLDER, snapshot::FOLDER];
 
 /// Hold the newest checkpoints
 ///
@@ -36,6 +42,7 @@ use crate::writes::{Admitted, Writes};
 pub async fn hold(
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
+    State(past): State<Arc<Past>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
@@ -67,8 +74,14 @@ pub async fn hold(
         // The log may have lost what was declared, and the rest is all that can be saved.
         held.log_end = readable.max(held.checkpoints.first().map_or(0, |newest| newest.cutoff));
     }
-    let answer = HoldAnswer { held, vouched: Vouched { declared, witnessed }, backups_begun, last_backup };
+    let past = OptionFuture::from(past.store().ok().map(list_past)).await;
+    let answer = HoldAnswer { held, vouched: Vouched { declared, witnessed }, backups_begun, last_backup, past };
     Ok(([(CONTENT_TYPE, BINARY)], answer.encode()).into_response())
+}
+
+async fn list_past(store: &dyn Store) -> Result<Vec<String>, String> {
+    let listing = timeout(ORDER_LIMIT, try_join_all(PAST_FOLDERS.map(|folder| store.list(folder)))).await;
+    Ok(listing.map_err(|_| "their place does not answer")?.map_err(|error| error.to_string())?.concat())
 }
 
 /// End a hold
@@ -91,23 +104,31 @@ pub async fn end_hold(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ObjectKey {
-    /// Its key in the store.
+    /// Its key in the store, or `past/` and its key among the cases and snapshots.
     key: String,
 }
 
-/// Download an object of a checkpoint
+/// Download an object of a checkpoint, a case or a snapshot
 #[utoipa::path(get, path = "/v1/admin/objects", tag = "Administration", params(ObjectKey),
     responses((status = OK, description = "The object", content_type = "application/vnd.tidewater")),
 )]
 pub async fn object(
     State(cluster): State<Arc<Cluster>>,
+    State(past): State<Arc<Past>>,
     Query(ObjectKey { key }): Query<ObjectKey>,
 ) -> Result<Response, Refusal> {
-    let store = cluster.store().await?;
-    if !checkpoint_keys::is_key_of(cluster.known_id()?, &key) {
-        return Err(Refusal::malformed("that is not the key of an object of this cluster's checkpoints"));
-    }
-    match store.get(&key).await {
+    let is_in_past = |key: &&str| key.split_once('/').is_some_and(|(folder, _)| PAST_FOLDERS.contains(&folder));
+    let (store, key) = match key.strip_prefix(PAST_PREFIX).filter(is_in_past) {
+        Some(key) => (past.store()?, key),
+        None => {
+            let store: &dyn Store = cluster.store().await?;
+            if !checkpoint_keys::is_key_of(cluster.known_id()?, &key) {
+                return Err(Refusal::malformed("that is not the key of an object of this cluster's checkpoints"));
+            }
+            (store, &*key)
+        }
+    };
+    match store.get(key).await {
         Err(missing @ StoreError::Missing(_)) => Err(Refusal::new(StatusCode::NOT_FOUND, missing)),
         object => Ok(([(CONTENT_TYPE, BINARY)], object?).into_response()),
     }

@@ -12,6 +12,9 @@ use crate::anchor::LogRange;
 
 const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", version: 1 };
 
+/// What a backup, and a request for an object, put before the key of a case or a snapshot.
+pub const PAST_PREFIX: &str = "past/";
+
 /// What the control log and the witnesses know of the update log's records. One broker may serve others.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Vouched {
@@ -31,6 +34,8 @@ pub struct HoldAnswer {
     pub backups_begun: BTreeSet<u64>,
     /// The backup that goes furthest.
     pub last_backup: Option<FinishedBackup>,
+    /// The keys of the cases and snapshots, or why they cannot be listed. `None` if the gateway has no place for them.
+    pub past: Option<Result<Vec<String>, String>>,
 }
 
 impl HoldAnswer {

@@ -12,14 +12,14 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Superstep, Time};
-use tidewater_protocol::control::{ControlState, Declaration, Restoration, TimeNote};
+use tidewater_protocol::control::{ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote};
 use tidewater_protocol::store::checkpoint_keys;
 use tidewater_storage::StoreSpec;
 use tidewater_worker::checkpoint::portable;
 
 use super::backup::archive::{
-    Archive, Backup, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name, index_name, persist,
-    segment_name,
+    Archive, Backup, INHERITANCE, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name, index_name,
+    persist, segment_name,
 };
 use crate::node;
 use crate::settings::{self, Settings, Written};
@@ -45,9 +45,8 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     let log = settings::required(&settings.cluster.log, "cluster", "log")?;
     node::prepare(log, node::KAFKA_PATIENCE)?;
     let control = Control::connect(&node::host(&settings, None)?).await?;
-    ensure_unused(&control, &backup).await?;
     let earlier_epoch = control.read(ControlState::epoch_number);
-    let cluster = restore(&control, &backup).await?;
+    let cluster = restore(&control, &backup, settings.gateway.past.as_ref()).await?;
 
     let old_settings = backup.get(SETTINGS).await?;
     println!("The backup is in the store, as cluster {cluster}. The old cluster had these settings:\n");
@@ -134,7 +133,10 @@ fn superstep_to_pass(backed_up: Superstep, now: Duration) -> Superstep {
 }
 
 /// Puts a backup in place, or whatever of it an earlier attempt has left undone. Returns the new cluster's identity.
-pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
+///
+/// Its cases and snapshots go to `past`, the gateways' place for them.
+pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<StoreSpec>>) -> Result<ClusterId> {
+    ensure_unused(control, backup).await?;
     let manifest = &backup.manifest;
     for (position, omission) in &manifest.skipped {
         tracing::warn!("position {position} was left out of this backup: {}", omission.reason);
@@ -174,12 +176,49 @@ pub async fn restore(control: &Control, backup: &Backup) -> Result<ClusterId> {
     if log.end_hint().await? == manifest.cutoff {
         log.append(Record::Restored.encode()).await.context("the restore stopped part way; run it again")?;
     }
-    if manifest.objects.contains_key(TIME) {
-        control.restore_time_note(TimeNote::decode(&backup.get(TIME).await?)?).await?;
+    copy_past(backup, past).await.context("the restore stopped part way; run it again")?;
+    if let Some(note) = backup.get_if_listed(TIME).await? {
+        control.restore_time_note(TimeNote::decode(&note)?).await?;
+    }
+    if let Some(inheritance) = backup.get_if_listed(INHERITANCE).await? {
+        inherit(control, &Inheritance::decode(&inheritance)?).await?;
     }
     restoration.is_complete = true;
     ensure!(control.restore(&restoration).await?, overtaken);
     Ok(cluster)
+}
+
+/// Has logs that are being rebuilt go on with the old ones' programs, settings and orders.
+pub async fn inherit(control: &Control, inheritance: &Inheritance) -> Result<()> {
+    for record in inheritance.records()? {
+        control.propose(&record).await?;
+    }
+    Ok(())
+}
+
+/// The place may have outlived the old cluster, so no file in it is replaced.
+async fn copy_past(backup: &Backup, place: Option<&Written<StoreSpec>>) -> Result<()> {
+    let keys = Vec::from_iter(backup.manifest.objects.keys().filter_map(|name| name.strip_prefix(PAST_PREFIX)));
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let Some(place) = place else {
+        println!(
+            "The settings have no `past` under [gateway], so copy the cases and snapshots from {}/{PAST_PREFIX} in the backup \
+             to the gateways' --past, unless that still has them.",
+            backup.manifest.run
+        );
+        return Ok(());
+    };
+    let store = super::past::create_store(place.clone())?;
+    for key in keys {
+        if !persist(async || store.contains(key).await).await? {
+            let file = backup.get(&format!("{PAST_PREFIX}{key}")).await?;
+            let outcome = persist(async || store.put(key, file.clone()).await).await;
+            outcome.with_context(|| format!("cannot write {key} in {place}"))?;
+        }
+    }
+    Ok(())
 }
 
 async fn copy(backup: &Backup, restoration: &Restoration, store: &dyn Store) -> Result<()> {

@@ -50,6 +50,7 @@ mod shadows;
 mod sources;
 mod trimming;
 mod verify;
+mod ways_back;
 mod whole_imports;
 mod writes;
 mod wrong_dates;

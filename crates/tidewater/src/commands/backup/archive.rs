@@ -8,6 +8,8 @@
 //! | `backup-RUN/indexes/` | The indexes of imported files |
 //! | `backup-RUN/settings.toml`, `backup-RUN/model.json` | The `[engine]` settings, and the model if there is one |
 //! | `backup-RUN/time` | With a window, the last time that the cluster's clocks agreed on |
+//! | `backup-RUN/past/` | The gateway's cases and snapshots |
+//! | `backup-RUN/inheritance` | In a rebuild's backup, what the new control log takes over |
 //!
 //! No name is ever given two contents, and the manifest with the highest number counts. So a backup that is being replaced
 //! stays whole until the new one is, and a request that a frozen server carries out late spoils nothing.
@@ -27,7 +29,7 @@ use tidewater_host::{Store, StoreError};
 use tidewater_model::format::{Format, FormatError};
 use tidewater_model::hash::{Digest, checksum};
 use tidewater_model::{BulkChunk, ClusterId, Omission, Position, Record, Superstep, Time};
-use tidewater_protocol::control::{Cause, Checkpoint, SwitchOff};
+use tidewater_protocol::control::{Cause, Checkpoint, PAST_PREFIX, SwitchOff};
 use tidewater_storage::{StoreSpec, open_store};
 use tidewater_worker::Sequencer;
 use tidewater_worker::checkpoint::portable;
@@ -43,6 +45,7 @@ const UNNUMBERED_MANIFEST: &str = "manifest";
 pub const SETTINGS: &str = "settings.toml";
 pub const MODEL: &str = "model.json";
 pub const TIME: &str = "time";
+pub const INHERITANCE: &str = "inheritance";
 pub const OBJECTS_AT_ONCE: usize = 8;
 const ATTEMPTS: u32 = 5;
 
@@ -288,7 +291,8 @@ impl Archive {
             }
         }
         log.checksum = sequencer.log_checksum();
-        for name in [SETTINGS, MODEL, TIME].into_iter().filter(|name| manifest.objects.contains_key(*name)) {
+        let is_single = |name: &str| [SETTINGS, MODEL, TIME, INHERITANCE].contains(&name);
+        for name in manifest.objects.keys().filter(|name| is_single(name) || name.starts_with(PAST_PREFIX)) {
             self.get(manifest, name).await?;
         }
         let check = async |name| self.get(manifest, &index_name(name)).await.map(drop);
@@ -349,6 +353,11 @@ impl Backup {
     pub async fn get(&self, name: &str) -> Result<Bytes> {
         let outcome = self.archive.get(&self.manifest, name).await;
         outcome.with_context(|| format!("the backup in {} cannot be used", self.archive.place))
+    }
+
+    /// The same for an object that not every backup has.
+    pub async fn get_if_listed(&self, name: &str) -> Result<Option<Bytes>> {
+        if self.manifest.objects.contains_key(name) { self.get(name).await.map(Some) } else { Ok(None) }
     }
 }
 

@@ -18,11 +18,12 @@ use tidewater_cluster::log::Segment;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
-use tidewater_protocol::control::{Held, HoldAnswer, Vouched};
+use tidewater_protocol::control::{Held, HoldAnswer, Inheritance, PAST_PREFIX, Vouched};
 use tidewater_storage::StoreSpec;
 
 use self::archive::{
-    Archive, MODEL, Manifest, Occupant, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, index_name, segment_name,
+    Archive, INHERITANCE, MODEL, Manifest, Occupant, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, index_name,
+    segment_name,
 };
 use self::checksums::Checksums;
 use self::hold::{Holding, Unusable, download};
@@ -50,7 +51,7 @@ pub struct Arguments {
     /// Stop at this position, for a log that cannot be read beyond it
     #[arg(long, value_name = "POSITION", conflicts_with = "min_cutoff")]
     up_to: Option<Position>,
-    /// Leave out damaged records and lost imports, though they may hold acknowledged updates
+    /// Save what can be read, though acknowledged updates or cases may be damaged, lost or out of reach
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
@@ -68,9 +69,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     );
 
     let holding = take_hold(&client, accept_loss || up_to.is_some()).await?;
-    let answer @ HoldAnswer { held, vouched, .. } = &holding.answer;
+    let answer @ HoldAnswer { held, vouched, past, .. } = &holding.answer;
     let cutoff = up_to.unwrap_or(held.log_end.max(min_cutoff));
-    let plan = Plan { id: holding.id, held, vouched: *vouched, cutoff, accepts_loss: accept_loss };
+    let plan = Plan {
+        id: holding.id,
+        held,
+        vouched: *vouched,
+        past: past.as_ref(),
+        inheritance: None,
+        cutoff,
+        accepts_loss: accept_loss,
+    };
     let origin = client.with_patience(PATIENCE);
     let approve = async |new: &Finished| ensure_same_history(&origin, &archive, &replaced, answer, new).await;
     let manifest = holding.during(write(&origin, &archive, &replaced, plan, approve), |it| Some(it.cutoff)).await?;
@@ -106,6 +115,10 @@ pub struct Plan<'a> {
     pub id: u64,
     pub held: &'a Held,
     pub vouched: Vouched,
+    /// The keys of the cases and snapshots, or why they cannot be listed, if the origin has a place for them.
+    pub past: Option<&'a Result<Vec<String>, String>>,
+    /// Only a rebuild's backup has one.
+    pub inheritance: Option<&'a Inheritance>,
     pub cutoff: Position,
     pub accepts_loss: bool,
 }
@@ -168,6 +181,12 @@ impl<O: Origin> Draft<'_, O> {
         let mut unread_folders = Vec::new();
         if !self.origin.copy_indexes(async |name, object| self.put(&index_name(name), object).await).await? {
             unread_folders.push(index_name(""));
+        }
+        if !self.copy_past(plan).await? {
+            unread_folders.push(PAST_PREFIX.into());
+        }
+        if let Some(inheritance) = plan.inheritance {
+            self.put(INHERITANCE, inheritance.encode()).await?;
         }
 
         let mut file = settings::Engine::of(&settings)?.to_file()?;
@@ -256,6 +275,32 @@ impl<O: Origin> Draft<'_, O> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether it has copied all cases and snapshots. One may be large, so they go one at a time.
+    async fn copy_past(&self, plan: Plan<'_>) -> Result<bool> {
+        let go_without = |why: &dyn std::fmt::Display| {
+            ensure!(
+                plan.accepts_loss,
+                "the cases and snapshots cannot be read: {why}. With --accept-loss, all the rest is backed up"
+            );
+            eprintln!("Not all cases and snapshots are in this backup: {why}.");
+            Ok(false)
+        };
+        let keys = match plan.past {
+            Some(Ok(keys)) => keys,
+            Some(Err(why)) => return go_without(why),
+            None => return Ok(false),
+        };
+        for name in keys.iter().map(|key| format!("{PAST_PREFIX}{key}")) {
+            match self.origin.object(&name).await {
+                Ok(Some(file)) => self.put(&name, file).await?,
+                // Someone has deleted it meanwhile.
+                Ok(None) => {}
+                Err(error) => return go_without(&error),
+            }
+        }
+        Ok(true)
     }
 
     async fn put(&self, name: &str, object: Bytes) -> Result<()> {

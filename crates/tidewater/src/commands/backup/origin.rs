@@ -27,10 +27,8 @@ pub trait Origin {
     /// Gives `keep` each object of the imported files' indexes, with its name. Returns whether all could be read.
     async fn copy_indexes(&self, keep: impl AsyncFn(&str, Bytes) -> Result<()>) -> Result<bool>;
 
-    /// The name of the region by which numbers are read. Only a gateway knows it.
-    async fn region(&self) -> Result<Option<String>> {
-        Ok(None)
-    }
+    /// The name of the region by which numbers are read. Only gateways' settings have it.
+    async fn region(&self) -> Result<Option<String>>;
 }
 
 impl Origin for Client {

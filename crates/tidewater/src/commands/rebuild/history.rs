@@ -9,15 +9,18 @@ use futures::stream::{self, LocalBoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use tidewater_cluster::log::Segment;
+use tidewater_cluster::site::has_trace_of_cluster;
 use tidewater_gateway::ExportedLog;
 use tidewater_host::{Entry, Host, LogName, PerLog, StoreError};
 use tidewater_model::hash::checksum;
-use tidewater_model::{ClusterId, FileIndex, Position};
+use tidewater_model::{ClusterId, FileIndex, Omission, Position, Record};
 use tidewater_protocol::anchor::{Anchors, LogRange};
-use tidewater_protocol::control::{ControlRecord, ControlState, Held, Vouched};
+use tidewater_protocol::control::{ControlRecord, ControlState, Held, Inheritance, Vouched};
+use tidewater_protocol::store::Voters;
 
 use super::disks::Disk;
 use super::merge::{Merge, MergedUpdates, Witness, Witnesses};
+use crate::commands::backup::Plan;
 use crate::commands::backup::archive::persist;
 use crate::commands::backup::origin::{Exported, Origin};
 
@@ -27,12 +30,20 @@ pub struct History {
     /// Its update log is the witnesses' history.
     host: Host,
     state: ControlState,
-    pub held: Held,
+    held: Held,
+    inheritance: Inheritance,
+    region: Option<String>,
 }
 
 impl History {
     /// Asks these disks of `listed` witnesses, and fails unless they are sure to have every acknowledged update.
-    pub async fn gather(host: &Host, disks: Vec<Disk>, listed: usize, accepts_loss: bool) -> Result<Self> {
+    pub async fn gather(
+        host: &Host,
+        disks: Vec<Disk>,
+        listed: usize,
+        region: Option<String>,
+        accepts_loss: bool,
+    ) -> Result<Self> {
         let (newest, mut heard) = hear(disks, listed, accepts_loss).await?;
         let stored = persist(async || Anchors::list(&*host.store).await).await.context("cannot read the store")?;
         let stored = stored.into_iter().filter(|it| is_of_same_history(it, &newest)).collect_vec();
@@ -49,7 +60,14 @@ impl History {
             "the cluster had the coordinators [{}]; list them all in `coordinators`",
             state.witnesses().join(", ")
         );
-        let held = state.held(0, 0).context("the cluster had not begun its first epoch, so it has no updates")?;
+        let begun = state.held(0, 0).zip(Inheritance::of(&state));
+        let (held, inheritance) = begun.context("the cluster had not begun its first epoch, so it has no updates")?;
+        ensure!(
+            accepts_loss || may_be_own_store(host, &state).await?,
+            "the store has nothing of cluster {}: is the share mounted, and `store` right in the settings? Nothing has been \
+             changed. If the store is gone for good, give --accept-loss",
+            held.cluster
+        );
         let saved = held.checkpoints.first().map_or(0, |newest| newest.cutoff);
         let end = end_of_updates(&witnesses, saved.max(*restored(&state).end())).await?;
         // The store's anchors are one witness's, so they need not have been acknowledged. But that one must be heard.
@@ -62,7 +80,7 @@ impl History {
             );
         }
         let host = Host { updates: Arc::new(MergedUpdates(Arc::clone(&witnesses), end)), ..host.clone() };
-        Ok(Self { witnesses, host, held: Held { log_end: end, ..held }, state })
+        Ok(Self { witnesses, host, held: Held { log_end: end, ..held }, state, inheritance, region })
     }
 
     /// Keeps the old logs from ever acknowledging again. Returns false if the witnesses have taken updates meanwhile.
@@ -74,9 +92,22 @@ impl History {
         Ok(is_unchanged)
     }
 
-    /// What the control log says of the records.
-    pub fn vouched(&self) -> Vouched {
-        Vouched { declared: self.state.declared(), ..Vouched::default() }
+    /// A backup of all of it.
+    pub fn plan(&self) -> Result<Plan<'_>> {
+        Ok(Plan {
+            id: getrandom::u64()?,
+            held: &self.held,
+            vouched: Vouched { declared: self.state.declared(), ..Vouched::default() },
+            // Cases and snapshots stay where they are.
+            past: None,
+            inheritance: Some(&self.inheritance),
+            cutoff: self.held.log_end,
+            accepts_loss: self.witnesses.accepts_loss,
+        })
+    }
+
+    pub fn position_before_leap(&self) -> Option<Position> {
+        self.state.position_before_leap().filter(|&position| position < self.held.log_end)
     }
 
     fn cluster(&self) -> ClusterId {
@@ -102,6 +133,10 @@ impl History {
 }
 
 impl Origin for History {
+    async fn region(&self) -> Result<Option<String>> {
+        Ok(self.region.clone())
+    }
+
     async fn object(&self, key: &str) -> Result<Option<Bytes>> {
         match persist(async || self.host.store.get(key).await).await {
             Err(StoreError::Missing(_)) => Ok(None),
@@ -110,9 +145,8 @@ impl Origin for History {
     }
 
     async fn log_after(&self, after: Position, _cutoff: Position) -> Result<LocalBoxStream<'_, Result<Exported>>> {
-        let merge = Merge::after(&self.witnesses, LogName::Updates, after.max(*restored(&self.state).end()));
-        let witnessed =
-            stream::try_unfold(merge, async |mut merge| Ok(merge.next().await?.map(|entry| (entry, merge))));
+        let saved = self.held.checkpoints.first().map_or(0, |newest| newest.cutoff);
+        let witnessed = updates_after(&self.witnesses, after.max(*restored(&self.state).end()), saved);
         let exported = Arc::new(ExportedLog::new(&self.host, self.cluster(), &self.state));
         let export = move |entry| {
             let exported = Arc::clone(&exported);
@@ -136,6 +170,13 @@ impl Origin for History {
     }
 }
 
+/// A cluster that has saved no checkpoint need have left nothing in its store.
+async fn may_be_own_store(host: &Host, state: &ControlState) -> Result<bool> {
+    let voters = Voters::of(state);
+    let looking = persist(async || has_trace_of_cluster(&*host.store, &voters).await);
+    Ok(voters.checkpoint_keys.is_empty() || looking.await.context("cannot read the store")?)
+}
+
 /// The disks that hold the cluster's newest history, with the anchors of one. A majority must have it.
 async fn hear(disks: Vec<Disk>, listed: usize, accepts_loss: bool) -> Result<(Anchors, Vec<Witness>)> {
     let mut found = Vec::new();
@@ -154,6 +195,16 @@ async fn hear(disks: Vec<Disk>, listed: usize, accepts_loss: bool) -> Result<(An
     let mut found = found.into_iter().unique_by(|(id, ..)| *id).collect_vec();
     let shares = |anchors: &Anchors| found.iter().filter(|(_, other, _)| other.cluster == anchors.cluster).count();
     let newest = found.iter().map(|(_, anchors, _)| *anchors).max_by_key(|it| (shares(it), it.losses_accepted));
+    let is_rival =
+        |other: &Anchors| newest.is_some_and(|it| it.cluster != other.cluster && shares(&it) == shares(other));
+    ensure!(
+        !(accepts_loss && found.iter().any(|(_, other, _)| is_rival(other))),
+        "these disks are of different clusters, as when one is from before a restore. Leave out the older: {}",
+        found
+            .iter()
+            .map(|(_, anchors, witness)| format!("{} is of {}", witness.disk, anchors.cluster.unwrap_or_default()))
+            .join(", ")
+    );
     for (.., witness) in found.extract_if(.., |(_, own, _)| newest.is_none_or(|it| !is_of_same_history(own, &it))) {
         absences.push(format!("{}: its records are of an earlier cluster, or have been given up", witness.disk));
     }
@@ -215,12 +266,29 @@ async fn fold_control_log(witnesses: &Arc<Witnesses>) -> Result<ControlState> {
     Ok(state)
 }
 
-async fn end_of_updates(witnesses: &Arc<Witnesses>, mut end: Position) -> Result<Position> {
-    let mut merge = Merge::after(witnesses, LogName::Updates, end);
-    while let Some(entry) = merge.next().await? {
-        end = entry.position;
-    }
-    Ok(end)
+async fn end_of_updates(witnesses: &Arc<Witnesses>, saved: Position) -> Result<Position> {
+    updates_after(witnesses, saved, saved).try_fold(saved, async |_, entry| Ok(entry.position)).await
+}
+
+/// The updates after a position. If a loss is accepted, those that no witness has are omitted, but none that are `saved`
+/// in a checkpoint: an empty graph is no stand-in for a store that cannot be read.
+fn updates_after(
+    witnesses: &Arc<Witnesses>,
+    after: Position,
+    saved: Position,
+) -> impl stream::Stream<Item = Result<Entry>> + use<> {
+    let (merge, accepts_loss) = (Merge::after(witnesses, LogName::Updates, after), witnesses.accepts_loss);
+    let omit = |position| {
+        let omission = Omission { reason: "no witness has it".into(), may_lose_updates: true, is_accepted: true };
+        Entry { position, payload: Record::Omitted(omission).encode() }
+    };
+    let stretches = stream::try_unfold((merge, after), move |(mut merge, last)| async move {
+        let next = if accepts_loss && last >= saved { merge.next_held().await? } else { merge.next().await? };
+        anyhow::Ok(next.map(|entry @ Entry { position, .. }| {
+            (stream::iter((last + 1..position).map(omit).chain([entry]).map(Ok)), (merge, position))
+        }))
+    });
+    stretches.try_flatten()
 }
 
 /// The positions that the cluster has from a backup, and keeps in the store.
@@ -233,6 +301,19 @@ fn restored(state: &ControlState) -> std::ops::RangeInclusive<Position> {
 mod tests {
     use super::super::merge::tests::witness;
     use super::*;
+
+    #[tokio::test]
+    async fn a_gap_after_the_newest_checkpoint_is_left_out_only_if_the_loss_is_accepted() {
+        for (accepts_loss, saved, omitted) in [(true, 1, Some(vec![2, 3])), (true, 2, None), (false, 1, None)] {
+            let folder = tempfile::tempdir().unwrap();
+            let kept = [1, 4].into_iter().map(|position| (Record::Advance(0).encode(), position));
+            let heard = vec![witness(folder.path(), LogName::Updates, kept).await];
+            let updates = updates_after(&Arc::new(Witnesses { heard, listed: 1, accepts_loss }), 0, saved);
+            let is_omitted = |entry: &Entry| matches!(Record::decode(&entry.payload), Ok(Record::Omitted(_)));
+            let entries = updates.try_collect::<Vec<_>>().await.ok();
+            assert_eq!(entries.map(|it| it.into_iter().filter(is_omitted).map(|it| it.position).collect()), omitted);
+        }
+    }
 
     #[tokio::test]
     async fn the_control_log_is_folded_from_its_last_snapshot_with_the_records_that_came_before_that_was_logged() {

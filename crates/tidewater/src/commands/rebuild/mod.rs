@@ -9,17 +9,17 @@ mod merge;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tidewater_cluster::control::Control;
-use tidewater_model::ClusterId;
+use tidewater_model::hash::Digest;
 use tidewater_protocol::control::Held;
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use self::disks::{Disk, DiskService};
 use self::history::History;
 use super::backup::Plan;
-use super::backup::archive::{Archive, Backup, Manifest};
+use super::backup::archive::{Archive, Backup, INHERITANCE, Manifest};
 use super::{backup, restore, up};
 use crate::node;
 use crate::settings::{self, Settings, Written, required};
@@ -53,10 +53,8 @@ pub async fn run(Arguments { dir, into, witness, accept_loss, common }: Argument
     let is_unused = control.read(|state| state.term() == 0);
     ensure!(is_unused, "a cluster has run on {into}, and a rebuild never replaces data; choose other logs");
 
-    let (place, backup, held) = back_up(&settings, &witness, accept_loss).await?;
-    restore::ensure_unused(&control, &backup).await?;
-    control.inherit(&held).await?;
-    let cluster = restore::restore(&control, &backup).await?;
+    let (place, backup, _) = back_up(&settings, &witness, accept_loss).await?;
+    let cluster = restore::restore(&control, &backup, None).await?;
     println!("Rebuilt the logs to position {} in {into}, as cluster {cluster}.", backup.manifest.cutoff);
     println!("Stop every node, set `log` to {into}, and start them again. Then restart the clients.");
     println!("The old logs are as they were. Once the cluster runs, you may delete them and the backup in {place}.");
@@ -72,6 +70,8 @@ pub async fn back_up(
 ) -> Result<(Written<StoreSpec>, Backup, Held)> {
     let host = node::host(settings, None)?;
     let coordinators = required(&settings.cluster.coordinators, "cluster", "coordinators")?;
+    let store = required(&settings.cluster.store, "cluster", "store")?;
+    let region = settings.gateway.region.as_ref().map(ToString::to_string);
     loop {
         let disks = match folders {
             [] => coordinators
@@ -80,23 +80,50 @@ pub async fn back_up(
                 .collect(),
             _ => try_join_all(folders.iter().map(|folder| open_folder(folder))).await?.into_iter().flatten().collect(),
         };
-        let history = History::gather(&host, disks, coordinators.len(), accepts_loss).await?;
-        let held = &history.held;
-        let place = place_in(required(&settings.cluster.store, "cluster", "store")?, held.cluster)?;
+        let history = History::gather(&host, disks, coordinators.len(), region.clone(), accepts_loss).await?;
+        let plan @ Plan { held, .. } = history.plan()?;
+        let place = place_in(store, &format!("rebuilds/{}", held.cluster))?;
         let archive = Archive::create(place.clone())?;
         // A command that was interrupted has left this backup, and only the same one can finish its restore.
         let earlier = Archive::open(place.clone())?.read().await.ok();
-        let is_current =
-            |it: &Manifest| (it.cutoff, it.superstep, &it.skipped) == (held.log_end, held.superstep, &held.skipped);
+        let is_current = |it: &Manifest| {
+            (it.cutoff, it.superstep, &it.skipped) == (held.log_end, held.superstep, &held.skipped)
+                && it.objects.get(INHERITANCE).copied() == plan.inheritance.map(|own| Digest::of(&own.encode()))
+        };
         if !earlier.is_some_and(|it| is_current(&it.manifest)) {
-            let plan =
-                Plan { id: getrandom::u64()?, held, vouched: history.vouched(), cutoff: held.log_end, accepts_loss };
-            backup::write(&history, &archive, &archive.occupant().await?, plan, async |_| Ok(())).await?;
+            write(&history, &archive, plan).await?;
         }
+        keep_graph_before_leap(&history, store).await?;
         if history.seal().await? {
             return Ok((place, archive.read().await?, held.clone()));
         }
     }
+}
+
+/// Only a rebuild of this very cluster writes to the place, and it goes back with a cold copy's store. So whatever is
+/// there is of the same history.
+async fn write(history: &History, archive: &Archive, plan: Plan<'_>) -> Result<()> {
+    backup::write(history, archive, &archive.occupant().await?, plan, async |_| Ok(())).await.map(drop)
+}
+
+/// The new logs begin after any leap of stream time. So the way back from one is kept as a backup of its own.
+async fn keep_graph_before_leap(history: &History, store: &StoreSpec) -> Result<()> {
+    let Some(cutoff) = history.position_before_leap() else { return Ok(()) };
+    let plan = Plan { cutoff, inheritance: None, ..history.plan()? };
+    let place = place_in(store, &format!("before-leaps/{}-{cutoff}", plan.held.cluster))?;
+    match write(history, &Archive::create(place.clone())?, plan).await {
+        Ok(()) => println!(
+            "Stream time leapt after position {cutoff}. If the dates were wrong, restore the graph from before that, which is \
+             backed up in {place}"
+        ),
+        Err(error) if plan.accepts_loss => eprintln!("The graph from before a leap of stream time is lost: {error:#}"),
+        Err(error) => {
+            bail!(
+                "the graph from before a leap of stream time cannot be kept: {error:#}. With --accept-loss it is given up"
+            )
+        }
+    }
+    Ok(())
 }
 
 /// `None` if it is not there.
@@ -111,8 +138,7 @@ async fn open_folder(folder: &Path) -> Result<Option<Disk>> {
     Ok(Some(Disk::Folder { path, service: DiskService::new(disk)? }))
 }
 
-fn place_in(store: &StoreSpec, cluster: ClusterId) -> Result<Written<StoreSpec>> {
-    let own = format!("rebuilds/{cluster}");
+fn place_in(store: &StoreSpec, own: &str) -> Result<Written<StoreSpec>> {
     match store {
         StoreSpec::Folder(folder) => Written::of(folder.join(own).display()),
         StoreSpec::S3 { bucket, prefix, endpoints } => {

@@ -54,6 +54,11 @@ impl Folder {
         self.path.join(name)
     }
 
+    /// Where cases and snapshots are, unless the settings name another place.
+    pub fn past(&self) -> PathBuf {
+        self.join("past")
+    }
+
     /// Replaces a file, so that a reader sees all of the old one or all of the new.
     pub fn replace(&self, name: &str, content: &str) -> Result<()> {
         let (path, draft) = (self.join(name), self.join(format!("{name}.new")));

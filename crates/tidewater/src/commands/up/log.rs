@@ -67,7 +67,8 @@ impl LogChoice {
                 let jars = spawn_blocking(Jars::fetch).await??;
                 folder.insist_on_log("kafka")?;
                 let (keys, login) = has_tokens.then(|| security::for_kafka(folder)).transpose()?.unzip();
-                let kafka = started.insert(kafka::start(folder, port, jars, LocalOptions { keys, has_zones }).await?);
+                let options = LocalOptions { keys, has_zones };
+                let kafka = started.insert(kafka::start(folder, port, jars, options, rebuilds.pending_number()).await?);
                 let login = login.map(|file| format!("?properties={}", file.display())).unwrap_or_default();
                 Written::of(format!("kafka://{}{login}", kafka.brokers()))?
             }

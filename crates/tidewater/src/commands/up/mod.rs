@@ -44,6 +44,7 @@ use crate::settings::{self, Settings, Written};
 use crate::supervisor::{RunningNodes, Supervisor, stop_requested};
 
 const SETTINGS_FILE: &str = "tidewater.toml";
+const STORE_FOLDER: &str = "data/store";
 const MODEL_FILE: &str = "model.json";
 pub const REPORT_FILE: &str = "cluster.json";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -158,7 +159,8 @@ async fn operate(
         node::refuse_bypass(&settings)?;
     }
     let addresses = Addresses::from_port(port).await?;
-    let rebuilds = Rebuilds::read(folder)?;
+    let mut rebuilds = Rebuilds::read(folder)?;
+    let backup = rebuilds.begin(folder, backup)?;
     let has_tokens = settings.gateway.tokens.is_some();
     settings.cluster.log = Some(log.provide(folder, port, has_tokens, has_zones, &rebuilds, kafka).await?);
     complete(&mut settings, folder, &addresses, workers * u32::from(replicas))?;
@@ -182,7 +184,7 @@ async fn operate(
             .map_err(node::site_failure)?;
     }
     if let Some(backup) = backup {
-        restored::restore_into(folder, &control, &backup).await?;
+        restored::restore_into(folder, &control, &backup, &settings).await?;
     }
     rebuilds.finish(folder, &control).await?;
     remembered::fill_in(&mut settings, folder, &control)?;
@@ -236,7 +238,7 @@ fn complete(settings: &mut Settings, folder: &Folder, addresses: &Addresses, wor
     // Clusters side by side reuse each other's ports, so each needs a name of its own.
     let name = format!("local-{:016x}", checksum(0, folder.path().as_os_str().as_encoded_bytes()));
     cluster.name.get_or_insert(Written::of(name)?);
-    cluster.store.get_or_insert(Written::of(folder.join("data/store").display())?);
+    cluster.store.get_or_insert(Written::of(folder.join(STORE_FOLDER).display())?);
     cluster.coordinators = Some(addresses.coordinators.iter().map(Written::of).collect::<Result<_>>()?);
     coordinator.dir = None;
 

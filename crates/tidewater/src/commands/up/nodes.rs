@@ -97,7 +97,7 @@ impl<'a> Planner<'a> {
         let name = format!("gateway-{number}");
         let audit = self.folder.join(format!("data/{name}.audit"));
         let audit = (!self.has_audit_log).then(|| format!("--audit={}", audit.display()));
-        let past = (!self.has_past).then(|| format!("--past={}", self.folder.join("past").display()));
+        let past = (!self.has_past).then(|| format!("--past={}", self.folder.past().display()));
         self.node(
             "gateway",
             name,

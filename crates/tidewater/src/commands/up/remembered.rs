@@ -13,7 +13,9 @@ const REGION_FILE: &str = "data/region";
 
 /// Fills in the window that the cluster has and the region that it was last given, or notes a new region.
 pub fn fill_in(settings: &mut Settings, folder: &Folder, control: &Control) -> Result<()> {
-    if let Some(seconds) = control.read(|state| state.cluster_settings().and_then(|cluster| cluster.window)) {
+    // A cluster that has just been restored or rebuilt has had no epoch yet.
+    let restored = control.read(|state| state.restoration()?.window);
+    if let Some(seconds) = control.read(|state| state.cluster_settings()?.window).or(restored) {
         settings.engine.window.get_or_insert(Written::of(format!("{seconds}s"))?);
     }
     if let Some(region) = &settings.gateway.region {

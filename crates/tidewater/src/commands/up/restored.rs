@@ -1,31 +1,28 @@
 //! A local cluster that comes from a backup. It keeps the backup's settings, as the defaults of every later start.
 //! The backup's programs and model are only for the first, since the cluster then knows what it serves.
 
-use std::fs;
-
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewater_cluster::control::Control;
 use tidewater_compute::Catalog;
 
 use super::folder::Folder;
 use crate::commands::backup::archive::{Backup, MODEL, SETTINGS};
 use crate::commands::restore::{ensure_unused, restore};
-use crate::settings::Settings;
+use crate::settings::{Settings, Written};
 
 const SETTINGS_FILE: &str = "data/restored-settings.toml";
 const MODEL_FILE: &str = "data/restored-model.json";
 
-pub async fn restore_into(folder: &Folder, control: &Control, backup: &Backup) -> Result<()> {
+pub async fn restore_into(folder: &Folder, control: &Control, backup: &Backup, settings: &Settings) -> Result<()> {
     ensure_unused(control, backup).await?;
     for (name, file) in [(SETTINGS, SETTINGS_FILE), (MODEL, MODEL_FILE)] {
         folder.remove(file)?;
-        if backup.manifest.objects.contains_key(name) {
-            let (path, text) = (folder.join(file), backup.get(name).await?);
-            let written = fs::write(&path, text).and_then(|()| fs::File::open(&path)?.sync_all());
-            written.with_context(|| format!("cannot write {}", path.display()))?;
+        if let Some(text) = backup.get_if_listed(name).await? {
+            folder.replace_durably(file, text)?;
         }
     }
-    let cluster = restore(control, backup).await?;
+    let past = settings.gateway.past.clone().map_or_else(|| Written::of(folder.past().display()), Ok)?;
+    let cluster = restore(control, backup, Some(&past)).await?;
     tracing::info!("restored the backup to position {}, as cluster {cluster}", backup.manifest.cutoff);
     Ok(())
 }

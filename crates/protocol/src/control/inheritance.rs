@@ -1,0 +1,101 @@
+//! What rebuilt logs take over from the old control log, beyond what any backup holds.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_model::format::{Format, FormatError};
+use tidewater_programs::ProgramSpec;
+
+use super::backups::Held;
+use super::claims::Configuration;
+use super::state::{ControlRecord, ControlState, Orders};
+
+const INHERITANCE: Format = Format { name: "inheritance of rebuilt logs", tag: *b"TWih", version: 1 };
+
+/// The records with which the new control log begins. They are kept as they are logged, so later releases read them too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inheritance(Vec<Vec<u8>>);
+
+impl Inheritance {
+    /// `None` until the cluster has been configured.
+    ///
+    /// Every field of the state is named, so that a new one does not compile until its fate has been decided.
+    pub fn of(state: &ControlState) -> Option<Self> {
+        let ControlState {
+            configured,
+            served,
+            orders,
+            // Every backup has these, from `Held`.
+            declared: _,
+            skipped: _,
+            time_note: _,
+            // These follow from the backup's records.
+            chunks: _,
+            skipped_strays: _,
+            // What this keeps becomes a backup of its own.
+            leap_hold: _,
+            // The nodes say these again.
+            name: _,
+            site: _,
+            enrolled_witnesses: _,
+            listed_by_workers: _,
+            worker_statuses: _,
+            // These belong to the old identity, and end with its logs and epochs.
+            position: _,
+            cluster: _,
+            restoration: _,
+            holds: _,
+            last_backup: _,
+            snapshot_position: _,
+            replicas: _,
+            completed: _,
+            acknowledged: _,
+            handover: _,
+            lost_writes: _,
+            numbering: _,
+            cutoffs: _,
+            leap: _,
+            epochs_claimed: _,
+            claims: _,
+            revision: _,
+            past_programs: _,
+            meetings: _,
+            refused_epochs: _,
+            refused_through: _,
+            term: _,
+            coordinator: _,
+            leased: _,
+            retention: _,
+            history: _,
+            repairs: _,
+        } = state;
+        Some(Self::new(configured.clone()?, served.programs.clone(), orders.clone()))
+    }
+
+    /// As much as an earlier release kept of a cluster whose rebuild it had prepared.
+    pub fn of_held(held: Held) -> Self {
+        Self::new(held.configuration, held.settings.programs, Orders::default())
+    }
+
+    fn new(configuration: Configuration, served: Vec<ProgramSpec>, orders: Orders) -> Self {
+        let records = [
+            ControlRecord::Inherit { configuration: Box::new(configuration), served },
+            ControlRecord::Orders(Orders { revision: 1, ..orders }),
+        ];
+        Self(records.iter().map(|record| record.encode().into()).collect())
+    }
+
+    /// Logging them again, or after a coordinator has run, changes nothing.
+    pub fn records(&self) -> Result<Vec<ControlRecord>, FormatError> {
+        self.0.iter().map(|record| ControlRecord::decode(record)).collect()
+    }
+
+    /// As a rebuild's backup holds it.
+    pub fn encode(&self) -> Bytes {
+        INHERITANCE.encode(self)
+    }
+
+    /// The inverse of [`Inheritance::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        INHERITANCE.decode(bytes)
+    }
+}
