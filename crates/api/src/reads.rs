@@ -21,12 +21,18 @@ pub const PACKED_ACTIVITY_COLUMN: &str = "packed";
 #[into_params(parameter_in = Query)]
 pub struct Wanted {
     /// Only this superstep or a later one. A read without it is no older than any gateway's earlier answers.
+    #[serde(skip_serializing_if = "is_no_floor")]
     pub min_superstep: u64,
     /// Only a superstep that includes this position of the log.
     pub min_cutoff: u64,
     /// How long to wait for such a superstep before answering 503.
     #[param(default = 5000)]
     pub wait_ms: u64,
+}
+
+/// A gateway takes `min_superstep=0` as leave to answer from any superstep, however old, so 0 is never sent.
+fn is_no_floor(min_superstep: &u64) -> bool {
+    *min_superstep == 0
 }
 
 impl Wanted {

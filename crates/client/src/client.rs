@@ -342,6 +342,16 @@ impl Client {
         self.session.read("/v1/status", &[("workers", "true")], wanted).await
     }
 
+    /// The last state that some gateway knows, for when none can confirm that its own is the latest. Unlike any other
+    /// read, it may be older than what another client has been shown.
+    pub async fn last_known_status(&self, by_worker: bool) -> Result<Stamped<Status>, Error> {
+        let asking = self.session.persist(answer_limit(Wanted::LATEST), |at| async move {
+            let floor = [("min_superstep", self.session.not_behind(Wanted::LATEST).min_superstep)];
+            at.fetch(at.request(Method::GET, "/v1/status").query(&floor).query(&[("workers", by_worker)])).await
+        });
+        asking.await
+    }
+
     /// A model that the cluster runs, by the digest that the status gives, read as JSON.
     pub async fn model<T: DeserializeOwned>(&self, digest: &str) -> Result<T, Error> {
         let path = &format!("/v1/models/{digest}");

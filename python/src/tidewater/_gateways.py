@@ -2,6 +2,7 @@
 
 import copy
 import random
+import re
 import time
 from collections.abc import Mapping, Sequence
 from functools import partial
@@ -17,12 +18,14 @@ from .errors import OtherCluster, Refused, TidewaterError, Unreachable
 CONNECT_LIMIT_SECONDS = 3.0
 # A gateway waits up to five seconds for a superstep before it answers.
 SILENCE_LIMIT_SECONDS = 15.0
-# It may then work this long at explaining every member of a ring.
-EVIDENCE_LIMIT_SECONDS = 30.0
+# An inquiry or an export may then wait for its turn and for a pin, before a gateway works at it for up to 30 s.
+INQUIRY_LIMIT_SECONDS = 60.0
 PAUSE_MIN_SECONDS = 0.01
 PAUSE_MAX_SECONDS = 1.0
 IDLE_CONNECTIONS_MAX = 16
 CLUSTER_HEADER = "Tidewater-Cluster"
+# The requests that need a pin.
+INQUIRIES = re.compile(r"/v1/(query|lookup|suspects|export/|rings/|subscribers/\d+/)")
 
 Query = Mapping[str, int | str | None]
 
@@ -98,7 +101,7 @@ class Gateways:
     def _attempt(
         self, url: str, target: str, body: bytes | None, media_type: str, streamed: bool
     ) -> urllib3.BaseHTTPResponse:
-        work = EVIDENCE_LIMIT_SECONDS if target.partition("?")[0].endswith("/evidence") else 0.0
+        work = INQUIRY_LIMIT_SECONDS if INQUIRIES.match(target) else 0.0
         try:
             response = self._pool.get().request(
                 "GET" if body is None else "POST",

@@ -360,7 +360,8 @@ class Client:
 
     def _ask(self, path: str, query: Query, body: bytes | None = None) -> urllib3.BaseHTTPResponse:
         floor = self._floor
-        wanted = {"min_superstep": floor.superstep, "min_cutoff": floor.cutoff}
+        # A floor of 0 would let a gateway that is cut off answer from before what others have shown.
+        wanted = {"min_superstep": floor.superstep or None, "min_cutoff": floor.cutoff}
         response = self._gateways.request(path, {**query, **wanted}, body)
         self._raise_floor(int(response.headers["Tidewater-Superstep"]), int(response.headers["Tidewater-Cutoff"]))
         return response

@@ -26,7 +26,17 @@ pub async fn run(Arguments { workers, output, connection }: Arguments) -> Result
     let client = connection.client()?;
     let answer =
         if workers { client.status_by_worker(Wanted::LATEST).await } else { client.status(Wanted::LATEST).await };
-    output.print(&answer?, |answer| {
+    // An operator needs the state most when the logs are out of reach.
+    let answer = match answer {
+        Err(error) if error.is_temporary() => {
+            let known = client.with_patience(Duration::from_millis(1)).last_known_status(workers).await;
+            let known = known.map_err(|_| error.clone())?;
+            eprintln!("These are the last figures that one gateway knows, and the cluster may be further: {error}");
+            known
+        }
+        answer => answer?,
+    };
+    output.print(&answer, |answer| {
         let mut parts = vec![overview(answer)];
         match &answer.value.replicas[..] {
             [] | [_] => parts.extend(workers.then(|| by_worker(&answer.value.workers))),

@@ -67,5 +67,21 @@ async fn without_the_control_log_every_read_needs_a_floor_and_0_will_do() {
         refusal.await.unwrap().assert_refused(503, "brought no min_superstep");
     }
     assert_eq!(get(&cluster, "/v1/status?min_superstep=0").await.status, 200);
+
+    // A new client has no floor, and the last known status gives it none.
+    let client = cluster.client().with_patience(std::time::Duration::ZERO);
+    client.with_patience(PATIENCE).last_known_status(false).await.unwrap();
+    let refusals = tokio::join!(
+        async { client.subscriber(1, Wanted::LATEST).await.err() },
+        async { client.lookup(&[1], Wanted::LATEST).await.err() },
+        async { client.status(Wanted::LATEST).await.err() },
+    );
+    for refusal in <[_; 3]>::from(refusals) {
+        assert!(refusal.expect("it was answered").to_string().contains("brought no min_superstep"));
+    }
+    std::thread::scope(|threads| {
+        threads.spawn(|| run(&cluster, &["get", "1"]).unwrap_err());
+        assert!(run(&cluster, &["status"]).unwrap().contains("10 edges"));
+    });
     others.iter().for_each(tidewater_harness::Node::thaw);
 }
