@@ -4,31 +4,59 @@ import io
 from collections.abc import Sequence
 
 import msgspec
+import msgspec.inspect
 import pandas as pd
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
 
-_IDS = {"id", "community", "label", "src", "dst"}
+_IDS = {"id", "community", "label", "src", "dst", "contacts", "lowest_open", "highest", "missing", "cleared", "next"}
 _FIELDS = ("duration", "kind", "answered", "imei", "cell")
 
 
-def to_arrow(rows: Sequence[msgspec.Struct]) -> pa.Table:
-    """Any list in an answer, such as a ring's members or edges, as a table. Ids are always uint64."""
-    names = rows[0].__struct_fields__ if rows else ()
-    return pa.table(
-        {name: pa.array([getattr(row, name) for row in rows], pa.uint64() if name in _IDS else None) for name in names}
-    )
+def to_arrow(rows: Sequence[msgspec.Struct | int | str]) -> pa.Table:
+    """Any list in an answer, such as a ring's members or edges, as a table. Ids are always uint64.
+
+    A list of bare ids gives the one column `id`, and a list of texts the column `value`.
+    """
+    if not rows:
+        return pa.table({})
+    if not isinstance(rows[0], msgspec.Struct):
+        return pa.table({"id": pa.array(rows, pa.uint64())} if isinstance(rows[0], int) else {"value": rows})
+    schema = pa.schema(_arrow_type("", msgspec.inspect.type_info(type(rows[0]))))
+    return pa.Table.from_pylist(msgspec.to_builtins(list(rows)), schema)
 
 
-def to_pandas(rows: Sequence[msgspec.Struct]) -> pd.DataFrame:
+def _arrow_type(name: str, annotation: msgspec.inspect.Type) -> pa.DataType:
+    """The type of the field with this name and annotation. Arrow's own guess cannot hold an id of 2^63 or more."""
+    match annotation:
+        case msgspec.inspect.StructType(fields=fields):
+            return pa.struct([(field.name, _arrow_type(field.name, field.type)) for field in fields])
+        case msgspec.inspect.ListType(item_type=item):
+            return pa.list_(_arrow_type(name, item))
+        case msgspec.inspect.DictType(value_type=value):
+            return pa.map_(pa.string(), _arrow_type(name, value))
+        case msgspec.inspect.UnionType(types=(present, msgspec.inspect.NoneType())):
+            return _arrow_type(name, present)
+        case msgspec.inspect.IntType():
+            return pa.uint64() if name in _IDS else pa.int64()
+        case msgspec.inspect.FloatType():
+            return pa.float64()
+        case msgspec.inspect.BoolType():
+            return pa.bool_()
+        case msgspec.inspect.StrType():
+            return pa.string()
+    raise TypeError(f"no answer has a field like `{name}`")
+
+
+def to_pandas(rows: Sequence[msgspec.Struct | int | str]) -> pd.DataFrame:
     """The same as a frame."""
     frame: pd.DataFrame = to_arrow(rows).to_pandas()
     return frame
 
 
 def _checked_calls(calls: pa.Table | pd.DataFrame, fields: Sequence[str] = ()) -> pa.Table:
-    table = pa.Table.from_pandas(calls, preserve_index=False) if isinstance(calls, pd.DataFrame) else pa.table(calls)
+    table = _from_frame(calls) if isinstance(calls, pd.DataFrame) else pa.table(calls)
     columns = {}
     for name, kind in [("src", pa.uint64()), ("dst", pa.uint64()), ("weight", pa.uint32()), ("time", pa.uint32())]:
         column = _column(table, name)
@@ -46,6 +74,22 @@ def _checked_calls(calls: pa.Table | pd.DataFrame, fields: Sequence[str] = ()) -
     for name in _FIELDS if fields else ():
         columns[name] = _field(name, _column(table, name)) if name in fields else pa.nulls(table.num_rows, pa.string())
     return pa.table(columns)
+
+
+def _from_frame(frame: pd.DataFrame) -> pa.Table:
+    """A named level of the index counts as a column, as after `set_index("time")`, unless a column has its name."""
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    columns, names = table.columns, table.column_names
+    for level, label in enumerate(frame.index.names):
+        name = str(label).strip().lower()
+        if name in ("src", "dst", "weight", "time", *_FIELDS) and _column(table, name) is None:
+            columns.append(pa.array(frame.index.get_level_values(level), from_pandas=True))
+            names.append(name)
+    table = pa.table(columns, names=names)
+    levels = map(frame.index.get_level_values, range(frame.index.nlevels))
+    if _column(table, "time") is None and any(isinstance(it, pd.DatetimeIndex | pd.PeriodIndex) for it in levels):
+        raise ValueError("the index holds times, but is not called `time`; rename it, or drop it to date the calls now")
+    return table
 
 
 def _column(table: pa.Table, name: str) -> pa.ChunkedArray | None:
@@ -67,6 +111,10 @@ def _field(name: str, column: pa.ChunkedArray | None) -> pa.ChunkedArray:
         elif pa.types.is_floating(column.type):
             # The cast back refuses a number that is so long that its float may have rounded it.
             column = column.cast(pa.int64()).cast(column.type).cast(pa.int64())
+        elif pa.types.is_decimal(column.type):
+            column = column.cast(pa.uint64())
+        elif pa.types.is_temporal(column.type) or isinstance(column.type, pa.BaseExtensionType):
+            raise ValueError(f"the column `{name}` has the type {column.type}; give whole numbers or text")
         return column.cast(pa.string())
     except pa.ArrowException as error:
         raise ValueError(f"the column `{name}` does not hold exact whole numbers or text: {error}") from error

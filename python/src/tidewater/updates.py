@@ -1,5 +1,6 @@
 """Changes to the graph. The client gives each one its id as it sends it."""
 
+import math
 from typing import Any, Literal
 
 from msgspec import Struct
@@ -62,5 +63,9 @@ Update = Insert | Expire | Flag | Clear | Unflag | OnlyIf
 def _as_row(fields: dict[str, Any]) -> dict[str, Any]:
     """An update's fields, as `msgspec.to_builtins` gives them, in the shape that the API takes."""
     if "state" not in fields:
+        # JSON would have these as null, which stands for a weight of 1 and for the present.
+        for name in ("weight", "time"):
+            if isinstance(value := fields.get(name), float) and not math.isfinite(value):
+                raise ValueError(f"a call's `{name}` is {value}")
         return fields
     return {**fields["mark"], "op": f"{fields['mark']['op']}_if_{fields['state']}"}
