@@ -38,15 +38,6 @@ pub(crate) mod read_common_floor {
 
     /// How long after the control log a worker may take to tell of a superstep, before it is asked.
     pub(crate) const NEWS_PATIENCE: Duration = Duration::from_millis(50);
-    /// How long the way that won the last search is left to itself, if that was a poll,
-    pub(crate) const POLL_HEAD_START: Duration = Duration::from_millis(8);
-    /// and if it was the log.
-    pub(crate) const LOG_HEAD_START: Duration = Duration::from_millis(1);
-    /// While reads come, the log's true end is found this often whichever way wins.
-    pub(crate) const PROOF_INTERVAL: Duration = Duration::from_secs(5);
-    /// A poll counts for this long after that. Witnesses that are cut off with this gateway cannot tell it that an operator
-    /// has replaced them.
-    pub(crate) const PROOF_LIFETIME: Duration = Duration::from_secs(15);
     pub(crate) const CROWD_PAUSE: Duration = Duration::from_micros(100);
 }
 

@@ -66,7 +66,6 @@ use crate::state::GatewayState;
 ///     insecure: false,
 ///     numbering: "GB".parse()?,
 ///     imports_in_store_only: false,
-///     poll_for_floor: false,
 /// };
 /// let no_shadows = std::sync::Arc::new(|_: &[_], _| Err("no other programs can be tried".to_owned()));
 /// let gateway = Gateway::new(host, None, &config, no_shadows, Scorers::default())?;
@@ -78,7 +77,6 @@ pub struct Gateway {
     state: GatewayState,
     tls: Option<TlsAcceptor>,
     insecure: bool,
-    poll_for_floor: bool,
 }
 
 impl Gateway {
@@ -95,7 +93,6 @@ impl Gateway {
             state: GatewayState::new(host, past, Security::open(config)?, resolve_programs, scorers, config),
             tls,
             insecure: config.insecure,
-            poll_for_floor: config.poll_for_floor,
         })
     }
 
@@ -108,7 +105,7 @@ impl Gateway {
         let hosts = if self.insecure { Hosts::Any } else { Hosts::Loopback };
         let router = Arc::new(routes::Dispatcher::new(&self.state, hosts, is_local || self.insecure));
         tokio::select! {
-            failure = self.state.follow_cluster(admission, self.poll_for_floor) => failure,
+            failure = self.state.follow_cluster(admission) => failure,
             never = self.state.security().run() => match never {},
             never = server::serve(listener, self.tls.clone(), self.state.security(), router) => match never {},
         }

@@ -102,15 +102,12 @@ impl GatewayState {
     }
 
     /// Joins the cluster, and stays with it for as long as the control log can be followed.
-    pub async fn follow_cluster(&self, admission: impl Future<Output = ()>, poll_for_floor: bool) -> ControlError {
+    pub async fn follow_cluster(&self, admission: impl Future<Output = ()>) -> ControlError {
         let frontend = match self.0.cluster.connect(admission).await {
             Ok(frontend) => frontend,
             Err(error) => return error,
         };
         let reader = &frontend.reader;
-        if poll_for_floor {
-            reader.allow_polls_for_floor();
-        }
         tokio::select! {
             failure = reader.control().failure() => failure,
             never = self.0.timeline.follow(&self.0.cluster, &frontend) => match never {},

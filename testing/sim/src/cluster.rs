@@ -270,12 +270,7 @@ impl Cluster {
         let cluster = Arc::clone(self);
         process.compute(async move {
             match Frontend::connect(host).await {
-                Ok(frontend) => {
-                    if cluster.setup.lock().poll_for_floor {
-                        frontend.reader.allow_polls_for_floor();
-                    }
-                    cluster.nodes.lock()[number].frontend = Some(frontend);
-                }
+                Ok(frontend) => cluster.nodes.lock()[number].frontend = Some(frontend),
                 Err(error) => tracing::error!("a gateway has stopped: {error}"),
             }
         });

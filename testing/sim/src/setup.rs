@@ -25,8 +25,6 @@ pub(crate) struct Setup {
     pub coordinators: usize,
     /// Whether the coordinators' own settings list them, and not only the workers'.
     pub are_coordinators_told: bool,
-    /// Whether gateways may find the common floor by a poll.
-    pub poll_for_floor: bool,
     /// Nodes are dealt out among them in turn.
     pub machines: usize,
     pub settings: Settings,
@@ -61,7 +59,6 @@ impl Setup {
             spares,
             coordinators: 2,
             are_coordinators_told: true,
-            poll_for_floor: false,
             machines: rng.usize(2..=workers + 2),
             settings,
             is_shuffled,

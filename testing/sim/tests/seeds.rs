@@ -406,8 +406,8 @@ fn a_read_with_no_floor_never_goes_back_and_outlasts_the_leader() {
 }
 
 #[test]
-fn a_floor_that_is_found_by_a_poll_never_goes_back() {
-    passes(Scenario::PolledFloor, 20, &["floors found by a poll", "supersteps shown without their leader"]);
+fn a_gateway_that_is_behind_together_with_other_nodes_never_goes_back() {
+    passes(Scenario::HiddenFloor, 20, &["supersteps shown without their leader"]);
 }
 
 #[test]

@@ -539,18 +539,6 @@ pub const BUGS: &[Bug] = &[
         replace: "self.next.with(std::mem::take).floor.update(|it| *it = Some(floor)); if search.reads >= CROWD {",
     },
     Bug {
-        name: "A poll for the floor makes do with half of the coordinators",
-        file: "crates/frontend/src/read/floor_poll.rs",
-        find: "ends.len() <= witnesses.len() / 2",
-        replace: "ends.len() < witnesses.len().div_ceil(2)",
-    },
-    Bug {
-        name: "A poll for the floor asks the leader and not its backup",
-        file: "crates/frontend/src/read/floor_poll.rs",
-        find: "&epoch.announcers(),",
-        replace: "&epoch.announcers()[..1],",
-    },
-    Bug {
         name: "Nobody tells the workers of a superstep that their lost leader has logged as complete",
         file: "crates/frontend/src/read/common_floor.rs",
         find: "if has_come(&completion) {",

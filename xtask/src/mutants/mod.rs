@@ -28,7 +28,7 @@ const SCENARIOS: &[(&str, u64)] = &[
     ("needless-repairs", 120),
     ("repaired-losses", 120),
     ("common-floor", 60),
-    ("polled-floor", 20),
+    ("hidden-floor", 20),
     ("overlapping-supersteps", 30),
     ("slow-link", 20),
     ("long-patchy-store", 10),

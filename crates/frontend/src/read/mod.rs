@@ -8,7 +8,6 @@
 
 mod common_floor;
 mod comparison;
-mod floor_poll;
 mod lookups;
 mod pin;
 mod replica;
@@ -192,15 +191,6 @@ impl Reader {
             common_floor,
             _tasks,
         }))
-    }
-
-    /// Lets reads without a floor find one by asking nodes, which takes about 3 ms where an append to Kafka takes 10.
-    ///
-    /// It is off by default, because such a read can then go back if most coordinators are replaced within 15 s of being
-    /// cut off together with this gateway. Turn it on where clients cannot bring a floor, and operators will wait that
-    /// long. See `journal/single-reads.md`.
-    pub fn allow_polls_for_floor(&self) {
-        self.0.common_floor.allow_polls();
     }
 
     /// The control log: the settings, whether the cluster has halted, and the operators' orders.

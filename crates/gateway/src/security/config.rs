@@ -26,6 +26,4 @@ pub struct GatewayConfig {
     /// a call. It is off because the rows are then only as safe as the store, as after trimming. Turn it on for an import
     /// that those disks cannot hold. See `journal/drill.md`.
     pub imports_in_store_only: bool,
-    /// See [`Reader::allow_polls_for_floor`](tidewater_frontend::Reader::allow_polls_for_floor).
-    pub poll_for_floor: bool,
 }

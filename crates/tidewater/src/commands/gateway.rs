@@ -81,6 +81,9 @@ fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> 
         _ => return Err(fatal(anyhow!("HTTPS needs both --certificate and --key"))),
     };
     let audit_file = settings.audit.unwrap_or("tidewater-audit.log".into());
+    if settings.poll_for_floor == Some(true) {
+        tracing::warn!("poll_for_floor has no effect, since it could let a read go back; remove it from the settings");
+    }
     Ok(GatewayConfig {
         tls,
         tokens_file: settings.tokens,
@@ -88,7 +91,6 @@ fn config(settings: settings::Gateway, insecure: bool) -> Result<GatewayConfig> 
         audit_file,
         insecure,
         imports_in_store_only: settings.imports_in_store_only == Some(true),
-        poll_for_floor: settings.poll_for_floor == Some(true),
         numbering: settings.region.as_deref().copied().unwrap_or_default(),
     })
 }

@@ -269,9 +269,8 @@ pub struct Gateway {
     /// as the store, as after trimming [default: false]
     #[arg(long, env = "TIDEWATER_IMPORTS_IN_STORE_ONLY", value_name = "BOOL")]
     pub imports_in_store_only: Option<bool>,
-    /// Answer reads without min_superstep sooner, by asking nodes instead of Kafka. They can then go back if you replace
-    /// most coordinators within 15 s of their being cut off [default: false]
-    #[arg(long, env = "TIDEWATER_POLL_FOR_FLOOR", value_name = "BOOL")]
+    /// Has no effect
+    #[arg(long, env = "TIDEWATER_POLL_FOR_FLOOR", value_name = "BOOL", hide = true)]
     pub poll_for_floor: Option<bool>,
     /// Where reads, flags and administration are recorded [default: tidewater-audit.log]
     #[arg(long, env = "TIDEWATER_AUDIT", value_name = "FILE")]

@@ -189,7 +189,6 @@ fn setup() -> Setup {
         has_fields: false,
         coordinators: 2,
         are_coordinators_told: true,
-        poll_for_floor: false,
         replicas: 1,
         is_replicated: false,
         workers: 3,

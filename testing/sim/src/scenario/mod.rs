@@ -305,8 +305,8 @@ pub enum Scenario {
     SlowLink,
     /// Workers that the store fails for minutes reach it through their peers
     LongPatchyStore,
-    /// A read with no floor does not go back on a gateway that polls nodes which are behind too
-    PolledFloor,
+    /// A read with no floor does not go back on a gateway that is behind together with other nodes
+    HiddenFloor,
     /// Workers and machines are lost one after another, with no new epoch and no failed read
     RepairedLosses,
     /// The same when a machine's next worker is lost during the repair of its last
@@ -413,7 +413,7 @@ impl Scenario {
             Self::Operations => nodes::operations(load).await,
             Self::GreedyReader => readers::greedy_reader(load).await,
             Self::CommonFloor => floors::common_floor(load).await,
-            Self::PolledFloor => scripted::polled_floors::polled_floor(load).await,
+            Self::HiddenFloor => scripted::hidden_floors::hidden_floor(load).await,
             Self::PassedNumber => floors::passed_number(load).await,
             Self::UnheardWorker => healing::unheard_worker(load).await,
             Self::ChangedLog => storage::changed_log(load).await,
@@ -678,7 +678,6 @@ impl Scenario {
         if matches!(self, Self::NoWitness | Self::AbsentWitnesses) {
             setup.are_coordinators_told = rng.bool();
         }
-        setup.poll_for_floor = matches!(self, Self::PolledFloor | Self::ReplicatedStorm | Self::StormSuspicion);
         setup
     }
 

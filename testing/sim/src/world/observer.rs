@@ -44,8 +44,7 @@ pub(super) fn copy_for_record(bytes: &[u8]) -> Bytes {
 pub type Coverage = BTreeMap<&'static str, u64>;
 
 /// The names of the events in nodes' logs that tell of something which nothing else shows.
-const COUNTED_EVENTS: [&str; 6] =
-    ["floors found by a poll", "graphs kept", "imports placed", "plans made", "leaps", "overlapped supersteps"];
+const COUNTED_EVENTS: [&str; 5] = ["graphs kept", "imports placed", "plans made", "leaps", "overlapped supersteps"];
 
 pub(crate) struct Observer {
     scheduler: Scheduler,

@@ -1,4 +1,4 @@
-//! Reads that bring no floor, on a gateway that is behind the control log together with most of the nodes that it polls.
+//! Reads that bring no floor, on a gateway that is behind the control log together with workers or coordinators.
 //! The check `forwards` judges their answers.
 
 use std::time::Duration;
@@ -18,11 +18,11 @@ use crate::world::{Effect, Parties};
 const AHEAD: usize = GATEWAYS[0];
 const BEHIND: usize = GATEWAYS[1];
 
-pub(crate) async fn polled_floor(load: &Load) -> Verdict {
+pub(crate) async fn hidden_floor(load: &Load) -> Verdict {
     warm_up(load).await?;
     shown_without_the_leader(load).await?;
     beside_one_witness(load).await?;
-    beside_witnesses_that_may_have_been_replaced(load, 2 * A_WHILE).await
+    beside_witnesses_that_may_have_been_replaced(load).await
 }
 
 /// Only one gateway reads that a superstep is complete, and it reaches the leader's backup but not the leader.
@@ -60,16 +60,12 @@ async fn beside_one_witness(load: &Load) -> Verdict {
     recovery(load).await
 }
 
-/// The gateway and every coordinator lose the control log. After the `grace`, it must refuse reads without a floor.
-pub(super) async fn beside_witnesses_that_may_have_been_replaced(load: &Load, grace: Duration) -> Verdict {
+/// The gateway and every coordinator lose the control log. It must refuse reads without a floor at once.
+pub(super) async fn beside_witnesses_that_may_have_been_replaced(load: &Load) -> Verdict {
     let cluster = &load.cluster;
     drop(read_behind(cluster).await);
     let apart = Parties::nodes([BEHIND].into_iter().chain(cluster.coordinators()));
-    let waiting = async {
-        cluster.world.sleep(grace).await;
-        ensure_unconfirmed(cluster).await
-    };
-    Fault::between(apart, Parties::CONTROL, Effect::Hold).during(cluster, waiting).await?;
+    Fault::between(apart, Parties::CONTROL, Effect::Hold).during(cluster, ensure_unconfirmed(cluster)).await?;
     recovery(load).await
 }
 
