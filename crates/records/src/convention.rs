@@ -65,10 +65,7 @@ pub(crate) enum Clue {
     /// It is read as national, but might be the printed id of a foreign number that is not valid.
     LikelyNational(VertexId),
     /// It fits both readings.
-    Ambiguous {
-        /// Whether the national reading supposes that a leading zero was lost.
-        lacks_zero: bool,
-    },
+    Ambiguous,
     /// It has not even the length of a national number as those are written.
     OnlyInternational(VertexId),
 }
@@ -98,7 +95,7 @@ impl Tally {
                 self.national += 1;
                 keep(&mut self.national_witnesses, id);
             }
-            Clue::Ambiguous { .. } => self.ambiguous += 1,
+            Clue::Ambiguous => self.ambiguous += 1,
             Clue::OnlyInternational(id) => {
                 self.international += 1;
                 keep(&mut self.international_witnesses, id);
@@ -126,14 +123,4 @@ impl Tally {
             Convention::Unknown
         }
     }
-}
-
-/// How to read the ambiguous numbers of a topic's record, which has no file to be judged by.
-///
-/// A topic has a switch's records and never Tidewater's exports, so they are national. The exception is a reading that
-/// supposes a lost zero, beside a number that shows that this switch writes countries' codes.
-pub(crate) fn preference_in_topic(clues: [Option<Clue>; 2]) -> Option<Preference> {
-    let lacks_zero = clues.contains(&Some(Clue::Ambiguous { lacks_zero: true }));
-    let has_international = clues.iter().any(|clue| matches!(clue, Some(Clue::OnlyInternational(_))));
-    (!(lacks_zero && has_international)).then_some(Preference::National)
 }

@@ -2,7 +2,7 @@
 
 use tidewater_model::{Edge, Fields, Time};
 
-use crate::convention::{Clue, preference_in_topic};
+use crate::convention::Clue;
 use crate::first_times::FirstTimes;
 use crate::json::Object;
 use crate::mapping::{Call, FIELDS, Value, clues};
@@ -78,14 +78,8 @@ impl Decoder {
     /// The same, with the call's fields if it has any.
     pub fn call_with_fields(&self, record: &[u8], own_time: Option<Time>) -> Result<(Edge, Option<Fields>), Flaw> {
         self.with_values(self.unframed(record)?, |values| {
-            let numbering = self.mapping.numbering;
-            let read = |preference| self.mapping.call(values, own_time, |text| numbering.parse(text, preference));
-            let call = match read(self.mapping.if_ambiguous) {
-                Err(flaw) if flaw.is_ambiguous() => {
-                    read(preference_in_topic(clues(values, |text| numbering.clue(text))))
-                }
-                call => call,
-            }?;
+            let Mapping { numbering, if_ambiguous, .. } = self.mapping;
+            let call = self.mapping.call(values, own_time, |text| numbering.parse(text, if_ambiguous))?;
             self.mapping.check_time(values, false).map(|()| (call.edge, call.fields))
         })
     }

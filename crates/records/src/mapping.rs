@@ -34,7 +34,7 @@ pub struct Mapping {
     /// How subscribers are written.
     pub numbering: Numbering,
     /// How to read digits that are a national number and an international one alike. By default a file's
-    /// [`Convention`](crate::Convention) decides, and in a topic they are national.
+    /// [`Convention`](crate::Convention) decides, and in a topic they are refused.
     pub if_ambiguous: Option<Preference>,
     /// Whether the calls' times matter. If not, a file may have none, and its calls then have the time 0.
     pub needs_times: bool,

@@ -194,7 +194,7 @@ impl Numbering {
         let as_printed = plain_id(digits.as_bytes()).filter(|_| digits.len() > SHORT_CODE_DIGITS_MAX)?;
         let usual_national = || possible(&digits, Some(region)).filter(|number| is_usual_form(&digits, number, region));
         match phone_number(&digits, Some(region), None) {
-            Err(NumberFlaw::Ambiguous) => Some(Clue::Ambiguous { lacks_zero: usual_national().is_none() }),
+            Err(NumberFlaw::Ambiguous) => Some(Clue::Ambiguous),
             Err(_) => None,
             // A forged caller in a national file is often valid abroad by chance, and so shows nothing.
             Ok(id) if id == as_printed => usual_national().is_none().then_some(Clue::OnlyInternational(id)),

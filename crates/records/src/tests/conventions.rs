@@ -123,24 +123,19 @@ fn parquet_has_a_convention_too() {
 }
 
 #[test]
-fn in_a_topic_they_are_national_unless_a_zero_is_missing_beside_a_countrys_code() {
-    for (region, record, expected) in [
-        ("US", "6598765432,6598765431", Some(ALABAMA)),
-        ("US", "6598765432,12125550111", Some(ALABAMA)),
-        ("IN", "6598765432,919812345678", Some(916_598_765_432)),
-        ("DE", "15228817386,1713920012", Some(4_915_228_817_386)),
-        ("DE", "33639981234,491713920012", None),
+fn in_a_topic_they_are_refused_unless_a_reading_is_given() {
+    for (region, record, national, international) in [
+        ("US", "6598765432,4155550112", ALABAMA, 6_598_765_432),
+        ("US", "6598765432,12125550111", ALABAMA, 6_598_765_432),
+        ("IN", "6598765432,919812345678", 916_598_765_432, 6_598_765_432),
+        ("DE", "33639981234,491713920012", 4_933_639_981_234, 33_639_981_234),
     ] {
-        let mapping = in_region(region);
-        assert_eq!(
-            mapping.numbering.parse(record.split(',').next().unwrap().as_bytes(), None),
-            Err(NumberFlaw::Ambiguous)
-        );
-        let decoder = Decoder::new(mapping, Encoding::csv(["src", "dst"])).unwrap();
-        assert_eq!(
-            decoder.call(record.as_bytes(), Some(7)).ok().map(|call| call.src),
-            expected,
-            "{record} in {region}"
-        );
+        let read = |if_ambiguous| {
+            let decoder = Decoder::new(Mapping { if_ambiguous, ..in_region(region) }, Encoding::csv(["src", "dst"]));
+            decoder.unwrap().call(record.as_bytes(), Some(7)).map(|call| call.src)
+        };
+        assert!(read(None).is_err_and(|flaw| flaw.is_ambiguous()), "{record} in {region}");
+        assert_eq!(read(Some(Preference::National)), Ok(national));
+        assert_eq!(read(Some(Preference::International)), Ok(international));
     }
 }
