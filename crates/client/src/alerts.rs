@@ -81,7 +81,7 @@ impl<A: DeserializeOwned> Alerts<A> {
                     Err(error) => return Err(error),
                 },
             };
-            let Some(Ok(Event { data, .. })) = events.next().await else {
+            let Some(Ok(Event { data, id, .. })) = events.next().await else {
                 self.events = None;
                 continue;
             };
@@ -89,8 +89,9 @@ impl<A: DeserializeOwned> Alerts<A> {
                 self.events = None;
                 Error::Unexpected(error.to_string())
             })?;
-            self.place = AlertPlace { cluster: self.session.cluster(), superstep: event.superstep() };
-            self.session.saw(event.superstep(), 0);
+            self.place =
+                id.parse().unwrap_or(AlertPlace { cluster: self.session.cluster(), superstep: event.superstep() });
+            self.session.saw(self.place.superstep, 0);
             return Ok(event);
         }
     }

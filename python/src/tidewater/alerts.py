@@ -83,13 +83,15 @@ def _follow(gateways: Gateways, decoder: msgspec.json.Decoder[_E], query: Query,
             after = after if ":" in after else f"{error.expected}:{after}"
             gateways = gateways.anew()
             continue
-        opener = os.getpid()
+        opener, place = os.getpid(), after
         try:
             for line in response:
-                # A gateway writes each event's data as one line.
-                if line.startswith(b"data:") and line.endswith(b"\n"):
+                # A gateway writes each event's id, and then its data as one line.
+                if line.startswith(b"id:"):
+                    place = line.removeprefix(b"id:").strip().decode()
+                elif line.startswith(b"data:") and line.endswith(b"\n"):
                     event = decoder.decode(line.removeprefix(b"data:"))
-                    after = f"{gateways.cluster}:{event.superstep}"
+                    after = place
                     yield msgspec.structs.replace(event, place=after)
                     # After a fork the connection is the parent's, and what a child read from it the parent would miss.
                     if os.getpid() != opener:

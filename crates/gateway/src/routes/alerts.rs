@@ -22,6 +22,7 @@ use tidewater_api::{AlertPlace, Interest, PROGRAM_HEADER, Subscription, Wanted};
 use tidewater_frontend::{Health, ReadError};
 use tidewater_inquiry::Scorers;
 use tidewater_model::{ClusterId, Superstep};
+use tidewater_protocol::control::Numbering;
 use tidewater_protocol::results::{Crossing, Crossings};
 use utoipa::IntoParams;
 
@@ -198,7 +199,7 @@ impl Feed {
             let _turn = if has_news { Some(self.account.queue_for(Resource::AlertSearches).await) } else { None };
             let outcome = self.source.next(if has_news { QUIET_LIMIT } else { Duration::ZERO }).await;
             let events = match &outcome {
-                Ok(run) => self.tell(told, run),
+                Ok(run) => self.tell(told, run, replica.and(self.source.replica()).is_some()),
                 Err(
                     ReadError::NotYet
                     | ReadError::Unconfirmed
@@ -232,13 +233,14 @@ impl Feed {
 
     fn encode<'a>(&self, events: impl IntoIterator<Item = Event<'a>>) -> Vec<u8> {
         let mut text = Vec::new();
-        self.write(&Vec::from_iter(events), &mut text);
+        self.write(&Vec::from_iter(events.into_iter().map(|event| (event.superstep(), event))), &mut text);
         text
     }
 
-    fn write(&self, events: &[Event], text: &mut impl Write) {
-        let written: io::Result<()> = events.iter().try_for_each(|event| {
-            let place = AlertPlace { cluster: Some(self.cluster_id), superstep: event.superstep() };
+    /// Each event comes with the superstep of its id.
+    fn write(&self, events: &[(Superstep, Event)], text: &mut impl Write) {
+        let written: io::Result<()> = events.iter().try_for_each(|&(superstep, ref event)| {
+            let place = AlertPlace { cluster: Some(self.cluster_id), superstep };
             write!(text, "event: {}\nid: {place}\ndata: ", event.name())?;
             serde_json::to_writer(&mut *text, event)?;
             text.write_all(b"\n\n")
@@ -254,13 +256,19 @@ impl Feed {
         (!health.is_up_to_date()).then(|| Event::Delayed { superstep: self.source.told(), health: describe(health) })
     }
 
-    fn tell<'a>(&'a self, told: Superstep, run: &'a Crossings) -> Vec<Event<'a>> {
-        let gap = (run.after > told).then_some(Event::Gap { after: told, superstep: run.after });
+    /// Replicas have different numbers for one cutoff, and any of them may have shown its crossings in a read. So alerts
+    /// bear the lowest, whichever replica tells them, and only their id says where the feed is to go on.
+    fn tell<'a>(&'a self, told: Superstep, run: &'a Crossings, has_replicas: bool) -> Vec<(Superstep, Event<'a>)> {
+        let gap = (run.after > told).then_some((run.after, Event::Gap { after: told, superstep: run.after }));
+        let mut place = told.max(run.after);
         let supersteps = run.crossings.chunk_by(|first, second| first.stamp == second.stamp).map(|crossings| {
             let tidewater_protocol::results::Stamp { superstep, cutoff, .. } = crossings[0].stamp;
             let told = crossings.iter().map(|it| Told(&self.watch, it));
             let (unscored, alerts) = told.partition(|Told(watch, crossing)| watch.is_unscored(crossing));
-            Event::Alerts { superstep, cutoff, time: crossings[0].stream_time, alerts, unscored }
+            let previous = std::mem::replace(&mut place, superstep);
+            let superstep =
+                if has_replicas { Numbering::first_of_same_cutoff(superstep).max(previous + 1) } else { superstep };
+            (place, Event::Alerts { superstep, cutoff, time: crossings[0].stream_time, alerts, unscored })
         });
         gap.into_iter().chain(supersteps).collect()
     }

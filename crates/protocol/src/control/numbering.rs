@@ -83,9 +83,14 @@ impl Numbering {
         superstep.checked_sub(1).and_then(|last| self.next(last, cutoff, replica)) == Some(superstep)
     }
 
+    /// Among several replicas, the lowest number that can have the same cutoff as this one.
+    pub fn first_of_same_cutoff(superstep: Superstep) -> Superstep {
+        superstep - superstep % PER_CUTOFF
+    }
+
     /// Among several replicas, the highest number that can have the same cutoff as this one.
     pub fn last_of_same_cutoff(superstep: Superstep) -> Superstep {
-        (superstep - superstep % PER_CUTOFF).saturating_add(PER_CUTOFF - 1)
+        Self::first_of_same_cutoff(superstep).saturating_add(PER_CUTOFF - 1)
     }
 
     /// The replica whose number this is, in a cluster of so many.

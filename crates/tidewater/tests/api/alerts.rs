@@ -127,7 +127,12 @@ async fn a_feed_has_no_gap_when_its_replica_is_lost_whether_it_is_open_or_is_res
         let event = news(&mut feed).await;
         let AlertEvent::Alerts { superstep, alerts, .. } = event else { panic!("{event:?}") };
         assert_eq!(alerts, crossings(&before, &graph));
-        assert_ne!(superstep % 10, told % 10);
+        assert_ne!(feed.place().superstep % 10, told % 10);
+        assert_eq!(
+            superstep,
+            feed.place().superstep / 1000 * 1000,
+            "every replica tells it under its cutoff's first number"
+        );
         worker.thaw();
     }
 }

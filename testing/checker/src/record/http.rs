@@ -119,7 +119,17 @@ impl Gateway {
         let response = self.open("GET", &format!("/v1/alerts?threshold={ALERT_THRESHOLD}{after}"), "", FEED_PATIENCE);
         let lines =
             response.into_iter().flat_map(|response| BufReader::new(response.into_body().into_reader()).lines());
-        lines.map_while(Result::ok).filter_map(|line| serde_json::from_str(line.strip_prefix("data:")?).ok())
+        let mut place = 0;
+        lines.map_while(Result::ok).filter_map(move |line| {
+            if let Some(id) = line.strip_prefix("id:") {
+                place = id.rsplit_once(':')?.1.parse().ok()?;
+            }
+            // Only its id has the number of the replica that tells an alert.
+            Some(match serde_json::from_str(line.strip_prefix("data:")?).ok()? {
+                Notice::Alerts { cutoff, alerts, .. } => Notice::Alerts { superstep: place, cutoff, alerts },
+                other => other,
+            })
+        })
     }
 
     /// The cluster's window in seconds, and how many replicas it has.
