@@ -120,7 +120,7 @@ impl AlertFeed {
         let made = self.kafka.provide(&format!("{}-started", self.topic)).await;
         let is_empty = async {
             let topic = Topic::new(&self.kafka, &self.topic)?;
-            for partition in (0..).take(self.kafka.existing_partitions(&self.topic)?) {
+            for partition in (0..).take(self.kafka.existing_partitions(&self.topic).await?) {
                 if topic.offsets(partition).await?.end > 0 {
                     return Ok(false);
                 }

@@ -4,22 +4,23 @@
 //! letter, sends an update that the cluster has seen. The cluster also says where to resume, since after a restore the
 //! group is ahead of it. The group only shares out the partitions.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_client::Client;
 
+use crate::dead_letters::Findings;
 use crate::follower::Follower;
+use crate::ledger::Ledger;
 use crate::recovery::{Recovered, Recovery};
 use crate::topic::Topic;
 use crate::{Error, Figures, Kafka, Mapping};
 
 const MEASURE_LAG_EVERY: Duration = Duration::from_secs(5);
 
-/// A feed of one topic. Several with the same group share its partitions.
+/// A feed of one topic. Several with the same cluster, source and group share its partitions.
 pub struct CallFeed {
     /// Where the topic is.
     pub kafka: Kafka,
@@ -31,12 +32,14 @@ pub struct CallFeed {
     pub group: String,
     /// The topic for bad records. It is made if need be.
     pub dead_letters: String,
-    /// A partition's dead letters are given up once they leave more gaps than this in its ids. Otherwise the feed
-    /// stops when the cluster's budget of gaps is used up.
+    /// A partition's dead letters are given up once they leave more gaps than this in its ids, or once all partitions'
+    /// do and the cluster's budget of gaps is used up. Otherwise the feed then stops.
     pub give_up_after: Option<u64>,
     /// For each of these partitions, the offset below which the feed goes on without records that Kafka has removed
     /// from the midst of others. It stops at any other.
     pub accept_holes_below: BTreeMap<i32, u64>,
+    /// Whether to apply records that the cluster has from another source of the topic. Otherwise the feed stops.
+    pub count_again: bool,
     /// How to read a record.
     pub mapping: Mapping,
 }
@@ -47,7 +50,7 @@ impl CallFeed {
         if self.dead_letters == self.topic {
             return Err(Error::Setup("dead letters need a topic of their own".into()));
         }
-        self.kafka.existing_partitions(&self.topic)?;
+        self.kafka.existing_partitions(&self.topic).await?;
         self.kafka.provide(&self.dead_letters).await?;
         measure_lag(Topic::new(&self.kafka, &self.topic)?.with_uncommitted(&self.kafka)?, figures);
         loop {
@@ -62,58 +65,94 @@ impl CallFeed {
     }
 
     async fn feed(&self, client: &Client, figures: &Figures) -> Result<Infallible, Error> {
-        let has_tried_letters = Cell::new(false);
-        let Err(error) = self.follow(client, figures, &has_tried_letters).await;
-        if !error.is_over_budget() {
-            return Err(error);
+        let (findings, mut is_first_refusal) = (Findings::default(), true);
+        loop {
+            let Err(error) = self.follow(client, figures, &findings).await;
+            if !error.is_over_budget() {
+                return Err(self.advise(error, &findings));
+            }
+            if std::mem::take(&mut is_first_refusal) {
+                // The mapping may have been mended, and the letters that it can now read make room.
+                let tried = try_letters(&mut self.recovery(client).await?, &findings).await;
+                tried.map_err(|error| self.advise(error, &findings))?;
+            } else if !self.give_up_for_room(client, &findings).await? {
+                return Err(self.advise(error, &findings));
+            }
         }
-        // The mapping may have been mended, and the letters that it can now read make room.
-        self.recovery(client)?.catch_up().await.map_err(|error| self.advise(error))?;
-        has_tried_letters.set(true);
-        self.follow(client, figures, &has_tried_letters).await.map_err(|error| self.advise(error))
+    }
+
+    /// A token's budget of gaps can be used up before any one partition reaches its limit. Returns whether it was made
+    /// room for, by giving up the letters of the partitions that have the most.
+    async fn give_up_for_room(&self, client: &Client, findings: &Findings) -> Result<bool, Error> {
+        let Some(limit) = self.give_up_after.filter(|_| !findings.have_ambiguous.get()) else { return Ok(false) };
+        let (ledger, count) = (Ledger::new(client, &self.source)?, self.kafka.existing_partitions(&self.topic).await?);
+        let standings = ledger.standings((0..).take(count)).await?;
+        let gaps: u64 = standings.values().map(|it| it.gaps).sum();
+        if gaps <= limit {
+            return Ok(false);
+        }
+        for (partition, standing) in standings.into_iter().filter(|(_, it)| it.gaps >= gaps / count as u64) {
+            tracing::warn!("giving up the dead letters of partition {partition}, as the budget of gaps is used up");
+            ledger.give_up(partition, 0..standing.read_below).await?;
+        }
+        Ok(ledger.standings((0..).take(count)).await?.values().map(|it| it.gaps).sum::<u64>() < gaps)
     }
 
     /// Follows the topic, and beside it the dead letters, of which an earlier mapping or a backup may have left some.
-    async fn follow(
-        &self,
-        client: &Client,
-        figures: &Figures,
-        has_tried_letters: &Cell<bool>,
-    ) -> Result<Infallible, Error> {
-        let follower = Follower::start(self, client, figures, has_tried_letters).await?;
-        let mut recovery = self.recovery(client)?;
+    async fn follow(&self, client: &Client, figures: &Figures, findings: &Findings) -> Result<Infallible, Error> {
+        let first = Follower::start(self, client, figures, findings).await?;
+        let calls = async {
+            first.run().await?;
+            loop {
+                Follower::start(self, client, figures, findings).await?.run().await?;
+            }
+        };
+        let mut recovery = self.recovery(client).await?;
         let letters = async {
-            let Recovered { calls, doubtful, unreadable, .. } = recovery.catch_up().await?;
-            has_tried_letters.set(true);
+            let Recovered { calls, doubtful, unreadable, .. } = try_letters(&mut recovery, findings).await?;
             tracing::info!(
                 "{} holds {calls} calls that are applied, {doubtful} that may have been given up, and {unreadable} \
                  other records",
                 self.dead_letters
             );
             loop {
-                recovery.try_more().await?;
+                if recovery.try_more().await?.ambiguous > 0 {
+                    findings.have_ambiguous.set(true);
+                }
             }
         };
         tokio::select! {
-            outcome = follower.run() => outcome,
+            outcome = calls => outcome,
             outcome = letters => outcome,
         }
     }
 
-    fn recovery<'a>(&'a self, client: &'a Client) -> Result<Recovery<'a>, Error> {
-        Recovery::open(&self.kafka, &self.dead_letters, &self.mapping, client, Some(&self.source))
+    async fn recovery<'a>(&'a self, client: &'a Client) -> Result<Recovery<'a>, Error> {
+        Recovery::open(&self.kafka, &self.dead_letters, &self.mapping, client, Some(&self.source)).await
     }
 
-    fn advise(&self, error: Error) -> Error {
+    fn advise(&self, error: Error, findings: &Findings) -> Error {
         if !error.is_over_budget() {
-            return error;
+            return if error.is_unprocessable() { Error::Stuck(error.to_string()) } else { error };
         }
+        let remedy = match self.give_up_after {
+            _ if findings.have_ambiguous.get() => "--if-ambiguous, since some have numbers that fit two readings",
+            Some(_) => "a mapping that reads them, or with a lower --give-up-after if they are not calls",
+            None => "a mapping that reads them, or with --give-up-after if they are not calls",
+        };
         Error::Stuck(format!(
-            "{error}. Each record in {} keeps its id open, so that it can still be applied once. Start the feed with a \
-             mapping that reads them, or with --give-up-after if they are not calls",
+            "{error}. Each record in {} keeps its id open, so that it can still be applied once. Start the feed with \
+             {remedy}",
             self.dead_letters
         ))
     }
+}
+
+async fn try_letters(recovery: &mut Recovery<'_>, findings: &Findings) -> Result<Recovered, Error> {
+    let recovered = recovery.catch_up().await?;
+    findings.have_ambiguous.update(|have| have || recovered.ambiguous > 0);
+    findings.are_tried.set(true);
+    Ok(recovered)
 }
 
 /// On a thread of its own, so that the lag is still measured while the feed waits for the cluster.
@@ -124,7 +163,11 @@ fn measure_lag(topic: Topic, figures: &Arc<Figures>) {
             let partitions = Vec::from_iter(figures.partitions.lock().keys().copied());
             for partition in partitions {
                 if let Ok(offsets) = topic.ask_offsets(partition) {
-                    figures.partitions.lock().entry(partition).and_modify(|figures| figures.end = offsets.end);
+                    figures
+                        .partitions
+                        .lock()
+                        .entry(partition)
+                        .and_modify(|it| (it.end, it.end_heard) = (offsets.end, Instant::now()));
                 }
             }
             std::thread::sleep(MEASURE_LAG_EVERY);

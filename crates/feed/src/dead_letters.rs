@@ -3,6 +3,7 @@
 //! A record that cannot be unpacked, or that the topic of letters will not take, gets a *pointer*: a letter that has
 //! only those headers. Whoever tries it again reads the record from its own topic.
 
+use std::cell::Cell;
 use std::ffi::CString;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
@@ -15,6 +16,7 @@ use rdkafka::message::{BorrowedMessage, Header, OwnedHeaders, OwnedMessage};
 use rdkafka::producer::FutureRecord;
 use rdkafka::util::Timeout;
 use rdkafka::{Message, bindings as native};
+use tidewater_client::ClusterId;
 
 use crate::kafka::TopicProducer;
 use crate::ledger::PARTITION_MAX;
@@ -25,6 +27,7 @@ use crate::{CallFeed, Error};
 const WARN_EVERY: Duration = Duration::from_secs(10);
 const TOPIC_HEADER: &str = "tidewater-topic";
 const SOURCE_HEADER: &str = "tidewater-source";
+const CLUSTER_HEADER: &str = "tidewater-cluster";
 const TOPIC_ID_HEADER: &str = "tidewater-topic-id";
 const PARTITION_HEADER: &str = "tidewater-partition";
 const OFFSET_HEADER: &str = "tidewater-offset";
@@ -36,6 +39,8 @@ const POINTS_TO_HEADER: &str = "tidewater-points-to";
 pub(crate) struct Origin {
     /// What the cluster knows the topic by.
     pub name: String,
+    /// The cluster whose feed set it aside, if it says.
+    pub cluster: Option<ClusterId>,
     pub topic_id: TopicId,
     pub partition: i32,
     pub offset: u64,
@@ -50,6 +55,7 @@ impl Origin {
         let source: String = header(letter, SOURCE_HEADER)?;
         Some(Self {
             name: source.strip_prefix("kafka:")?.rsplit_once(':')?.0.into(),
+            cluster: header(letter, CLUSTER_HEADER),
             topic_id: header(letter, TOPIC_ID_HEADER)?,
             partition: header(letter, PARTITION_HEADER).filter(|number| (0..=PARTITION_MAX).contains(number))?,
             offset: header(letter, OFFSET_HEADER)?,
@@ -79,10 +85,20 @@ fn header<T: FromStr>(letter: &BorrowedMessage, key: &str) -> Option<T> {
     str::from_utf8(value).ok()?.parse().ok()
 }
 
+/// What a feed has learnt of its source's letters, which decides whether they may be given up.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// Whether its mapping has been tried on those that were there before it.
+    pub are_tried: Cell<bool>,
+    /// Whether any is a call that lacks only `--if-ambiguous`, and so is not the junk that `--give-up-after` is for.
+    pub have_ambiguous: Cell<bool>,
+}
+
 /// Sets aside the records of one topic.
 pub(crate) struct DeadLetters<'a> {
     producer: Arc<TopicProducer>,
     feed: &'a CallFeed,
+    cluster: ClusterId,
     topic_id: TopicId,
     count: usize,
     warned_at: Option<Instant>,
@@ -103,8 +119,8 @@ impl<'a> Subject<'a> {
 }
 
 impl<'a> DeadLetters<'a> {
-    pub fn new(feed: &'a CallFeed, topic_id: TopicId) -> Result<Self, Error> {
-        Ok(Self { producer: feed.kafka.producer()?, feed, topic_id, count: 0, warned_at: None })
+    pub fn new(feed: &'a CallFeed, cluster: ClusterId, topic_id: TopicId) -> Result<Self, Error> {
+        Ok(Self { producer: feed.kafka.producer()?, feed, cluster, topic_id, count: 0, warned_at: None })
     }
 
     /// Returns once Kafka has a letter for each.
@@ -168,6 +184,7 @@ impl<'a> DeadLetters<'a> {
             (TOPIC_ID_HEADER, &self.topic_id.to_string()),
             (TIMESTAMP_HEADER, &timestamp.unwrap_or_default()),
             (POINTS_TO_HEADER, &record.map_or_else(|| offsets.end().to_string(), |_| String::new())),
+            (CLUSTER_HEADER, &self.cluster.to_string()),
         ] {
             headers = headers.insert(Header { key, value: Some(value) });
         }

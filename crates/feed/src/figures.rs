@@ -27,14 +27,22 @@ pub struct Figures {
     last_round: Mutex<Option<Instant>>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct PartitionFigures {
     pub read_below: u64,
     pub end: u64,
+    /// When its leader last told that, or else when the feed got the partition.
+    pub end_heard: Instant,
     /// The stretches of dead letters whose ids are open.
     pub open_letters: u64,
     /// In Unix seconds. Until a call has come, this is when the feed got the partition.
     pub newest_call: u64,
+}
+
+impl Default for PartitionFigures {
+    fn default() -> Self {
+        Self { read_below: 0, end: 0, end_heard: Instant::now(), open_letters: 0, newest_call: unix_time() }
+    }
 }
 
 impl Figures {
@@ -45,7 +53,8 @@ impl Figures {
 
     /// Whether the feed is carrying whatever there is to carry, or else why not.
     pub fn health(&self) -> Result<(), String> {
-        match self.last_round.lock().map(|at| at.elapsed()) {
+        let of_leaders = self.partitions.lock().values().map(|it| it.end_heard.elapsed()).max().unwrap_or_default();
+        match self.last_round.lock().map(|at| at.elapsed().max(of_leaders)) {
             None => Err("starting".into()),
             Some(silence) if silence < SILENCE_LIMIT => Ok(()),
             Some(silence) => Err(format!("it has waited {} s for Kafka or the cluster", silence.as_secs())),
@@ -79,4 +88,18 @@ impl Figures {
 
 pub(crate) fn unix_time() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feed_is_not_ready_while_the_leader_of_one_of_its_partitions_is_silent() {
+        let (figures, end_heard) = (Figures::default(), Instant::now() - SILENCE_LIMIT);
+        figures.partitions.lock().insert(0, PartitionFigures::default());
+        figures.partitions.lock().insert(1, PartitionFigures { end_heard, ..PartitionFigures::default() });
+        figures.note_round();
+        assert!(figures.health().unwrap_err().contains("for Kafka"));
+    }
 }

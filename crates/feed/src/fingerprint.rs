@@ -13,6 +13,8 @@ use crate::topic::Topic;
 
 /// That leaves room for 2^44 offsets.
 const HASH_BITS: u32 = 20;
+/// Not 0, since at offset 0 that would be no fingerprint at all.
+const UNKNOWN_HASH: u64 = 1;
 
 /// A record's offset, above a few bits of its hash. So a later record has a greater one, and a closing can keep it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +25,15 @@ impl Fingerprint {
         let time = record.timestamp().to_millis().unwrap_or(0).cast_unsigned();
         let hash = checksum(time, record.payload().unwrap_or_default()) >> (u64::BITS - HASH_BITS);
         Some(Self(record.offset().cast_unsigned().checked_mul(1 << HASH_BITS)? | hash))
+    }
+
+    /// Stands for whichever record is at this offset, in a batch that could not be unpacked.
+    pub fn of_unreadable(offset: u64) -> Option<Self> {
+        offset.checked_mul(1 << HASH_BITS).map(|it| Self(it | UNKNOWN_HASH))
+    }
+
+    fn fits(self, record: &OwnedMessage) -> bool {
+        [Self::of(record), Self::of_unreadable(record.offset().cast_unsigned())].contains(&Some(self))
     }
 
     pub fn offset(self) -> u64 {
@@ -50,7 +61,7 @@ pub(crate) async fn find_change(
     let (offset, mut is_doubted) = (last.offset(), false);
     loop {
         match probe.at(partition, Offset::Offset(offset.cast_signed())).await? {
-            Found::Record(record) if Fingerprint::of(&record) == Some(last) => break,
+            Found::Record(record) if last.fits(&record) => break,
             Found::Record(record) if record.offset().cast_unsigned() == offset => {
                 return Ok(Some(Change::Replaced(offset)));
             }

@@ -4,16 +4,13 @@
 //! of offsets that have no record, and tells the cluster how far it has read. Wherever going on would drop a call, it
 //! stops instead.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
-use rdkafka::error::KafkaError;
 use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
@@ -21,16 +18,19 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
-use crate::dead_letters::DeadLetters;
-use crate::figures::{PartitionFigures, unix_time};
+use crate::beginning::begin;
+use crate::dead_letters::{DeadLetters, Findings};
+use crate::figures::unix_time;
 use crate::fingerprint::{Change, Fingerprint, find_change};
+use crate::group::{Group, Places};
 use crate::holes::{Finding, Holes};
 use crate::inserts::{Insert, write};
-use crate::kafka::{QUESTION_LIMIT, Rebalances, insist, is_lost_place, next_arrivals, server_of, sift};
-use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing};
+use crate::kafka::{Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
+use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing, Standings};
 use crate::mapping::Flaw;
 use crate::probe::Probe;
 use crate::progress::Progress;
+use crate::succession::Succession;
 use crate::topic::{Topic, TopicId};
 use crate::{CallFeed, Error, Figures};
 
@@ -40,18 +40,27 @@ const SETTLE_EVERY: Duration = Duration::from_secs(5);
 /// The partitions that a feed has.
 type Partitions = BTreeMap<i32, Progress>;
 
+/// A record, with what only the library's own copy of it tells.
+struct Served {
+    record: OwnedMessage,
+    broker: i32,
+    leader_epoch: Option<u32>,
+}
+
 pub(crate) struct Follower<'a> {
     feed: &'a CallFeed,
     client: &'a Client,
     figures: &'a Figures,
-    /// Whether this feed's mapping has been tried on the dead letters that were there before it.
-    has_tried_letters: &'a Cell<bool>,
+    findings: &'a Findings,
     ledger: Ledger<'a>,
     topic: Topic,
     topic_id: TopicId,
     holes: Holes<'a>,
     /// How many partitions the topic had when the feed started. More may be added.
     claimed: i32,
+    group: Group<'a>,
+    /// The name of the consumer's group.
+    joined: String,
     consumer: Arc<StreamConsumer<Rebalances>>,
     rebalances: watch::Receiver<()>,
 }
@@ -62,51 +71,56 @@ impl<'a> Follower<'a> {
         feed: &'a CallFeed,
         client: &'a Client,
         figures: &'a Figures,
-        has_tried_letters: &'a Cell<bool>,
+        findings: &'a Findings,
     ) -> Result<Self, Error> {
         let ledger = Ledger::new(client, &feed.source)?;
-        let topic = Topic::new(&feed.kafka, &feed.topic)?;
+        let (topic, holes) = (Topic::new(&feed.kafka, &feed.topic)?, Holes::new(feed));
         let topic_id = topic.id().await?;
+        let claimed = feed.kafka.existing_partitions(&feed.topic).await? as i32;
+        if ledger.bound_topic().await?.is_some_and(|bound| bound != topic_id) {
+            return Err(made_anew(feed));
+        }
+        let group = Group::new(feed, ledger.cluster()?, topic_id, claimed)?;
+        let succession = Succession { feed, ledger: &ledger, topic: &topic, topic_id, holes: &holes };
+        if !begin(&succession, &group, &Vec::from_iter(0..claimed)).await? {
+            return Err(made_anew(feed));
+        }
+        let joined = group.choose(&places(&ledger, claimed).await?).await?;
         let (notifier, rebalances) = watch::channel(());
-        let consumer = feed.kafka.consumer(&feed.group, Rebalances(notifier))?;
-        let partitions = Vec::from_iter((0..).take(feed.kafka.existing_partitions(&feed.topic)?));
-        let (claimed, holes) = (partitions.len() as i32, Holes::new(feed));
-        let follower = Self {
+        let consumer = feed.kafka.consumer(&joined, Rebalances(notifier))?;
+        Ok(Self {
             feed,
             client,
             figures,
-            has_tried_letters,
+            findings,
             ledger,
             topic,
             topic_id,
             holes,
             claimed,
+            group,
+            joined,
             consumer,
             rebalances,
-        };
-
-        follower.ledger.claim(&partitions).await?;
-        if follower.ledger.bound_topic().await?.is_none() {
-            follower.begin_at_oldest(&partitions).await?;
-        }
-        if follower.ledger.bind(topic_id).await? != Some(topic_id) {
-            return Err(follower.made_anew());
-        }
-        Ok(follower)
+        })
     }
 
-    pub async fn run(mut self) -> Result<Infallible, Error> {
-        let CallFeed { topic, group, .. } = self.feed;
-        let mut dead_letters = DeadLetters::new(self.feed, self.topic_id)?;
+    /// Returns when the feed must go on in another group.
+    pub async fn run(mut self) -> Result<(), Error> {
+        let mut dead_letters = DeadLetters::new(self.feed, self.ledger.cluster()?, self.topic_id)?;
         self.figures.partitions.lock().clear();
-        self.consumer.subscribe(&[topic])?;
-        tracing::info!("following {topic} in the group {group}");
+        self.consumer.subscribe(&[&self.feed.topic])?;
+        tracing::info!("following {} in the group {}", self.feed.topic, self.joined);
 
         let consumer = Arc::clone(&self.consumer);
         let mut arrivals = consumer.stream();
         let mut resumed = Some(Partitions::new());
-        let mut deadline = Instant::now();
-        let keep = |record: BorrowedMessage<'_>| (record.detach(), server_of(&record));
+        let (mut deadline, mut next_look) = (Instant::now(), Instant::now());
+        let keep = |record: BorrowedMessage<'_>| Served {
+            record: record.detach(),
+            broker: server_of(&record),
+            leader_epoch: leader_epoch_of(&record),
+        };
         loop {
             let (mut served, mut is_blocked) = (Vec::new(), false);
             tokio::select! {
@@ -129,17 +143,24 @@ impl<'a> Follower<'a> {
                 && (Instant::now() >= deadline || partitions.values().any(Progress::has_many_gaps))
             {
                 resumed = self.settle(std::mem::take(partitions)).await?;
+                if Instant::now() >= next_look {
+                    next_look = Instant::now() + SETTLE_EVERY;
+                    match self.group.must_leave(&self.joined, places(&self.ledger, self.claimed)).await? {
+                        Some(true) => return Ok(()),
+                        Some(false) => self.figures.note_round(),
+                        None => {}
+                    }
+                }
                 deadline = Instant::now() + SETTLE_EVERY;
             }
             if let Some(partitions) = &mut resumed {
-                let (records, servers): (Vec<_>, BTreeSet<_>) = served.into_iter().unzip();
-                if !self.apply(&records, &servers, &mut dead_letters, partitions).await? {
+                if !self.apply(&served, &mut dead_letters, partitions).await? {
                     resumed = None;
                 } else if is_blocked {
                     self.set_unreadable_aside(&mut dead_letters, std::mem::take(partitions)).await?;
                     resumed = None;
                 } else {
-                    self.note_progress(&records, partitions)?;
+                    self.note_progress(&served, partitions)?;
                 }
             }
             if resumed.is_none() {
@@ -150,26 +171,12 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// A topic that neither the cluster nor the group has read is taken from its oldest record, whatever came before.
-    async fn begin_at_oldest(&self, partitions: &[i32]) -> Result<(), Error> {
-        let mut wanted = TopicPartitionList::new();
-        partitions.iter().for_each(|&partition| _ = wanted.add_partition(&self.feed.topic, partition));
-        let committed = insist(|| self.consumer.committed_offsets(wanted.clone(), QUESTION_LIMIT)).await?;
-        if committed.elements().iter().all(|element| element.offset() == Offset::Invalid) {
-            for &partition in partitions {
-                let oldest = self.topic.offsets(partition).await?.start;
-                self.ledger.close_below(self.ledger.calls(partition), oldest).await?;
-            }
-        }
-        Ok(())
-    }
-
     /// Moves to where the cluster stands in each partition that the consumer has.
     async fn resume(&self) -> Result<Partitions, Error> {
         let topic = &self.feed.topic;
         let assigned = Vec::from_iter(self.consumer.assignment()?.elements().iter().map(|it| it.partition()));
         self.ledger.claim(&Vec::from_iter(assigned.iter().copied().filter(|&it| it >= self.claimed))).await?;
-        let standings = self.ledger.standings(assigned.into_iter()).await?;
+        let standings = self.ledger.close_skipped(assigned.into_iter()).await?;
         self.ensure_same_topic().await?;
         let mut kept = Vec::new();
         for (&partition, standing) in &standings {
@@ -180,7 +187,7 @@ impl<'a> Follower<'a> {
         let mut losses = Vec::new();
         for ((&partition, &Standing { read_below, .. }), offsets) in standings.iter().zip(kept) {
             if read_below > offsets.end {
-                return Err(self.cut_short(partition, offsets.end, read_below));
+                return Err(self.cut_short(partition, offsets.end, read_below).await?);
             }
             if read_below < offsets.start {
                 losses.push((partition, read_below, offsets.start));
@@ -199,14 +206,14 @@ impl<'a> Follower<'a> {
         let mut figures = self.figures.partitions.lock();
         figures.retain(|partition, _| standings.contains_key(partition));
         for (&partition, &Standing { read_below, .. }) in &standings {
-            let new = PartitionFigures { newest_call: unix_time(), ..PartitionFigures::default() };
-            figures.entry(partition).or_insert(new).read_below = read_below;
+            figures.entry(partition).or_default().read_below = read_below;
         }
-        let start = |(partition, standing): (i32, Standing)| (partition, Progress::starting_at(standing.read_below));
+        let start = |(partition, standing): (i32, Standing)| (partition, Progress::resuming(standing.into()));
         Ok(standings.into_iter().map(start).collect())
     }
 
-    /// Gives the partitions back, unless they must be read again: the cluster has lost calls, or a gap is in doubt.
+    /// Gives the partitions back, unless they must be read again: the cluster has lost calls, a gap is in doubt, or
+    /// an operator has skipped history.
     async fn settle(&self, mut partitions: Partitions) -> Result<Option<Partitions>, Error> {
         self.ensure_same_topic().await?;
         let standings = self.ledger.standings(partitions.keys().copied()).await?;
@@ -226,8 +233,8 @@ impl<'a> Follower<'a> {
             self.close(partition, progress, standings[&partition])
         });
         closed.await?;
-        self.figures.note_round();
-        Ok(Some(partitions))
+        self.commit(partitions.iter());
+        Ok((!standings.values().any(Standing::has_skip_to_note)).then_some(partitions))
     }
 
     async fn close(&self, partition: i32, progress: &mut Progress, standing: Standing) -> Result<(), Error> {
@@ -235,10 +242,13 @@ impl<'a> Follower<'a> {
         if progress.ends_with_gap() {
             self.ledger.note_void(partition, read_below).await?;
         }
+        // Gaps that this feed has yet to reach may be markers that its predecessor had no time to close.
+        let are_counted = read_below >= standing.seen_below;
         let mut open_letters = standing.gaps.saturating_sub(progress.gaps().len() as u64);
+        let limit = self.feed.give_up_after.filter(|_| are_counted && !self.findings.have_ambiguous.get());
         // Older letters may be calls by this mapping, so they are kept until it has been tried on them.
-        let first = if self.has_tried_letters.get() { 0 } else { progress.first() };
-        if self.feed.give_up_after.is_some_and(|limit| open_letters > limit) && first < read_below {
+        let first = if self.findings.are_tried.get() { 0 } else { progress.first() };
+        if limit.is_some_and(|limit| open_letters > limit) && first < read_below {
             tracing::warn!("giving up the dead letters from offset {first} to {read_below} of partition {partition}");
             self.ledger.give_up(partition, first..read_below).await?;
             if first == 0 {
@@ -252,28 +262,31 @@ impl<'a> Follower<'a> {
             self.ledger.close_below(self.ledger.read_mark(partition), read_below).await?;
         }
         progress.settle();
-        self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.open_letters = open_letters);
+        if are_counted {
+            self.figures.partitions.lock().entry(partition).and_modify(|figures| figures.open_letters = open_letters);
+        }
         Ok(())
     }
 
     /// Writes each record, or sets it aside. Returns false, having done neither, if they must be fetched again.
     async fn apply(
         &self,
-        records: &[OwnedMessage],
-        servers: &BTreeSet<i32>,
+        served: &[Served],
         dead_letters: &mut DeadLetters<'_>,
         partitions: &mut Partitions,
     ) -> Result<bool, Error> {
+        let last_records = BTreeMap::from_iter(served.iter().map(|it| (it.record.partition(), it)));
+        self.ensure_still_as_resumed(last_records.keys().map(|partition| (*partition, &partitions[partition]))).await?;
         let sources =
             BTreeMap::from_iter(partitions.keys().map(|&partition| (partition, self.ledger.calls(partition))));
         let mut inserts = Vec::new();
         let mut flawed = Vec::new();
-        for record in records {
+        for Served { record, .. } in served {
             let (partition, offset) = (record.partition(), record.offset().cast_unsigned());
             let progress = progress_of(partitions, partition);
             if offset < progress.read_below() {
                 self.ensure_same_topic().await?;
-                return Err(self.cut_short(partition, offset, progress.read_below()));
+                return Err(self.cut_short(partition, offset, progress.read_below()).await?);
             }
             progress.note_record(offset);
             match self.feed.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis()) {
@@ -283,21 +296,25 @@ impl<'a> Follower<'a> {
                 Err(flaw) => flawed.push((record, flaw)),
             }
         }
-        let last_records = BTreeMap::from_iter(records.iter().map(|record| (record.partition(), record)));
-        let marks = last_records.into_iter().filter_map(|(partition, it)| Some((partition, Fingerprint::of(it)?)));
+        let marks = last_records.into_iter().filter_map(|(partition, last)| {
+            let leader_epoch = progress_of(partitions, partition).note_leader_epoch(last.leader_epoch);
+            Some((partition, Fingerprint::of(&last.record)?, leader_epoch))
+        });
         let noted = self.ledger.note_last_records(marks.collect());
+        let servers = &BTreeSet::from_iter(served.iter().map(|it| it.broker));
         // The library goes on in a topic that was made anew, whose calls would be applied again under its new source.
         let checked = async { Ok(self.topic.was_served_as(self.topic_id, servers)) };
         match try_join(noted, checked).await?.1 {
             Some(true) => {}
-            Some(false) => return Err(self.made_anew()),
+            Some(false) => return Err(made_anew(self.feed)),
             None => return Ok(false),
         }
         let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
         flawed.extend(write(self.client, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
+        self.findings.have_ambiguous.update(|have| have || flawed.iter().any(|(_, flaw)| flaw.is_ambiguous()));
         dead_letters.send(&flawed).await?;
         flawed.iter().for_each(|(record, _)| progress_of(partitions, record.partition()).note_letter());
-        self.figures.records.inc_by(records.len() as u64);
+        self.figures.records.inc_by(served.len() as u64);
         self.figures.dead_letters.inc_by(flawed.len() as u64);
         for (partition, time) in newest_calls {
             let newest_call = u64::from(time).min(unix_time());
@@ -306,8 +323,20 @@ impl<'a> Follower<'a> {
         Ok(true)
     }
 
+    /// The library notices that a partition has lost its end only once it has had a record, with its leader's epoch. So
+    /// the first record after a resumption, however long after, is taken only if it still follows the last that was read.
+    async fn ensure_still_as_resumed(&self, partitions: impl Iterator<Item = (i32, &Progress)>) -> Result<(), Error> {
+        let quiet = Vec::from_iter(partitions.filter(|(_, it)| !it.has_had_record()).map(|(partition, _)| partition));
+        if quiet.is_empty() {
+            return Ok(());
+        }
+        let standings = self.ledger.standings(quiet.into_iter()).await?;
+        self.ensure_none_replaced(&standings).await?;
+        self.succession().ensure_none_repeated(&standings).await
+    }
+
     /// Only for when every record that the consumer has delivered has been applied, the last of which are these.
-    fn note_progress(&self, records: &[OwnedMessage], partitions: &mut Partitions) -> Result<(), Error> {
+    fn note_progress(&self, served: &[Served], partitions: &mut Partitions) -> Result<(), Error> {
         for element in self.consumer.position()?.elements() {
             if let (Offset::Offset(offset), Some(progress)) =
                 (element.offset(), partitions.get_mut(&element.partition()))
@@ -318,9 +347,8 @@ impl<'a> Follower<'a> {
         for (partition, figures) in &mut *self.figures.partitions.lock() {
             figures.read_below = progress_of(partitions, *partition).read_below();
         }
-        if let Err(error) = self.commit(records) {
-            tracing::debug!("could not commit, so the group may seem further behind than it is: {error}");
-        }
+        let advanced = BTreeSet::from_iter(served.iter().map(|it| it.record.partition()));
+        self.commit(partitions.iter().filter(|(partition, _)| advanced.contains(partition)));
         Ok(())
     }
 
@@ -337,6 +365,9 @@ impl<'a> Follower<'a> {
                 && let Some(batch) = probe.unreadable_batch(partition, Offset::Offset(next.cast_signed())).await?
             {
                 let offsets = next.max(*batch.start())..=next.max(*batch.end());
+                self.ensure_still_as_resumed([(partition, &*progress)].into_iter()).await?;
+                let last = Fingerprint::of_unreadable(*offsets.end()).map(|last| (partition, last, None));
+                self.ledger.note_last_records(Vec::from_iter(last)).await?;
                 dead_letters.send_unreadable(partition, offsets.clone()).await?;
                 progress.note_unreadable(offsets);
                 self.figures.dead_letters.inc();
@@ -345,23 +376,25 @@ impl<'a> Follower<'a> {
         self.settle(partitions).await.map(drop)
     }
 
-    fn commit(&self, records: &[OwnedMessage]) -> Result<(), KafkaError> {
-        if records.is_empty() {
-            return Ok(());
+    fn commit<'p>(&self, partitions: impl Iterator<Item = (&'p i32, &'p Progress)>) {
+        let places = Places::from_iter(partitions.map(|(&partition, progress)| (partition, progress.place())));
+        if !places.is_empty()
+            && let Err(error) = self.group.offsets(&places).and_then(|it| self.consumer.commit(&it, CommitMode::Async))
+        {
+            tracing::debug!("could not commit, so the group may seem further behind than it is: {error}");
         }
-        let last_offsets: BTreeMap<_, _> = records.iter().map(|record| (record.partition(), record.offset())).collect();
-        let mut next_offsets = TopicPartitionList::new();
-        for (partition, last) in last_offsets {
-            next_offsets.add_partition_offset(&self.feed.topic, partition, Offset::Offset(last + 1))?;
-        }
-        self.consumer.commit(&next_offsets, CommitMode::Async)
+    }
+
+    fn succession(&self) -> Succession<'_> {
+        let Self { feed, ledger, topic, topic_id, holes, .. } = self;
+        Succession { feed, ledger, topic, topic_id: *topic_id, holes }
     }
 
     async fn ensure_same_topic(&self) -> Result<(), Error> {
-        if self.topic.id().await? == self.topic_id { Ok(()) } else { Err(self.made_anew()) }
+        if self.topic.id().await? == self.topic_id { Ok(()) } else { Err(made_anew(self.feed)) }
     }
 
-    async fn ensure_none_replaced(&self, standings: &BTreeMap<i32, Standing>) -> Result<(), Error> {
+    async fn ensure_none_replaced(&self, standings: &Standings) -> Result<(), Error> {
         if standings.values().all(|standing| standing.last_record.is_none()) {
             return Ok(());
         }
@@ -373,7 +406,7 @@ impl<'a> Follower<'a> {
             {
                 self.ensure_same_topic().await?;
                 return Err(match change {
-                    Change::Replaced(offset) => self.cut_short(partition, offset, read_below),
+                    Change::Replaced(offset) => self.cut_short(partition, offset, read_below).await?,
                     Change::Removed(offset) => self.removed(partition, offset).await?,
                 });
             }
@@ -434,7 +467,7 @@ impl<'a> Follower<'a> {
     /// One hole seldom comes alone, so the remedy covers all that the topic has now, and nothing that comes later.
     async fn removed(&self, partition: i32, offset: u64) -> Result<Error, Error> {
         let (topic, mut ends) = (&self.feed.topic, Vec::new());
-        for partition in (0..).take(self.feed.kafka.existing_partitions(topic)?) {
+        for partition in (0..).take(self.feed.kafka.existing_partitions(topic).await?) {
             ends.push(format!("{partition}:{}", self.topic.offsets(partition).await?.end));
         }
         Ok(Error::Stuck(format!(
@@ -445,22 +478,27 @@ impl<'a> Follower<'a> {
         )))
     }
 
-    fn made_anew(&self) -> Error {
-        let CallFeed { topic, source, .. } = self.feed;
-        Error::Stuck(format!(
-            "the cluster knows another topic as {source}: {topic} was made anew, or is in another Kafka. Its records \
-             would be taken for repeats, so give it a new --source"
-        ))
-    }
-
-    fn cut_short(&self, partition: i32, offset: u64, read_below: u64) -> Error {
-        Error::Stuck(format!(
+    async fn cut_short(&self, partition: i32, offset: u64, read_below: u64) -> Result<Error, Error> {
+        Ok(Error::Stuck(format!(
             "partition {partition} of {} has gone back to offset {offset} or below, but all ids below {read_below} are used, so \
-             new records would be taken for repeats. Give it a new --source, and close that source's \
-             `:{partition}:read` below the first record that is new",
-            self.feed.topic
-        ))
+             new records would be taken for repeats. {}",
+            self.feed.topic,
+            self.succession().remedy().await?
+        )))
     }
+}
+
+fn made_anew(CallFeed { topic, source, .. }: &CallFeed) -> Error {
+    Error::Stuck(format!(
+        "the cluster knows another topic as {source}: {topic} was made anew, or is in another Kafka. Its records would \
+         be taken for repeats, so give it a new --source. If it has copies of records that the cluster has applied, as \
+         a mirror does, first close each partition's `:read` in that source below the first record that is no copy"
+    ))
+}
+
+/// Where the cluster stands in all of so many partitions.
+async fn places(ledger: &Ledger<'_>, partitions: i32) -> Result<Places, Error> {
+    Ok(ledger.close_skipped(0..partitions).await?.into_iter().map(|(partition, it)| (partition, it.into())).collect())
 }
 
 fn progress_of(partitions: &mut Partitions, partition: i32) -> &mut Progress {

@@ -97,11 +97,10 @@ impl Kafka {
         Ok(with_failover(config.create_with_context(ProducerLog)?, FutureProducer::client))
     }
 
-    /// How many partitions a topic has, if it exists.
-    pub(crate) fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
+    /// How many partitions a topic has, if it exists. Waits through any outage.
+    pub(crate) async fn partitions(&self, topic: &str) -> Result<Option<usize>, Error> {
         let admin = self.admin()?;
-        let metadata = block_in_place(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT));
-        let metadata = metadata.map_err(|error| Error::Kafka(format!("no answer from {}: {error}", self.0.brokers)))?;
+        let metadata = insist(|| admin.inner().fetch_metadata(Some(topic), QUESTION_LIMIT)).await?;
         let Some(found) = metadata.topics().first() else { return Ok(None) };
         match found.error().map(RDKafkaErrorCode::from) {
             None => Ok(Some(found.partitions().len())),
@@ -111,13 +110,13 @@ impl Kafka {
     }
 
     /// How many partitions a topic has, which must exist.
-    pub(crate) fn existing_partitions(&self, topic: &str) -> Result<usize, Error> {
-        self.partitions(topic)?.ok_or_else(|| Error::Setup(format!("{} has no topic {topic}", self.0.brokers)))
+    pub(crate) async fn existing_partitions(&self, topic: &str) -> Result<usize, Error> {
+        self.partitions(topic).await?.ok_or_else(|| Error::Setup(format!("{} has no topic {topic}", self.0.brokers)))
     }
 
     /// Makes a topic, unless it exists. Returns whether it did not.
     pub(crate) async fn provide(&self, topic: &str) -> Result<bool, Error> {
-        if self.partitions(topic)?.is_some() {
+        if self.partitions(topic).await?.is_some() {
             return Ok(false);
         }
         let admin = self.admin()?;
@@ -139,7 +138,7 @@ impl Kafka {
             return Err(Error::Kafka(format!("cannot create the topic {topic}: {code}")));
         }
         // Brokers hear of a new topic a moment after it is made.
-        while self.partitions(topic)?.is_none() {
+        while self.partitions(topic).await?.is_none() {
             tokio::time::sleep(RETRY_PAUSE / 10).await;
         }
         Ok(true)
@@ -260,6 +259,13 @@ pub(crate) async fn next_arrivals<C: ConsumerContext, T>(
 pub(crate) fn server_of(record: &BorrowedMessage<'_>) -> i32 {
     // SAFETY: the record is alive.
     unsafe { rdkafka::bindings::rd_kafka_message_broker_id(record.ptr()) }
+}
+
+/// The epoch of the leader that wrote a record, unless its format has none.
+#[allow(unsafe_code)]
+pub(crate) fn leader_epoch_of(record: &BorrowedMessage<'_>) -> Option<u32> {
+    // SAFETY: the record is alive.
+    unsafe { rdkafka::bindings::rd_kafka_message_leader_epoch(record.ptr()) }.try_into().ok()
 }
 
 /// The records that have arrived, and whether they end at a batch that cannot be unpacked. The library may have passed

@@ -8,6 +8,9 @@
 //! | `kafka:NAME:PARTITION:lost` | Dead letters below here may have been given up, so a seen id does not prove a call |
 //! | `kafka:NAME:PARTITION:last` | The lowest open id is the [`Fingerprint`] of the last record that was read, noted before its id is used |
 //! | `kafka:NAME:PARTITION:void` | Between that record and here there was no other |
+//! | `kafka:NAME:PARTITION:term` | The highest is the epoch of the leader that wrote that record |
+//! | `kafka:NAME:PARTITION:skip` | An operator had the feed skip records up to here, and their ids are closed |
+//! | `kafka:NAME:CLUSTER:fed` | It exists if a feed ran while the cluster had an identity that begins so |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
 //!
 //! Once the first partition has its `:lost` or `:read` mark, the cluster lets nothing but a feed use any of these.
@@ -16,7 +19,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, SourceStatus};
+use tidewater_client::{Client, ClusterId, SourceStatus};
 use tidewater_model::{BATCH_UPDATES_MAX, Position, Source};
 
 use crate::fingerprint::Fingerprint;
@@ -26,6 +29,8 @@ use crate::{Error, persist};
 /// No topic has more partitions.
 pub(crate) const PARTITION_MAX: i32 = 999_999;
 pub(crate) const CLOSINGS_AT_ONCE: usize = 16;
+/// That leaves room for any partition and mark.
+pub(crate) const NAME_LENGTH_MAX: usize = 46;
 
 /// The sources of one topic.
 pub(crate) struct Ledger<'a> {
@@ -43,6 +48,37 @@ pub(crate) struct Standing {
     pub last_record: Option<Fingerprint>,
     /// No record came after that one and below this, though those offsets' ids may be closed.
     pub void_below: u64,
+    /// How far `:read` is closed, by a feed or an operator.
+    pub marked_below: u64,
+    /// No id from here on has been seen.
+    pub seen_below: u64,
+    /// That of the last record.
+    pub leader_epoch: Option<u32>,
+    /// `None` while a feed that kept no such mark may have left dead letters after the last record.
+    pub skipped_below: Option<u64>,
+}
+
+pub(crate) type Standings = BTreeMap<i32, Standing>;
+
+impl Standing {
+    /// How far calls have been applied, which is beyond `read_below` if a feed ended between two rounds.
+    pub fn applied_below(&self) -> u64 {
+        self.read_below.max(self.seen_below.min(self.after_last_record()))
+    }
+
+    /// The offsets that an operator has marked as read, and whose ids no feed has dealt with.
+    pub fn newly_skipped(&self) -> Range<u64> {
+        self.after_last_record().max(self.void_below).max(self.skipped_below.unwrap_or(0))..self.marked_below
+    }
+
+    /// Whether [`Ledger::close_skipped`] has anything to do.
+    pub fn has_skip_to_note(&self) -> bool {
+        self.skipped_below.is_some() != self.newly_skipped().is_empty()
+    }
+
+    fn after_last_record(&self) -> u64 {
+        self.last_record.map_or(0, |last| last.offset() + 1)
+    }
 }
 
 impl<'a> Ledger<'a> {
@@ -55,6 +91,16 @@ impl<'a> Ledger<'a> {
             |_| Error::Setup("give the topic a source name of at most 46 letters, digits, dots or dashes".into());
         Source::new(format!("kafka:{name}:{PARTITION_MAX}:read")).map_err(unfit)?;
         Ok(Self { client, topic: Source::new(format!("kafka:{name}")).map_err(unfit)? })
+    }
+
+    /// The ledger of another name in the same cluster.
+    pub fn of_source(&self, name: &str) -> Result<Self, Error> {
+        Self::new(self.client, name)
+    }
+
+    /// The identity of the cluster, which must have answered.
+    pub fn cluster(&self) -> Result<ClusterId, Error> {
+        Ok(self.client.cluster().ok_or_else(|| tidewater_client::Error::Unexpected("it names no cluster".into()))?)
     }
 
     /// The source of a partition's calls.
@@ -79,6 +125,18 @@ impl<'a> Ledger<'a> {
         self.source(partition, ":lost")
     }
 
+    fn term_mark(&self, partition: i32) -> Source {
+        self.source(partition, ":term")
+    }
+
+    fn skip_mark(&self, partition: i32) -> Source {
+        self.source(partition, ":skip")
+    }
+
+    fn fed_mark(&self, cluster: ClusterId) -> Source {
+        Source::new(format!("{}:{cluster:.7}:fed", self.topic)).expect("it is as long as the longest name")
+    }
+
     /// Takes these partitions' sources, so that no other token can use up a quiet partition's ids.
     ///
     /// A feed makes its marks before it uses any id. So ids that are used without them were another writer's, whoever
@@ -94,8 +152,11 @@ impl<'a> Ledger<'a> {
             self.ensure_unused(partitions, &self.list_from(announced).await?)?;
         }
         let claims = stream::iter(partitions).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, async |&partition| {
-            let marks = [Self::calls, Self::lost_mark, Self::last_mark, Self::void_mark, Self::read_mark];
-            for source in marks.map(|mark| mark(self, partition)) {
+            let skip_mark = Some(self.skip_mark(partition));
+            let skip_mark = skip_mark.filter(|mark| listed.contains_key(mark) || !self.is_claimed(partition, &listed));
+            let first = [Self::calls, Self::lost_mark, Self::last_mark, Self::term_mark].map(|it| it(self, partition));
+            let last = [self.void_mark(partition), self.read_mark(partition)];
+            for source in first.into_iter().chain(skip_mark).chain(last) {
                 self.close_below(source, 0).await?;
             }
             Ok::<_, Error>(())
@@ -120,8 +181,8 @@ impl<'a> Ledger<'a> {
             };
             return Err(Error::Stuck(format!(
                 "something other than a feed has used or closed ids of {calls}, up to {highest}, so records would \
-                 be taken for repeats. Give the feed a new --source, or to go on without {loss}, run:\n  \
-                 tidewater sources close {mark} --below {below}"
+                 be taken for repeats. Give the feed a new --source, and have that skip any history that this one \
+                 was to skip. Or to go on without {loss}, run:\n  tidewater sources close {mark} --below {below}"
             )));
         }
         Ok(())
@@ -141,7 +202,7 @@ impl<'a> Ledger<'a> {
         Error::Stuck(format!(
             "another token has sources of {}, and the records at their used ids would be passed over. Only if that token \
              was this topic's feed, have an admin move each with `tidewater sources hand-over`. Otherwise give the feed \
-             a new --source. These ids are used:{}",
+             a new --source, and have that skip any history that this one was to skip. These ids are used:{}",
             self.topic,
             used.concat()
         ))
@@ -153,31 +214,103 @@ impl<'a> Ledger<'a> {
         Ok(listed.get(&self.topic).and_then(|status| TopicId::new(status.lowest_open?)))
     }
 
-    /// Says which topic's offsets these ids are, unless that has been said. Returns the one that they are.
+    /// Puts a topic forward, and returns whether the ids are its own or may become so.
+    ///
+    /// Of two closings the greater wins, and not the first. So each topic first closes one id that stands for it, and
+    /// goes on only if it then finds no other's. Of two that do so at once, at least one sees the other.
+    pub async fn propose(&self, topic: TopicId) -> Result<bool, Error> {
+        let token = topic.get() - 1;
+        let runs = [token..=token];
+        let position = persist(|| self.client.close_runs(self.topic.clone(), &runs)).await?;
+        Ok(self.list_from(position).await?.get(&self.topic).is_some_and(|status| match status.lowest_open {
+            Some(0) => status.gaps == 1 && status.highest == Some(token),
+            bound => bound == Some(topic.get()),
+        }))
+    }
+
+    /// Says which topic's offsets these ids are, unless another has been put forward. Returns the one that they are.
     pub async fn bind(&self, topic: TopicId) -> Result<Option<TopicId>, Error> {
-        if self.bound_topic().await?.is_none() {
+        if self.bound_topic().await?.is_none() && self.propose(topic).await? {
             self.close_below(self.topic.clone(), topic.get()).await?;
+            return Ok(Some(topic));
         }
         self.bound_topic().await
     }
 
-    /// As of now, for each of these partitions.
-    pub async fn standings(&self, partitions: impl Iterator<Item = i32>) -> Result<BTreeMap<i32, Standing>, Error> {
-        let listed = self.list().await?;
-        let lowest_open = |source| listed.get(&source).map_or(0, |status| status.lowest_open.unwrap_or(u64::MAX));
-        let standing = |partition| Standing {
-            read_below: lowest_open(self.calls(partition)).max(lowest_open(self.read_mark(partition))),
-            gaps: listed.get(&self.calls(partition)).map_or(0, |status| status.gaps),
-            last_record: Some(lowest_open(self.last_mark(partition))).filter(|&it| it > 0).map(Fingerprint),
-            void_below: lowest_open(self.void_mark(partition)),
-        };
-        Ok(partitions.map(|partition| (partition, standing(partition))).collect())
+    /// Whether the cluster has any source of this name.
+    pub async fn exists(&self) -> Result<bool, Error> {
+        let partitions = format!("{}:", self.topic);
+        Ok(self.list().await?.keys().any(|source| *source == self.topic || source.as_str().starts_with(&partitions)))
     }
 
-    /// Notes each partition's last record. It must come before the use of any id up to that record's, so that whenever a
-    /// feed is killed, the loss of a record whose id is used is also the loss of the one that is noted.
-    pub async fn note_last_records(&self, records: BTreeMap<i32, Fingerprint>) -> Result<(), Error> {
-        let note = |(partition, record): (i32, Fingerprint)| self.close_below(self.last_mark(partition), record.0);
+    /// The other names by which the cluster knows this topic.
+    pub async fn other_sources(&self, topic: TopicId) -> Result<Vec<String>, Error> {
+        let listed = self.list_under(Source::new("kafka:").expect("it is a name"), 0).await?;
+        let others = listed.values().filter(|it| it.source != self.topic && it.lowest_open == Some(topic.get()));
+        Ok(others.filter_map(|it| it.source.as_str().strip_prefix("kafka:")).map(String::from).collect())
+    }
+
+    /// Notes the cluster's present identity. It must come before any dead letter that names it.
+    pub async fn note_cluster(&self) -> Result<(), Error> {
+        self.close_below(self.fed_mark(self.cluster()?), 0).await
+    }
+
+    /// Whether a feed has run under this identity, in this cluster or in one that it was restored from.
+    pub async fn was_fed_as(&self, cluster: ClusterId) -> Result<bool, Error> {
+        Ok(self.list_under(self.fed_mark(cluster), 0).await?.contains_key(&self.fed_mark(cluster)))
+    }
+
+    /// As of now, for each of these partitions.
+    pub async fn standings(&self, partitions: impl Iterator<Item = i32>) -> Result<Standings, Error> {
+        let listed = self.list().await?;
+        Ok(partitions.map(|partition| (partition, self.standing(partition, &listed))).collect())
+    }
+
+    fn standing(&self, partition: i32, listed: &BTreeMap<Source, SourceStatus>) -> Standing {
+        let closed_below = |source| listed.get(&source).map(|status| status.lowest_open.unwrap_or(u64::MAX));
+        let (lowest_open, calls) = (|source| closed_below(source).unwrap_or(0), listed.get(&self.calls(partition)));
+        let marked_below = lowest_open(self.read_mark(partition));
+        Standing {
+            read_below: lowest_open(self.calls(partition)).max(marked_below),
+            gaps: calls.map_or(0, |status| status.gaps),
+            last_record: Some(lowest_open(self.last_mark(partition))).filter(|&it| it > 0).map(Fingerprint),
+            void_below: lowest_open(self.void_mark(partition)),
+            marked_below,
+            seen_below: calls.and_then(|status| status.highest).map_or(0, |highest| highest.saturating_add(1)),
+            leader_epoch: listed.get(&self.term_mark(partition)).and_then(|status| status.highest?.try_into().ok()),
+            skipped_below: closed_below(self.skip_mark(partition)),
+        }
+    }
+
+    /// Closes the ids of the history that an operator has skipped, so that no dead letter can bring it back. Returns
+    /// the standings after that.
+    pub async fn close_skipped(&self, partitions: impl Iterator<Item = i32>) -> Result<Standings, Error> {
+        let mut standings = self.standings(partitions).await?;
+        for (&partition, standing) in standings.iter_mut().filter(|(_, it)| it.has_skip_to_note()) {
+            // A long list has pages of different moments, between which a feed's own progress looks like a skip.
+            let marks = self.standing(partition, &self.list_under(self.source(partition, ":"), 0).await?);
+            let skipped = marks.newly_skipped();
+            if skipped.is_empty() {
+                self.close_below(self.skip_mark(partition), 0).await?;
+            } else if marks.skipped_below.is_some() {
+                self.close_gaps(partition, &[skipped.start..=skipped.end - 1]).await?;
+                self.close_below(self.skip_mark(partition), skipped.end).await?;
+                standing.skipped_below = Some(skipped.end);
+            }
+        }
+        Ok(standings)
+    }
+
+    /// Notes each partition's last record, and its leader's epoch if that is given. It must come before the use of any
+    /// id up to that record's, so that whenever a feed is killed, the loss of a record whose id is used is also the loss
+    /// of the one that is noted.
+    pub async fn note_last_records(&self, records: Vec<(i32, Fingerprint, Option<u32>)>) -> Result<(), Error> {
+        let note = async |(partition, record, leader_epoch): (i32, Fingerprint, Option<u32>)| {
+            if let Some(epoch) = leader_epoch {
+                self.close_below(self.term_mark(partition), u64::from(epoch) + 1).await?;
+            }
+            self.close_below(self.last_mark(partition), record.0).await
+        };
         stream::iter(records).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, note).await
     }
 
@@ -219,7 +352,11 @@ impl<'a> Ledger<'a> {
 
     /// As of this position or a later one.
     async fn list_from(&self, position: Position) -> Result<BTreeMap<Source, SourceStatus>, Error> {
-        let listed = persist(|| self.client.sources(Some(self.topic.clone()), position)).await?;
+        self.list_under(self.topic.clone(), position).await
+    }
+
+    async fn list_under(&self, prefix: Source, position: Position) -> Result<BTreeMap<Source, SourceStatus>, Error> {
+        let listed = persist(|| self.client.sources(Some(prefix.clone()), position)).await?;
         Ok(listed.into_iter().map(|status| (status.source.clone(), status)).collect())
     }
 
@@ -230,7 +367,8 @@ impl<'a> Ledger<'a> {
 
 /// A topic of such a name would keep its own id among the ids of that partition, or of its mark.
 fn ends_like_a_partition(name: &str) -> bool {
-    let unmarked = [":read", ":lost", ":last", ":void"].iter().find_map(|mark| name.strip_suffix(mark));
+    let unmarked =
+        [":read", ":lost", ":last", ":void", ":term", ":skip"].iter().find_map(|mark| name.strip_suffix(mark));
     unmarked.unwrap_or(name).rsplit_once(':').is_some_and(|(_, partition)| partition.parse::<u32>().is_ok())
 }
 

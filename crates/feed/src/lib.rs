@@ -4,11 +4,13 @@
 //! acknowledged everything before it, so a feed may be killed at any moment.
 
 mod alerts;
+mod beginning;
 mod calls;
 mod dead_letters;
 mod figures;
 mod fingerprint;
 mod follower;
+mod group;
 mod holes;
 mod inserts;
 mod kafka;
@@ -18,6 +20,7 @@ mod matches;
 mod probe;
 mod progress;
 mod recovery;
+mod succession;
 mod topic;
 mod walker;
 
@@ -48,7 +51,11 @@ pub enum Error {
 }
 
 impl Error {
-    /// A feed's requests are well formed, so one that is refused as a whole has passed a budget of ids.
+    /// A feed's requests are well formed, so this is a refusal of what they mean, which no restart mends.
+    fn is_unprocessable(&self) -> bool {
+        matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 422)
+    }
+
     fn is_over_budget(&self) -> bool {
         matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 422 && problem.detail.contains("gaps"))
     }

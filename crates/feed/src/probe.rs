@@ -3,7 +3,7 @@
 //! Kafka takes a batch that the library then cannot unpack, because it is too large or is damaged. The library reports
 //! that without naming the partition, and never says where the batch ends. A probe finds out both.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -14,13 +14,14 @@ use rdkafka::message::OwnedMessage;
 use rdkafka::{Offset, TopicPartitionList};
 use tokio::task::block_in_place;
 
-use crate::kafka::{Reports, is_lost_place, is_unreadable_batch, server_of, wait_out};
+use crate::kafka::{Reports, is_lost_place, is_unreadable_batch, leader_epoch_of, server_of, wait_out};
 use crate::{Error, Kafka};
 
 pub(crate) struct Probe {
     consumer: Arc<StreamConsumer<Reports>>,
     topic: String,
     servers: RefCell<BTreeSet<i32>>,
+    leader_epoch: Cell<Option<u32>>,
 }
 
 /// What comes next in a partition.
@@ -34,7 +35,12 @@ pub(crate) enum Found {
 
 impl Probe {
     pub fn new(kafka: &Kafka, topic: &str) -> Result<Self, Error> {
-        Ok(Self { consumer: kafka.probing_consumer()?, topic: topic.into(), servers: RefCell::default() })
+        Ok(Self {
+            consumer: kafka.probing_consumer()?,
+            topic: topic.into(),
+            servers: RefCell::default(),
+            leader_epoch: Cell::default(),
+        })
     }
 
     /// What is at this offset, or else the first thing after it.
@@ -51,6 +57,7 @@ impl Probe {
             match self.consumer.recv().await {
                 Ok(record) => {
                     self.servers.borrow_mut().insert(server_of(&record));
+                    self.leader_epoch.set(leader_epoch_of(&record));
                     return Ok(Found::Record(record.detach()));
                 }
                 Err(KafkaError::PartitionEOF(_)) => return Ok(Found::Nothing),
@@ -68,6 +75,11 @@ impl Probe {
     pub fn has_reached(&self, offset: u64) -> Result<bool, Error> {
         let is_past = |place| matches!(place, Offset::Offset(next) if next.cast_unsigned() > offset);
         Ok(self.consumer.position()?.elements().iter().any(|it| is_past(it.offset())))
+    }
+
+    /// The epoch of the leader that wrote the last record that it found.
+    pub fn leader_epoch(&self) -> Option<u32> {
+        self.leader_epoch.get()
     }
 
     /// The brokers that have served the records that it found.

@@ -5,6 +5,8 @@
 
 use std::ops::RangeInclusive;
 
+use crate::group::Place;
+
 /// These and a whole batch's are well within the least budget, which a successor that starts further back relies on.
 const GAPS_MAX: usize = 1_000;
 
@@ -20,6 +22,10 @@ pub(crate) struct Progress {
     /// How many records between them were set aside.
     letters: usize,
     has_had_record: bool,
+    /// That of the last record, of which the cluster has been told.
+    leader_epoch: Option<u32>,
+    /// The end of the last history that was skipped.
+    skipped_below: u64,
 }
 
 impl Progress {
@@ -31,7 +37,26 @@ impl Progress {
             gaps: Vec::new(),
             letters: 0,
             has_had_record: false,
+            leader_epoch: None,
+            skipped_below: 0,
         }
+    }
+
+    pub(crate) fn resuming(Place { read_below, skipped_below }: Place) -> Self {
+        Self { skipped_below, ..Self::starting_at(read_below) }
+    }
+
+    pub(crate) fn place(&self) -> Place {
+        Place { read_below: self.read_below, skipped_below: self.skipped_below }
+    }
+
+    pub(crate) fn has_had_record(&self) -> bool {
+        self.has_had_record
+    }
+
+    /// Takes note of the epoch of the last record's leader, and returns it if the cluster has yet to be told.
+    pub(crate) fn note_leader_epoch(&mut self, epoch: Option<u32>) -> Option<u32> {
+        epoch.filter(|&epoch| self.leader_epoch.replace(epoch) != Some(epoch))
     }
 
     pub(crate) fn first(&self) -> u64 {
@@ -89,7 +114,8 @@ impl Progress {
 
     /// Takes note that the cluster has been told all of this.
     pub(crate) fn settle(&mut self) {
-        *self = Self { first: self.first, has_had_record: self.has_had_record, ..Self::starting_at(self.read_below) };
+        (self.settled_below, self.letters) = (self.read_below, 0);
+        self.gaps.clear();
     }
 }
 

@@ -1,5 +1,8 @@
 //! Trying dead letters again. A letter is written under its record's own id, so it counts once however often it is
 //! tried, with whatever mapping, and whether or not the record is read from its topic as well.
+//!
+//! Feeds of several clusters may share a topic of letters. A cluster needs only those of its own feeds, and of the feeds
+//! of the clusters that it was restored from.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,14 +12,14 @@ use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
-use tidewater_client::Client;
+use tidewater_client::{Client, ClusterId};
 use tidewater_model::BATCH_UPDATES_MAX;
 
 use crate::dead_letters::Origin;
 use crate::inserts::{Insert, write};
 use crate::kafka::{RETRY_PAUSE, Reports, next_arrivals, sift};
-use crate::ledger::Ledger;
-use crate::mapping::Call;
+use crate::ledger::{Ledger, Standing};
+use crate::mapping::{Call, Flaw};
 use crate::probe::{Found, Probe};
 use crate::topic::{Topic, TopicId};
 use crate::{Error, Kafka, Mapping};
@@ -30,6 +33,10 @@ pub struct Recovered {
     pub doubtful: u64,
     /// These are no calls by this mapping either.
     pub unreadable: u64,
+    /// Of those, these have a number that fits two readings.
+    pub ambiguous: u64,
+    /// The cluster gets the calls of these in another way, or was told to skip them.
+    pub needless: u64,
     /// These were not set aside by a feed, or are of another topic than the cluster knows by that name.
     pub foreign: u64,
 }
@@ -43,7 +50,7 @@ impl Recovered {
 /// Tries every letter in a topic once, with a mapping that need not be their feed's.
 pub async fn recover(kafka: &Kafka, topic: &str, mapping: &Mapping, client: &Client) -> Result<Recovered, Error> {
     tracing::info!("trying the letters in {topic}");
-    Recovery::open(kafka, topic, mapping, &client.for_feed(), None)?.catch_up().await
+    Recovery::open(kafka, topic, mapping, &client.for_feed(), None).await?.catch_up().await
 }
 
 enum Arrival {
@@ -51,6 +58,39 @@ enum Arrival {
     /// Of a partition.
     End(i32),
 }
+
+/// What a source's name is to the topic that a letter comes from.
+#[derive(Clone, Copy)]
+enum Binding {
+    Bound,
+    /// The cluster has the topic only under other names.
+    Unused,
+    /// The offset in the letter would use up the id of another topic's call.
+    Foreign,
+}
+
+/// What the cluster had of a partition when its first letter came up.
+struct Partition {
+    standing: Standing,
+    /// The offset below which letters may have been given up.
+    lost_below: u64,
+    /// The standings of the topic's other sources.
+    others: Vec<Standing>,
+}
+
+impl Partition {
+    fn needs(&self, offset: u64, is_own: bool) -> bool {
+        let has_read = |other: &Standing| (other.skipped_below.unwrap_or(0)..other.applied_below()).contains(&offset);
+        if is_own {
+            offset < self.standing.applied_below() || !self.others.iter().any(has_read)
+        } else {
+            offset >= self.standing.read_below && self.others.is_empty()
+        }
+    }
+}
+
+/// A record's offset, and what the mapping makes of it.
+type Reading = (u64, Result<Call, Flaw>);
 
 /// A reader of dead letters, from the oldest on.
 pub(crate) struct Recovery<'a> {
@@ -63,24 +103,26 @@ pub(crate) struct Recovery<'a> {
     client: &'a Client,
     /// If it is given, only the letters of the topic that the cluster knows by this name are tried.
     only: Option<&'a str>,
-    /// The topic that the cluster knows by each name that has come up.
-    topics: BTreeMap<String, Option<TopicId>>,
-    /// By the topic's name and the partition, the offset below which letters may have been given up.
-    lost_below: BTreeMap<(String, i32), u64>,
+    /// What the cluster makes of each name and topic that have come up.
+    bindings: BTreeMap<(String, TopicId), Binding>,
+    /// Whether each cluster that a source's letters name is this one, or one that it was restored from.
+    kin: BTreeMap<(String, ClusterId), bool>,
+    /// By the source's name and the partition.
+    partitions: BTreeMap<(String, i32), Partition>,
     /// The partitions whose end has not yet been reached.
     unfinished: BTreeSet<i32>,
     recovered: Recovered,
 }
 
 impl<'a> Recovery<'a> {
-    pub fn open(
+    pub async fn open(
         kafka: &'a Kafka,
         topic: &'a str,
         mapping: &'a Mapping,
         client: &'a Client,
         only: Option<&'a str>,
     ) -> Result<Self, Error> {
-        let unfinished = BTreeSet::from_iter((0..).take(kafka.existing_partitions(topic)?));
+        let unfinished = BTreeSet::from_iter((0..).take(kafka.existing_partitions(topic).await?));
         let recovery = Self {
             kafka,
             topic,
@@ -89,8 +131,9 @@ impl<'a> Recovery<'a> {
             mapping,
             client,
             only,
-            topics: BTreeMap::new(),
-            lost_below: BTreeMap::new(),
+            bindings: BTreeMap::new(),
+            kin: BTreeMap::new(),
+            partitions: BTreeMap::new(),
             unfinished,
             recovered: Recovered::default(),
         };
@@ -114,8 +157,8 @@ impl<'a> Recovery<'a> {
         Ok(self.recovered)
     }
 
-    /// Waits for some letters, or for a partition's end, and tries them.
-    pub async fn try_more(&mut self) -> Result<(), Error> {
+    /// Waits for some letters, or for a partition's end, and tries them. Returns the counts so far.
+    pub async fn try_more(&mut self) -> Result<Recovered, Error> {
         let mut stream = self.consumer.stream();
         let arrivals = next_arrivals(&mut stream, |arrival| match arrival {
             Ok(letter) => Ok(Arrival::Letter(Origin::of(&letter), letter.detach().into())),
@@ -144,7 +187,10 @@ impl<'a> Recovery<'a> {
                 self.recovered.unreadable += 1;
             }
         }
-        if is_blocked { self.pass_unreadable().await } else { Ok(()) }
+        if is_blocked {
+            self.pass_unreadable().await?;
+        }
+        Ok(self.recovered)
     }
 
     /// Moves past the batches that come next among the letters themselves, and cannot be unpacked.
@@ -167,39 +213,60 @@ impl<'a> Recovery<'a> {
 
     /// The letter's calls, and for each whether its id may have been given up. Only a pointer can have several.
     async fn read(&mut self, origin: Option<Origin>, letter: &OwnedMessage) -> Result<Vec<Insert<bool>>, Error> {
-        let Some((origin, ledger)) = self.known_origin(origin).await? else {
+        let origin = origin.filter(|origin| self.only.is_none_or(|name| name == origin.name));
+        let Some((ledger, origin)) = origin.and_then(|it| Some((Ledger::new(self.client, &it.name).ok()?, it))) else {
             self.recovered.foreign += 1;
             return Ok(Vec::new());
         };
-        let calls = if let Some((topic, last)) = &origin.points_to {
-            self.follow(&origin, topic, *last).await?
-        } else {
-            vec![(origin.offset, self.mapping.call(letter.payload().unwrap_or_default(), origin.timestamp_ms).ok())]
-        };
-        self.recovered.unreadable += calls.iter().filter(|(_, call)| call.is_none()).count() as u64;
-        if calls.iter().all(|(_, call)| call.is_none()) {
-            return Ok(Vec::new());
-        }
-        let Origin { name, partition, .. } = origin;
-        let lost_below = match self.lost_below.entry((name, partition)) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(unknown) => {
-                ledger.claim(&[partition]).await?;
-                *unknown.insert(ledger.lost_below(partition).await?)
+        let is_own = self.is_own(&origin, &ledger).await?;
+        match self.binding(&origin, &ledger).await? {
+            Binding::Foreign => self.recovered.foreign += 1,
+            // Only an operator can ask for another cluster's letters.
+            Binding::Bound if is_own || self.only.is_none() => {
+                return self.calls(&origin, &ledger, letter, is_own).await;
             }
+            Binding::Bound | Binding::Unused => self.recovered.needless += 1,
+        }
+        Ok(Vec::new())
+    }
+
+    async fn calls(
+        &mut self,
+        origin: &Origin,
+        ledger: &Ledger<'_>,
+        letter: &OwnedMessage,
+        is_own: bool,
+    ) -> Result<Vec<Insert<bool>>, Error> {
+        let readings = if let Some((topic, last)) = &origin.points_to {
+            self.follow(origin, topic, *last).await?
+        } else {
+            vec![(origin.offset, self.mapping.call(letter.payload().unwrap_or_default(), origin.timestamp_ms))]
         };
-        let insert = |(offset, call): (u64, Option<Call>)| {
-            let (call, fields) = call?;
-            Some(Insert { source: ledger.calls(partition), offset, call, fields, origin: offset < lost_below })
-        };
-        Ok(calls.into_iter().filter_map(insert).collect())
+        let mut inserts = Vec::new();
+        for (offset, reading) in readings {
+            match reading {
+                Ok((call, fields)) => match self.partition(origin, ledger).await? {
+                    partition if partition.needs(offset, is_own) => {
+                        let (source, is_doubtful) = (ledger.calls(origin.partition), offset < partition.lost_below);
+                        inserts.push(Insert { source, offset, call, fields, origin: is_doubtful });
+                    }
+                    _ => self.recovered.needless += 1,
+                },
+                Err(flaw) => {
+                    self.recovered.unreadable += 1;
+                    self.recovered.ambiguous += u64::from(flaw.is_ambiguous());
+                }
+            }
+        }
+        Ok(inserts)
     }
 
     /// The offsets and calls of the records that a pointer stands for. What cannot be had any more is one that is no call.
-    async fn follow(&self, origin: &Origin, topic: &str, last: u64) -> Result<Vec<(u64, Option<Call>)>, Error> {
-        let (nothing, home) = (vec![(origin.offset, None)], Topic::new(self.kafka, topic)?);
+    async fn follow(&self, origin: &Origin, topic: &str, last: u64) -> Result<Vec<Reading>, Error> {
+        let (nothing, home) =
+            (vec![(origin.offset, Err(Flaw::Unreadable("to be had from its topic")))], Topic::new(self.kafka, topic)?);
         loop {
-            let partitions = self.kafka.partitions(topic)?.unwrap_or(0);
+            let partitions = self.kafka.partitions(topic).await?.unwrap_or(0);
             let Some(first) = i64::try_from(origin.offset).ok().filter(|_| (origin.partition as usize) < partitions)
             else {
                 return Ok(nothing);
@@ -211,7 +278,7 @@ impl<'a> Recovery<'a> {
                 && offset <= last
             {
                 let call = self.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis());
-                calls.push((offset, call.ok()));
+                calls.push((offset, call));
                 found = if offset < last { probe.next().await? } else { Found::Nothing };
             }
             if calls.is_empty() {
@@ -224,15 +291,50 @@ impl<'a> Recovery<'a> {
         }
     }
 
-    /// The offset in a letter from another topic of the same name would use up the id of some other call.
-    async fn known_origin(&mut self, origin: Option<Origin>) -> Result<Option<(Origin, Ledger<'a>)>, Error> {
-        let Some(origin) = origin.filter(|origin| self.only.is_none_or(|name| name == origin.name)) else {
-            return Ok(None);
-        };
-        let Ok(ledger) = Ledger::new(self.client, &origin.name) else { return Ok(None) };
-        if !self.topics.contains_key(&origin.name) {
-            self.topics.insert(origin.name.clone(), ledger.bind(origin.topic_id).await?);
-        }
-        Ok((self.topics[&origin.name] == Some(origin.topic_id)).then_some((origin, ledger)))
+    async fn is_own(&mut self, origin: &Origin, ledger: &Ledger<'_>) -> Result<bool, Error> {
+        let Some(cluster) = origin.cluster else { return Ok(true) };
+        remembered(&mut self.kin, (origin.name.clone(), cluster), ledger.was_fed_as(cluster)).await.copied()
     }
+
+    async fn binding(
+        &mut self,
+        &Origin { ref name, topic_id, .. }: &Origin,
+        ledger: &Ledger<'_>,
+    ) -> Result<Binding, Error> {
+        let finding = async {
+            if ledger.bound_topic().await?.is_none() && !ledger.other_sources(topic_id).await?.is_empty() {
+                return Ok(Binding::Unused);
+            }
+            Ok(if ledger.bind(topic_id).await? == Some(topic_id) { Binding::Bound } else { Binding::Foreign })
+        };
+        remembered(&mut self.bindings, (name.clone(), topic_id), finding).await.copied()
+    }
+
+    async fn partition(&mut self, origin: &Origin, ledger: &Ledger<'_>) -> Result<&Partition, Error> {
+        let (number, is_in_feed) = (origin.partition, self.only.is_some());
+        let finding = async move {
+            ledger.claim(&[number]).await?;
+            let standing = ledger.close_skipped(number..=number).await?[&number];
+            // A feed has made sure already that its source begins where the others end.
+            let names = if is_in_feed { Vec::new() } else { ledger.other_sources(origin.topic_id).await? };
+            let mut others = Vec::new();
+            for name in names {
+                others.push(ledger.of_source(&name)?.standings(number..=number).await?[&number]);
+            }
+            Ok(Partition { standing, lost_below: ledger.lost_below(number).await?, others })
+        };
+        remembered(&mut self.partitions, (origin.name.clone(), number), finding).await
+    }
+}
+
+/// The value of a key, which is found only the first time.
+async fn remembered<K: Ord, V>(
+    known: &mut BTreeMap<K, V>,
+    key: K,
+    finding: impl Future<Output = Result<V, Error>>,
+) -> Result<&V, Error> {
+    Ok(match known.entry(key) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => entry.insert(Box::pin(finding).await?),
+    })
 }

@@ -67,7 +67,8 @@ impl Topic {
     /// The same, for a partition that should reach `end`.
     ///
     /// A leader that is cut off never hears that it has been replaced, and ends too soon. The library believes the
-    /// newest word on who leads, so before that is taken for a loss, every broker is asked.
+    /// newest word on who leads, so before that is taken for a loss, every broker must answer. Any number may be cut
+    /// off together, and only a Kafka that still works drops the others from its list.
     pub async fn offsets_reaching(&self, partition: i32, end: u64) -> Result<Range<u64>, Error> {
         let mut is_confirmed = false;
         loop {
@@ -78,10 +79,9 @@ impl Topic {
             let metadata = insist(|| self.admin.inner().fetch_metadata(Some(&self.name), QUESTION_LIMIT)).await?;
             let brokers = Vec::from_iter(metadata.brokers().iter().map(|broker| Some(broker.id())));
             let answers = block_in_place(|| self.ask_ids(&brokers, CANVASS_LIMIT));
-            // Some may be down, but one answer may be the old leader's own.
-            is_confirmed = answers.iter().flatten().count() >= brokers.len().min(2);
+            is_confirmed = answers.iter().all(Result::is_ok);
             if !is_confirmed {
-                tracing::warn!("waiting for a second broker to say who leads partition {partition} of {}", self.name);
+                tracing::warn!("waiting for every broker to say who leads partition {partition} of {}", self.name);
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
         }

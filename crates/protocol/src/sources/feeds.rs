@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Record, Source};
 
 const MARKS: [&str; 4] = [":read", ":last", ":void", ":lost"];
+/// Only gateways keep other writers off these, since a stored log may have records that use such names.
+const ADMITTED_MARKS: [&str; 3] = [":term", ":skip", ":fed"];
 /// A feed closes the first before it looks for used ids, and the second when it has found none.
 const SIGNS: [&str; 2] = [":0:lost", ":0:read"];
 
@@ -50,4 +52,12 @@ pub(super) fn signs_of_a_feed(source: &Source) -> impl Iterator<Item = Source> {
     });
     let signs = name.into_iter().chain(topic).flat_map(|topic| SIGNS.map(|sign| format!("kafka:{topic}{sign}")));
     signs.filter_map(|sign| Source::new(sign).ok())
+}
+
+/// The same for a write that has yet to be admitted.
+pub(super) fn signs_barring(source: &Source) -> impl Iterator<Item = Source> {
+    let unmarked = ADMITTED_MARKS.iter().find_map(|mark| source.as_str().strip_suffix(mark));
+    let topic = unmarked.and_then(|it| it.rsplit_once(':')).map(|it| it.0).filter(|it| it.starts_with("kafka:"));
+    let signs = topic.into_iter().flat_map(|topic| SIGNS.map(|sign| Source::new(format!("{topic}{sign}"))));
+    signs_of_a_feed(source).chain(signs.flatten())
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Source;
 
 use super::SourceBudgets;
-use super::feeds::signs_of_a_feed;
+use super::feeds::signs_barring;
 
 const RATIONED_SOURCES: u64 = 1_000;
 
@@ -81,7 +81,7 @@ impl Intent {
     /// A source that it is barred from, given which sources exist. Nor may it make a feed's sign, which would be there
     /// for good once it was claimed.
     pub(super) fn fed_source(&self, exists: impl Fn(&Source) -> bool) -> Option<&Source> {
-        let is_fed = |source: &&Source| signs_of_a_feed(source).any(|sign| sign == **source || exists(&sign));
+        let is_fed = |source: &&Source| signs_barring(source).any(|sign| sign == **source || exists(&sign));
         self.runs.keys().filter(|_| self.keeps_off_feeds).find(is_fed)
     }
 

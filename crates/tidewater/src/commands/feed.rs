@@ -40,8 +40,11 @@ pub struct Calls {
     /// Go on without the records that Kafka has removed, as compaction does, from these partitions below these offsets
     #[arg(long, value_name = "PARTITION:OFFSET", value_delimiter = ',', value_parser = parse_place)]
     accept_holes_below: Vec<(i32, u64)>,
+    /// Apply records even if the cluster has them from another --source of this topic, so that they count once for each
+    #[arg(long)]
+    count_again: bool,
     /// The topic holds dead letters that their own feed's mapping cannot read. Apply those that this one can, and exit
-    #[arg(long, conflicts_with_all = ["dead_letters", "source", "give_up_after", "accept_holes_below"])]
+    #[arg(long, conflicts_with_all = ["dead_letters", "source", "give_up_after", "accept_holes_below", "count_again"])]
     recover: bool,
     #[command(flatten)]
     fields: Fields,
@@ -138,8 +141,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
-    let Calls { ends, dead_letters, source, give_up_after, accept_holes_below, recover, mut fields, call_fields } =
-        calls;
+    let Calls {
+        ends,
+        dead_letters,
+        source,
+        give_up_after,
+        accept_holes_below,
+        count_again,
+        recover,
+        mut fields,
+        call_fields,
+    } = calls;
     fields.of_call = call_fields.into();
     // Options that cannot work are refused without waiting for the cluster.
     fields.decoder()?;
@@ -160,19 +172,26 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
         mapping,
         topic: ends.topic,
         give_up_after,
+        count_again,
         accept_holes_below: accept_holes_below.into_iter().collect(),
     };
     match feed.run(&ends.connection.client()?, figures).await? {}
 }
 
 async fn recover_letters(ends: &Ends, mapping: &Mapping) -> Result<()> {
-    let Recovered { calls, doubtful, unreadable, foreign } =
+    let Recovered { calls, doubtful, unreadable, ambiguous, needless, foreign } =
         tidewater_feed::recover(&ends.kafka(), &ends.topic, mapping, &ends.connection.client()?).await?;
     println!("{calls} letters are calls, and the cluster has each of them once.");
+    if needless > 0 {
+        println!(
+            "{needless} more were left out, since the cluster's own feed reads their records or has skipped them."
+        );
+    }
     ensure!(
         doubtful == 0,
         "{doubtful} more are calls that a feed may have given up. The cluster lacks any that it had not applied by then"
     );
+    ensure!(ambiguous == 0, "{ambiguous} letters have a number that fits two readings. Give --if-ambiguous");
     ensure!(unreadable == 0, "{unreadable} letters are not calls by this mapping. Another may still read them");
     ensure!(foreign == 0, "{foreign} records are not dead letters of a topic that this cluster is fed from");
     Ok(())

@@ -1,7 +1,9 @@
 //! `tidewater feed`, between a real cluster and a real Kafka.
 
 mod histories;
+mod neighbours;
 mod odd_records;
+mod remedies;
 mod rules;
 mod stale_brokers;
 mod stops;
@@ -39,7 +41,8 @@ struct Kafka {
     /// Where feeds do, with TLS and a password.
     guarded_url: String,
     _processes: [tidewater_kafka::Process; 2],
-    _ports: Ports,
+    controller: Node,
+    ports: Ports,
     folder: TempDir,
 }
 
@@ -58,21 +61,22 @@ impl Kafka {
         ];
         let [address, guarded] = [1, 2].map(|offset| format!("127.0.0.1:{}", ports.at(offset)));
         let (listeners, properties) = guard(folder.path(), &address, &guarded);
-        let processes = [0, 1].map(|id: u16| {
-            let node = Node {
-                cluster: "feeds".into(),
-                controllers: vec![Voter { id: 0, address: format!("127.0.0.1:{}", ports.at(0)) }],
-                id: id.into(),
-                host: "127.0.0.1".into(),
-                port: ports.at(id),
-                folder: folder.path().join(id.to_string()),
-                settings: [&settings.map(String::from)[..], if id == 0 { &[] } else { &listeners }].concat(),
-            };
+        let nodes = [0, 1].map(|id: u16| Node {
+            cluster: "feeds".into(),
+            controllers: vec![Voter { id: 0, address: format!("127.0.0.1:{}", ports.at(0)) }],
+            id: id.into(),
+            host: "127.0.0.1".into(),
+            port: ports.at(id),
+            folder: folder.path().join(id.to_string()),
+            settings: [&settings.map(String::from)[..], if id == 0 { &[] } else { &listeners }].concat(),
+        });
+        let processes = nodes.each_ref().map(|node| {
             node.format(&jars, true).unwrap();
             node.start(&jars).unwrap()
         });
+        let [controller, _] = nodes;
         let guarded_url = format!("kafka://{guarded}?properties={}", properties.display());
-        Self { address, guarded_url, _processes: processes, _ports: ports, folder }
+        Self { address, guarded_url, _processes: processes, controller, ports, folder }
     }
 
     fn config(&self) -> ClientConfig {
@@ -113,7 +117,7 @@ impl Kafka {
         async move || tokio::time::timeout(PATIENCE, consumer.recv()).await.unwrap().unwrap().detach()
     }
 
-    /// Gives the sum of a group's committed offsets. A feed commits only records that it has sent itself.
+    /// Gives the sum of a group's committed offsets.
     fn progress(&self, group: &str, topic: &str) -> impl Fn() -> u64 + use<> {
         let consumer: StreamConsumer = self.config().set("group.id", group).create().unwrap();
         let mut partitions = TopicPartitionList::new();
@@ -247,10 +251,12 @@ async fn each_call_applies_once(kafka: &Kafka) {
     await_calls(&cluster, 81_000).await;
 
     // A feed skips what the cluster had when it began, so only two that run together send the same records.
+    let repeats = async || cluster.client().status(Wanted::LATEST).await.unwrap().value.repeats;
+    let earlier_repeats = repeats().await;
     let (mut twin, mut total) = (feed("twin"), 81_000);
     let [second_progress, twin_progress] = ["second", "twin"].map(|group| kafka.progress(group, "calls"));
     let began = Instant::now();
-    while twin_progress() == 0 {
+    while repeats().await == earlier_repeats {
         assert!(began.elapsed() < PATIENCE, "the twin has sent nothing");
         kafka.send("calls", "none", calls(total..total + CALLERS)).await;
         total += CALLERS;

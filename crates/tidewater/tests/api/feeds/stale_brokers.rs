@@ -4,12 +4,14 @@
 //! is the true one's, and each names the other's.
 
 use std::ffi::{CStr, CString};
+use std::net::TcpListener;
 
 use rdkafka::bindings as native;
 use rdkafka::message::Header;
 use rdkafka::producer::{BaseProducer, Producer};
 use rdkafka::types::RDKafkaApiKey;
 
+use super::remedies::{assert_each_once, printed_option, run_printed};
 use super::stops::{MAPPING, assert_stops};
 use super::*;
 
@@ -31,9 +33,13 @@ struct View {
 impl View {
     /// The `favourite` broker gets the questions that any might, and has the first group and the dead letters.
     fn new(leaders: &[i32], favourite: i32) -> Self {
+        Self::of_brokers(2, leaders, favourite)
+    }
+
+    fn of_brokers(brokers: i32, leaders: &[i32], favourite: i32) -> Self {
         let owner: BaseProducer = ClientConfig::new().create().unwrap();
         unsafe {
-            let mock = native::rd_kafka_mock_cluster_new(owner.client().native_ptr(), 2);
+            let mock = native::rd_kafka_mock_cluster_new(owner.client().native_ptr(), brokers);
             let addresses = CStr::from_ptr(native::rd_kafka_mock_cluster_bootstraps(mock)).to_str().unwrap();
             let view = Self { mock, addresses: addresses.split(',').map(String::from).collect(), _owner: owner };
             // Fetches then name their topic, so the library need not first settle on one of two ids.
@@ -58,6 +64,12 @@ impl View {
     /// It raises the partition's epoch.
     fn elect(&self, topic: &CStr, partition: i32, leader: i32) {
         unsafe { native::rd_kafka_mock_partition_set_leader(self.mock, topic.as_ptr(), partition, leader) };
+    }
+
+    /// The broker stays in the list, at an address where nothing answers.
+    fn cut_off(&self, broker: i32, silent: &TcpListener) {
+        let port = silent.local_addr().unwrap().port().into();
+        unsafe { native::rd_kafka_mock_broker_set_host_port(self.mock, broker, c"127.0.0.1".as_ptr(), port) };
     }
 
     fn delay(&self, broker: i32, delay: Duration) {
@@ -169,8 +181,8 @@ async fn a_batch_is_fetched_again_if_its_broker_does_not_name_its_topic() {
 }
 
 /// The stale view and the sound one. The first has one record of the three that a feed has read, and the second four.
-async fn replace_a_leader() -> ([View; 2], Cluster) {
-    let [stale, sound] = [STALE, SOUND].map(|broker| View::new(&[broker], broker));
+async fn replace_a_leader(brokers: i32) -> ([View; 2], Cluster) {
+    let [stale, sound] = [STALE, SOUND].map(|broker| View::of_brokers(brokers, &[broker], broker));
     sound.elect(CALLS, 0, SOUND);
     for (view, broker, count) in [(&stale, STALE, 1), (&sound, SOUND, 3)] {
         // This version has leaders' epochs, but no ids to tell the two topics apart.
@@ -186,16 +198,36 @@ async fn replace_a_leader() -> ([View; 2], Cluster) {
     ([stale, sound], cluster)
 }
 
-/// An expected failure, which passes while the bug is there. Once it fails, delete it and its line in the README.
 #[tokio::test(flavor = "multi_thread")]
-async fn open_bug_two_brokers_that_are_cut_off_together_stop_a_sound_feed() {
-    let ([stale, _sound], cluster) = replace_a_leader().await;
-    assert_stops(&mut stale.feed(STALE, &cluster, "--topic calls --group second"), "gone back");
+async fn a_feed_that_reaches_only_two_brokers_which_are_cut_off_together_waits() {
+    let ([stale, _sound], cluster) = replace_a_leader(3).await;
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    stale.cut_off(3, &silent);
+    let mut feed = stale.feed(STALE, &cluster, "--topic calls --group second");
+    wait_for("the feed to wait", || {
+        assert_eq!(feed.ended(), None, "{}", feed.output());
+        feed.output().contains("waiting for every broker").then_some(())
+    });
+}
+
+/// Here they know of no other broker, so nothing tells them from a Kafka that has lost the partition's end.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_remedy_for_an_end_that_only_seemed_lost_counts_no_call_twice() {
+    let ([stale, sound], cluster) = replace_a_leader(2).await;
+    let mut misled = stale.feed(STALE, &cluster, "--topic calls --group second");
+    assert_stops(&mut misled, "gone back");
+    run_printed(&cluster, &misled);
+    let healed = || sound.feed(SOUND, &cluster, &format!("--topic calls --group third {}", printed_option(&misled)));
+    let mut wary = healed();
+    assert_stops(&mut wary, "would count twice");
+    run_printed(&cluster, &wary);
+    let _feed = healed();
+    assert_each_once(&cluster, 4).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_was_replaced_is_not_taken_for_a_partition_that_lost_its_end() {
-    let ([stale, sound], cluster) = replace_a_leader().await;
+    let ([stale, sound], cluster) = replace_a_leader(2).await;
     stale.defer(SOUND, &sound);
     sound.defer(STALE, &stale);
     let mut second = stale.feed(STALE, &cluster, "--topic calls --group second");

@@ -112,7 +112,10 @@ async fn on_a_partition_that_grew_again_around_markers(kafka: &Kafka) {
         wait_for("the marker", || consumer.fetch_watermarks("marked", 0, PATIENCE).ok().filter(|it| it.1 == end));
     };
     let feed = |name, group| {
-        kafka.feed(&cluster, &format!("calls --topic marked {MAPPING} --source {name} --group marked-{group}"))
+        kafka.feed(
+            &cluster,
+            &format!("calls --topic marked {MAPPING} --source {name} --count-again --group marked-{group}"),
+        )
     };
     let (client, mark) = (cluster.client().for_feed(), |name| Source::new(format!("kafka:{name}")).unwrap());
     let known = async |name| client.sources(Some(mark(name)), 0).await.unwrap().pop().and_then(|it| it.lowest_open);
@@ -162,7 +165,7 @@ async fn on_marks_that_another_token_has_left(kafka: &Kafka) {
     let heir = feed("heir");
     await_edges(26).await;
     drop(heir);
-    let _renamed = feed("unforged --source unforged");
+    let _renamed = feed("unforged --source unforged --count-again");
     await_edges(30).await;
 }
 
@@ -262,7 +265,10 @@ async fn on_calls_that_were_compacted_while_it_was_away(kafka: &Kafka) {
         }
     };
     let feed = |source: &str, run: &str| {
-        kafka.feed(&cluster, &format!("calls --topic thinned --source {source} --group thinned-{source}-{run}"))
+        kafka.feed(
+            &cluster,
+            &format!("calls --topic thinned --source {source} --count-again --group thinned-{source}-{run}"),
+        )
     };
     let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
 
@@ -372,12 +378,17 @@ async fn on_ids_that_another_writer_has_used(kafka: &Kafka) {
     kafka.send("taken", "none", calls(0..30)).await;
     let remedy = "sources close kafka:taken:1:read --below 0";
     assert_stops(&mut feed("first"), remedy);
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    let copy = start_restored(&cluster, "backup", &["--workers", "1"]).await;
+    let _advised = kafka.feed(&copy, &format!("calls --topic taken {MAPPING} --source advised"));
+    super::remedies::assert_each_once(&copy, 30).await;
 
     run(&cluster, &Vec::from_iter(remedy.split(' '))).unwrap();
     let resigned = feed("resigned");
     assert_eq!(await_calls(&cluster, 26).await, 26);
     drop(resigned);
-    let _renamed = feed("renamed --source untaken");
+    assert_stops(&mut feed("renamed --source untaken"), "Give --count-again");
+    let _renamed = feed("renamed --source untaken --count-again");
     assert_eq!(await_calls(&cluster, 56).await, 56);
 }
 
