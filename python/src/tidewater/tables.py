@@ -23,8 +23,16 @@ def to_arrow(rows: Sequence[msgspec.Struct | int | str]) -> pa.Table:
         return pa.table({})
     if not isinstance(rows[0], msgspec.Struct):
         return pa.table({"id": pa.array(rows, pa.uint64())} if isinstance(rows[0], int) else {"value": rows})
-    schema = pa.schema(_arrow_type("", msgspec.inspect.type_info(type(rows[0]))))
-    return pa.Table.from_pylist(msgspec.to_builtins(list(rows)), schema)
+    columns = {}
+    for field in msgspec.structs.fields(rows[0]):
+        values = [getattr(row, field.name) for row in rows]
+        try:
+            kind = _arrow_type(field.name, msgspec.inspect.type_info(field.type))
+            columns[field.name] = pa.array(msgspec.to_builtins(values) if pa.types.is_nested(kind) else values, kind)
+        except TypeError:
+            # Structs other than an answer's may have fields of any type.
+            columns[field.name] = pa.array(values)
+    return pa.table(columns)
 
 
 def _arrow_type(name: str, annotation: msgspec.inspect.Type) -> pa.DataType:
