@@ -63,7 +63,7 @@ mod tests {
     }
 
     fn read(parts: &[Vec<u8>]) -> Result<Graph, FormatError> {
-        Graph::from_parts(&parts.iter().map(Vec::as_slice).collect::<Vec<_>>())?.checked(1)
+        Graph::from_parts(parts)?.checked(1)
     }
 
     proptest! {

@@ -29,7 +29,7 @@ use crate::{Checked, Counts, EdgePair, IdIndex, Neighbour, NeighbourSlice, Place
 ///
 /// // The view is not affected, and can be saved as the base of a checkpoint.
 /// let parts: Vec<Vec<u8>> = view.into_parts(1 << 20).collect();
-/// let graph = Graph::from_parts(&[&parts[0]])?.checked(0)?;
+/// let graph = Graph::from_parts(parts)?.checked(0)?;
 /// let [caller, callee] = [7, 8].map(|id| graph.index().slot(id).unwrap());
 /// assert_eq!(graph.weights(caller, callee), Weights { made: 3, received: 0 });
 /// # Ok::<(), tidewater_model::format::FormatError>(())
@@ -349,19 +349,30 @@ impl Graph {
             .with_activities(ActivityEncoder::new(self.activities, part_bytes))
     }
 
-    /// The inverse of [`Graph::into_parts`], but for the order of each vertex's neighbours.
-    pub fn from_parts(parts: &[&[u8]]) -> Result<Self, FormatError> {
-        base::decode(parts)
+    /// The inverse of [`Graph::into_parts`], but for the order of each vertex's neighbours. It asks for each part only
+    /// once it has dropped the one before.
+    pub fn from_parts(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Self, FormatError> {
+        base::decode(Box::new(parts.into_iter().map(|part| Box::new(part) as _)))
     }
 
     /// How many slots [`Graph::from_parts`] would make, without making them.
-    pub fn slot_count_in(parts: &[&[u8]]) -> Result<Slot, FormatError> {
-        base::slot_count(parts)
+    pub fn slot_count_in(first_part: &[u8]) -> Result<Slot, FormatError> {
+        base::slot_count(first_part)
     }
 
     /// Does again what a [`Journal`](crate::Journal) recorded: one part of a checkpoint's delta.
     pub fn replay(&mut self, part: &[u8]) -> Result<(), FormatError> {
-        journal::replay(self, part)
+        if self.replay_start_of(part) == part.len() { Ok(()) } else { Err(MALFORMED) }
+    }
+
+    /// The same for bytes that may end within an entry. Returns how many of them the whole entries took.
+    pub fn replay_start_of(&mut self, bytes: &[u8]) -> usize {
+        journal::replay(self, bytes)
+    }
+
+    /// Frees a vertex's activity and note, once they have been packed for another worker.
+    pub fn discard_activity(&mut self, slot: Slot) {
+        self.activities.set(slot, Default::default());
     }
 
     /// Checks that a graph which was read and replayed is one that the worker `rank` could have held.

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::Mark;
-use tidewater_model::format::{FormatError, append, take};
+use tidewater_model::format::{append, take};
 
 use crate::activities::{ActivityPatch, StoredActivity};
 use crate::parts::Parts;
@@ -80,17 +80,17 @@ impl Journal {
     }
 }
 
-/// Does again what a [`Journal`] recorded.
-pub(crate) fn replay(graph: &mut Graph, mut journal: &[u8]) -> Result<(), FormatError> {
-    let mut batch = Vec::with_capacity(PREFETCH_BATCH);
-    while !journal.is_empty() {
-        batch.push(take(&mut journal)?);
-        if batch.len() == PREFETCH_BATCH || journal.is_empty() {
-            prefetch_for(graph, &batch);
-            batch.drain(..).for_each(|entry| redo(graph, entry));
+/// Does again what a [`Journal`] recorded, up to the first entry that cannot be read. Returns how many bytes that took.
+pub(crate) fn replay(graph: &mut Graph, journal: &[u8]) -> usize {
+    let (mut rest, mut batch) = (journal, Vec::with_capacity(PREFETCH_BATCH));
+    loop {
+        batch.extend(std::iter::from_fn(|| take::<Entry>(&mut rest).ok()).take(PREFETCH_BATCH));
+        if batch.is_empty() {
+            return journal.len() - rest.len();
         }
+        prefetch_for(graph, &batch);
+        batch.drain(..).for_each(|entry| redo(graph, entry));
     }
-    Ok(())
 }
 
 fn prefetch_for(graph: &Graph, batch: &[Entry]) {

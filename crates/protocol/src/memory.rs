@@ -8,6 +8,7 @@ mod first_import;
 
 use std::sync::Arc;
 
+use tidewater_graph::pieces::{FoldedPiece, Piece};
 use tidewater_graph::{IdIndex, Partition};
 use tidewater_host::Runtime;
 use tidewater_model::leap::{WAITING_CALLS_MAX, stride};
@@ -55,9 +56,7 @@ const COPY_SLOT_BYTES: u64 = 54;
 const COPY_END_BYTES: u64 = 10;
 /// and for each edge that is cut, as the mirrors' lists are made.
 const COPY_CUT_BYTES: u64 = 16;
-/// A graph that has been loaded, for each byte that it takes in a checkpoint,
-pub const LOADED_BYTES_PER_STORED_BYTE: u64 = 4;
-/// and for each slot. Indexing it takes about as much again.
+/// A graph that is being loaded, for each slot. Indexing it takes about as much again.
 pub const LOADED_SLOT_BYTES: u64 = 60;
 /// The pieces of other partitions that a worker comes to hold, with their tails, for each unit of its own load.
 const PIECE_LOAD_BYTES: u64 = 12;
@@ -65,8 +64,10 @@ const PIECE_LOAD_BYTES: u64 = 12;
 const PIECE_BUFFER_BYTES: u64 = 2 << 20;
 /// Sorting a piece's tail, for each of its bytes.
 const FOLD_BYTES_PER_TAIL_BYTE: u64 = 8;
-/// Adopting a piece, for each of its bytes: it is unpacked whole, and then becomes edges and mirrors.
-const ADOPTED_BYTES_PER_PIECE_BYTE: u64 = 16;
+/// Adopting a piece, for each byte of its edges: they are unpacked whole, and then become edges and mirrors.
+const ADOPTED_BYTES_PER_EDGE_BYTE: u64 = 16;
+/// Its activities and notes keep their size. Folding and adopting each make this many copies of them.
+const ADOPTED_COPIES: u64 = 2;
 /// A vertex of a call graph, packed for another worker.
 pub const PACKED_VERTEX_BYTES: usize = 200;
 /// One step of computing or publishing, for each new vertex. A full run computes a slice at a step, and publishes all,
@@ -438,9 +439,14 @@ impl MemoryGuard {
         self.limit_bytes.is_none_or(|limit| self.runtime.resident_bytes() + needed < limit / 100 * percent)
     }
 
-    /// [`MemoryGuard::ensure_room`] before adopting a piece of this size.
-    pub fn ensure_room_to_adopt(&self, piece_bytes: u64) -> Result<(), EpochError> {
-        self.ensure_room(piece_bytes * ADOPTED_BYTES_PER_PIECE_BYTE)
+    /// Folds a piece that is to be adopted, if there is room for that and then for its vertices.
+    pub fn fold_to_adopt(&self, piece: Piece) -> Result<FoldedPiece, EpochError> {
+        self.ensure_room((piece.folded.bytes() + piece.tail_bytes()) as u64 * ADOPTED_COPIES)?;
+        let folded = piece.fold()?;
+        drop(piece);
+        let (bytes, attribute_bytes) = (folded.bytes() as u64, folded.attribute_bytes() as u64);
+        self.ensure_room((bytes - attribute_bytes) * ADOPTED_BYTES_PER_EDGE_BYTE + attribute_bytes * ADOPTED_COPIES)?;
+        Ok(folded)
     }
 
     /// Whether a piece's tail can be folded into it. That can wait too.

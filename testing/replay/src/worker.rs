@@ -130,7 +130,7 @@ impl<'a> Worker<'a> {
 
     async fn load(&mut self, base: Base) -> Result<f64, EpochError> {
         self.lap().await?;
-        let graph = Graph::from_parts(&Vec::from_iter(base.iter().map(Vec::as_slice)))?;
+        let graph = Graph::from_parts(&base)?;
         self.shard = Shard::new(&self.peers, graph.checked(self.peers.rank())?);
         self.shard.build_directory(&mut self.peers).await?;
         self.shard.regard_all_as_created();

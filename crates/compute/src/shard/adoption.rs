@@ -44,8 +44,8 @@ impl Shard {
         self.hand_over(peers, &mut outbox);
         let mut adopted = Vec::new();
         for ForeignPiece { owner, header, piece } in pieces.filter(|foreign| lost.contains(&foreign.owner)) {
-            self.memory.ensure_room_to_adopt((piece.folded.bytes() + piece.tail_bytes()) as u64)?;
-            let slots = self.partition.adopt_piece(owner, piece.fold()?.vertices()?);
+            let vertices = self.memory.fold_to_adopt(piece)?.vertices()?;
+            let slots = self.partition.adopt_piece(owner, vertices);
             adopted.extend(slots.ok_or(EpochError::Inconsistent("a vertex was adopted twice"))?);
             outbox.broadcast(Channel::Tails, &(owner, header));
         }

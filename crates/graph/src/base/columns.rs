@@ -14,6 +14,8 @@ use super::MALFORMED;
 const LEVEL: i32 = 1;
 /// About what a number takes once compressed, at most.
 const BYTES_PER_NUMBER: usize = 2;
+/// The first part has the rank and the count of slots.
+const PART_NUMBERS_MIN: usize = 2;
 const PART_NUMBERS_MAX: usize = 1 << 24;
 const COLUMNS: usize = Column::Other as usize + 1;
 
@@ -41,7 +43,7 @@ pub(super) struct Writer {
 
 impl Writer {
     pub(super) fn new(part_bytes: usize) -> Self {
-        let count_max = (part_bytes / BYTES_PER_NUMBER).clamp(1, PART_NUMBERS_MAX);
+        let count_max = (part_bytes / BYTES_PER_NUMBER).clamp(PART_NUMBERS_MIN, PART_NUMBERS_MAX);
         let compressor = Compressor::new(LEVEL).expect("the level exists");
         Self { columns: Default::default(), count: 0, count_max, parts: VecDeque::new(), compressor }
     }
@@ -53,6 +55,10 @@ impl Writer {
         }
         self.columns[column as usize].push(number);
         self.count += 1;
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.parts.is_empty() && self.count == 0
     }
 
     pub(super) fn has_full_part(&self) -> bool {
@@ -88,15 +94,18 @@ impl Writer {
     }
 }
 
+/// The parts of a base. Each is dropped once it has been read.
+pub(crate) type Parts<'a> = Box<dyn Iterator<Item = Box<dyn AsRef<[u8]> + 'a>> + 'a>;
+
 pub(super) struct Reader<'a> {
     /// What is left of the present part, last number first.
     columns: [Vec<u32>; COLUMNS],
-    later: &'a [&'a [u8]],
+    later: Parts<'a>,
     decompressor: Decompressor<'static>,
 }
 
 impl<'a> Reader<'a> {
-    pub(super) fn new(parts: &'a [&'a [u8]]) -> Self {
+    pub(super) fn new(parts: Parts<'a>) -> Self {
         Self { columns: Default::default(), later: parts, decompressor: Decompressor::default() }
     }
 
@@ -109,13 +118,14 @@ impl<'a> Reader<'a> {
     }
 
     /// The parts that follow the last number, if every number before them has been taken.
-    pub(super) fn finish(self) -> Result<&'a [&'a [u8]], FormatError> {
+    pub(super) fn finish(self) -> Result<Parts<'a>, FormatError> {
         if self.columns.iter().all(Vec::is_empty) { Ok(self.later) } else { Err(MALFORMED) }
     }
 
     #[cold]
     fn open_part(&mut self) -> Result<(), FormatError> {
-        let mut part = *self.later.split_off_first().ok_or(MALFORMED)?;
+        let whole = self.later.next().ok_or(MALFORMED)?;
+        let mut part = (*whole).as_ref();
         for column in &mut self.columns {
             let (length, width): (usize, u32) = take(&mut part)?;
             if !column.is_empty() || length > PART_NUMBERS_MAX || width > u32::BITS / 8 {

@@ -5,19 +5,19 @@ use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId, Weights, Window};
 
 use super::MALFORMED;
-use super::columns::{Column, Reader};
+use super::columns::{Column, Parts, Reader};
 use super::reverse_edges::ReverseEdges;
 use crate::adjacency::Adjacency;
 use crate::clock::TimedWeight;
 use crate::marks::Marks;
 use crate::{EdgePair, Graph, IdIndex, Neighbour, PREFETCH_BATCH, Place, Slot, VertexRef};
 
-pub(crate) fn slot_count(parts: &[&[u8]]) -> Result<Slot, FormatError> {
-    let mut reader = Reader::new(parts);
+pub(crate) fn slot_count(first_part: &[u8]) -> Result<Slot, FormatError> {
+    let mut reader = Reader::new(Box::new(std::iter::once(Box::new(first_part) as _)));
     reader.take(Column::Other).and_then(|_rank| reader.take(Column::Other))
 }
 
-pub(crate) fn decode(parts: &[&[u8]]) -> Result<Graph, FormatError> {
+pub(crate) fn decode(parts: Parts<'_>) -> Result<Graph, FormatError> {
     let mut reader = Reader::new(parts);
     let (rank, slot_count) = (reader.take(Column::Other)? as Rank, reader.take(Column::Other)?);
     let vertices = (0..slot_count).map(|_| read_vertex(&mut reader)).collect::<Result<Vec<_>, _>>()?;
@@ -31,17 +31,21 @@ pub(crate) fn decode(parts: &[&[u8]]) -> Result<Graph, FormatError> {
             outcome = lists.read(slot, list);
         }
     });
-    let activity_parts = outcome.and(lists.reader.finish())?;
+    let mut activity_parts = outcome.and(lists.reader.finish())?;
 
     let owned = owned.ones().map(|slot| slot as Slot);
     let mut graph = Graph::assemble(rank, vertices.iter().copied(), owned, marks, adjacency);
-    activity_parts.iter().try_for_each(|part| crate::activities::decode_part(&mut graph, part))?;
-    if are_distinct(&vertices, graph.index()) { Ok(graph) } else { Err(MALFORMED) }
+    if !are_distinct(&vertices, graph.index()) {
+        return Err(MALFORMED);
+    }
+    drop(vertices);
+    activity_parts.try_for_each(|part| crate::activities::decode_part(&mut graph, (*part).as_ref()))?;
+    Ok(graph)
 }
 
 /// Reads the adjacency lists, in the order of their slots.
-struct ListDecoder<'a> {
-    reader: Reader<'a>,
+struct ListDecoder<'a, 'parts> {
+    reader: Reader<'parts>,
     /// A bit for every slot.
     owned: &'a FixedBitSet,
     reverse_edges: ReverseEdges,
@@ -49,8 +53,8 @@ struct ListDecoder<'a> {
     weights: Vec<(Slot, Weights)>,
 }
 
-impl<'a> ListDecoder<'a> {
-    fn new(reader: Reader<'a>, owned: &'a FixedBitSet) -> Self {
+impl<'a, 'parts> ListDecoder<'a, 'parts> {
+    fn new(reader: Reader<'parts>, owned: &'a FixedBitSet) -> Self {
         Self { reader, owned, reverse_edges: ReverseEdges::new(owned.len() as Slot), weights: Vec::new() }
     }
 

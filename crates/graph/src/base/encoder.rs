@@ -119,6 +119,12 @@ impl Encoder {
         self.written.seal()
     }
 
+    /// Whether every part with edges has been taken. Those that are left have activities, which are no smaller than in
+    /// the graph.
+    pub fn has_given_all_edges(&self) -> bool {
+        self.unwritten.is_empty() && self.writer.is_empty()
+    }
+
     fn write_list(&mut self, slot: Slot) {
         let Self { writer, written, ids, adjacency, owned, dense, list, order, .. } = self;
         // In the order in which the decoder comes by them: those written here, and then those written at their other

@@ -153,6 +153,11 @@ impl FoldedPiece {
         self.edges.len() + self.attributes.len()
     }
 
+    /// How much of that is marks, notes and activities.
+    pub fn attribute_bytes(&self) -> usize {
+        self.attributes.len()
+    }
+
     /// Its vertices, in the order of their ids.
     pub fn vertices(&self) -> Result<Vec<PieceVertex>, FormatError> {
         let mut vertices = BTreeMap::new();

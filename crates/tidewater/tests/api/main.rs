@@ -40,6 +40,7 @@ mod reads;
 mod reasons;
 mod rebuild;
 mod released;
+mod reloading;
 mod replicas;
 mod reports;
 mod restore;

@@ -104,15 +104,19 @@ impl Handover {
         drop(inbox);
 
         let owned = Vec::from_iter(graphs.iter().map(|graph| Vec::<Slot>::from_iter(graph.owned())));
-        let bytes = owned.iter().map(Vec::len).sum::<usize>() * PACKED_VERTEX_BYTES;
+        let packed = |graph: &Graph| {
+            graph.owned().map(|slot| PACKED_VERTEX_BYTES + graph.activity_bytes(slot).len()).sum::<usize>()
+        };
+        let bytes: usize = graphs.iter().map(packed).sum();
         let turns = bytes.div_ceil(peers.epoch().settings.limits.instalment_bytes_max).min(TURNS);
         for turn in 0.. {
             let mut buffers = SendBuffers::default();
-            for (graph, owned) in graphs.iter().zip(&owned).take_while(|_| turn < turns) {
+            for (graph, owned) in graphs.iter_mut().zip(&owned).take_while(|_| turn < turns) {
                 for run in owned.chunks(owned.len() / (turns * RUNS_PER_TURN) + 1).skip(turn).step_by(turns) {
                     for slot in graph.prefetching(run, |slot| graph.index().prefetch_id(slot)) {
                         buffers.write(graph.place(slot).owner(), &graph.pack_vertex(slot));
                     }
+                    run.iter().for_each(|&slot| graph.discard_activity(slot));
                 }
             }
             let mut outbox = Outbox::of(Channel::MigratedEdges, buffers);

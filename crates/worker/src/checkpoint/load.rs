@@ -1,6 +1,7 @@
 //! Reading a checkpoint back: from this worker's own disk if what is there checks out, and otherwise from the store.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -9,54 +10,16 @@ use tidewater_cluster::store::{Loss, read_again};
 use tidewater_graph::Graph;
 use tidewater_host::{Host, RETRY_PAUSE, StoreError};
 use tidewater_model::Rank;
-use tidewater_model::format::{FormatError, take};
 use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::memory::{LOADED_BYTES_PER_STORED_BYTE, LOADED_SLOT_BYTES, MemoryGuard};
+use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::store::checkpoint_keys::{Kind, key};
 
-use super::open;
+use super::unpack::{Compressed, Unpacking};
 use crate::leader::Sequencer;
 use crate::limits::checkpoint_load::STORE_PATIENCE;
 
 const FETCHES_AT_ONCE: usize = 32;
-
-/// One worker's partition in a checkpoint, as it was stored.
-pub(crate) struct Stored {
-    pub(super) rank: Rank,
-    pub(super) base: Vec<Vec<u8>>,
-    pub(super) deltas: Vec<Vec<u8>>,
-}
-
-impl Stored {
-    /// The graph that the worker held. `end_stage` is told as each stage ends.
-    pub(crate) fn into_graph(
-        self,
-        ensure_room: impl Fn(u64) -> Result<(), EpochError>,
-        mut end_stage: impl FnMut(&'static str),
-    ) -> Result<Graph, EpochError> {
-        let parts = self.base.iter().map(|part| Ok(split_part(part)?.1)).collect::<Result<Vec<_>, FormatError>>()?;
-        let stored_bytes: usize = parts.iter().map(|part| part.len()).sum();
-        let slot_bytes = u64::from(Graph::slot_count_in(&parts)?) * LOADED_SLOT_BYTES;
-        ensure_room(stored_bytes as u64 * LOADED_BYTES_PER_STORED_BYTE + slot_bytes)?;
-        let mut graph = Graph::from_parts(&parts)?;
-        drop(self.base);
-        end_stage("base");
-        for delta in self.deltas {
-            ensure_room(delta.len() as u64 * LOADED_BYTES_PER_STORED_BYTE)?;
-            graph.replay(&delta)?;
-        }
-        // For indexing it.
-        ensure_room(u64::from(graph.index().slot_count()) * LOADED_SLOT_BYTES)?;
-        end_stage("deltas");
-        Ok(graph.checked(self.rank)?)
-    }
-}
-
-/// How many parts a base has, and this one's bytes.
-pub(super) fn split_part(mut part: &[u8]) -> Result<(usize, &[u8]), FormatError> {
-    take(&mut part)
-}
 
 pub(crate) struct Loader<'a> {
     host: &'a Host,
@@ -80,42 +43,80 @@ impl<'a> Loader<'a> {
         }
     }
 
-    pub(crate) async fn partition(&self, checkpoint: &Checkpoint, rank: Rank) -> Result<Stored, EpochError> {
+    /// The graph that one worker held. `end_stage` is told as each stage ends.
+    pub(crate) async fn graph(
+        &self,
+        checkpoint: &Checkpoint,
+        rank: Rank,
+        mut end_stage: impl FnMut(&'static str),
+    ) -> Result<Graph, EpochError> {
         let (epoch, base) = (&checkpoint.epoch, checkpoint.base);
         let part = |number| key(epoch, base, Kind::Base(rank, number));
         let parts = async {
             let first = self.fetch(part(0)).await?;
-            let others = self.fetch_all((1..split_part(&first)?.0).map(part)).await?;
+            let keys = Vec::from_iter((1..first.part_count()?).map(part));
+            let others = self.fetch_first_of(&keys, FETCHES_AT_ONCE, u64::MAX).await?;
             Ok([first].into_iter().chain(others).collect())
         };
-        let deltas = (base..=checkpoint.head).skip(1).map(|barrier| key(epoch, barrier, Kind::Delta(rank)));
-        let (base, deltas) = futures::try_join!(parts, self.fetch_all(deltas))?;
-        Ok(Stored { rank, base, deltas })
+        // A base is smaller than its graph, but deltas have no such bound. So under a limit only a few wait at a time.
+        let keys = Vec::from_iter((base + 1..=checkpoint.head).map(|barrier| key(epoch, barrier, Kind::Delta(rank))));
+        let fitting =
+            self.memory.limit_bytes().and_then(|it| it.checked_div(epoch.settings.limits.journal_bytes_min as u64));
+        let at_once = fitting.map_or(FETCHES_AT_ONCE, |count| count.clamp(1, FETCHES_AT_ONCE as u64) as usize);
+        let deltas_from = |first: usize| self.fetch_first_of(&keys[first..], at_once, self.memory.buffer_bytes_max());
+        let (parts, mut deltas) = futures::try_join!(parts, deltas_from(0))?;
+        end_stage("fetch");
+        let mut unpacking = Unpacking::of_base(parts, |bytes| self.memory.ensure_room(bytes))?;
+        end_stage("base");
+        let mut replayed = 0;
+        while !deltas.is_empty() {
+            replayed += deltas.len();
+            deltas.into_iter().try_for_each(|delta| unpacking.replay(delta))?;
+            deltas = deltas_from(replayed).await?;
+        }
+        end_stage("deltas");
+        unpacking.finish(rank)
     }
 
     /// What the leader saved of its own.
     pub(crate) async fn sequencer(&self, checkpoint: &Checkpoint) -> Result<Sequencer, EpochError> {
-        Ok(Sequencer::decode(self.fetch(key(&checkpoint.epoch, checkpoint.head, Kind::Sequencer)).await?)?)
+        Ok(Sequencer::decode(self.fetch(key(&checkpoint.epoch, checkpoint.head, Kind::Sequencer)).await?.open()?)?)
     }
 
-    /// They are fetched in any order, so that one which is slow to come holds up no other.
-    async fn fetch_all(&self, keys: impl Iterator<Item = String>) -> Result<Vec<Vec<u8>>, EpochError> {
-        let fetches =
-            stream::iter(keys.enumerate()).map(|(number, key)| self.fetch(key).map_ok(move |got| (number, got)));
-        let objects: BTreeMap<usize, Vec<u8>> = fetches.buffer_unordered(FETCHES_AT_ONCE).try_collect().await?;
+    /// The first objects of a list. It asks for no further one once `bytes_max` have come. They are fetched in any order, so
+    /// that one which is slow to come holds up no other.
+    async fn fetch_first_of(
+        &self,
+        keys: &[String],
+        at_once: usize,
+        bytes_max: u64,
+    ) -> Result<Vec<Compressed>, EpochError> {
+        let bytes = AtomicU64::new(0);
+        let numbers =
+            (0..keys.len()).map_while(|number| (bytes.load(Ordering::Relaxed) <= bytes_max).then_some(number));
+        let mut fetches = stream::iter(numbers)
+            .map(|number| self.fetch(keys[number].clone()).map_ok(move |object| (number, object)))
+            .buffer_unordered(at_once);
+        let mut objects = BTreeMap::new();
+        while let Some((number, object)) = fetches.try_next().await? {
+            bytes.fetch_add(object.bytes(), Ordering::Relaxed);
+            objects.insert(number, object);
+        }
         Ok(objects.into_values().collect())
     }
 
-    async fn fetch(&self, key: String) -> Result<Vec<u8>, EpochError> {
+    async fn fetch(&self, key: String) -> Result<Compressed, EpochError> {
         self.memory.check()?;
-        if let Some(contents) = self.host.cache.get(&key).await.ok().and_then(|object| open(&key, &object).ok()) {
+        if let Some(contents) =
+            self.host.cache.get(&key).await.ok().and_then(|object| Compressed::of(&key, &object).ok())
+        {
             return Ok(contents);
         }
         let mut turn = None;
         loop {
             let answer = self.host.store.get(&key).await;
             drop(turn);
-            match read_again(self.host, &key, answer, |object| open(&key, object)).await {
+            match read_again(self.host, &key, answer, |object| Compressed::of(&key, object)).await {
                 Err(Loss::Store(error @ StoreError::Unavailable(_))) => {
                     let now = self.host.runtime.now();
                     if now >= *self.down_since.lock().get_or_insert(now) + STORE_PATIENCE {
@@ -150,7 +151,7 @@ impl<'a> Loader<'a> {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::sync::atomic::AtomicUsize;
 
     use bytes::Bytes;
     use tidewater_host::{MemoryCluster, Store};
@@ -203,9 +204,9 @@ mod tests {
         for key in keys.clone() {
             cluster.block_on(host.store.put(&key, seal(&key, vec![vec![7]]))).unwrap();
         }
-        assert_eq!(
-            cluster.block_on(Loader::new(&host, &MemoryGuard::new(&host.runtime, None)).fetch_all(keys)).unwrap(),
-            [[7]; 40]
-        );
+        let loader = Loader::new(&host, &MemoryGuard::new(&host.runtime, None));
+        let objects =
+            cluster.block_on(loader.fetch_first_of(&Vec::from_iter(keys), FETCHES_AT_ONCE, u64::MAX)).unwrap();
+        assert_eq!(Vec::from_iter(objects.iter().map(|object| object.open().unwrap())), [[7]; 40]);
     }
 }

@@ -12,6 +12,7 @@ mod load;
 mod plan;
 pub mod portable;
 mod restore;
+mod unpack;
 mod upload;
 
 use std::borrow::Cow;

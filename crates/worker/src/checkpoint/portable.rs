@@ -12,7 +12,7 @@ use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::store::checkpoint_keys::{Kind, name};
 
-use super::load::{Stored, split_part};
+use super::unpack::{Compressed, Unpacking, split_part};
 use super::{OBJECT, open, open_envelope, seal_envelope, without_key};
 use crate::leader::Sequencer;
 
@@ -63,13 +63,16 @@ pub fn contents(
     let now = read_sequencer(checkpoint, sequencer)?.stream_time();
     let read = |barrier, kind| {
         let name = name(barrier, kind);
-        open(&name, objects.get(&name).ok_or(FormatError::Malformed(OBJECT.name))?)
+        Compressed::of(&name, objects.get(&name).ok_or(FormatError::Malformed(OBJECT.name))?)
     };
     for rank in checkpoint.epoch.ranks() {
-        let (parts, _) = split_part(&read(checkpoint.base, Kind::Base(rank, 0))?)?;
+        let parts = read(checkpoint.base, Kind::Base(rank, 0))?.part_count()?;
         let base = (0..parts).map(|part| read(checkpoint.base, Kind::Base(rank, part))).collect::<Result<_, _>>()?;
-        let deltas = (checkpoint.base + 1..=checkpoint.head).map(|barrier| read(barrier, Kind::Delta(rank)));
-        let graph = Stored { rank, base, deltas: deltas.collect::<Result<_, _>>()? }.into_graph(|_| Ok(()), drop)?;
+        let mut unpacking = Unpacking::of_base(base, |_| Ok(()))?;
+        for barrier in checkpoint.base + 1..=checkpoint.head {
+            unpacking.replay(read(barrier, Kind::Delta(rank))?)?;
+        }
+        let graph = unpacking.finish(rank)?;
         for slot in graph.owned() {
             let calls = graph.edge_pairs(slot).flat_map(|neighbour| graph.calls(slot, neighbour, window, now));
             calls.map(Change::Insert).map(Saved::Change).for_each(&mut visit);

@@ -50,9 +50,7 @@ impl Restored {
         let mut graph = Graph::new(peers.rank());
         let mut handover = Handover::default();
         for old_rank in checkpoint.epoch.ranks().filter(|&old_rank| reader_of(old_rank) == Some(peers.rank())) {
-            let stored = loader.partition(checkpoint, old_rank).await?;
-            end_stage("fetch");
-            let mut loaded = stored.into_graph(|bytes| peers.memory().ensure_room(bytes), &mut end_stage)?;
+            let mut loaded = loader.graph(checkpoint, old_rank, &mut end_stage).await?;
             match leftovers.binary_search(&position_of(old_rank)) {
                 _ if is_rehashed => handover.add_by_homes(loaded, &homes),
                 Ok(position) => {

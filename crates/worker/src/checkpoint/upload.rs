@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::channel::mpsc;
+use futures::channel::{mpsc, oneshot};
 use futures::future::{OptionFuture, join, join_all};
 use futures::{FutureExt, StreamExt};
 use serde::Serialize;
@@ -116,8 +116,8 @@ impl Writer {
         join_all(objects.into_iter().filter_map(|(kind, contents)| Some(self.save(kind, contents?)))).await;
     }
 
-    /// Parts are stored while later ones are encoded, so that the whole base is never in memory. Encoding does not wait
-    /// for the store, since the graph's pages would be held, and they are larger.
+    /// Parts are stored while later ones are encoded, so that the whole base is never in memory. Edges do not wait
+    /// for the store, since the graph's pages would be held, and they are larger. Activities do, since theirs are not.
     async fn save_base(&self, graph: Graph, seal: u64) {
         let (rank, members) = (graph.rank(), &self.epoch.members);
         let on_this_machine =
@@ -132,9 +132,10 @@ impl Writer {
                 let took = self.save(Kind::Base(rank, number), vec![heading, part]).await;
                 rest = took * (TIME_PER_STORING * on_this_machine - 1);
             };
-            let first = parts.next().await.expect("even an empty graph has a part");
+            let (first, _) = parts.next().await.expect("even an empty graph has a part");
             let mut count = 1;
-            while let Some(part) = parts.next().await {
+            while let Some((part, receipt)) = parts.next().await {
+                drop(receipt);
                 save(count, count + 1, part).await;
                 count += 1;
             }
@@ -144,7 +145,8 @@ impl Writer {
         join(self.encode(graph, seal, sender), storing).await;
     }
 
-    async fn encode(&self, graph: Graph, seal: u64, parts: mpsc::UnboundedSender<Vec<u8>>) {
+    /// Each part comes with a receipt, which is dropped when the part is taken.
+    async fn encode(&self, graph: Graph, seal: u64, parts: mpsc::UnboundedSender<(Vec<u8>, oneshot::Sender<()>)>) {
         let (runtime, part_bytes) = (&self.host.runtime, self.epoch.settings.limits.base_part_bytes);
         let share = f64::from(RESTING_SLOTS_MAX) / f64::from(graph.index().slot_count().max(RESTING_SLOTS_MAX));
         let mut began = runtime.now();
@@ -153,11 +155,18 @@ impl Writer {
         loop {
             self.rest(((runtime.now() - began) * (TIME_PER_ENCODING - 1)).mul_f64(share)).await;
             began = runtime.now();
+            let is_of_activities = encoder.has_given_all_edges();
             let (part, rest) = runtime.offload(move || (encoder.next(), encoder)).await;
             encoder = rest;
             let Some(part) = part else { break };
             bytes += part.len();
-            parts.unbounded_send(part).expect("parts are taken until the last");
+            let (receipt, taking) = oneshot::channel();
+            parts.unbounded_send((part, receipt)).expect("parts are taken until the last");
+            if is_of_activities {
+                let waiting_since = runtime.now();
+                _ = taking.await;
+                began += runtime.now() - waiting_since;
+            }
         }
         if encoder.seal() != seal {
             self.progress.is_corrupt.store(true, Ordering::Relaxed);

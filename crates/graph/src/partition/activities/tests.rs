@@ -62,7 +62,7 @@ fn expected(calls: &[CallRecord], now: Time) -> BTreeMap<VertexId, Vec<u8>> {
 
 /// The graph that a recovery would load from this base and the partition's journal.
 fn recover(base: &[Vec<u8>], partition: &mut Partition) -> Graph {
-    let mut graph = Graph::from_parts(&Vec::from_iter(base.iter().map(Vec::as_slice))).unwrap();
+    let mut graph = Graph::from_parts(base.iter()).unwrap();
     let journal = partition.journal().restart(JOURNAL_BYTES_MAX).unwrap();
     for part in journal.into_iter().chain([crate::Journal::closing_part(&partition.counts())]) {
         graph.replay(&part).unwrap();

@@ -1,0 +1,89 @@
+//! Making a graph of a checkpoint's objects, within the memory limit under which that graph was admitted.
+//!
+//! Activities and notes are as large in a base as in memory, and deltas can add up to more than their base. So objects
+//! stay compressed until their turn, and are dropped after it. Memory is looked at between the steps, and not estimated.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use tidewater_graph::Graph;
+use tidewater_model::Rank;
+use tidewater_model::format::{FormatError, take};
+use tidewater_protocol::error::EpochError;
+use tidewater_protocol::memory::LOADED_SLOT_BYTES;
+
+use super::{OBJECT, open_envelope, without_key};
+
+const MALFORMED: FormatError = FormatError::Malformed(OBJECT.name);
+/// How much of a delta is replayed in one step.
+const DELTA_STEP_BYTES: u64 = 1 << 18;
+
+/// The contents of an object whose checksum and name are right.
+pub(super) struct Compressed(Bytes);
+
+impl Compressed {
+    pub(super) fn of(key: &str, object: &Bytes) -> Result<Self, FormatError> {
+        Ok(Self(match open_envelope(object)? {
+            std::borrow::Cow::Borrowed(payload) => object.slice_ref(without_key(key, payload)?),
+            converted => Bytes::copy_from_slice(without_key(key, &converted)?),
+        }))
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    pub(super) fn open(&self) -> Result<Vec<u8>, FormatError> {
+        zstd::decode_all(&*self.0).map_err(|_| MALFORMED)
+    }
+
+    /// How many parts a base has, if this is its first.
+    pub(super) fn part_count(&self) -> Result<usize, FormatError> {
+        Ok(split_part(&self.open()?)?.0)
+    }
+
+    fn into_part(self) -> Result<Bytes, FormatError> {
+        let contents = Bytes::from(self.open()?);
+        Ok(contents.slice_ref(split_part(&contents)?.1))
+    }
+}
+
+/// How many parts a base has, and this one's bytes.
+pub(super) fn split_part(mut part: &[u8]) -> Result<(usize, &[u8]), FormatError> {
+    take(&mut part)
+}
+
+/// One worker's graph, as of the last delta that has been replayed.
+pub(super) struct Unpacking<EnsureRoom> {
+    graph: Graph,
+    ensure_room: EnsureRoom,
+}
+
+impl<EnsureRoom: Fn(u64) -> Result<(), EpochError>> Unpacking<EnsureRoom> {
+    /// Reads a base. `ensure_room` is asked before each step, with the bytes that it takes if it is not a small one.
+    pub(super) fn of_base(parts: Vec<Compressed>, ensure_room: EnsureRoom) -> Result<Self, EpochError> {
+        let parts = parts.into_iter().enumerate().map(|(number, part)| {
+            let part = part.into_part()?;
+            let slots = if number == 0 { Graph::slot_count_in(&part)? } else { 0 };
+            ensure_room(u64::from(slots) * LOADED_SLOT_BYTES).map(|()| part)
+        });
+        let graph = itertools::process_results(parts, |parts| Graph::from_parts(parts))??;
+        Ok(Self { graph, ensure_room })
+    }
+
+    pub(super) fn replay(&mut self, delta: Compressed) -> Result<(), EpochError> {
+        let mut decoder = zstd::Decoder::with_buffer(&*delta.0).map_err(|_| MALFORMED)?;
+        let mut entries = Vec::new();
+        while decoder.by_ref().take(DELTA_STEP_BYTES).read_to_end(&mut entries).map_err(|_| MALFORMED)? > 0 {
+            (self.ensure_room)(0)?;
+            entries.drain(..self.graph.replay_start_of(&entries));
+        }
+        Ok(self.graph.replay(&entries)?)
+    }
+
+    /// The graph, if the worker of this rank could have held it, and there is room to index it.
+    pub(super) fn finish(self, rank: Rank) -> Result<Graph, EpochError> {
+        (self.ensure_room)(u64::from(self.graph.index().slot_count()) * LOADED_SLOT_BYTES)?;
+        Ok(self.graph.checked(rank)?)
+    }
+}
