@@ -232,6 +232,8 @@ requests! {
         Hold { time: Duration } -> ();
         /// Whether that run of a worker answers it within the limit.
         Reach { member: Member, limit: Duration } -> bool;
+        /// Whether the leader has seen each of these updates' ids, and as of which position. `None` after a while.
+        HasSeen { ids: Vec<(tidewater_model::Source, u64)> } -> Option<(Position, Vec<bool>)>;
     }
 }
 

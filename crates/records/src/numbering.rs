@@ -183,6 +183,17 @@ impl Numbering {
     pub fn read_sent(self, text: &[u8]) -> Reading {
         match self {
             Self::National(region) if is_plainly_own(text, region) => Self::Ids.read(text, None),
+            Self::National(region) => match self.read(text, None) {
+                reading @ Reading { by_rule: Err(NumberFlaw::Ambiguous), as_printed: Some(id) } => {
+                    let national = || self.parse(text, Some(Preference::National));
+                    if is_only_a_national_mobile(id, region) {
+                        Reading { by_rule: national(), ..reading }
+                    } else {
+                        reading
+                    }
+                }
+                reading => reading,
+            },
             _ => self.read(text, None),
         }
     }
@@ -284,6 +295,12 @@ fn choose(text: &str, digits: &str, region: Region, preference: Option<Preferenc
         Preference::National => Ok(national),
         Preference::International => Ok(international),
     }
+}
+
+/// Whether the digits are a valid mobile of the region that has lost its zero, and no valid number after a plus.
+fn is_only_a_national_mobile(digits: u64, region: Region) -> bool {
+    possible(&digits.to_string(), Some(region)).is_some_and(|national| national.get_type() == PhoneNumberType::Mobile)
+        && !possible(&format!("+{digits}"), None).is_some_and(|foreign| foreign.is_valid())
 }
 
 fn is_plainly_own(text: &[u8], region: Region) -> bool {

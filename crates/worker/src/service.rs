@@ -122,6 +122,12 @@ impl WorkerService {
                 let reports = leader_requests.consult(position, |sources| sources.list(&page));
                 reply.with(host.runtime.within(WATCH_HOLD, reports).await)
             }
+            ToWorker::HasSeen { ids, reply } => {
+                let seen = leader_requests.consult(0, |sources| {
+                    ids.iter().map(|(source, seq)| !sources.repeats_among(source, &(*seq..=*seq)).is_empty()).collect()
+                });
+                reply.with(host.runtime.within(WATCH_HOLD, seen).await)
+            }
             ToWorker::SkippedIn { positions, reply } => {
                 let marks = leader_requests.consult(*positions.end(), |it| it.skipped_marks().part(&positions));
                 reply.with(host.runtime.within(WATCH_HOLD, marks).await)

@@ -335,6 +335,15 @@ impl Reader {
         Ok(self.ask_leader(to_worker::Judge { position, intent, budgets }, wait).await?.1)
     }
 
+    /// Whether the leader has seen each of these updates' ids. It knows at least those of every completed superstep.
+    pub async fn has_seen(
+        &self,
+        ids: Vec<(tidewater_model::Source, u64)>,
+        wait: Duration,
+    ) -> Result<Vec<bool>, ReadError> {
+        Ok(self.ask_leader(to_worker::HasSeen { ids }, wait).await?.1)
+    }
+
     /// A page of the list of sources, and the position that it is as of: this one or a later one.
     pub async fn sources(
         &self,

@@ -7,6 +7,7 @@ use super::{Builder, CallFields, Clock, Fault, Fields, Subscribers};
 use crate::refusal::Refusal;
 
 const HEADER: &str = "source,seq,op,src,dst,weight,time";
+const HEADER_COLUMNS: usize = 7;
 const HEADER_WITH_FIELDS: &str = "source,seq,op,src,dst,weight,time,duration,kind,answered,imei,cell";
 
 pub fn parse(body: &[u8], clock: Clock, subscribers: &mut Subscribers) -> Result<Batch, Refusal> {
@@ -27,6 +28,10 @@ pub fn parse(body: &[u8], clock: Clock, subscribers: &mut Subscribers) -> Result
 }
 
 fn fields<'a>(record: &'a ByteRecord, header: &str, columns: usize) -> Result<Fields<'a>, Fault> {
+    // The library takes all that follows a stray quotation mark for one field, and a handset or a cell may be any text.
+    if record.iter().skip(HEADER_COLUMNS).flatten().any(|byte| b"\r\n".contains(byte)) {
+        return Err(Fault::Shape("a quotation mark is not closed on its line; a field may hold no line break".into()));
+    }
     if record.len() != columns {
         return Err(Fault::Shape(format!("it has {} fields, but needs all {columns} of {header}", record.len())));
     }

@@ -69,14 +69,17 @@ struct Update<'a> {
 
 impl Update<'_> {
     fn add_to(&self, builder: &mut Builder<'_>) -> Result<(), Refusal> {
-        match self.call_texts() {
-            Ok(texts) => builder.push(self.fields(CallFields(texts.each_ref().map(|text| text.as_bytes())))),
+        match self.texts() {
+            Ok(texts) => builder.push(Ok(self.fields(texts.each_ref().map(|text| text.as_bytes())))),
             Err(fault) => builder.push(Err(fault)),
         }
     }
 
-    fn call_texts(&self) -> Result<[Cow<'_, str>; 5], Fault> {
+    /// The members that may be strings, which may have escapes.
+    fn texts(&self) -> Result<[Cow<'_, str>; 7], Fault> {
         Ok([
+            subscriber("src", Some(self.src))?,
+            subscriber("dst", self.dst)?,
             text(self.duration)?,
             text(self.kind)?,
             text(self.answered)?,
@@ -85,11 +88,11 @@ impl Update<'_> {
         ])
     }
 
-    fn fields<'a>(&'a self, call: CallFields<'a>) -> Result<Fields<'a>, Fault> {
-        let numbers = [Some(self.seq), Some(self.src), self.dst, self.weight, self.time];
-        let [seq, src, dst, weight, time] = numbers.map(|number| number.map_or("", RawValue::get).as_bytes());
-        let (src, dst) = (subscriber("src", src)?, subscriber("dst", dst)?);
-        Ok(Fields { source: self.source.as_bytes(), seq, op: self.op.as_bytes(), src, dst, weight, time, call })
+    fn fields<'a>(&'a self, [src, dst, call @ ..]: [&'a [u8]; 7]) -> Fields<'a> {
+        let numbers = [Some(self.seq), self.weight, self.time];
+        let [seq, weight, time] = numbers.map(|number| number.map_or("", RawValue::get).as_bytes());
+        let (source, op) = (self.source.as_bytes(), self.op.as_bytes());
+        Fields { source, seq, op, src, dst, weight, time, call: CallFields(call) }
     }
 }
 
@@ -113,12 +116,13 @@ fn key<'a>(field: &'static str, value: Option<&'a RawValue>) -> Result<Cow<'a, s
 }
 
 /// An id is a whole number, and a phone number is a string. A float may have been rounded by whatever wrote it.
-fn subscriber<'a>(field: &'static str, value: &'a [u8]) -> Result<&'a [u8], Fault> {
-    match value {
-        [b'"', text @ .., b'"'] if !text.is_empty() && plain_id(text).is_none() => Ok(text),
-        [] => Ok(value),
-        _ => number(field, value, 0..=u64::MAX).map(|_| value),
+fn subscriber<'a>(field: &'static str, value: Option<&'a RawValue>) -> Result<Cow<'a, str>, Fault> {
+    let (written, text) = (value.map_or("", RawValue::get), text(value)?);
+    let is_phone_number = written.starts_with('"') && !text.is_empty() && plain_id(text.as_bytes()).is_none();
+    if !is_phone_number && !written.is_empty() {
+        number(field, written.as_bytes(), 0..=u64::MAX)?;
     }
+    Ok(text)
 }
 
 pub fn parse(body: &[u8], clock: Clock, subscribers: &mut Subscribers) -> Result<Batch, Refusal> {

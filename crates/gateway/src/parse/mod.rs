@@ -24,6 +24,7 @@ use tidewater_records::strict::{DEFAULT_WEIGHT, TIMES, WEIGHTS, whole_number};
 
 use self::call_fields::CallFields;
 pub use self::json::Updates;
+use self::subscribers::Origin;
 pub use self::subscribers::{Doubt, Subscribers};
 use crate::refusal::Refusal;
 
@@ -145,8 +146,8 @@ struct Fields<'a> {
 }
 
 impl Fields<'_> {
-    fn change(&self, clock: Clock, row: usize, subscribers: &mut Subscribers) -> Result<Change, Fault> {
-        let mut id = |field, text| subscribers.read(row, field, text);
+    fn change(&self, clock: Clock, origin: Origin<'_>, subscribers: &mut Subscribers) -> Result<Change, Fault> {
+        let mut id = |field, text| subscribers.read(origin, field, text);
         let absent = |field, text: &[u8]| if text.is_empty() { Ok(()) } else { Err(Fault::Unwanted(field)) };
         let (src, time) = (id("src", self.src)?, self.time(clock)?);
         match self.op {
@@ -243,11 +244,9 @@ impl<'a> Builder<'a> {
 
     fn update(&mut self, row: usize, fields: &Fields<'_>) -> Result<Update, Fault> {
         let source = self.source_index(fields.source)?;
-        Ok(Update {
-            source,
-            seq: number("seq", fields.seq, 0..=u64::MAX)?,
-            change: fields.change(self.clock, row, self.subscribers)?,
-        })
+        let seq = number("seq", fields.seq, 0..=u64::MAX)?;
+        let origin = Origin { row, source: &self.batch.sources[usize::from(source)], seq };
+        Ok(Update { source, seq, change: fields.change(self.clock, origin, self.subscribers)? })
     }
 
     fn source_index(&mut self, name: &[u8]) -> Result<u16, Fault> {

@@ -19,6 +19,7 @@ use crate::http::Segment;
 use crate::limits::WRITTEN_NUMBER_BYTES_MAX;
 use crate::parse::Doubt;
 use crate::refusal::Refusal;
+use crate::writes::LEADER_LIMIT;
 
 /// The subscriber in a route's path.
 pub struct Id(pub VertexId);
@@ -92,13 +93,26 @@ pub async fn is_in_graph(cluster: &Cluster, id: VertexId, wanted: Wanted) -> Res
     Ok(cluster.read(wanted, |reader, wanted| reader.vertex(id, wanted)).await?.value.is_some())
 }
 
-/// Refuses a batch that would add a subscriber under digits which a file reads otherwise.
-pub async fn ensure_in_graph(pins: &Pins, account: &Account, doubts: &[Doubt]) -> Result<(), Refusal> {
+/// Refuses a batch that would add a subscriber under digits which a file reads otherwise. An update that has been applied
+/// adds nobody, though its subscriber may have left the graph since, so its retry is not refused.
+pub async fn ensure_in_graph(
+    cluster: &Cluster,
+    pins: &Pins,
+    account: &Account,
+    doubts: &[Doubt],
+) -> Result<(), Refusal> {
     if doubts.is_empty() {
         return Ok(());
     }
     let ids = Vec::from_iter(doubts.iter().map(|doubt| doubt.id));
-    let first_missing =
-        async |shared: Arc<SharedPin>| Ok(shared.pin().lookup(&ids).await?.iter().position(Option::is_none));
-    pins.inquire(account, Moment::LATEST, first_missing).await?.map_or(Ok(()), |index| Err(doubts[index].refusal()))
+    let are_missing =
+        async |shared: Arc<SharedPin>| Ok(Vec::from_iter(shared.pin().lookup(&ids).await?.iter().map(Option::is_none)));
+    let are_missing = pins.inquire(account, Moment::LATEST, are_missing).await?;
+    let missing = Vec::from_iter(doubts.iter().zip(are_missing).filter_map(|(doubt, is_so)| is_so.then_some(doubt)));
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let updates = missing.iter().map(|doubt| doubt.update.clone()).collect();
+    let are_seen = cluster.reader(LEADER_LIMIT).await?.has_seen(updates, LEADER_LIMIT).await?;
+    missing.iter().zip(are_seen).find(|(_, is_seen)| !is_seen).map_or(Ok(()), |(doubt, _)| Err(doubt.refusal()))
 }

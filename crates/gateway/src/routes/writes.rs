@@ -94,7 +94,7 @@ pub async fn updates(
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
-    ensure_in_graph(&pins, &caller.account, &doubts).await?;
+    ensure_in_graph(&cluster, &pins, &caller.account, &doubts).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let admitted = writes.admit(&caller, kind, write).await?;
     if let Some(marks) = &marks {

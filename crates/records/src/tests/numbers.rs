@@ -109,7 +109,12 @@ fn a_programs_id_is_doubted_as_a_file_would_read_it_though_ordinary_ones_are_not
             let national = number.get_national_significant_number().to_string();
             for text in [id.to_string(), national, format!("{}0000000000", number.country_code)] {
                 let [sent, parsed] = [numbering.read_sent(text.as_bytes()), numbering.read(text.as_bytes(), None)];
-                assert_eq!(sent.doubtful_id(), parsed.doubtful_id(), "{text} in {region:?}");
+                // A file refuses these, unless it shows that they are national.
+                let is_valid_only_at_home = parsed.by_rule == Err(NumberFlaw::Ambiguous)
+                    && PhoneNumber::parse(&text, Some(region)).is_ok_and(|it| it.get_type() == PhoneNumberType::Mobile)
+                    && !PhoneNumber::parse(format!("+{text}"), None).is_ok_and(|it| it.is_valid());
+                let doubted = if is_valid_only_at_home { parsed.as_printed } else { parsed.doubtful_id() };
+                assert_eq!(sent.doubtful_id(), doubted, "{text} in {region:?}");
                 assert_eq!(sent.as_printed.or(sent.by_rule.ok()), parsed.as_printed.or(parsed.by_rule.ok()));
             }
         }

@@ -168,3 +168,28 @@ async fn digits_with_two_readings_are_flagged_as_the_option_says_though_the_grap
     let flagged = rows_of(&cluster, "SELECT id FROM subscribers WHERE flagged ORDER BY id").await;
     assert_eq!(flagged, [json!([16_598_765_431_u64]), json!([16_598_765_432_u64])]);
 }
+
+#[tokio::test]
+async fn a_stray_quotation_mark_refuses_its_batch_and_an_escape_in_json_does_not() {
+    let cluster = start(&["--workers=1", "--window=7d"]).await;
+    let header = format!("{},duration,kind,answered,imei,cell", CSV_HEADER.trim());
+    for last in ["Mill", "Mill\""] {
+        let body = format!("{header}\ns,0,insert,1,2,1,,,,,,\"Old\ns,1,insert,3,4,1,,,,,,{last}\n");
+        post(&cluster, "/v1/updates", "text/csv", body).await.assert_refused(422, "quotation mark");
+    }
+    let body = r#"{"updates": [{"source": "s", "seq": 0, "op": "insert", "src": "\u002B447400123456", "dst": 2}]}"#;
+    assert_eq!(post(&cluster, "/v1/updates", "application/json", body).await.status, 200);
+    assert_eq!(rows_of(&cluster, "SELECT src FROM edges").await, [json!([447_400_123_456_u64])]);
+}
+
+#[tokio::test]
+async fn a_mobile_without_its_zero_is_refused_but_the_retry_of_an_applied_update_is_not() {
+    let cluster = start(&["--workers=1", "--region=DE"]).await;
+    post_rows(&cluster, "s,0,insert,17612345678,id:2,1,\n").await.assert_refused(422, "4917612345678");
+    apply(&cluster, "forged", &[insert(17_612_345_678, 2, 1, NOW)]).await;
+    for _ in 0..2 {
+        assert_eq!(post_rows(&cluster, "s,0,expire,17612345678,id:2,,\n").await.status, 200);
+        assert!(rows_of(&cluster, "SELECT src FROM edges").await.is_empty());
+    }
+    post_rows(&cluster, "s,1,expire,17612345678,id:2,,\n").await.assert_refused(422, "4917612345678");
+}
