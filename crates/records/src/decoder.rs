@@ -6,6 +6,7 @@ use crate::convention::Clue;
 use crate::first_times::FirstTimes;
 use crate::json::Object;
 use crate::mapping::{Call, FIELDS, Value, clues};
+use crate::preamble::names;
 use crate::{Edition, Error, FieldMapping, Flaw, Mapping, Numbering, Preference, csv, number_cache};
 
 /// How a record is written.
@@ -101,6 +102,19 @@ impl Decoder {
     pub(crate) fn clues(&self, line: &[u8], numbering: Numbering) -> [Option<Clue>; 2] {
         self.with_values(line, |values| Ok(clues(values, |text| number_cache::clue(numbering, text))))
             .unwrap_or_default()
+    }
+
+    pub(crate) fn edition(&self) -> Edition {
+        self.mapping.edition
+    }
+
+    /// If a line of CSV is a header, whether it has every field where this decoder looks for it.
+    pub(crate) fn fits_header(&self, line: &[u8]) -> Option<bool> {
+        let Encoding::Csv { separator: Some(separator), .. } = self.encoding else { return None };
+        let columns = names(line.strip_prefix(b"#").unwrap_or(line), separator).ok()?;
+        let has = |name: &&String| columns.iter().any(|column| column.to_lowercase() == name.to_lowercase());
+        let is_header = [&self.mapping.src, &self.mapping.dst].iter().all(has);
+        is_header.then(|| self.mapping.locate(&columns, false).is_ok_and(|indexes| indexes == self.indexes))
     }
 
     /// Whether a line, which may be a bad row, has a number as one of its ends and digits for its time.

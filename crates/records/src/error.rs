@@ -22,6 +22,10 @@ pub enum Flaw {
     Invalid { field: String, expected: &'static str },
     #[error("it is a call, and stands above the header; move the header to the top")]
     AboveHeader,
+    #[error("it is a header with other columns, so the rows below it would be misread; make them a file of their own")]
+    OtherHeader,
+    #[error("it begins like a comment, and yet is a call; delete it, or put its first field in quotation marks")]
+    Commented,
     #[error("its time is too far ahead of the cluster's clock")]
     Early,
     #[error("its time is far ahead of the other calls")]

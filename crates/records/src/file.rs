@@ -3,6 +3,7 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek};
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use tidewater_model::{Edge, Fields};
@@ -48,9 +49,11 @@ pub struct Row {
     pub is_unfinished: bool,
     /// A hash of the row as it is written, which is the same under every mapping.
     pub fingerprint: u64,
-    /// Its own id, if the mapping names a field for that and the row is good. Plain digits below 2^127 are that number,
+    /// Its own id, if the mapping names a field for that and the row is good. Digits below 2^127 are that number,
     /// and any other text is a hash with the top bit set.
     pub id: Option<u128>,
+    /// The id under which a cluster may have it from an import by the [earlier rules](Edition), if that is another.
+    pub earlier_id: Option<NonZero<u128>>,
     signs: Signs,
 }
 
@@ -58,9 +61,10 @@ impl Row {
     #[inline]
     pub(crate) fn new(place: Place, call: Result<Call, Flaw>, is_unfinished: bool, fingerprint: u64) -> Self {
         let id = call.as_ref().ok().and_then(|call| call.id);
+        let (id, earlier_id) = (id.map(|id| id.key), id.and_then(|id| id.earlier_key));
         let fields = call.as_ref().ok().and_then(|call| call.fields);
         let signs = call.as_ref().map(|call| call.signs).unwrap_or_default();
-        Self { place, call: call.map(|call| call.edge), fields, is_unfinished, fingerprint, id, signs }
+        Self { place, call: call.map(|call| call.edge), fields, is_unfinished, fingerprint, id, earlier_id, signs }
     }
 }
 
@@ -122,6 +126,12 @@ impl CallFile {
         };
         if row.call.as_ref().is_err_and(Flaw::is_ambiguous) && self.convention.is_none() {
             row = self.read_again_by_convention()?.unwrap_or(row);
+        }
+        if let Err(flaw @ Flaw::OtherHeader) = row.call {
+            return Err(Error::Row(row.place, flaw));
+        }
+        if self.mapping.edition == Edition::Earlier {
+            row.id = row.earlier_id.take().map(NonZero::get).or(row.id);
         }
         if !self.first_times.is_settled()
             && let Some((block, index)) = self.rows.last_record().filter(|_| row.call.is_ok() && !row.is_unfinished)

@@ -36,6 +36,7 @@ mod numbering;
 mod parquet;
 mod preamble;
 mod read_ahead;
+mod record_id;
 mod search_source;
 pub mod strict;
 mod survey;

@@ -7,6 +7,7 @@ use std::path::Path;
 use crate::absent::names_nothing;
 use crate::convention::Tally;
 use crate::lines::Lines;
+use crate::preamble::is_filler;
 use crate::text::has_long_number;
 use crate::{Convention, Error, Flaw, NumberFlaw, Numbering, Place, Preference, Reading, csv};
 
@@ -38,7 +39,7 @@ pub fn read_numbers(path: &Path, numbering: Numbering, preference: Option<Prefer
     while lines.advance()? {
         let (line, place) = (lines.text(), lines.place());
         is_empty = false;
-        if csv::is_blank(line) || matches!(line, [b'#', b' ', ..] | [b'#']) {
+        if is_filler(line) || matches!(line, [b'#', b' ', ..] | [b'#']) {
             continue;
         }
         let is_under_header =

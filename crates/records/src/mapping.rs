@@ -1,15 +1,15 @@
 //! Which fields make a call, and the rules for their values. Each format only finds the [`Value`]s.
 
 use tidewater_model::{Edge, Fields, Time, VertexId};
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::convention::Clue;
 use crate::decimal::exact_whole_number;
 use crate::edition::field_refused_earlier;
+use crate::record_id::RecordId;
 use crate::strict::{DEFAULT_WEIGHT, WEIGHTS, whole_number};
 use crate::survey::{DurationSigns, Signs};
 use crate::time::{seconds, whole_part};
-use crate::{Edition, Error, FieldMapping, Flaw, NumberFlaw, Numbering, Preference, TimeFormat, links, number_cache};
+use crate::{Edition, Error, FieldMapping, Flaw, NumberFlaw, Numbering, Preference, TimeFormat, number_cache};
 
 /// How many fields a mapping can name.
 pub(crate) const FIELDS: usize = OPTIONS.len();
@@ -60,7 +60,7 @@ pub enum Weight {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Call {
     pub edge: Edge,
-    pub id: Option<u128>,
+    pub id: Option<RecordId>,
     pub fields: Option<Fields>,
     pub signs: Signs,
 }
@@ -164,7 +164,7 @@ impl Mapping {
             weight: self.weight(values[2]).map_err(flaw(2))?,
             time: self.time(values[3], own_time).map_err(flaw(3))?,
         };
-        let id = self.id.as_ref().map(|_| record_id(values[4])).transpose().map_err(flaw(4))?;
+        let id = self.id.as_ref().map(|_| RecordId::read(values[4])).transpose().map_err(flaw(4))?;
         let is_earlier = self.edition == Edition::Earlier;
         if is_earlier && let Some(field) = field_refused_earlier(&self.fields, values, edge) {
             return Err(flaw(field)("in a form that could be read when this file was imported"));
@@ -267,22 +267,4 @@ pub(crate) fn clues(values: [Value<'_>; FIELDS], clue: impl Fn(&[u8]) -> Option<
         Value::Integer(number) => clue(number.to_string().as_bytes()),
         Value::Missing | Value::Timestamp { .. } => None,
     })
-}
-
-/// A record has one id in every format. A counter keeps its value, and so its order; other text is hashed.
-fn record_id(value: Value<'_>) -> Result<u128, &'static str> {
-    match value {
-        Value::Text(text) if links::is_unknown(text) => Err("an id, but a mark for a missing one"),
-        Value::Text(text) if links::is_no_name(text) => {
-            Err("an id with all its digits (a spreadsheet may have rounded it; export the column as text)")
-        }
-        Value::Text(text) => {
-            let is_plain = matches!(text, b"0" | [b'1'..=b'9', ..]);
-            let counter = str::from_utf8(text).ok().filter(|_| is_plain).and_then(|text| text.parse::<i128>().ok());
-            Ok(counter.map_or_else(|| xxh3_128(text) | 1 << 127, i128::cast_unsigned))
-        }
-        Value::Integer(counter @ 0..) => Ok(counter.cast_unsigned()),
-        Value::Integer(negative) => record_id(Value::Text(negative.to_string().as_bytes())),
-        Value::Missing | Value::Timestamp { .. } => Err("text or a whole number"),
-    }
 }

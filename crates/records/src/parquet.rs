@@ -21,8 +21,9 @@ use crate::time::DAY_SECONDS;
 use crate::{Edition, Error, FieldMapping, Flaw, Mapping, Numbering, Place, Preference, Row, number_cache};
 
 const DECIMAL_DIGITS_MAX: u32 = 38;
-/// Where the time and the duration are among a mapping's fields.
+/// Where the time, the id and the duration are among a mapping's fields.
 const TIME: usize = 3;
+const ID: usize = 4;
 const DURATION: usize = FIELDS - FieldMapping::COUNT;
 
 /// Cuts a Parquet file into blocks of cells.
@@ -61,6 +62,13 @@ struct Column {
 enum Cell {
     Number(Value<'static>),
     Text(ByteArray),
+    Uuid(Box<Uuid>),
+}
+
+struct Uuid {
+    bytes: ByteArray,
+    /// As any other format has it.
+    text: String,
 }
 
 /// What a column's numbers mean.
@@ -68,6 +76,7 @@ enum Cell {
 enum Kind {
     Plain,
     Unsigned,
+    Uuid,
     Timestamp {
         ticks_per_second: i64,
         is_utc: bool,
@@ -143,6 +152,7 @@ impl ParquetBlock {
         self.columns.each_ref().map(|cells| match cells.as_ref().map(|cells| &cells[index]) {
             Some(Cell::Number(value)) => *value,
             Some(Cell::Text(text)) => Value::text(text.data()),
+            Some(Cell::Uuid(uuid)) => Value::Text(uuid.text.as_bytes()),
             None => Value::Missing,
         })
     }
@@ -156,12 +166,11 @@ impl Block for ParquetBlock {
     fn row(&self, index: usize, preference: Option<Preference>) -> Option<Row> {
         let number = self.rows_before + index as u64 + 1;
         let fingerprint = xxh3_64_with_seed(&number.to_le_bytes(), self.file_hash);
-        Some(Row::new(
-            Place::Row(number),
-            self.mapping.call_in_file(self.values(index), preference, false),
-            false,
-            fingerprint,
-        ))
+        let mut call = self.mapping.call_in_file(self.values(index), preference, false);
+        if let (Ok(call), Some(Cell::Uuid(uuid))) = (&mut call, self.columns[ID].as_ref().map(|cells| &cells[index])) {
+            call.id = call.id.map(|id| id.written_as(uuid.bytes.data()));
+        }
+        Some(Row::new(Place::Row(number), call, false, fingerprint))
     }
 
     fn clues(&self, index: usize, numbering: Numbering) -> [Option<Clue>; 2] {
@@ -213,14 +222,16 @@ impl Kind {
             },
             (TIMESTAMP_MILLIS, _) => timestamp(1_000, true),
             (TIMESTAMP_MICROS, _) => timestamp(1_000_000, true),
+            (_, Some(LogicalType::Uuid)) => Some(Self::Uuid),
             (DATE, _) => Some(Self::Date),
             (DECIMAL, _) => u32::try_from(column.type_scale())
                 .ok()
                 .filter(|&scale| scale <= DECIMAL_DIGITS_MAX)
                 .map(|scale| Self::Decimal { scale }),
             // A column in which every value is null has the type `Unknown`.
-            (INT_8 | INT_16 | INT_32 | INT_64 | UTF8 | ENUM, _)
-            | (NONE, None | Some(LogicalType::Unknown | LogicalType::Uuid)) => Some(Self::Plain),
+            (INT_8 | INT_16 | INT_32 | INT_64 | UTF8 | ENUM, _) | (NONE, None | Some(LogicalType::Unknown)) => {
+                Some(Self::Plain)
+            }
             (UINT_8 | UINT_16 | UINT_32 | UINT_64, _) => Some(Self::Unsigned),
             _ => None,
         }
@@ -228,7 +239,7 @@ impl Kind {
 
     fn cell(self, signed: i64, unsigned: u64) -> Cell {
         Cell::Number(match self {
-            Self::Plain => Value::Integer(signed.into()),
+            Self::Plain | Self::Uuid => Value::Integer(signed.into()),
             Self::Unsigned => Value::Integer(unsigned.into()),
             Self::Timestamp { ticks_per_second, is_utc } => {
                 Value::Timestamp { seconds: signed.div_euclid(ticks_per_second), is_utc }
@@ -239,6 +250,11 @@ impl Kind {
     }
 
     fn cell_of_bytes(self, bytes: ByteArray) -> Cell {
+        if let (Self::Uuid, Ok(octets)) = (self, bytes.data().try_into()) {
+            let mut text = format!("{:032x}", u128::from_be_bytes(octets));
+            [8, 13, 18, 23].into_iter().for_each(|place| text.insert(place, '-'));
+            return Cell::Uuid(Box::new(Uuid { bytes, text }));
+        }
         let Self::Decimal { scale } = self else { return Cell::Text(bytes) };
         // The most significant byte comes first, and has the sign.
         let sign = bytes.data().first().map_or(0, |first| i128::from(first.cast_signed() >> 7));

@@ -135,7 +135,7 @@ impl Preamble {
 }
 
 /// A file that is meant for a spreadsheet may name its separator in a line of its own.
-fn is_filler(line: &[u8]) -> bool {
+pub(crate) fn is_filler(line: &[u8]) -> bool {
     csv::is_blank(line) || matches!(line.strip_prefix(b"sep="), Some([_]))
 }
 
@@ -208,7 +208,7 @@ fn under_header(lines: &Lines, mapping: &Mapping) -> Result<Decoder, Error> {
     commented.map_or_else(|| decoder(lines.text()), Ok)
 }
 
-fn names(line: &[u8], separator: u8) -> Result<Vec<String>, Flaw> {
+pub(crate) fn names(line: &[u8], separator: u8) -> Result<Vec<String>, Flaw> {
     let mut names = Vec::new();
     csv::split(line, separator, |_, name| {
         let name = String::from_utf8_lossy(name);

@@ -11,7 +11,7 @@ use crate::first_times::FirstTimes;
 use crate::lines::Lines;
 use crate::preamble::{Line, Preamble};
 use crate::read_ahead::{BLOCK_ROWS, Block};
-use crate::{Decoder, Error, Flaw, Mapping, Numbering, Place, Preference, Row, csv};
+use crate::{Decoder, Edition, Error, Flaw, Mapping, Numbering, Place, Preference, Row, csv};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// A block of long lines ends once it has this many bytes.
@@ -91,10 +91,17 @@ impl Block for TextBlock {
 
     fn row(&self, index: usize, preference: Option<Preference>) -> Option<Row> {
         let line = self.line(index);
-        let call = self.format.decoder.read(line, preference);
-        if call.is_err() && self.format.is_no_row(line) {
-            return None;
-        }
+        let decoder = &self.format.decoder;
+        let call = match decoder.read(line, preference) {
+            Err(_) if self.format.is_no_row(line) => return None,
+            Err(flaw) => match decoder.fits_header(line) {
+                Some(true) => return None,
+                Some(false) => Err(Flaw::OtherHeader),
+                None => Err(flaw),
+            },
+            Ok(_) if begins_like_a_comment(line) && decoder.edition() == Edition::Present => Err(Flaw::Commented),
+            call => call,
+        };
         let place = self.lines[index].0;
         let is_whole = self.unfinished != Some(place) || (self.format.decoder.notices_truncation() && call.is_ok());
         Some(Row::new(place, call, !is_whole, xxh3_64(line)))
@@ -116,10 +123,15 @@ impl Block for TextBlock {
 impl Format {
     pub(crate) fn is_no_row(&self, line: &[u8]) -> bool {
         let is_header = self.header.as_deref() == Some(line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line));
-        // A row may begin with that sign too, as #31# hides a caller, but then no space follows.
-        let is_comment = matches!(line, [b'#' | b'%', b' ', ..] | [b'#' | b'%']) && !has_long_number(line);
+        let is_comment = begins_like_a_comment(line) && !has_long_number(line);
         is_header || is_comment || csv::is_blank(line) || is_count_of_rows(line)
     }
+}
+
+/// A row may begin with that sign too, as #31# hides a caller, but then no space follows.
+#[inline]
+fn begins_like_a_comment(line: &[u8]) -> bool {
+    matches!(line, [b'#' | b'%', b' ', ..] | [b'#' | b'%'])
 }
 
 /// What database clients end with, such as `(2 rows)` and `2 rows selected.`

@@ -147,3 +147,18 @@ fn mexican_and_chinese_mobiles_with_one_meaning_are_read() {
         assert_eq!(Vec::from_iter(calls.iter().flat_map(|call| [call.src, call.dst])), expected);
     }
 }
+
+#[test]
+fn a_second_header_is_passed_over_only_if_it_has_the_same_columns() {
+    let joined = |header: &str| rows(format!("src,dst,time\n1,2,3\n{header}\n4,5,6\n")).map_err(|it| it.to_string());
+    assert_eq!(joined("\"SRC\",\"DST\",\"TIME\"").unwrap().len(), 2);
+    for header in ["dst,src,time", "src,dst,weight"] {
+        assert!(joined(header).unwrap_err().starts_with("line 3: it is a header"), "{header}");
+    }
+}
+
+#[test]
+fn a_row_that_was_commented_out_is_no_call() {
+    let rows = rows("record,src,dst,time\n# 1,2,3,4\n#2,2,3,4\n").unwrap();
+    assert_eq!((&rows[0].call, rows[1].call.is_ok()), (&Err(Flaw::Commented), true));
+}

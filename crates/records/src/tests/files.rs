@@ -35,7 +35,7 @@ fn a_saved_file_gives_the_calls_of_the_clean_one() {
         CSV.replace(",5,", ",5.0,").replace("\n3,", "\n3.0,").into(),
         with_names(named, ["\"Front desk\" <101>", "\"Stores"], "\t").into(),
         with_names(named, [r#""\"Desk\", left <101>""#, r#""C:\""#], ",").into(),
-        with_names(named, ["#1 Taxis", "# 2"], ";").into(),
+        with_names(named, ["#1 Taxis", "\"# 2\""], ";").into(),
         [b"caf\xe9,".as_slice(), with_names("src,dst,weight,time", ["a", "b"], ",").as_bytes()].concat(),
     ];
     for bytes in files {

@@ -168,7 +168,7 @@ fn a_subscriber_is_one_vertex_however_the_number_is_written() {
 #[test]
 fn a_list_of_numbers_loses_none_silently() {
     let read = list;
-    for text in ["subscriber\r\n7\r\n\r\n 8\n", "\u{feff}7\n8", "\u{feff}\"id\"\n\"7\"\n8\n"] {
+    for text in ["sep=,\nid\n7\n8\n", "subscriber\r\n7\r\n\r\n 8\n", "\u{feff}7\n8", "\u{feff}\"id\"\n\"7\"\n8\n"] {
         assert_eq!(read(text).unwrap(), [7, 8]);
     }
     assert!(read("7x\n8\n").unwrap_err().starts_with("line 1"));

@@ -217,6 +217,9 @@ async fn an_import_that_was_killed_while_it_left_rows_out_leaves_them_out_when_i
     importer.kill().unwrap();
     importer.wait().unwrap();
     assert!(assert_imported(&cluster, &["tuesday", "--same-calls"]).contains("Imported 4,999 rows"));
+    // Rows whose ids had been closed could not be sent again if a skip lost them.
+    let (_, sources) = cluster.client().sources_as_of(None, 0).await.unwrap();
+    assert!(sources.iter().all(|source| source.highest < Some(end)), "{sources:?}");
     assert_eq!(counts(&cluster).await, once_each(1..end));
 }
 

@@ -131,3 +131,78 @@ async fn a_file_that_was_imported_under_the_earlier_rules_counts_once() {
         assert_eq!(total_weight(&cluster).await, before + 2 + u64::from(as_then.is_none()), "{members}");
     }
 }
+
+#[tokio::test]
+async fn the_same_lines_with_other_good_rows_do_not_count_again_even_with_anyway() {
+    let cluster = start(&["--workers=1", "--window=7d", "--programs=degrees"]).await;
+    write(&cluster, "calls", "1,1,2,10\nlong,3,4,10\n1,5,?,10\n1,7,8,10\n");
+    assert_eq!(import(&cluster, &["calls", "--anyway", "--rejects=first"]).0, 3);
+    assert_refused(&cluster, &["calls", "--anyway", "--rejects=second", "--duration=id"], "the very lines");
+    write(&cluster, "calls", "1,1,2,10\nlong,3,4,10\n1,5,6,10\n1,7,8,10\n");
+    assert_refused(&cluster, &["calls", "--anyway"], "the very lines");
+    assert_imported(&cluster, &["calls", "--same-calls"]);
+    assert_eq!(total_weight(&cluster).await, 4);
+}
+
+#[tokio::test]
+async fn an_id_is_the_same_however_a_format_writes_it() {
+    const UUID: &str = "0a1b2c3d-0000-4000-8000-00000000abcd";
+    let cluster = start(&OPTIONS).await;
+    fs::write(cluster.dir().join("typed"), include_bytes!("../../../records/samples/uuid.parquet")).unwrap();
+    assert_imported(&cluster, &["typed", "--id=id"]);
+    for (time, id) in [UUID, &UUID.to_uppercase(), "7", "007", "7.0"].into_iter().enumerate() {
+        write(&cluster, "text", &format!("{id},1,2,{time}\n"));
+        assert_imported(&cluster, &["text", "--id=id"]);
+    }
+    assert_eq!(total_weight(&cluster).await, 2);
+}
+
+#[tokio::test]
+async fn a_file_that_left_rows_out_brings_back_what_a_skip_has_lost() {
+    import_again_after_a_skip(false).await;
+}
+
+/// Another importer closes the ids of one that is silent, and a closed id passes for applied.
+#[tokio::test]
+#[should_panic(expected = "the lost call is back")]
+async fn open_bug_a_file_whose_ids_were_closed_brings_back_what_a_skip_has_lost() {
+    import_again_after_a_skip(true).await;
+}
+
+async fn import_again_after_a_skip(closes_ids: bool) {
+    let settings = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&settings, "[gateway]\nimports_in_store_only = true").unwrap();
+    let options = ["--workers=1", "--checkpoint-interval=1h", "--config", settings.path().to_str().unwrap()];
+    let mut cluster = start(&options).await;
+    write(&cluster, "monday", ",1,2,10\n,3,4,10\n");
+    assert_imported(&cluster, &["monday"]);
+    write(&cluster, "tuesday", ",3,4,10\n,5,6,10\n");
+    assert_imported(&cluster, &["tuesday", "--same-calls", "--bulk"]);
+    let lost = super::restore::files(&cluster.dir().join("data/store/log"));
+    if closes_ids {
+        for file in cluster.client().sources_as_of(None, 0).await.unwrap().1 {
+            await_position(&cluster, cluster.client().close(file.source, 1 << 40).await.unwrap()).await;
+        }
+    }
+    write(&cluster, "tuesday", ",3,4,10\n,5,6,10\n,7,8,10\n");
+    assert_imported(&cluster, &["tuesday"]);
+
+    cluster.supervisor().stop();
+    lost.iter().try_for_each(fs::remove_file).unwrap();
+    for folder in ["data/store/checkpoints", "nodes"] {
+        fs::remove_dir_all(cluster.dir().join(folder)).ok();
+    }
+    cluster.resume(&options);
+    let halt = regex::Regex::new(r"position (\d+) of the update log").unwrap();
+    let mut position = None;
+    eventually("it halts", async || {
+        let Ok(reply) = request(&cluster, Method::GET, "/readyz").send().await else { return false };
+        position = halt.captures(&reply.text().await.unwrap()).map(|found| found[1].to_owned());
+        position.is_some()
+    })
+    .await;
+    run(&cluster, &["skip", &position.unwrap(), "--accept-loss"]).unwrap();
+    assert_eq!(total_weight(&cluster).await, 3);
+    assert_imported(&cluster, &["tuesday"]);
+    assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[2])), [1; 4], "the lost call is back");
+}

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tidewater_client::{Client, ImportedFiles};
-use tidewater_model::{Edge, IndexRun, Inserts, KnownFile, RowClaim, Source, Time};
+use tidewater_model::{IndexRun, Inserts, KnownFile, RowClaim, Source, Time};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -149,11 +149,7 @@ impl Grouper {
                     Some(Omission::SameId) => &mut counts.same_ids,
                     Some(Omission::SameCall) => &mut counts.same_calls,
                 } += 1;
-                // A call from a number to itself has no effect. It uses up the row's id, so the source has no gap.
-                match omission {
-                    Some(_) => calls.push(Edge { src: 0, dst: 0, ..row.call }, None),
-                    None => calls.push(row.call, row.fields),
-                }
+                row.add_to(&mut calls, omission.is_none());
                 let end = row.number + 1;
                 if end.is_multiple_of(IndexRun::ROWS) || end == target.rows() {
                     let (run, objects) = std::mem::take(&mut builder).finish();

@@ -259,7 +259,7 @@ impl Files<'_> {
     fn add_new_row(&self, file: u32, row: &GoodRow, overlap: &Overlap, gathered: &mut Gathered) -> Result<()> {
         let time = row.call.time;
         let occurrence = |key| Occurrence { key, file, row: row.number, detail: time };
-        if let Some(id) = row.id {
+        for id in row.ids() {
             widen(&mut gathered.ids, id, id);
             gathered.sorters.ids.add(Occurrence { detail: Sketch::of(row.key()).0, ..occurrence(id) })?;
         }

@@ -18,7 +18,7 @@ pub fn recognise(files: &mut [CheckedFile], known: &KnownFiles, equal_rows: Equa
         let found = file.findings();
         // What a file has gained at its end is compared with other files, unless every row is to count.
         let known_rows = found.versions.last().filter(|_| !counts_again).map_or(0, |version| version.rows);
-        if !found.has_bad_row && found.rows.values().all(|row| row.number < known_rows) {
+        if found.bad_rows.is_empty() && found.rows.values().all(|row| row.number < known_rows) {
             continue;
         }
         let earlier = file.by_earlier_rules(&probes)?;

@@ -110,7 +110,9 @@ impl CheckedFile {
         let mut call_times = rules.call_times.clone();
         let mut rejects = Rejects::default();
         let mut batches = Vec::new();
-        while let Some(Row { place, call, fields, is_unfinished, fingerprint, id, .. }) = reading.next_row()? {
+        while let Some(Row { place, call, fields, is_unfinished, fingerprint, id, earlier_id, .. }) =
+            reading.next_row()?
+        {
             summary.unfinished_line = is_unfinished.then_some(place);
             if call.is_err() {
                 search.look_at_bad(fingerprint);
@@ -120,7 +122,7 @@ impl CheckedFile {
                 Err(flaw) if rules.keeps_rejects => rejects.add(path, place, &flaw, &reading.file.text())?,
                 Err(flaw) => return Err(stop_at_row(&reading.file, place, &flaw)),
                 Ok(call) => {
-                    let row = GoodRow { number: hash.rows(), place, call, fields, id, text: fingerprint };
+                    let row = GoodRow { number: hash.rows(), place, call, fields, id, earlier_id, text: fingerprint };
                     hash.add(&row);
                     sampler.add(&row);
                     search.look(&hash, &row);
@@ -161,7 +163,7 @@ impl CheckedFile {
     pub fn search(&mut self, probes: &Probes, progress: &ProgressBar) -> Result<()> {
         let mut search = Search::new(probes);
         self.read_again(progress, |hash, row| search.look(hash, row), |_| Ok(()))?;
-        self.findings = search.finish();
+        self.findings = Findings { bad_rows: std::mem::take(&mut self.findings.bad_rows), ..search.finish() };
         Ok(())
     }
 
@@ -203,6 +205,7 @@ impl CheckedFile {
                             call,
                             fields: row.fields,
                             id: row.id,
+                            earlier_id: row.earlier_id,
                             text: row.fingerprint,
                         };
                         hash.add(&row);

@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use tidewater_client::{Client, Error};
 use tidewater_model::{IndexEntry, IndexNode, IndexRun, NodeRef, Source, Time};
 
+use super::known::Entry;
 use super::row::{GoodRow, time_of};
 
 pub const REQUESTS_AT_ONCE: usize = 8;
@@ -95,6 +96,40 @@ impl RunBuilder {
         let calls = tree(self.calls, |last| time_of(last.key), &mut objects);
         let ids = tree(self.ids, |_| self.latest, &mut objects);
         (IndexRun { calls, ids, has_left_out: self.has_left_out }, objects)
+    }
+}
+
+/// Whether a file's index shows which of the rows that are not yet applied were left out.
+pub async fn tells_left_out(client: &Client, source: &Source, entry: &Entry, expired: Option<Time>) -> Result<bool> {
+    for &run in entry.file.runs().iter().skip((entry.applied / IndexRun::ROWS) as usize) {
+        match SentRows::read(client, source, run, expired).await {
+            Err(error) if error.is::<Unusable>() => return Ok(false),
+            outcome => outcome?,
+        };
+    }
+    Ok(!entry.has_surplus())
+}
+
+/// Which rows of a run were to be sent: the key of each row's entry, or `None` if all were.
+#[derive(Default)]
+pub struct SentRows(Option<Vec<u128>>);
+
+impl SentRows {
+    /// Rows that have `expired` may pass for left out, which changes nothing.
+    pub async fn read(client: &Client, source: &Source, run: IndexRun, expired: Option<Time>) -> Result<Self> {
+        if !run.has_left_out {
+            return Ok(Self(None));
+        }
+        let mut keys = vec![0; IndexRun::ROWS as usize];
+        let wanted = |node: &NodeRef| !node.has_expired(expired);
+        for entry in leaves(client, source, run.calls, &wanted).try_concat().await? {
+            keys[entry.row as usize] = entry.key;
+        }
+        Ok(Self(Some(keys)))
+    }
+
+    pub fn has(&self, row: &GoodRow) -> bool {
+        self.0.as_ref().is_none_or(|keys| keys[(row.number % IndexRun::ROWS) as usize] == row.key())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use indicatif::HumanCount;
 use itertools::Itertools;
 use tidewater_model::SampledLine;
@@ -10,6 +10,7 @@ use tidewater_model::SampledLine;
 use super::compare::{Holder, Tallies};
 use super::known::{Entry, KnownFiles, Target};
 use super::released;
+use super::search::Findings;
 
 /// How many other files a message names.
 const HOLDERS_NAMED: usize = 5;
@@ -36,7 +37,7 @@ pub fn ensure_read_alike(known: &KnownFiles, targets: &[Target]) -> Result<()> {
                         "That file has no index. Import it again as it was, which makes one and counts no row twice. Or \
                          give --anyway if all of these are different calls"
                     }
-                    Some(line) if is_read_alike(*line, row.as_sampled()) => continue,
+                    Some(line) if row.is_read_like(*line) => continue,
                     Some(_) => {
                         "It was read with other options then, so no one can tell which calls are the same. Use those \
                          options, or give --anyway if all of these are different calls"
@@ -54,8 +55,37 @@ pub fn ensure_read_alike(known: &KnownFiles, targets: &[Target]) -> Result<()> {
     Ok(())
 }
 
-fn is_read_alike(one: SampledLine, other: SampledLine) -> bool {
-    one.id.zip(other.id).map_or(one.call == other.call, |(one, other)| one == other)
+/// For `--anyway`: refuses a file that begins as a known one does and has all of its sampled lines, but is no version of it.
+/// That is the same file with other good rows, as when a bad one was corrected or another column is read.
+pub fn ensure_no_copy(known: &KnownFiles, targets: &[Target]) -> Result<()> {
+    for (target, (source, other)) in targets.iter().cartesian_product(&known.entries) {
+        let Findings { rows, bad_rows, .. } = target.file.findings();
+        let is_first = |text| {
+            rows.get(&text).map_or(bad_rows.contains(&text), |row| row.number == 0)
+                || target.file.index().is_some_and(|own| own.line == text)
+        };
+        // Release 0.1.0 refused many rows that are read now, so any of its lines may no longer be the first.
+        let begins_alike = match &other.file.claim {
+            Some(claim) => claim.lines.first().is_some_and(|line| is_first(line.text)),
+            None => released::sampled_hashes(&other.file).next().is_some(),
+        };
+        if !begins_alike || *source == target.source || target.entry.claimed() > 0 || other.claimed() == 0 {
+            continue;
+        }
+        let has = |text, line: Option<&SampledLine>| {
+            rows.get(&text).map_or(bad_rows.contains(&text), |row| line.is_none_or(|&line| row.is_read_like(line)))
+        };
+        let has_all = other.file.claim.iter().flat_map(|claim| &claim.lines).all(|line| has(line.text, Some(line)))
+            && released::sampled_hashes(&other.file).all(|text| has(text, None));
+        ensure!(
+            !has_all || (target.entry.has_ids() && other.has_ids()),
+            "{}: it has the very lines of {}, and --anyway would count them twice. Give --same-calls in place of that, or \
+             make the new rows a file of their own",
+            target.file.path().display(),
+            other.describe()
+        );
+    }
+    Ok(())
 }
 
 pub fn ensure_no_same_calls(known: &KnownFiles, targets: &[Target], tallies: &Tallies) -> Result<()> {

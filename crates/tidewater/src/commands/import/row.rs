@@ -2,8 +2,10 @@
 //!
 //! The cluster keeps these hashes for good, so the way in which they are made must never change.
 
+use std::num::NonZero;
+
 use tidewater_model::hash::mix;
-use tidewater_model::{Edge, Fields, FileVersion, SampledLine, Time};
+use tidewater_model::{Edge, Fields, FileVersion, Inserts, SampledLine, Time};
 use tidewater_records::Place;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
@@ -18,6 +20,8 @@ pub struct GoodRow {
     /// No hash covers these, so a file is the same one whichever of them are read.
     pub fields: Option<Fields>,
     pub id: Option<u128>,
+    /// What an index has for that id if an earlier release made it, if that differs.
+    pub earlier_id: Option<NonZero<u128>>,
     /// A hash of the row as it is written.
     pub text: u64,
 }
@@ -29,6 +33,26 @@ impl GoodRow {
     pub fn key(&self) -> u128 {
         let Edge { src, dst, time, .. } = self.call;
         u128::from(time) << TIME_SHIFT | xxh3_128([src, dst].map(u64::to_le_bytes).as_flattened()) >> Time::BITS
+    }
+
+    /// A row that is left out becomes a call from a number to itself. That has no effect but to use up the row's `seq`, so
+    /// the source has no gap.
+    #[inline]
+    pub fn add_to(&self, calls: &mut Inserts, counts: bool) {
+        if counts { calls.push(self.call, self.fields) } else { calls.push(Edge { src: 0, dst: 0, ..self.call }, None) }
+    }
+
+    /// The ids under which the cluster may have it.
+    pub fn ids(&self) -> impl Iterator<Item = u128> {
+        self.id.into_iter().chain(self.earlier_id.map(NonZero::get))
+    }
+
+    /// Whether another file's line, which is written as this row is, was read as the same record.
+    pub fn is_read_like(&self, line: SampledLine) -> bool {
+        match self.id.and(line.id) {
+            Some(_) => self.ids().any(|id| Self { id: Some(id), ..*self }.as_sampled().id == line.id),
+            None => self.as_sampled().call == line.call,
+        }
     }
 
     pub fn as_sampled(&self) -> SampledLine {

@@ -76,8 +76,8 @@ pub struct Findings {
     pub versions: BTreeSet<FileVersion>,
     /// The last row with each hash.
     pub rows: BTreeMap<u64, GoodRow>,
-    /// Whether a line that was a good row of another file is a bad one here.
-    pub has_bad_row: bool,
+    /// The hashes of lines that were good rows of another file, and are bad ones here.
+    pub bad_rows: BTreeSet<u64>,
 }
 
 impl<'a> Search<'a> {
@@ -102,7 +102,7 @@ impl<'a> Search<'a> {
 
     /// Looks at the hash of a bad row as it is written.
     pub fn look_at_bad(&mut self, text: u64) {
-        self.findings.has_bad_row |= self.probes.rows.contains_key(&text);
+        self.findings.bad_rows.extend(self.probes.rows.contains_key(&text).then_some(text));
     }
 
     pub fn finish(self) -> Findings {

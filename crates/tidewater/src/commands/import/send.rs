@@ -5,10 +5,15 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, stream};
 use tidewater_client::{CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, Client, Error, Importer};
-use tidewater_model::{BATCH_UPDATES_MAX, Batch, BulkChunk, Edge, Fields, Import, Inserts, Position, Source};
+use tidewater_model::{
+    BATCH_UPDATES_MAX, Batch, BulkChunk, Edge, Fields, Import, IndexRun, Inserts, Position, Source, Time,
+};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
+use super::claims::Counts;
+use super::index::SentRows;
 use super::known::Target;
 use super::progress_bar;
 
@@ -98,28 +103,41 @@ pub async fn send(
     sent.and_then(|position| filled.map(|()| position))
 }
 
-/// Gives the outbox those rows of a target that are claimed and not applied. None of them may have been left out.
-pub async fn resend(target: &Target, outbox: &mut Outbox) -> Result<()> {
-    let Target { file, source, entry } = target.clone();
+/// Gives the outbox those rows of a target that are claimed and not applied, leaving out the ones that its index does.
+pub async fn resend(
+    client: &Client,
+    target: &Target,
+    expired: Option<Time>,
+    counts: &mut Counts,
+    outbox: &mut Outbox,
+) -> Result<()> {
+    let (client, Target { file, source, entry }) = (client.clone(), target.clone());
     let (sender, mut blocks) = mpsc::channel(1);
     let reading = spawn_blocking(move || {
-        let mut block = Block { source, first_seq: entry.applied + entry.seq_offset(), calls: Inserts::default() };
-        let deliver = |block: &mut Block| {
-            let next = Block {
-                source: block.source.clone(),
-                first_seq: block.first_seq + block.calls.edges.len() as u64,
-                calls: Inserts::default(),
-            };
-            sender.blocking_send(std::mem::replace(block, next)).ok().context(STOPPED)
+        let block_from = |first_seq| Block { source: source.clone(), first_seq, calls: Inserts::default() };
+        let (mut block, mut sent) = (block_from(entry.applied + entry.seq_offset()), 0);
+        let deliver = |block: &mut Block, sent: &mut u64| {
+            let next = block_from(block.first_seq + block.calls.edges.len() as u64);
+            sender.blocking_send((std::mem::replace(block, next), std::mem::take(sent))).ok().context(STOPPED)
         };
+        let mut sent_rows = SentRows::default();
         file.read_batches(|batch| {
-            let rows = batch.iter().filter(|row| (entry.applied..entry.claimed()).contains(&row.number));
-            rows.for_each(|row| block.calls.push(row.call, row.fields));
-            if block.calls.edges.len() + BATCH_UPDATES_MAX > CHUNK_ROWS_MAX { deliver(&mut block) } else { Ok(()) }
+            for row in batch.iter().filter(|row| (entry.applied..entry.claimed()).contains(&row.number)) {
+                if (row.number == entry.applied || row.number.is_multiple_of(IndexRun::ROWS))
+                    && let Some(&run) = entry.file.runs().get((row.number / IndexRun::ROWS) as usize)
+                {
+                    sent_rows = Handle::current().block_on(SentRows::read(&client, &source, run, expired))?;
+                }
+                sent += u64::from(sent_rows.has(row));
+                row.add_to(&mut block.calls, sent_rows.has(row));
+            }
+            let is_full = block.calls.edges.len() + BATCH_UPDATES_MAX > CHUNK_ROWS_MAX;
+            if is_full { deliver(&mut block, &mut sent) } else { Ok(()) }
         })?;
-        deliver(&mut block)
+        deliver(&mut block, &mut sent)
     });
-    while let Some(block) = blocks.recv().await {
+    while let Some((block, sent)) = blocks.recv().await {
+        counts.sent += sent;
         outbox.send(vec![block]).await?;
     }
     reading.await?

@@ -18,7 +18,7 @@ use tokio::task::block_in_place;
 use super::claims::{self, Counts};
 use super::compare::{SharedRows, compare};
 use super::file::CheckedFile;
-use super::index::Unusable;
+use super::index::{self, Unusable};
 use super::known::{Entry, KnownFiles, Target};
 use super::search::Probes;
 use super::{PATIENCE, refusals, released, send, turns};
@@ -171,22 +171,23 @@ impl Session {
 
     /// Sends the rows that an earlier import of these files has claimed. They were compared then.
     async fn finish_claimed(&mut self, targets: &[Target]) -> Result<()> {
-        // Which rows that import left out is not known here, so they must be claimed anew.
-        if let Some(Target { source, entry, .. }) =
-            targets.iter().find(|it| it.entry.may_have_left_out_from(it.entry.applied))
-        {
-            self.position = self.position.max(turns::settle(&self.client, source, entry, PATIENCE).await?);
-            return Ok(());
+        let expired = self.latest_expired().await?;
+        for Target { source, entry, .. } in targets {
+            // Without a record of the rows that were left out, the rest must be claimed anew.
+            if !index::tells_left_out(&self.client, source, entry, expired).await? {
+                self.position = self.position.max(turns::settle(&self.client, source, entry, PATIENCE).await?);
+                return Ok(());
+            }
         }
         let rows = targets.iter().map(|target| target.entry.claimed().min(target.rows()) - target.entry.applied).sum();
-        self.counts.sent += rows;
+        let Self { client, counts, .. } = self;
         let resend = async |mut outbox| {
             for target in targets {
-                send::resend(target, &mut outbox).await?;
+                send::resend(client, target, expired, counts, &mut outbox).await?;
             }
             Ok(())
         };
-        self.position = send::send(&self.client, targets, rows, self.options.bulk, resend).await?;
+        self.position = send::send(client, targets, rows, self.options.bulk, resend).await?;
         Ok(())
     }
 
@@ -254,7 +255,9 @@ impl Session {
     /// The rows to leave out, or `None` if something has been done that they depend on.
     async fn shared_rows(&mut self, targets: &[Target]) -> Result<Option<Vec<SharedRows>>> {
         let only_ids = self.options.equal_rows == EqualRows::CountAgain;
-        if !only_ids {
+        if only_ids {
+            refusals::ensure_no_copy(&self.known, targets)?;
+        } else {
             if self.recall_samples(targets).await? {
                 return block_in_place(|| self.search(true)).map(|()| None);
             }

@@ -50,7 +50,12 @@ pub async fn settle(client: &Client, source: &Source, entry: &Entry, patience: D
         return Ok(0);
     };
     let stopped = format!("some of these rows are also in {}. Its import has stopped", silent.describe());
-    ensure!(!silent.has_gaps, "{stopped}, and it is not known which of its rows count. Import that file again first");
+    ensure!(
+        !silent.has_gaps,
+        "{stopped}, and it is not known which of its rows count. Import that file again first. If this is that file, its \
+         index no longer says which rows it left out: put the index back, or import a file of just the missing calls with \
+         --anyway and no --id"
+    );
     match client.close(source.clone(), silent.seq_offset().saturating_add(IDS_CLOSED)).await {
         Err(Error::Refused(problem)) if problem.status == 403 => bail!(
             "{stopped}, and is another token's. Have that token import it again first, or have an admin hand over {source}"
