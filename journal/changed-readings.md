@@ -18,4 +18,4 @@ A cluster knows a file by a hash of its good rows. Mending the reader changes wh
 A file that has new rows, and also a sampled line of a known file, is read a second time under `Edition::Earlier`. If the cluster has that reading whole, nothing is left to do, and the rows that were bad then are reported again.
 If it has a beginning of it, the file is compared like any other, but `--anyway` is refused. `--same-calls` takes today's reading and adds just the rows that the cluster lacks, after which the file is known by that reading.
 
-A file that has merely grown is read the second time only under `--anyway`. If all that it has gained are rows that the old rules refuse, it cannot be told from one whose last rows were set aside, and those rows need `--same-calls`.
+A file that has merely grown is read the second time only under `--anyway`. If all that it has gained are rows that the old rules refuse, those may have been set aside and mended, so they go in only if no other file has them.

@@ -12,7 +12,7 @@ Each form was unknown. Every Chinese mobile has the length of a North American i
 
 - Local timestamps in Parquet need a zone, as in text. Its dates are still midnight in UTC by default.
 - A duration's fraction is dropped, and a call of under a second is answered. `1,234` is refused, and so is a file with only such durations as `74` and `1.234`, which a German spreadsheet writes for thousands.
-- Spare empty cells are allowed only if the first row has them. Elsewhere they show a shifted row.
+- Spare empty cells are allowed only if all rows have them. Elsewhere they show a shifted row.
 - Without a header, the first call decides the separator.
 - Two national numbers and no international one settle a file, as the manual said.
 

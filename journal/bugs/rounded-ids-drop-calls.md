@@ -10,8 +10,8 @@ Any text was hashed as an id, and nothing asked whether two records with one id 
 
 ## Fix
 
-Such an id makes a bad row. That cannot catch ids that were cut to fifteen digits, or counters that begin again each day, so a repeated id is also held against the first record's call, which the index has. The import is refused if the ends differ within one file, or both the ends and the time between files.
-Refusing every difference was rejected, since a record that comes again with a corrected time is what `--id` is for. A first record that has left the window cannot be compared.
+Such an id makes a bad row. That cannot catch ids that were cut to fifteen digits, or counters that begin again each day, so a repeated id is also held against the first record's call, which the index has. The import is refused if both the ends and the time differ, or the ends of several records and of over one in a hundred.
+Refusing every difference was rejected, since a record that comes again with a corrected time is what `--id` is for.
 
 ## Test
 

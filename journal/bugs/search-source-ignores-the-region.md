@@ -10,7 +10,7 @@ Only `run` read the source as a phone number.
 
 ## Fix
 
-One function does so for `run`, coordinators and a shadow's order. In a cluster, digits that are no phone number stay an id, as in a write, and digits with two readings are refused.
+One function does so for `run`, coordinators and a shadow's order. In a cluster, digits that are no phone number stay an id, as in a write, and digits that are both a foreign id and the usual form of a national number are refused.
 
 ## Test
 

@@ -55,15 +55,23 @@ impl Decoder {
         Ok(Self { mapping, encoding, indexes, spare_cells: 0 })
     }
 
-    /// Some exports end each row with a separator, but not the header. Only a file whose first row does so may, since in
-    /// any other a spare cell means that a separator within a field has shifted the rest.
-    pub(crate) fn allow_spare_cells_of(&mut self, first_row: &[u8]) {
+    /// Some exports end each row with a separator, but not the header. Only a file whose rows all do so may, since in any
+    /// other a spare cell means that a separator within a field has shifted the rest.
+    pub(crate) fn expect_spare_cells_of<'a>(&mut self, first_rows: impl IntoIterator<Item = &'a [u8]>) {
         let Encoding::Csv { columns, separator: Some(separator) } = &self.encoding else { return };
-        let mut are_empty = self.mapping.edition == Edition::Present;
-        let found = csv::split(first_row, *separator, |index, cell| {
-            are_empty &= index < columns.len() || cell.trim_ascii().is_empty();
-        });
-        self.spare_cells = found.ok().filter(|_| are_empty).map_or(0, |found| found.saturating_sub(columns.len()));
+        let spare_cells = |row| {
+            let mut are_empty = self.mapping.edition == Edition::Present;
+            let found = csv::split(row, *separator, |index, cell| {
+                are_empty &= index < columns.len() || cell.trim_ascii().is_empty();
+            });
+            // A row that is bad whatever the others are like shows nothing.
+            found
+                .ok()
+                .filter(|_| are_empty)?
+                .checked_sub(columns.len())
+                .filter(|&spare| spare > 0 || self.read(row, None).is_ok())
+        };
+        self.spare_cells = first_rows.into_iter().filter_map(spare_cells).min().unwrap_or(0);
     }
 
     /// Whether a record that was cut short would always be found flawed.
@@ -117,11 +125,12 @@ impl Decoder {
         is_header.then(|| self.mapping.locate(&columns, false).is_ok_and(|indexes| indexes == self.indexes))
     }
 
-    /// Whether a line, which may be a bad row, has a number as one of its ends and digits for its time.
+    /// Whether a line, which may be a bad row, has a number as one of its ends and more than a date for its time.
     pub(crate) fn has_end_and_time(&self, line: &[u8], is_number: fn(&[u8]) -> bool) -> bool {
         let has_both = self.with_values(line, |[src, dst, _, time, ..]| {
             let has_end = [src, dst].iter().any(|end| matches!(end, Value::Text(text) if is_number(text)));
-            Ok(has_end && matches!(time, Value::Text(text) if text.iter().any(u8::is_ascii_digit)))
+            Ok(has_end
+                && matches!(time, Value::Text(text) if text.iter().filter(|byte| byte.is_ascii_digit()).count() > 8))
         });
         has_both == Ok(true)
     }
@@ -165,12 +174,13 @@ impl Decoder {
                 }
             }
         })?;
+        let lacks_spare_cells = found < columns.len() + self.spare_cells && self.spare_cells > 0;
         let found = if found <= columns.len() + self.spare_cells { filled_cells } else { found };
         // A spreadsheet does not always write the empty cells at the end of a row, under columns that have no name.
         if found != columns.len() && columns.get(found..).is_none_or(|rest| rest.iter().any(|name| !name.is_empty())) {
             return Err(Flaw::Columns { found, expected: columns.len() });
         }
-        apply(values)
+        apply(values).and_then(|read| if lacks_spare_cells { Err(Flaw::NoSpareCell) } else { Ok(read) })
     }
 
     fn json_texts(&self, record: &[u8]) -> Result<[Option<String>; FIELDS], Flaw> {

@@ -24,6 +24,11 @@ pub enum Flaw {
     AboveHeader,
     #[error("it is a header with other columns, so the rows below it would be misread; make them a file of their own")]
     OtherHeader,
+    #[error(
+        "it lacks the empty cell that the rows above end with, so a separator within a field may have shifted those; put \
+         such fields in quotation marks, or end all rows alike"
+    )]
+    NoSpareCell,
     #[error("it begins like a comment, and yet is a call; delete it, or put its first field in quotation marks")]
     Commented,
     #[error("its time is too far ahead of the cluster's clock")]
@@ -72,7 +77,7 @@ pub enum Error {
     )]
     DurationUnit(String),
     #[error(
-        "some durations in `{0}` are like 1.234 and all others are whole, so the point may divide thousands or begin a \
+        "some durations in `{0}` are like 1.234 and others have no point, so the point may divide thousands or begin a \
          fraction; export them as whole seconds, with no separator"
     )]
     DurationNotation(String),

@@ -127,8 +127,10 @@ impl CallFile {
         if row.call.as_ref().is_err_and(Flaw::is_ambiguous) && self.convention.is_none() {
             row = self.read_again_by_convention()?.unwrap_or(row);
         }
-        if let Err(flaw @ Flaw::OtherHeader) = row.call {
-            return Err(Error::Row(row.place, flaw));
+        if let Err(flaw @ (Flaw::OtherHeader | Flaw::NoSpareCell)) = &row.call
+            && !row.is_unfinished
+        {
+            return Err(Error::Row(row.place, flaw.clone()));
         }
         if self.mapping.edition == Edition::Earlier {
             row.id = row.earlier_id.take().map(NonZero::get).or(row.id);

@@ -198,17 +198,22 @@ impl Numbering {
         }
     }
 
+    /// Whether the region's own people write some number with just these digits.
+    pub(crate) fn is_usual_national(self, digits: &str) -> bool {
+        let Self::National(region) = self else { return false };
+        possible(digits, Some(region)).is_some_and(|number| is_usual_form(digits, &number, region))
+    }
+
     /// What a number shows of how its writer writes bare digits, if it is such digits and shows anything.
     pub(crate) fn clue(self, written: &[u8]) -> Option<Clue> {
         let Self::National(region) = self else { return None };
         let digits = unwrap(written).ok()?.text;
         let as_printed = plain_id(digits.as_bytes()).filter(|_| digits.len() > SHORT_CODE_DIGITS_MAX)?;
-        let usual_national = || possible(&digits, Some(region)).filter(|number| is_usual_form(&digits, number, region));
         match phone_number(&digits, Some(region), None) {
             Err(NumberFlaw::Ambiguous) => Some(Clue::Ambiguous),
             Err(_) => None,
             // A forged caller in a national file is often valid abroad by chance, and so shows nothing.
-            Ok(id) if id == as_printed => usual_national().is_none().then_some(Clue::OnlyInternational(id)),
+            Ok(id) if id == as_printed => (!self.is_usual_national(&digits)).then_some(Clue::OnlyInternational(id)),
             Ok(id) if has_old_mexican_prefix(&digits, id) => None,
             Ok(id) if possible(&format!("+{digits}"), None).is_some() => Some(Clue::LikelyNational(id)),
             Ok(id) => Some(Clue::OnlyNational(id)),
@@ -266,6 +271,11 @@ fn choose(text: &str, digits: &str, region: Region, preference: Option<Preferenc
     };
     let international = possible(&format!("+{digits}"), None).filter(|_| digits.len() > SHORT_CODE_DIGITS_MAX);
     let Some(international) = international else { return as_national().ok_or(NumberFlaw::Other) };
+    if international.country_code == MEXICO && !digits.ends_with(&format!("{MEXICO}{}", international.national_number))
+    {
+        // The old prefix is only a last resort, so it changes no number that has another reading.
+        return Ok(as_national().unwrap_or(international));
+    }
     let has_own_code = PHONE_NUMBER_UTIL.get_country_code_for_region(region) == Some(international.country_code);
     let is_valid_abroad = international.is_valid();
     if has_own_code && is_valid_abroad {

@@ -128,6 +128,10 @@ impl ParquetRows {
             if let Some((column, kind)) = self.columns[DURATION].as_mut().zip(self.duration_kind) {
                 column.kind = kind;
             }
+            // An earlier import that named a zone found today's calls, so only one that named none is left to be known.
+            if let Some(Column { kind: Kind::Timestamp { is_utc, .. }, .. }) = &mut self.columns[TIME] {
+                *is_utc |= self.mapping.edition == Edition::Earlier;
+            }
             self.undecoded = group.metadata().num_rows().try_into().map_err(ParquetError::from)?;
             self.next_group += 1;
         }

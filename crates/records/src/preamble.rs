@@ -10,6 +10,8 @@ use crate::{Decoder, Encoding, Error, Flaw, Mapping, Place, csv};
 
 /// How many lines may come before the header. Graph collections begin with long comments, which do not count.
 const TITLE_LINES_MAX: usize = 20;
+/// How many rows show whether those of a file end with spare cells.
+const FIRST_ROWS: usize = 100;
 /// A date has fewer digits.
 const PHONE_DIGITS_MIN: usize = 9;
 
@@ -41,17 +43,12 @@ impl Preamble {
             Some(columns) => Self::before_columns(lines, mapping, columns)?,
             None => Self::with_header(lines, mapping)?,
         };
-        while preamble.first_lines.is_empty() && lines.advance()? {
-            let format = &preamble.format;
-            if format.is_no_row(lines.text()) && format.decoder.read(lines.text(), mapping.if_ambiguous).is_err() {
-                preamble.lines_skipped += 1;
-            } else {
-                preamble.first_lines.push_back(Line::of(lines));
-            }
+        while preamble.first_lines.len() < FIRST_ROWS && lines.advance()? {
+            preamble.first_lines.push_back(Line::of(lines));
         }
-        if let Some(first) = preamble.first_lines.front() {
-            preamble.format.decoder.allow_spare_cells_of(&first.text);
-        }
+        // Half a line lacks its spare cells, but it may be the only one.
+        let whole = preamble.first_lines.iter().enumerate().filter(|(index, line)| line.is_finished || *index == 0);
+        preamble.format.decoder.expect_spare_cells_of(whole.map(|(_, line)| &line.text[..]));
         Ok(preamble)
     }
 
@@ -146,7 +143,7 @@ fn is_comment(line: &[u8]) -> bool {
 /// Whether a line is a call, or one that only looks like a comment: `#31#` hides a caller, and `%2B` is a plus.
 fn is_call(decoder: &Decoder, line: &[u8], mapping: &Mapping) -> bool {
     let mut decoder = decoder.clone();
-    decoder.allow_spare_cells_of(line);
+    decoder.expect_spare_cells_of([line]);
     decoder.read(line, mapping.if_ambiguous).is_ok()
         || matches!(line, [b'#' | b'%', b'0'..=b'9', ..]) && has_long_number(line)
         || !is_comment(line) && decoder.has_end_and_time(line, is_phone_number)

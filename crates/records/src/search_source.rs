@@ -27,10 +27,14 @@ pub fn with_source_as_id(
 }
 
 impl Numbering {
-    /// Does that to the programs of a cluster. As in a write, plain digits that are no phone number are an id.
+    /// Does that to the programs of a cluster. Plain digits are an id as in a write, unless they are a national number.
+    /// They are refused if they are as good a number abroad, and are also just how the region writes its own.
     pub fn resolve_sources(self, programs: &mut Option<Vec<String>>) -> Result<(), UnreadableSource> {
-        let read = |number: &str| match self.read(number.trim().as_bytes(), None) {
-            Reading { by_rule: Err(flaw), as_printed: Some(id) } if flaw != NumberFlaw::Ambiguous => Ok(id),
+        let read = |number: &str| match self.read_sent(number.as_bytes()) {
+            Reading { by_rule: Err(NumberFlaw::Ambiguous), .. } if self.is_usual_national(number) => {
+                Err(NumberFlaw::Ambiguous)
+            }
+            Reading { by_rule: Err(_), as_printed: Some(id) } => Ok(id),
             reading => reading.by_rule,
         };
         for program in programs.iter_mut().flatten() {

@@ -29,10 +29,12 @@ pub(crate) struct DurationSigns {
 /// What a duration shows of whether its writer groups thousands with a point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Notation {
-    /// Like `74`, which a writer of three decimals would not have written.
-    ShortAndWhole,
+    /// Like `74` or `12,5`, which a writer of a point and three decimals would not have written.
+    ShortWithoutPoint,
     /// Like `1.234`.
     MaybeGrouped,
+    /// Like `86.400`, which as thousands is a call that was left open, and so proves nothing.
+    HardlyGrouped,
     /// Like `1234` or `1.5`, or not written as text at all.
     Ungrouped,
 }
@@ -41,18 +43,17 @@ impl DurationSigns {
     /// Only CSV may be `is_localised`.
     #[inline]
     pub(crate) fn of(value: Value<'_>, is_localised: bool) -> Option<Self> {
-        let (seconds, fraction, is_grouped) = match value {
-            Value::Text(text) => {
-                let (seconds, fraction) = split_fraction(text)?;
-                (seconds, fraction, may_be_thousands(text) && seconds <= SECONDS_MAX / 1000)
-            }
-            Value::Integer(seconds) => (seconds.try_into().ok()?, &[][..], false),
+        let (text, (seconds, fraction)) = match value {
+            Value::Text(text) => (text, split_fraction(text)?),
+            Value::Integer(seconds) => (&[][..], (seconds.try_into().ok()?, &[][..])),
             Value::Missing | Value::Timestamp { .. } => return None,
         };
-        let notation = match fraction {
-            [] if is_localised && seconds < 1000 => Notation::ShortAndWhole,
-            _ if is_localised && is_grouped => Notation::MaybeGrouped,
-            _ => Notation::Ungrouped,
+        let notation = match seconds {
+            _ if !is_localised => Notation::Ungrouped,
+            ..1000 if !text.contains(&b'.') => Notation::ShortWithoutPoint,
+            _ if !may_be_thousands(text) => Notation::Ungrouped,
+            _ if seconds * 1000 <= SECONDS_MAX => Notation::MaybeGrouped,
+            _ => Notation::HardlyGrouped,
         };
         let is_whole_thousands = seconds > 0 && seconds.is_multiple_of(1000);
         let signs = Self { is_too_long: seconds > SECONDS_MAX, is_whole_thousands, notation };
@@ -68,8 +69,9 @@ pub(crate) struct Survey {
     durations: u64,
     too_long: u64,
     whole_thousands: u64,
-    short_and_whole: u64,
+    short_without_point: u64,
     maybe_grouped: u64,
+    has_ungrouped: bool,
 }
 
 impl Survey {
@@ -81,7 +83,8 @@ impl Survey {
             self.durations += 1;
             self.too_long += u64::from(is_too_long);
             self.whole_thousands += u64::from(is_whole_thousands);
-            self.short_and_whole += u64::from(notation == Notation::ShortAndWhole);
+            self.short_without_point += u64::from(notation == Notation::ShortWithoutPoint);
+            self.has_ungrouped |= notation == Notation::Ungrouped;
             self.maybe_grouped += u64::from(notation == Notation::MaybeGrouped);
         }
     }
@@ -92,14 +95,14 @@ impl Survey {
         if let Some(((name, option), _)) = named.into_iter().find(|&(_, is_lacking)| is_lacking) {
             return Err(Error::NoMember { name: name.unwrap_or_default().into(), option });
         }
-        let Self { durations, too_long, whole_thousands, short_and_whole, maybe_grouped, .. } = *self;
+        let Self { durations, too_long, whole_thousands, short_without_point, maybe_grouped, .. } = *self;
         let name = || fields.duration.clone().unwrap_or_default();
         let are_many_too_long = too_long >= TOO_LONG_CALLS_MIN && too_long > durations / 10;
         let are_scaled = too_long > 0 && durations > 1 && whole_thousands == durations;
         if are_many_too_long || are_scaled {
             return Err(Error::DurationUnit(name()));
         }
-        if short_and_whole.min(maybe_grouped) > 0 && short_and_whole + maybe_grouped == durations {
+        if short_without_point.min(maybe_grouped) > 0 && !self.has_ungrouped {
             return Err(Error::DurationNotation(name()));
         }
         Ok(())

@@ -59,7 +59,12 @@ fn no_call_is_taken_for_a_title() {
     ] {
         assert!(good_rows(format!("{call}\n{rest}"), &mapping).is_err_and(|why| why.contains("header")), "{call}");
     }
-    for title in ["Period,2026-05-01,2026-05-14", "Calls of 202-555-0111,,", "Exported,,2026-05-14T08:15:20Z"] {
+    for title in [
+        "Period,2026-05-01,2026-05-14",
+        "Calls of 202-555-0111,,",
+        "Account,123456789012,2026-03-02",
+        "Exported,,2026-05-14T08:15:20Z",
+    ] {
         assert_eq!(good_rows(format!("{title}\n{rest}"), &mapping).map(|rows| rows.len()), Ok(1), "{title}");
     }
     let cut = "\"dst\": 2, \"time\": 3}\n{\"src\": 1, \"dst\": 2, \"time\": 3}\n";
@@ -80,12 +85,15 @@ fn a_member_of_json_is_found_in_either_case_and_must_be_in_some_row() {
 #[test]
 fn durations_are_judged_by_the_whole_file() {
     assert_eq!(durations("136.298 12.000 0.000 74 12,5 .5 \\N"), Ok(vec![136, 12, 0, 74, 12, 0]));
+    assert_eq!(durations("74 136.298"), Ok(vec![74, 136]));
     assert_eq!(durations("12.000 1.234"), Ok(vec![12, 1]));
     assert_eq!(durations("74 90000 3"), Ok(vec![74, 65_535, 3]));
     for (written, why) in [
         ("3000 74000 0", "milliseconds"),
         ("3120 74305 91777 800 120453", "milliseconds"),
         ("74 1.234", "thousands"),
+        ("74 1.234 86.400", "thousands"),
+        ("12,5 1.234", "thousands"),
         ("1,234", "number of seconds"),
     ] {
         assert!(durations(written).is_err_and(|error| error.contains(why)), "{written}");
@@ -114,10 +122,13 @@ fn local_times_in_parquet_need_a_zone_as_in_any_file() {
 }
 
 #[test]
-fn rows_may_end_with_a_separator_if_the_first_does() {
+fn rows_may_end_with_a_separator_if_all_do() {
     let are_good = |text: &str| Vec::from_iter(rows(text).unwrap().iter().map(|row| row.call.is_ok()));
-    assert_eq!(are_good("src,dst,time\n1,2,3,\n1,2,3\n1,2,3,4\n1,2,3,,\n"), [true, true, false, false]);
+    assert_eq!(are_good("src,dst,time\n1,2,3,\n1,2,3,\n1,2,3,4\n1,2,3,,\n"), [true, true, false, false]);
     assert_eq!(are_good("src,dst,time,note\n1,2,3,\n1,000,2,3,\n"), [true, false]);
+    assert_eq!(are_good("src,dst,time,note\n1,200,2,3,\n1,2,3,\n"), [false, true]);
+    let shifted = format!("src,dst,time,note\n{}1,2,3,\n", "1,200,2,3,\n".repeat(200));
+    assert!(rows(shifted).unwrap_err().to_string().contains("shifted"));
 }
 
 #[test]
@@ -135,6 +146,7 @@ fn a_title_does_not_decide_the_separator_of_rows_without_a_header() {
 fn mexican_and_chinese_mobiles_with_one_meaning_are_read() {
     for (region, numbers, expected) in [
         ("GB", "+5215555550101,005215555550101", vec![525_555_550_101; 2]),
+        ("DE", "5215555550101,+5215555550101", vec![495_215_555_550_101, 525_555_550_101]),
         ("MX", "5215555550101,12125550111", vec![525_555_550_101, 12_125_550_111]),
         (
             "CN",
@@ -161,4 +173,11 @@ fn a_second_header_is_passed_over_only_if_it_has_the_same_columns() {
 fn a_row_that_was_commented_out_is_no_call() {
     let rows = rows("record,src,dst,time\n# 1,2,3,4\n#2,2,3,4\n").unwrap();
     assert_eq!((&rows[0].call, rows[1].call.is_ok()), (&Err(Flaw::Commented), true));
+}
+
+#[test]
+fn a_source_that_is_national_only_with_a_lost_zero_stays_the_id_that_it_was() {
+    let mut programs = Some(vec!["bfs:source=33612345678".into(), "sssp:source=017612345678:limit=3".into()]);
+    "DE".parse::<Numbering>().unwrap().resolve_sources(&mut programs).unwrap();
+    assert_eq!(programs.unwrap(), ["bfs:source=33612345678", "sssp:source=4917612345678:limit=3"]);
 }

@@ -136,7 +136,8 @@ fn run_counts_copied_grown_and_overlapping_files_as_an_import_does() {
         ("grown", "src,dst,time\n1,2,10\n1,2,11\n"),
         ("overlap", "src,dst,time\n1,2,9\n1,2,10\n"),
         ("list", "src,dst\n1,2\n"),
-        ("other-list", "src,dst\n3,4\n1,2\n"),
+        ("other-list", "src,dst\n1,2\n3,4\n"),
+        ("same-list", "src,dst\n1,2\n"),
     ]);
     let run = |files| folder.run(&format!("run --programs sssp:source=1 --out out --edges {files}"));
     for (files, weight) in [
@@ -145,6 +146,8 @@ fn run_counts_copied_grown_and_overlapping_files_as_an_import_does() {
         ("monday overlap --same-calls", 2),
         ("monday overlap --anyway", 3),
         ("list other-list", 2),
+        ("list same-list", 1),
+        ("list same-list --anyway", 2),
     ] {
         let (code, printed) = run(files);
         assert!(code == 0 && folder.read("out").contains(&format!("\n2,{weight}\n")), "{files}: {printed}");

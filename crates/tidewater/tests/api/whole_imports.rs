@@ -16,14 +16,43 @@ fn write(cluster: &Cluster, name: &str, rows: &str) {
 #[tokio::test]
 async fn a_field_that_different_calls_share_is_refused_as_an_id() {
     let cluster = start(&OPTIONS).await;
-    write(&cluster, "cut", "202603020000000000,1,2,10\n202603020000000000,3,4,10\n");
-    assert_refused(&cluster, &["cut", "--id=id"], "line 3 on: 1 row has the id of another call in this file");
+    write(&cluster, "cut", &String::from_iter((1..4).map(|src| format!("202603020000000000,{src},9,10\n"))));
+    assert_refused(&cluster, &["cut", "--id=id"], "line 3 on: 2 rows have the ids of other calls in this file");
     write(&cluster, "monday", "1,1,2,10\n2,3,4,11\n");
     write(&cluster, "tuesday", "1,5,6,86410\n2,7,8,86411\n");
     assert_refused(&cluster, &["monday", "tuesday", "--id=id"], "2 rows have the ids of other calls in monday");
     assert_imported(&cluster, &["monday", "--id=id"]);
     assert_refused(&cluster, &["tuesday", "--id=id", "--anyway"], "2 rows have the ids of other calls in monday");
     assert_imported(&cluster, &["tuesday"]);
+    write(&cluster, "other-switch", "1,5,6,10\n2,7,8,11\n");
+    assert_refused(&cluster, &["other-switch", "--id=id"], "2 rows have the ids of other calls in monday");
+    write(&cluster, "monday", "1,1,2,10\n2,3,4,11\n1,1,9,10\n3,3,4,12\n");
+    assert_imported(&cluster, &["monday", "--id=id"]);
+    assert_eq!(total_weight(&cluster).await, 5);
+}
+
+#[tokio::test]
+async fn an_id_of_a_call_that_has_left_the_window_excuses_no_call_within_it() {
+    let cluster = start(&["--workers=1", "--window=1h", "--programs=degrees"]).await;
+    let rows = tidewater_model::IndexNode::ENTRIES_MAX + 10_000;
+    write(&cluster, "february", &String::from_iter((0..rows).map(|id| format!("{id},1,2,{}\n", 1_700_000_000 + id))));
+    assert_imported(&cluster, &["february", "--id=id"]);
+    assert_ne!(total_weight(&cluster).await, 0);
+    write(&cluster, "march", &format!("0,3,4,{}\n", 1_700_000_000 + rows));
+    assert_refused(&cluster, &["march", "--id=id"], "the id of another call in february");
+}
+
+#[tokio::test]
+async fn rows_that_were_set_aside_and_mended_count_once_and_such_rows_that_are_new_go_in() {
+    let cluster = start(&["--workers=1", "--window=7d", "--programs=degrees"]).await;
+    let job = |name, rows: &str| {
+        write(&cluster, name, rows);
+        import(&cluster, &[name, "--duration=id", "--anyway"]).0
+    };
+    let good = "1,1,2,10\n1,3,4,10\n";
+    assert_eq!([job("calls", good), job("mended", "7,5,6,10\n")], [0, 0]);
+    assert_eq!([job("calls", &format!("7.5,5,6,10\n{good}")), job("calls", &format!("{good}7.5,5,6,10\n"))], [3, 3]);
+    assert_eq!(job("calls", &format!("{good}NULL,7,8,10\n")), 0);
     assert_eq!(total_weight(&cluster).await, 4);
 }
 

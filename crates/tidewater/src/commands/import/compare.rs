@@ -75,6 +75,8 @@ pub struct Comparison {
     pub same_calls: Tallies,
     /// Those whose id belongs to another call.
     pub reused_ids: Tallies,
+    /// Those whose id belongs to a call with the same time and other ends, which they may correct.
+    pub renumbered: Tallies,
     /// Those that a file of release 0.1.0 may have.
     pub maybe_released: Tallies,
     /// A file that has claimed some of the new rows, and has not sent them yet.
@@ -261,7 +263,7 @@ impl Files<'_> {
         let occurrence = |key| Occurrence { key, file, row: row.number, detail: time };
         for id in row.ids() {
             widen(&mut gathered.ids, id, id);
-            gathered.sorters.ids.add(Occurrence { detail: Sketch::of(row.key()).0, ..occurrence(id) })?;
+            gathered.sorters.ids.add(Occurrence { detail: Sketch::of(row.key(), self.expired).0, ..occurrence(id) })?;
         }
         if Some(time) <= self.expired {
             return Ok(());
@@ -354,16 +356,28 @@ impl Files<'_> {
         for (&file, rows) in &repeats.known_rows {
             let (source, holder) = self.holders[file as usize];
             let is_wanted = |node: &NodeRef| !node.has_expired(self.expired);
+            let mut unfound = rows.clone();
             for run in rows.ones().map(|row| row / IndexRun::ROWS as usize).dedup() {
                 let mut leaves = pin!(leaves(client, source, holder.file.runs()[run].calls, &is_wanted));
                 while let Some(entries) = leaves.try_next().await? {
                     for entry in entries {
                         let row = run as u64 * IndexRun::ROWS + u64::from(entry.row);
                         if rows.contains(row as usize) {
-                            let (key, detail) = (Repeats::key(file, row), Sketch::of(entry.key).0);
+                            unfound.remove(row as usize);
+                            let (key, detail) = (Repeats::key(file, row), Sketch::of(entry.key, None).0);
                             repeats.sorter.add(Occurrence { key, file, row, detail })?;
                         }
                     }
+                }
+            }
+            if holder.file.index.is_some_and(|index| Some(index.earliest) <= self.expired) {
+                for row in unfound.ones().map(|row| row as u64) {
+                    repeats.sorter.add(Occurrence {
+                        key: Repeats::key(file, row),
+                        file,
+                        row,
+                        detail: Sketch::EXPIRED.0,
+                    })?;
                 }
             }
         }

@@ -70,7 +70,11 @@ impl LocalImport {
         find_beginnings(&mut files)?;
 
         let none = KnownFiles::default();
-        let targets = none.assign(&files)?;
+        // Only its rows make a file without times a copy of another, so the user's word overrules that.
+        let (apart, together): (Vec<_>, Vec<_>) =
+            files.iter().cloned().partition(|file| options.anyway && !has_times(file));
+        let groups = apart.chunks(1).chain([&together[..]]);
+        let targets: Vec<_> = groups.map(|files| none.assign(files)).flatten_ok().try_collect()?;
         let equal_rows = EqualRows::of(options.same_calls, options.anyway);
         let comparison = compare_among(&targets, equal_rows == EqualRows::CountAgain)?;
         if equal_rows == EqualRows::Refuse {
@@ -129,9 +133,16 @@ fn check_times(paths: Vec<PathBuf>, rules: Rules, window: Option<Time>) -> Resul
     if ends.map(|time| u64::from(time) > time_max).all_equal() { Ok(files) } else { check(Some(time_max)) }
 }
 
+fn has_times(file: &CheckedFile) -> bool {
+    file.summary().times != Some((0, 0))
+}
+
 /// Finds out which files begin with all of another. Only those with the same first call can.
 fn find_beginnings(files: &mut [CheckedFile]) -> Result<()> {
-    let by_first_call = files.iter_mut().into_group_map_by(|file| file.lines().first().map(|line| line.call));
+    let by_first_call = files
+        .iter_mut()
+        .filter(|file| has_times(file))
+        .into_group_map_by(|file| file.lines().first().map(|line| line.call));
     for alike in by_first_call.into_values().filter(|alike| !alike.iter().map(|file| file.version()).all_equal()) {
         let probes = Probes::of(&Vec::from_iter(alike.iter().map(|file| file.describe())));
         alike.into_par_iter().try_for_each(|file| file.search(&probes, &ProgressBar::hidden()))?;

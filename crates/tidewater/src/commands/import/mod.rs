@@ -161,7 +161,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         let known = KnownFiles::read(&client, 0).await?;
         let counts = if rules.call_times.is_some() { client.import_times().await?.counts } else { Default::default() };
         let mut files = block_in_place(|| check_without_strays(files, &rules, &known, &counts))?;
-        block_in_place(|| earlier::recognise(&mut files, &known, equal_rows, reindex))?;
+        block_in_place(|| earlier::recognise(&client, &mut files, &known, equal_rows, reindex))?;
         rejects.iter().try_for_each(|path| rejects::ensure_writable(path, &files))?;
         anyhow::Ok((known, files))
     };

@@ -7,13 +7,16 @@ use indicatif::HumanCount;
 use itertools::Itertools;
 use tidewater_model::SampledLine;
 
-use super::compare::{Holder, Tallies};
+use super::compare::{Comparison, Holder, Tallies};
 use super::known::{Entry, KnownFiles, Target};
 use super::released;
 use super::search::Findings;
 
 /// How many other files a message names.
 const HOLDERS_NAMED: usize = 5;
+
+/// If more records than one in so many come again with other numbers, they are other calls and no corrections.
+const ROWS_PER_CORRECTION: u64 = 100;
 
 const SAME_CALLS_REMEDY: &str = "Give --same-calls to leave those rows out and import the rest, or --anyway if they are \
     different calls that happen to be equal";
@@ -93,7 +96,10 @@ pub fn ensure_no_same_calls(known: &KnownFiles, targets: &[Target], tallies: &Ta
     bail!("{place}: {shares}, and would count twice. {SAME_CALLS_REMEDY}")
 }
 
-pub fn ensure_no_reused_ids(known: &KnownFiles, targets: &[Target], tallies: &Tallies) -> Result<()> {
+pub fn ensure_no_reused_ids(known: &KnownFiles, targets: &[Target], comparison: &Comparison) -> Result<()> {
+    let mut too_many = comparison.renumbered.clone();
+    too_many.retain(|(target, _), tally| tally.rows > (targets[*target].rows() / ROWS_PER_CORRECTION).max(1));
+    let tallies = if comparison.reused_ids.is_empty() { &too_many } else { &comparison.reused_ids };
     let verbs = ["has the id of another call", "have the ids of other calls"];
     let Some((place, shares)) = describe(known, targets, tallies, verbs)? else { return Ok(()) };
     bail!(

@@ -66,15 +66,19 @@ pub fn time_of(key: u128) -> Time {
     (key >> TIME_SHIFT) as Time
 }
 
-/// Sixteen bits each of a call's time and of its ends, by which to tell two calls apart. It is not stored.
-#[derive(Clone, Copy)]
+/// A few bits each of a call's time and of its ends, by which to tell two calls apart. It is not stored.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Sketch(pub u32);
 
 impl Sketch {
+    /// Of any call that has left the window, whose key an index may no longer have.
+    pub const EXPIRED: Self = Self(0);
+
     /// Of the call with this [key](GoodRow::key), whatever its lowest bits are.
     #[inline]
-    pub fn of(key: u128) -> Self {
-        Self((mix(time_of(key).into()) as u32) << 16 | u32::from((key >> 16) as u16))
+    pub fn of(key: u128, expired: Option<Time>) -> Self {
+        let bits = 1 << 31 | (mix(time_of(key).into()) as u32) << 16 | u32::from((key >> 16) as u16);
+        if Some(time_of(key)) <= expired { Self::EXPIRED } else { Self(bits) }
     }
 
     pub fn has_other_time(self, other: Self) -> bool {

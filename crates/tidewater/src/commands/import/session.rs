@@ -264,7 +264,7 @@ impl Session {
             refusals::ensure_read_alike(&self.known, targets)?;
         }
         let comparison = compare(&self.client, &self.known, targets, only_ids, self.expired).await?;
-        block_in_place(|| refusals::ensure_no_reused_ids(&self.known, targets, &comparison.reused_ids))?;
+        block_in_place(|| refusals::ensure_no_reused_ids(&self.known, targets, &comparison))?;
         block_in_place(|| refusals::ensure_none_released(&self.known, targets, &comparison.maybe_released))?;
         if self.options.equal_rows == EqualRows::Refuse {
             block_in_place(|| refusals::ensure_no_same_calls(&self.known, targets, &comparison.same_calls))?;

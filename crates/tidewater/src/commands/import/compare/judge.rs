@@ -69,17 +69,13 @@ impl Files<'_> {
         }
     }
 
-    /// A record may come again with its time corrected, or in a later file with its numbers. One that differs in more
-    /// is another call, and the field is no id.
+    /// A record may come again with its time or its numbers corrected. One that differs in both is another call, and so
+    /// is one whose id a call from before the window has.
     fn judge_repeat(&self, first: &Occurrence, holder: Holder, repeat: &Occurrence, found: &mut Comparison) {
-        let number = self.target_number(repeat);
-        let is_own = match &holder {
-            Holder::Known(source) => *source == self.targets[number].source,
-            Holder::Target(other) => *other == number,
-        };
         let (first_call, call) = (Sketch(first.detail), Sketch(repeat.detail));
-        if first_call.has_other_ends(call) && (is_own || first_call.has_other_time(call)) {
-            tally(&mut found.reused_ids, number, holder, repeat.row);
+        if call != Sketch::EXPIRED && first_call.has_other_ends(call) {
+            let tallies = if first_call.has_other_time(call) { &mut found.reused_ids } else { &mut found.renumbered };
+            tally(tallies, self.target_number(repeat), holder, repeat.row);
         }
     }
 
