@@ -80,6 +80,8 @@ fn the_whole_file_decides_wherever_the_ambiguous_number_stands() {
         // These could be the printed ids of Egyptian numbers that are not valid, but an export would have American ones too.
         (&["2025550111", "2025550112"], Some(ALABAMA), National),
         (&["2025550111", "2025550112", "6598765431"], Some(ALABAMA), National),
+        (&["2025550111", "2025550112", "6598765431", "12125550111"], None, Mixed),
+        (&["2025550111", "6598765431"], None, Unknown),
     ] {
         for place in 0..=others.len() {
             let mut numbers = others.to_vec();
