@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use tidewater_frontend::Reader;
 use tidewater_model::leap::{CallTimes, Strays, StreamCounts, WAITING_CALLS_MAX, late_calls_max, stride};
 use tidewater_model::{Batch, BulkChunk, Change, Dating, Position, Sender, Time, TimeBasis};
 use tidewater_protocol::results::StreamTime;
@@ -29,14 +30,19 @@ pub fn dating(cluster: &Cluster, clock: Clock, is_checked: bool) -> Option<Datin
 }
 
 /// The times of those of a batch's calls that may have to wait, by the newest superstep that this gateway has heard of.
-pub struct EarlyCalls(Vec<Time>);
+#[derive(Default)]
+pub struct EarlyCalls {
+    times: Vec<Time>,
+    /// Whether no call is known to have come before them.
+    are_first: bool,
+}
 
 impl EarlyCalls {
     /// Refuses stray dates that would add to many waiting calls, since the leader can keep only so many from counting.
     pub fn of(cluster: &Cluster, batch: &Batch, dating: Option<Dating>) -> Result<Self, Refusal> {
         let StreamTime { is_live, reach, waiting, .. } = stream_time(cluster);
         if !dating.is_some_and(|dating| dating.may_wait(is_live)) {
-            return Ok(Self(Vec::new()));
+            return Ok(Self::default());
         }
         let rows = (1..).zip(&batch.updates).filter_map(|(row, update)| match update.change {
             Change::Insert(call) if call.src != call.dst => Some((row, call.time)),
@@ -55,13 +61,17 @@ impl EarlyCalls {
             );
             return Err(Refusal::bad_row(row, why));
         }
-        Ok(Self(times.filter(|&time| time > reach).collect()))
+        let is_unused = |reader: &Reader| reader.control().read(|state| state.declared().record_id.is_none());
+        let are_first = cluster
+            .latest()
+            .map_or_else(|| cluster.connected().is_some_and(is_unused), |it| it.value.stream_time.time == 0);
+        Ok(Self { times: times.filter(|&time| time > reach).collect(), are_first })
     }
 
     /// How many wait, now that they are logged at `position`. Only the leader knows, so without its answer all may, but
     /// for those with which a stream begins.
     pub async fn count(self, cluster: &Cluster, position: Position) -> u64 {
-        let Self(mut times) = self;
+        let Self { mut times, are_first } = self;
         let Some((reader, window)) = cluster.connected().zip(times.first().and_then(|_| cluster.window())) else {
             return 0;
         };
@@ -69,7 +79,7 @@ impl EarlyCalls {
         times.sort_unstable();
         let counted = match answer {
             Ok(Ok(counts)) => times.partition_point(|&time| time <= counts.time),
-            _ if cluster.latest().is_some_and(|latest| latest.value.stream_time.time == 0) => {
+            _ if are_first => {
                 1 + times.array_windows().take_while(|[time, next]| next - time <= stride(window)).count()
             }
             _ => 0,
