@@ -58,9 +58,21 @@ These options were weighed by arithmetic, and only the last was built.
 | One ratio for all calls | At ten, a stream waits whose nights have a twentieth of its days' calls. At a hundred, one wrong date in a hundred empties the graph |
 | Only waiting calls within a window of the step are evidence | A stream that is thin after a pause would wait until 30,000 had come |
 | Trust the median of the last few calls | One short burst of wrong dates turns all that have gathered into evidence |
-| **Use the order of arrival** | A quiet stream's calls follow each other, and earn a hundred. A wrong date among right ones earns ten, and as a waiting call nothing, since the next call goes back. So wrong dates do not add up over a long replay |
+| **Use the order of arrival** | A quiet stream's calls follow each other, and earn a hundred. A wrong date among right ones earns ten, and as a waiting call nothing, since each call that counts takes a tenth of that away. So wrong dates do not add up over a long replay |
 
 Every move of stream time passes one function, which notes a leap: over a third of the graph has ended in a time that has under a tenth as many calls. To tell that from a chunk of dense history, a chunk's record now has its rows' counts by slice.
+
+An independent tester (a model) broke the first version of this within the hour:
+
+| What showed | Cause | Now |
+|---|---|---|
+| A replay that was sorted by caller waited at a weekend | Each call that counted cancelled a whole waiting call | It cancels a tenth |
+| In a long file, wrong dates added up if five came together | Only the last of each run was cancelled | Files count as the leader does |
+| After a wrong leap, the status named a harmless one of weeks before | A hold now outlasts a replay | Both are kept. The later is named if the stream between them outweighs the first graph |
+| A feed stopped, since its thin partition had run ahead | Stream time seemed to rest on too few calls | It is believed if twenty slices of the window have calls |
+| With a slow leader, punctual calls were `early` | The estimate was every call beyond the reach | It is those beyond a gap |
+| The retry of an applied batch got 422 | Refusals for dates ignored ids | The gateway first asks the leader for the source's highest id |
+| A batch just after a trial call counted for nothing | No superstep had told of that call | A large first batch asks the leader, for up to 2 s |
 
 A changed rule would replay a stored log to another graph. So gateways log new kinds of `Sender`, and the old rule holds until the first of those.
 
@@ -68,4 +80,5 @@ A changed rule would replay a stored log to another graph. So gateways log new k
 
 - Wrong dates can cost any graph two or three tenths of its window, and by a file a third.
 - Wrong dates that come together, and are a tenth of the graph, or a hundredth if they climb in order. That is just what a stream looks like that has moved on. The graph is kept from where a third had ended.
+- A graph of 0.1.0 has no counts, and the guess can be wrong. If the build in between has written to it, one wrong date can still end most of it. After hundreds of thin windows, a replay waits. Each has a test that is expected to fail.
 - A wrong date in a graph of a few calls. Up to 1,000 right calls are then `late` at each gateway, and [the rest are refused](bugs/trial-call-voids-a-replay.md).

@@ -160,8 +160,10 @@ pub struct LeapState {
 pub struct Support {
     /// The time of the last call in a batch.
     pub previous: Time,
-    /// How many waiting calls are evidence. A call that counts, or that [`contradicts`] the last, takes one away.
+    /// How many ended calls the waiting ones pay for: ten each, less one for each call that has counted since.
     pub evidence: u64,
+    /// How many waiting calls count as having come since, once they are released: ten for each that [`contradicts`].
+    pub doubt: u64,
     /// How many calls of each slice came [in order](is_in_order), whether they wait or not.
     pub in_order_by_slice: Vec<(Time, u64)>,
     /// On how many calls stream time rests: those that have counted since its last leap. An operator's word makes it the
@@ -169,4 +171,6 @@ pub struct Support {
     pub counted: u64,
     /// The first `time_max` that followed from the present since the kept leap.
     pub kept_since: Option<Time>,
+    /// The kept leap or a later one, whichever an operator would go back to: its record, and the calls before it.
+    pub named_leap: Option<(Position, u64)>,
 }

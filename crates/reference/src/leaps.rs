@@ -25,6 +25,7 @@ pub(crate) struct Leaps {
 struct Order {
     previous: Time,
     evidence: u64,
+    doubt: u64,
     /// By seventieth of the window.
     in_order: BTreeMap<Time, u64>,
 }
@@ -47,6 +48,7 @@ impl Leaps {
         let order = state.support.map(|it| Order {
             previous: it.previous,
             evidence: it.evidence,
+            doubt: it.doubt,
             in_order: it.in_order_by_slice.into_iter().collect(),
         });
         Self { window, is_live: state.is_live, applied, waiting: state.waiting, order }
@@ -74,8 +76,8 @@ impl Leaps {
         let must_wait = is_guarded && matches!(dating.sender, Sender::Writer | Sender::ReleasedWriter) && is_early();
         let slice = call.time / self.slice();
         if let Some(order) = self.order.as_mut().filter(|_| is_guarded) {
-            let is_against = !must_wait || call.time.saturating_add(tenth) < order.previous;
-            order.evidence = order.evidence.saturating_sub(is_against.into()) + u64::from(must_wait);
+            order.evidence = if must_wait { order.evidence + 10 } else { order.evidence.saturating_sub(1) };
+            order.doubt += 10 * u64::from(must_wait && call.time.saturating_add(tenth) < order.previous);
             *order.in_order.entry(slice).or_default() += u64::from(call.time.abs_diff(order.previous) <= tenth);
             order.previous = call.time;
         }
@@ -125,7 +127,7 @@ impl Leaps {
             let time = self.waiting[released].0.time;
             let others = (possible - released) as u64;
             let is_held = match &self.order {
-                Some(order) => !self.is_allowed(order, now, time, order.evidence.min(others)),
+                Some(order) => !self.is_allowed(order, now, time, order.evidence.min(10 * others)),
                 None => self.is_leap(now, time) && self.ended(now, time) > 10 * others,
             };
             if is_held && !is_confirmed && self.waiting.len() - released < WAITING_MAX {
@@ -136,10 +138,16 @@ impl Leaps {
             }
             now = now.max(time);
             released += 1;
-            self.order.iter_mut().for_each(|order| order.evidence = order.evidence.saturating_sub(1));
+            if let Some(order) = &mut self.order {
+                order.evidence = order.evidence.saturating_sub(if order.doubt > 0 { 11 } else { 10 });
+                order.doubt = order.doubt.saturating_sub(1);
+            }
         }
         let left = (self.waiting.len() - released) as u64;
-        self.order.iter_mut().for_each(|order| order.evidence = order.evidence.min(left));
+        if let Some(order) = &mut self.order {
+            order.evidence = order.evidence.min(10 * left);
+            order.doubt = order.doubt.min(order.evidence);
+        }
         let lag = time_max.saturating_sub(clock_lead_max(self.window)).saturating_sub(now);
         self.is_live |=
             dating.is_some_and(|it| it.basis == TimeBasis::Present) && lag <= self.window.div_ceil(10).max(60);
@@ -153,7 +161,7 @@ impl Leaps {
         let [from, to] = [now, time].map(|time| time / self.slice());
         let [window, tenth] = [self.window, tenth].map(|seconds| seconds.div_ceil(self.slice()));
         let ended = |start: Time| sum(&self.applied, start.saturating_sub(window)..to.saturating_sub(window));
-        let credit = (10 * evidence).max(if is_near { 100 } else { 10 });
+        let credit = evidence.max(if is_near { 100 } else { 10 });
         let is_paid = |start: Time| {
             let since = start + 1..from + 1;
             (is_near && to - start <= 2 * tenth)

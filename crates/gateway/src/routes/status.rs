@@ -190,7 +190,9 @@ fn describe(
         stream_time_advanced: summary.stream_time.is_advanced,
         stream_time_live: summary.stream_time.is_live,
         waiting_calls: summary.stream_time.waiting.map(describe_waiting),
-        position_before_leap: control.position_before_leap(),
+        position_before_leap: control
+            .position_before_leap()
+            .map(|first| summary.stream_time.named_leap.map_or(first, |leap| first.max(leap - 1))),
         region: None,
         present: None,
         wrong_clocks: Vec::new(),

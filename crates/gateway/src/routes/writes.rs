@@ -37,7 +37,7 @@ use crate::refusal::Refusal;
 use crate::security::audit::SentMarks;
 use crate::security::tokens::Role;
 use crate::security::{Caller, Security};
-use crate::writes::{EarlyCalls, Kind, UnloggedChunks, Write, Writes, dating, ensure_timely};
+use crate::writes::{Kind, UnloggedChunks, Write, Writes, dating, ensure_timely};
 
 /// How many slices of time a chunk's record counts its rows in. That is over fifty windows, in a few tens of KB.
 const CHUNK_SLICES_MAX: usize = 4096;
@@ -84,17 +84,17 @@ pub async fn updates(
         let intent = Intent::new(token.as_deref(), batch.runs().map(|(source, seqs, _)| (source, seqs)));
         let marks = SentMarks::of(&batch, reason.as_deref())?;
         batch.note = marks.as_ref().map(|marks| Box::new(marks.note(token.as_deref(), now)));
-        let late = writes.admit_late(&batch, trust_times)?;
         let dating = dating(&cluster, clock, trust_times);
-        let early = EarlyCalls::of(&cluster, &batch, dating)?;
+        let dates = writes.judge_dates(&batch, dating);
         let write = Write::of_updates(&Record::Batch(batch), intent, dating, sketch_key);
-        Ok::<_, Refusal>((write, marks, late, early, subscribers.into_doubts()))
+        Ok::<_, Refusal>((write, marks, dates, subscribers.into_doubts()))
     };
-    let (mut write, marks, late, early, doubts) =
+    let (mut write, marks, mut dates, doubts) =
         if body.bytes.len() <= INLINE_PARSE_BYTES_MAX { prepare()? } else { writes.parse(prepare).await?? };
     let demand = write.demand();
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
     ensure_in_graph(&cluster, &pins, &caller.account, &doubts).await?;
+    dates.admit(&cluster).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let admitted = writes.admit(&caller, kind, write).await?;
     if let Some(marks) = &marks {
@@ -105,8 +105,8 @@ pub async fn updates(
     if let Some(marks) = marks {
         security.audit().await_outcome(caller, position, marks);
     }
-    writes.note_late(late);
-    let early = early.count(&cluster, position).await;
+    writes.note_late(dates.late);
+    let (late, early) = (dates.late, dates.count_early(&cluster, position).await);
     Ok((anchored::header_of(record), Json(BatchAcknowledgement { position, late, early })))
 }
 

@@ -5,11 +5,13 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use tidewater_frontend::Reader;
 use tidewater_model::leap::{CallTimes, Strays, StreamCounts, WAITING_CALLS_MAX, late_calls_max, stride};
-use tidewater_model::{Batch, BulkChunk, Change, Dating, Position, Sender, Time, TimeBasis};
+use tidewater_model::{Batch, BulkChunk, Change, Dating, Position, Sender, Source, Time, TimeBasis};
 use tidewater_protocol::results::StreamTime;
+use tidewater_protocol::sources::SourcePage;
 use tokio::time::timeout;
 
-use super::{LEADER_LIMIT, late_calls};
+use super::LEADER_LIMIT;
+use super::late_calls::{self, LateCalls};
 use crate::cluster::Cluster;
 use crate::http::offload;
 use crate::parse::Clock;
@@ -17,6 +19,8 @@ use crate::refusal::Refusal;
 
 /// How long an acknowledgement waits to hear which of its calls wait.
 const VERDICT_WAIT: Duration = Duration::from_millis(250);
+/// How long a large batch waits to hear of stream time, if no superstep has any.
+const FIRST_VERDICT_WAIT: Duration = Duration::from_secs(2);
 
 /// For a write whose times were held against `clock`. `None` without a window, where time ends no call.
 pub fn dating(cluster: &Cluster, clock: Clock, is_checked: bool) -> Option<Dating> {
@@ -29,26 +33,34 @@ pub fn dating(cluster: &Cluster, clock: Clock, is_checked: bool) -> Option<Datin
     Some(Dating { time_max: clock.time_max, basis, sender: if is_checked { Sender::Importer } else { Sender::Writer } })
 }
 
-/// The times of those of a batch's calls that may have to wait, by the newest superstep that this gateway has heard of.
+/// How a batch's dates lie to stream time, by the newest superstep that this gateway has heard of.
 #[derive(Default)]
-pub struct EarlyCalls {
-    times: Vec<Time>,
-    /// Whether no call is known to have come before them.
-    are_first: bool,
+pub struct BatchDates {
+    /// How many of its calls have left the window.
+    pub late: u64,
+    /// The times of those that may have to wait.
+    early: Vec<Time>,
+    /// Where the others take stream time. `None` if no call is known to have come before the batch.
+    reached: Option<Time>,
+    objection: Option<Refusal>,
+    last_id: Option<(Source, u64)>,
 }
 
-impl EarlyCalls {
-    /// Refuses stray dates that would add to many waiting calls, since the leader can keep only so many from counting.
-    pub fn of(cluster: &Cluster, batch: &Batch, dating: Option<Dating>) -> Result<Self, Refusal> {
-        let StreamTime { is_live, reach, waiting, .. } = stream_time(cluster);
-        if !dating.is_some_and(|dating| dating.may_wait(is_live)) {
-            return Ok(Self::default());
+impl BatchDates {
+    pub(super) fn of(cluster: &Cluster, late_calls: &LateCalls, batch: &Batch, dating: Option<Dating>) -> Self {
+        let Some(dating) = dating else { return Self::default() };
+        let StreamTime { time, is_live, reach, waiting, .. } = stream_time(cluster);
+        let (late, mut objection) = late_calls.judge(cluster, batch, dating.sender == Sender::Importer);
+        let last_id = batch.updates.last().map(|last| (batch.sources[usize::from(last.source)].clone(), last.seq));
+        if !dating.may_wait(is_live) {
+            return Self { late, objection, last_id, ..Self::default() };
         }
         let rows = (1..).zip(&batch.updates).filter_map(|(row, update)| match update.change {
             Change::Insert(call) if call.src != call.dst => Some((row, call.time)),
             _ => None,
         });
         let times = rows.clone().map(|(_, time)| time);
+        // The leader can keep only so many calls from counting.
         if let Some(waiting) = waiting.filter(|waiting| waiting.calls >= WAITING_CALLS_MAX / 2)
             && let Some(window) = cluster.window()
             && let Some(limit) = time_of_most(times.clone().collect()).map(|time| time.saturating_add(stride(window)))
@@ -59,32 +71,47 @@ impl EarlyCalls {
                  are right, run `tidewater confirm-time`",
                 waiting.calls
             );
-            return Err(Refusal::bad_row(row, why));
+            objection.get_or_insert(Refusal::bad_row(row, why));
         }
         let is_unused = |reader: &Reader| reader.control().read(|state| state.declared().record_id.is_none());
-        let are_first = cluster
-            .latest()
-            .map_or_else(|| cluster.connected().is_some_and(is_unused), |it| it.value.stream_time.time == 0);
-        Ok(Self { times: times.filter(|&time| time > reach).collect(), are_first })
+        let is_first = time == 0 && (cluster.latest().is_some() || cluster.connected().is_some_and(is_unused));
+        let reached = (!is_first).then(|| times.clone().filter(|&time| time <= reach).fold(time, Time::max));
+        Self { late, early: times.filter(|&time| time > reach).collect(), reached, objection, last_id }
     }
 
-    /// How many wait, now that they are logged at `position`. Only the leader knows, so without its answer all may, but
-    /// for those with which a stream begins.
-    pub async fn count(self, cluster: &Cluster, position: Position) -> u64 {
-        let Self { mut times, are_first } = self;
-        let Some((reader, window)) = cluster.connected().zip(times.first().and_then(|_| cluster.window())) else {
-            return 0;
+    /// Refuses too long a run of late calls, and stray dates that would add to many waiting calls. A batch that may have
+    /// been applied before is never refused.
+    pub async fn admit(&mut self, cluster: &Cluster) -> Result<(), Refusal> {
+        // A trial call may have come so lately that no superstep has told of it.
+        if self.reached.is_none()
+            && self.early.len() as u64 > late_calls_max(0)
+            && let Some(mut times) = cluster.window().map(CallTimes::new)
+            && let Ok(Ok(counts)) = timeout(FIRST_VERDICT_WAIT, stream_counts(cluster)).await
+        {
+            self.early.iter().for_each(|&time| times.add(time));
+            self.objection =
+                times.voided_by(&counts).map(|late| late_calls::refusal(late, counts.time, counts.counted));
+        }
+        let Some((refusal, (source, seq))) = self.objection.take().zip(self.last_id.take()) else { return Ok(()) };
+        let page = SourcePage { prefix: Some(source.clone()), after: None, owner: None, limit: 1 };
+        let end = cluster.update_log().await?.end_hint().await?;
+        let (_, reports) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
+        if reports.iter().any(|it| it.source == source && it.highest >= Some(seq)) { Ok(()) } else { Err(refusal) }
+    }
+
+    /// How many calls wait, now that they are logged at `position`. Only the leader knows. Without its answer, it is
+    /// those beyond the first gap of a stride.
+    pub async fn count_early(self, cluster: &Cluster, position: Position) -> u64 {
+        let Self { mut early, reached, .. } = self;
+        early.sort_unstable();
+        let Some(&earliest) = early.first() else { return 0 };
+        let Some((reader, window)) = cluster.connected().zip(cluster.window()) else { return 0 };
+        let step = |now: Time, &time: &Time| if time.saturating_sub(now) <= stride(window) { time } else { now };
+        let reached = match timeout(VERDICT_WAIT, reader.stream_counts(position, LEADER_LIMIT)).await {
+            Ok(Ok(counts)) => counts.time,
+            _ => early.iter().fold(reached.unwrap_or(earliest), step),
         };
-        let answer = timeout(VERDICT_WAIT, reader.stream_counts(position, LEADER_LIMIT)).await;
-        times.sort_unstable();
-        let counted = match answer {
-            Ok(Ok(counts)) => times.partition_point(|&time| time <= counts.time),
-            _ if are_first => {
-                1 + times.array_windows().take_while(|[time, next]| next - time <= stride(window)).count()
-            }
-            _ => 0,
-        };
-        (times.len() - counted) as u64
+        early.iter().filter(|&&time| time > reached).count() as u64
     }
 }
 

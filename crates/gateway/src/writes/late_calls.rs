@@ -17,10 +17,11 @@ use crate::refusal::Refusal;
 pub struct LateCalls(Mutex<u64>);
 
 impl LateCalls {
-    /// How many of a batch's calls are late, by the newest superstep that this gateway has heard of.
-    pub fn admit(&self, cluster: &Cluster, batch: &Batch, trust_times: bool) -> Result<u64, Refusal> {
-        let Some(latest) = cluster.latest() else { return Ok(0) };
-        let Some(window) = latest.layout.epoch.settings.window.map(Window::new) else { return Ok(0) };
+    /// How many of a batch's calls are late, by the newest superstep that this gateway has heard of, and the
+    /// refusal if they are too many.
+    pub fn judge(&self, cluster: &Cluster, batch: &Batch, trust_times: bool) -> (u64, Option<Refusal>) {
+        let Some(latest) = cluster.latest() else { return (0, None) };
+        let Some(window) = latest.layout.epoch.settings.window.map(Window::new) else { return (0, None) };
         let StreamTime { time, counted, .. } = latest.value.stream_time;
         let (mut late, mut timely) = (0, 0);
         for update in &batch.updates {
@@ -32,7 +33,7 @@ impl LateCalls {
         }
         let counted = counted.max(latest.value.edges());
         let is_taken = trust_times || self.extend(late, timely, late_calls_max(counted));
-        if is_taken { Ok(late) } else { Err(refusal(late, time, counted)) }
+        (late, (!is_taken).then(|| refusal(late, time, counted)))
     }
 
     /// Whether a batch leaves the run within its limit. One that does not fills it, so smaller ones are refused too.

@@ -41,7 +41,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
 pub use self::admission::Kind;
-pub use self::dating::{EarlyCalls, dating, ensure_timely, stream_counts};
+pub use self::dating::{BatchDates, dating, ensure_timely, stream_counts};
 use self::declared::Declarations;
 pub use self::grants::LEADER_LIMIT;
 use self::grants::SourceGrants;
@@ -364,9 +364,9 @@ impl Writes {
         })
     }
 
-    /// How many of a batch's calls have left the window. Too long a run of those is refused.
-    pub fn admit_late(&self, batch: &Batch, trust_times: bool) -> Result<u64, Refusal> {
-        self.late_calls.admit(&self.cluster, batch, trust_times)
+    /// Holds a batch's dates against stream time.
+    pub fn judge_dates(&self, batch: &Batch, dating: Option<Dating>) -> BatchDates {
+        BatchDates::of(&self.cluster, &self.late_calls, batch, dating)
     }
 
     /// Counts acknowledged calls that had left the window before they came.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Count, Rule, contradicts, is_in_order, late_calls_max, slice_length};
+use super::{Count, ENDED_CALLS_PER_CALL, Rule, contradicts, is_in_order, late_calls_max, slice_length};
 use crate::{Time, Window};
 
 /// What the leader has counted, up to some position. The default is that of an empty cluster.
@@ -26,9 +26,11 @@ pub struct StreamCounts {
 pub struct CallTimes {
     window: Time,
     slices: BTreeMap<Time, Count>,
-    /// How many of each slice's rows the next row [`contradicts`].
-    contradicted: BTreeMap<Time, u64>,
+    /// Each slice's [evidence](super::Support::evidence). A row takes from the latest that it [`contradicts`].
+    evidence: BTreeMap<Time, u64>,
     previous: Time,
+    /// Whether any row has been far ahead of the last. Until then the file may simply be sorted latest first.
+    has_jumped: bool,
 }
 
 /// The rows after some time, which are too few for the calls that they would end.
@@ -43,7 +45,7 @@ pub struct Strays {
 impl CallTimes {
     /// No rows yet.
     pub fn new(window: Time) -> Self {
-        Self { window, slices: BTreeMap::new(), contradicted: BTreeMap::new(), previous: 0 }
+        Self { window, slices: BTreeMap::new(), evidence: BTreeMap::new(), previous: 0, has_jumped: false }
     }
 
     /// Counts the next row.
@@ -52,15 +54,22 @@ impl CallTimes {
         let (window, previous) = (self.window, std::mem::replace(&mut self.previous, time));
         let in_order = is_in_order(window, previous, time).into();
         *self.slices.entry(time / slice_length(window)).or_default() += Count { calls: 1, in_order };
-        if contradicts(window, previous, time) {
-            *self.contradicted.entry(previous / slice_length(window)).or_default() += 1;
+        self.has_jumped |= previous > 0 && contradicts(window, time, previous);
+        if let Some(mut latest) = self.evidence.last_entry().filter(|_| self.has_jumped)
+            && contradicts(window, latest.key() * slice_length(window), time)
+        {
+            *latest.get_mut() -= 1;
+            if *latest.get() == 0 {
+                latest.remove();
+            }
         }
+        *self.evidence.entry(time / slice_length(window)).or_default() += ENDED_CALLS_PER_CALL;
     }
 
     /// These rows and those.
     pub fn merge(mut self, other: Self) -> Self {
         other.slices.into_iter().for_each(|(slice, count)| *self.slices.entry(slice).or_default() += count);
-        other.contradicted.into_iter().for_each(|(slice, rows)| *self.contradicted.entry(slice).or_default() += rows);
+        other.evidence.into_iter().for_each(|(slice, rows)| *self.evidence.entry(slice).or_default() += rows);
         self
     }
 
@@ -77,7 +86,7 @@ impl CallTimes {
             let [own, other] = [&self.slices, &cluster.slices].map(|it| it.get(&slice).copied().unwrap_or_default());
             Count { calls: own.calls.max(other.calls), in_order: own.in_order.max(other.in_order) }
         };
-        let credible = |(slice, count): (&Time, &Count)| count.calls - self.contradicted.get(slice).unwrap_or(&0);
+        let credible = |(slice, _): (&Time, &Count)| self.evidence.get(slice).copied().unwrap_or(0);
         let ahead = || self.slices.iter().filter(|(slice, _)| **slice > cluster.time / length);
         let mut rows: u64 = ahead().map(|(_, count)| count.calls).sum();
         let mut evidence: u64 = ahead().map(credible).sum();

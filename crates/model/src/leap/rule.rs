@@ -40,7 +40,7 @@ impl Span {
 }
 
 impl<F: Fn(Time) -> Count> Rule<F> {
-    /// Whether stream time may go to `time`, if so many calls at or after it are evidence.
+    /// Whether stream time may go to `time`, if the calls at or after it pay for so many that end.
     pub fn allows(&self, time: Time, evidence: u64) -> bool {
         self.unpaid(time, evidence).next().is_none()
     }
@@ -67,7 +67,7 @@ impl<F: Fn(Time) -> Count> Rule<F> {
 
     fn unpaid(&self, time: Time, evidence: u64) -> impl Iterator<Item = Span> {
         let own = if self.is_near(time) { ENDED_CALLS_PER_CALL_IN_ORDER } else { ENDED_CALLS_PER_CALL };
-        let credit = own.max(ENDED_CALLS_PER_CALL * evidence);
+        let credit = own.max(evidence);
         self.spans(time).into_iter().filter(move |span| !span.is_paid_for(credit))
     }
 

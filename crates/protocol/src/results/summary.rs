@@ -42,6 +42,8 @@ pub struct StreamTime {
     pub waiting: Option<Waiting>,
     /// The record at which it leapt and ended much of the graph, while the graph from before is to be kept.
     pub kept_leap: Option<tidewater_model::Position>,
+    /// That record, or that of a later leap which has cost more.
+    pub named_leap: Option<tidewater_model::Position>,
 }
 
 /// Calls that are acknowledged, and wait for stream time.

@@ -152,15 +152,27 @@ async fn a_first_batch_is_told_that_a_call_waits() {
 }
 
 #[tokio::test]
+async fn a_gateway_that_cannot_ask_the_leader_calls_only_the_calls_beyond_a_gap_early() {
+    let cluster = start(&OPTIONS).await;
+    apply(&cluster, "first", &[insert(1, 2, 1, START)]).await;
+    get(&cluster, "/v1/status?min_cutoff=1&wait_ms=60000").await;
+    cluster.node("worker-0").freeze();
+    let times = week().into_iter().chain([START + 30 * DAY]);
+    let rows = Vec::from_iter(times.map(|time| format!("replay,{time},insert,3,4,1,{time}")));
+    assert_eq!(post_rows(&cluster, &rows.join("\n")).await.json()["early"], 1);
+}
+
+#[tokio::test]
 async fn stray_dates_are_refused_before_so_many_wait_that_they_would_count() {
     let cluster = start(&OPTIONS).await;
-    let times = Vec::from_iter((0..15_000).flat_map(|second| [START + 30 * DAY, START + second]));
+    let times = Vec::from_iter((0..180_000).map(|second| START + if second % 12 == 0 { 30 * DAY } else { second }));
     send(&cluster, Way::Batches, 1, &week()).await.unwrap();
     send(&cluster, Way::Batches, 2, &times).await.unwrap();
     assert_eq!(status(&cluster).await.waiting_calls.map(|calls| calls.count), Some(15_000));
     let said = send(&cluster, Way::Batches, 3, &[week(), vec![START + 30 * DAY]].concat()).await.unwrap_err();
     assert!(said.contains("such calls wait already"), "{said}");
+    send(&cluster, Way::Batches, 2, &times[..10_000]).await.expect("a retry is taken");
     // A stream that has truly moved on is taken.
-    send(&cluster, Way::Batches, 4, &[START + 30 * DAY; 3_000]).await.unwrap();
+    send(&cluster, Way::Batches, 4, &[START + 30 * DAY; 15_000]).await.unwrap();
     assert_eq!(status(&cluster).await.waiting_calls, None);
 }

@@ -30,6 +30,9 @@ use self::waiting_calls::WaitingCalls;
 /// However short the window, the graph from before a leap is kept for so many seconds of real time.
 const KEPT_SECONDS_MIN: Time = 3600;
 
+/// Stream time is believed if so many slices of the window have calls, as those of a thin stream do and a trial's do not.
+const BELIEVED_SLICES_MIN: usize = 20;
+
 /// However short the window, a stream that is this many seconds behind is at the present.
 const LIVE_LAG_MIN: Time = 60;
 
@@ -44,9 +47,10 @@ pub(super) struct LeapGuard {
     kept_leap: Option<Leap>,
     /// `None` while the [`released`] rule holds.
     arrivals: Option<Arrivals>,
-    /// See [`Support`] for these two.
+    /// See [`Support`] for these three.
     counted: u64,
     kept_since: Option<Time>,
+    named_leap: Option<(Position, u64)>,
 }
 
 /// The guard at work on one record.
@@ -99,8 +103,16 @@ impl LeapGuard {
         self.kept_leap
     }
 
+    pub(super) fn named_leap(&self) -> Option<Position> {
+        self.kept_leap.and(self.named_leap).map(|(position, _)| position)
+    }
+
     /// On how many calls stream time rests.
-    pub(super) fn counted(&self) -> u64 {
+    pub(super) fn counted(&self, window: Time, now: Time) -> u64 {
+        let oldest = now.saturating_sub(window) / slice_length(window);
+        if self.recent.iter().filter(|(slice, _)| *slice >= oldest).count() >= BELIEVED_SLICES_MIN {
+            return u64::MAX;
+        }
         if self.arrivals.is_some() { self.counted } else { self.recent.sum(..) }
     }
 
@@ -181,7 +193,7 @@ impl Judge<'_> {
             && (time <= self.now || is_confirmed || self.has_evidence(time, time_max))
         {
             let (call, fields) = self.guard.waiting.pop_earliest().expect("it has an earliest time");
-            self.guard.arrivals.iter_mut().for_each(Arrivals::spend_evidence);
+            self.guard.arrivals.iter_mut().for_each(Arrivals::release);
             self.count(time, 1);
             apply(Change::Insert(call), fields);
         }
@@ -230,12 +242,22 @@ impl Judge<'_> {
             return;
         }
         if self.may_leap && self.guard.arrivals.is_some() && self.guard.rule(self.window, self.now).is_leap(time) {
-            // A second mistake must not cost the graph before the first.
-            let position = self.guard.kept_leap.map_or(self.position, |kept| kept.position);
-            (self.guard.kept_leap, self.guard.kept_since, self.guard.counted) =
-                (Some(Leap { position, time }), None, 0);
+            self.note_leap(time);
         }
         self.now = time;
+    }
+
+    /// A second mistake must not cost the graph before the first. But it is the second that an operator is told of, if the
+    /// stream in between has lasted a window, and has had more calls than that graph.
+    fn note_leap(&mut self, time: Time) {
+        let guard = &mut *self.guard;
+        let is_outweighed = guard.named_leap.is_none_or(|(_, calls)| guard.counted > calls);
+        if guard.kept_leap.is_none_or(|kept| is_outweighed && self.now.saturating_sub(kept.time) >= self.window) {
+            guard.named_leap =
+                Some((self.position, guard.recent.sum(self.now.saturating_sub(self.window) / self.slice..)));
+        }
+        let position = guard.kept_leap.map_or(self.position, |kept| kept.position);
+        (guard.kept_leap, guard.kept_since, guard.counted) = (Some(Leap { position, time }), None, 0);
     }
 
     /// Whether a new call that is later than stream time needs no evidence.
@@ -250,7 +272,7 @@ impl Judge<'_> {
         let (Some(arrivals), waiting) = (&self.guard.arrivals, &self.guard.waiting) else {
             return self.was_released(time, time_max);
         };
-        let evidence = arrivals.evidence().min(waiting.count_until(time_max));
+        let evidence = arrivals.evidence().min(ENDED_CALLS_PER_CALL * waiting.count_until(time_max));
         waiting.len() >= WAITING_CALLS_MAX || self.guard.rule(self.window, self.now).allows(time, evidence)
     }
 }
@@ -258,9 +280,9 @@ impl Judge<'_> {
 impl From<LeapState> for LeapGuard {
     fn from(state: LeapState) -> Self {
         let arrivals = state.support.as_ref().map(Arrivals::resume);
-        let Support { counted, kept_since, .. } = state.support.unwrap_or_default();
+        let Support { counted, kept_since, named_leap, .. } = state.support.unwrap_or_default();
         let (is_live, kept_leap) = (Checked::new(state.is_live.into()), state.kept_leap);
-        let mut guard = Self { is_live, kept_leap, arrivals, counted, kept_since, ..Self::default() };
+        let mut guard = Self { is_live, kept_leap, arrivals, counted, kept_since, named_leap, ..Self::default() };
         state.calls_by_slice.into_iter().for_each(|(slice, calls)| guard.recent.add(slice, calls));
         state.waiting.into_iter().for_each(|(call, fields)| guard.waiting.push(call, fields));
         guard
@@ -269,13 +291,13 @@ impl From<LeapState> for LeapGuard {
 
 impl From<LeapGuard> for LeapState {
     fn from(guard: LeapGuard) -> Self {
-        let LeapGuard { counted, kept_since, .. } = guard;
+        let LeapGuard { counted, kept_since, named_leap, .. } = guard;
         Self {
             is_live: guard.is_live(),
             calls_by_slice: guard.recent.iter().collect(),
             waiting: guard.waiting.iter().collect(),
             kept_leap: guard.kept_leap,
-            support: guard.arrivals.map(|arrivals| Support { counted, kept_since, ..arrivals.save() }),
+            support: guard.arrivals.map(|arrivals| Support { counted, kept_since, named_leap, ..arrivals.save() }),
         }
     }
 }

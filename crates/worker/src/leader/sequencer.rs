@@ -162,7 +162,8 @@ impl Sequencer {
             reach: guard
                 .zip(window)
                 .map_or(self.stream_time(), |(guard, window)| guard.reach(window, self.stream_time())),
-            counted: guard.map_or(0, LeapGuard::counted),
+            counted: guard.zip(window).map_or(0, |(guard, window)| guard.counted(window, self.stream_time())),
+            named_leap: guard.and_then(LeapGuard::named_leap),
             waiting: guard.and_then(LeapGuard::waiting),
             kept_leap: guard.and_then(LeapGuard::kept_leap).map(|leap| leap.position),
         }
@@ -171,16 +172,16 @@ impl Sequencer {
     /// What the dates of a file or a chunk are held against.
     pub(super) fn stream_counts(&self, window: Option<Time>) -> StreamCounts {
         let time = self.stream_time();
+        let Some(window) = window else { return StreamCounts { time, ..StreamCounts::default() } };
         let describe = |guard: &LeapGuard| StreamCounts {
             time,
             is_live: guard.is_live(),
-            counted: guard.counted(),
+            counted: guard.counted(window, time),
             slices: guard.slices(),
         };
-        match (&self.leap_guard, window) {
-            (Some(guard), _) => describe(guard),
-            (None, Some(window)) => describe(&LeapGuard::new(window, time, Sender::Importer, &self.sources)),
-            (None, None) => StreamCounts { time, ..StreamCounts::default() },
+        match &self.leap_guard {
+            Some(guard) => describe(guard),
+            None => describe(&LeapGuard::new(window, time, Sender::Importer, &self.sources)),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewater_graph::CrossChecked;
 use tidewater_model::Time;
-use tidewater_model::leap::{Support, contradicts, is_in_order};
+use tidewater_model::leap::{ENDED_CALLS_PER_CALL, Support, contradicts, is_in_order};
 
 use super::recent_calls::RING_SLICES;
 
@@ -13,13 +13,15 @@ use super::recent_calls::RING_SLICES;
 pub(super) struct Arrivals {
     previous: CrossChecked,
     evidence: CrossChecked,
+    doubt: CrossChecked,
     in_order: BTreeMap<CrossChecked, CrossChecked>,
 }
 
 impl Arrivals {
     pub(super) fn resume(support: &Support) -> Self {
-        let [previous, evidence] = [support.previous.into(), support.evidence].map(CrossChecked::new);
-        let mut arrivals = Self { previous, evidence, in_order: BTreeMap::new() };
+        let [previous, evidence, doubt] =
+            [support.previous.into(), support.evidence, support.doubt].map(CrossChecked::new);
+        let mut arrivals = Self { previous, evidence, doubt, in_order: BTreeMap::new() };
         support.in_order_by_slice.iter().for_each(|&(slice, calls)| arrivals.add_in_order(slice, calls));
         arrivals
     }
@@ -28,6 +30,7 @@ impl Arrivals {
         Support {
             previous: self.previous.get() as Time,
             evidence: self.evidence.get(),
+            doubt: self.doubt.get(),
             in_order_by_slice: self.in_order.iter().map(|(slice, calls)| (slice.get() as Time, calls.get())).collect(),
             ..Support::default()
         }
@@ -40,23 +43,34 @@ impl Arrivals {
         if is_in_order(window, previous, time) {
             self.add_in_order(slice, 1);
         }
-        if !waits || contradicts(window, previous, time) {
-            self.spend_evidence();
+        let (evidence, doubt) = (self.evidence(), self.doubt.get());
+        if waits {
+            let is_against = contradicts(window, previous, time);
+            self.set(evidence + ENDED_CALLS_PER_CALL, doubt + ENDED_CALLS_PER_CALL * u64::from(is_against));
+        } else {
+            self.set(evidence.saturating_sub(1), doubt);
         }
-        self.evidence = CrossChecked::new(self.evidence() + u64::from(waits));
     }
 
     pub(super) fn evidence(&self) -> u64 {
         self.evidence.get()
     }
 
-    #[inline]
-    pub(super) fn spend_evidence(&mut self) {
-        self.evidence = CrossChecked::new(self.evidence().saturating_sub(1));
+    /// Takes note that a waiting call now counts.
+    pub(super) fn release(&mut self) {
+        let doubt = self.doubt.get();
+        self.set(self.evidence().saturating_sub(ENDED_CALLS_PER_CALL + doubt.min(1)), doubt.saturating_sub(1));
     }
 
+    /// Takes note that only so many calls wait.
     pub(super) fn limit_evidence(&mut self, calls: u64) {
-        self.evidence = CrossChecked::new(self.evidence().min(calls));
+        let evidence = self.evidence().min(ENDED_CALLS_PER_CALL * calls);
+        self.set(evidence, self.doubt.get().min(evidence));
+    }
+
+    #[inline]
+    fn set(&mut self, evidence: u64, doubt: u64) {
+        [self.evidence, self.doubt] = [evidence, doubt].map(CrossChecked::new);
     }
 
     pub(super) fn in_order(&self, slice: Time) -> u64 {

@@ -75,6 +75,11 @@ fn no_call_of_an_honest_stream_is_left_waiting_or_is_rejected() {
         let streams: [(_, Vec<_>); _] = [
             ("shuffled", shuffled),
             ("one call a day", evenly(0..100, 1).collect()),
+            (
+                "by caller, with a pause",
+                (0..500).flat_map(|caller| [0, 2, 4, 6, 13, 15].map(|day| START + day * DAY + caller)).collect(),
+            ),
+            ("latest first", Vec::from_iter(dense(0..30).chain(dense(40..41))).into_iter().rev().collect()),
             ("gone quiet", dense(0..7).chain(evenly(7..30, 20)).collect()),
             ("quiet after a pause", dense(0..7).chain(evenly(8..20, 72)).collect()),
             ("after a month's pause", dense(0..7).chain(dense(37..38)).collect()),
@@ -92,6 +97,33 @@ fn no_call_of_an_honest_stream_is_left_waiting_or_is_rejected() {
             assert_eq!(latest_imported(&times, &StreamCounts::default()), latest, "{name}, seed {seed}");
         }
     }
+}
+
+#[test]
+fn short_runs_of_wrong_dates_do_not_add_up_over_a_long_history() {
+    let times = evenly(0..200, 150).zip(0..).map(|(time, row)| if row % 500 < 495 { time } else { START + 400 * DAY });
+    let times = Vec::from_iter(times);
+    assert!(replay(&times, &mut Rng::with_seed(0)).state().0 < START + 200 * DAY);
+    assert!(latest_imported(&times, &StreamCounts::default()) < START + 201 * DAY);
+}
+
+#[test]
+fn a_second_leap_is_named_if_the_stream_before_it_outweighs_the_first_graph_which_is_kept_too() {
+    for (first_calls, named) in [(50, 3), (5_000, 2)] {
+        let mut log = Log::default();
+        log.send(Some(WRITER), calls(0..first_calls, START));
+        log.send(Some(WRITER), evenly(20..40, 100).flat_map(|time| calls(0..1, time)));
+        log.send(Some(WRITER), calls(0..100, START + 100 * DAY));
+        assert_eq!((log.kept_leap(), log.sequencer.describe_time(Some(WEEK)).named_leap), (Some(2), Some(named)));
+    }
+}
+
+#[test]
+fn a_thin_stream_that_has_run_ahead_is_believed_against_any_number_of_late_calls() {
+    let counted = |days| {
+        replay(&Vec::from_iter(evenly(days, 5)), &mut Rng::with_seed(0)).sequencer.stream_counts(Some(WEEK)).counted
+    };
+    assert_eq!([counted(0..1), counted(0..7)], [5, u64::MAX]);
 }
 
 #[test]

@@ -189,6 +189,26 @@ fn a_thin_replay_goes_on_from_records_that_were_not_dated() {
 }
 
 #[test]
+#[should_panic = "the wrong date counts"]
+fn expected_failure_a_wrong_date_counts_where_an_earlier_build_put_all_undated_calls_at_stream_time() {
+    let mut log = Log::default();
+    log.send(None, (0..1000).flat_map(|step| calls(0..1, LAST_MONTH - step * 600)));
+    log.send(Some(Dating { sender: Sender::ReleasedWriter, ..WRITER }), calls(0..1, LAST_MONTH));
+    log.send(Some(WRITER), calls(0..1, LAST_MONTH + 6 * DAY));
+    assert_eq!(log.state().2, 1, "the wrong date counts");
+}
+
+#[test]
+#[should_panic = "punctual calls wait"]
+fn expected_failure_a_replay_stalls_after_hundreds_of_windows_of_undated_records() {
+    let hourly = |hours: Range<Time>| hours.flat_map(|hour| calls(0..1, PRESENT / 2 + hour * 3600));
+    let mut log = Log::default();
+    (0..5).for_each(|batch| log.send(None, hourly(batch * 10_000..(batch + 1) * 10_000)));
+    log.send(Some(WRITER), hourly(50_000..50_100));
+    assert_eq!(log.state().2, 0, "punctual calls wait");
+}
+
+#[test]
 fn an_earlier_builds_log_and_checkpoint_keep_their_rule_until_this_build_writes() {
     let week = |last: Time| (0..7000).rev().flat_map(move |step| calls(0..1, last - step * 86));
     let scattered = |first: Time| (1..=100).rev().flat_map(move |step| calls(0..1, first + DAY + step * DAY / 10));
