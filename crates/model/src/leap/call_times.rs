@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Count, ENDED_CALLS_PER_CALL, Rule, contradicts, is_in_order, late_calls_max, slice_length};
+use super::{
+    Count, ENDED_CALLS_PER_CALL, ENDED_CALLS_PER_CALL_IN_ORDER, Rule, contradicts, is_in_order, late_calls_max,
+    slice_length, stride,
+};
 use crate::{Time, Window};
 
 /// What the leader has counted, up to some position. The default is that of an empty cluster.
@@ -91,12 +94,18 @@ impl CallTimes {
         let mut rows: u64 = ahead().map(|(_, count)| count.calls).sum();
         let mut evidence: u64 = ahead().map(credible).sum();
         let (latest, mut strays) = (self.slices.last_key_value()?.0 * length, None);
+        let mut gaps = Vec::new();
         let mut rule = Rule { window, now: cluster.time, count };
         for entry @ (slice, count) in ahead() {
             let time = slice * length;
+            let from_here =
+                || Strays { after: (rule.now / length + 1) * length - 1, rows, ended_calls: rule.ended_by(latest) };
+            // The first steps of a climb are allowed, but they are as stray as the rest if a gap sets them apart.
+            gaps.retain(|gap: &Strays| rule.now.saturating_sub(gap.after) <= 2 * stride(window));
+            gaps.extend((*slice > rule.now / length + 1).then(from_here));
             if !rule.allows(time, evidence) {
-                let after = (rule.now / length + 1) * length - 1;
-                strays.get_or_insert_with(|| Strays { after, rows, ended_calls: rule.ended_by(latest) });
+                let climb = gaps.iter().find(|gap| gap.ended_calls > ENDED_CALLS_PER_CALL_IN_ORDER * gap.rows);
+                strays.get_or_insert_with(|| climb.copied().unwrap_or_else(from_here));
                 if rule.is_ruinous(time, evidence) {
                     return strays;
                 }
@@ -160,8 +169,7 @@ mod tests {
     fn a_few_rows_far_ahead_are_stray_whether_they_leap_or_climb() {
         assert_eq!(strays_beside_a_week([(START + 30 * DAY, 3), (START + 300 * DAY, 1)]), Some(4));
         assert_eq!(strays_beside_a_week([(START + 13 * DAY / 2, 1)]), Some(1));
-        // Those of the first two tenths of a window are like a stream that has gone quiet.
-        assert_eq!(strays_beside_a_week((1..=20).map(|half_days| (START + half_days * DAY / 2, 1))), Some(18));
+        assert_eq!(strays_beside_a_week((1..=20).map(|half_days| (START + half_days * DAY / 2, 1))), Some(20));
         assert_eq!(strays_beside_a_week((1..=108).map(|step| (START + 2 * step * HOUR, 1))), Some(91));
     }
 

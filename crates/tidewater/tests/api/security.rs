@@ -222,6 +222,9 @@ async fn only_the_audit_log_names_a_subscriber() {
     assert_eq!(actions, [["Wil", "flag"], ["Wil", "clear"], ["Wil", "unflag"], ["Wil", "clear"], ["Rae", "export"]]);
     assert_eq!([&lines[1]["only_if"], &lines[3]["only_if"]], [&Value::Null, &"flagged".into()]);
     assert_eq!(lines[0]["subscriber"], SUBSCRIBER);
+    let with = |action: &str| Vec::from_iter(guarded.audit_log().into_iter().filter(|line| line["action"] == action));
+    eventually("the marks' outcomes", async || with("applied").len() == 4).await;
+    assert_eq!(Vec::from_iter(with("skipped").iter().map(|line| &line["request"])), [&lines[3]["request"]]);
 
     let metrics = Reply::to(guarded.http().get(format!("{}/metrics", cluster.gateways()[0]))).await;
     let everything_else =
