@@ -1,5 +1,8 @@
 //! Reading one log as a witness, and finding out when it has lost records.
 
+#[cfg(test)]
+mod cut_off_tests;
+
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -23,6 +26,8 @@ struct Loss {
     record: RecordId,
     /// Who had anchored it.
     holder: String,
+    /// Whether the log only seemed to end before the record, as a deposed broker's does.
+    is_shortfall: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +51,7 @@ impl Follower<'_> {
             match self.log {
                 // This node's view of the cluster was folded from the wrong log, so only a restart helps.
                 LogName::Control => return std::future::pending().await,
-                LogName::Updates => self.log_loss(loss.record).await?,
+                LogName::Updates => self.log_loss(&loss).await?,
             }
             self.sleep(LOOK_PAUSE).await;
         }
@@ -134,7 +139,8 @@ impl Follower<'_> {
                 outcome => outcome == Err(Objection::Differs),
             };
             if is_lost {
-                return Err(Loss { record: range.last_record(), holder });
+                let is_shortfall = self.with(|followed| followed.chain.end() < range.until);
+                return Err(Loss { record: range.last_record(), holder, is_shortfall });
             }
             self.update(Followed::pass_required);
         }
@@ -188,8 +194,11 @@ impl Follower<'_> {
         while position < end {
             let next = position + 1;
             let own = self.with(|followed| followed.chain.record(next));
-            let lost =
-                || Loss { record: own.unwrap_or(LogRange::empty(next).last_record()), holder: THIS_WITNESS.into() };
+            let lost = |is_shortfall| Loss {
+                record: own.unwrap_or(LogRange::empty(next).last_record()),
+                holder: THIS_WITNESS.into(),
+                is_shortfall,
+            };
             let reading = async {
                 loop {
                     match reader.next().await {
@@ -208,8 +217,8 @@ impl Follower<'_> {
                 self.await_shortfall(next).await;
                 None
             };
-            match race(reading, ending_early).await.ok_or_else(lost)? {
-                Ok(found) if own.is_some_and(|own| own != found) => return Err(lost()),
+            match race(reading, ending_early).await.ok_or_else(|| lost(true))? {
+                Ok(found) if own.is_some_and(|own| own != found) => return Err(lost(false)),
                 Ok(_) => position = next,
                 Err(error) => {
                     position += if matches!(error, LogError::Trimmed(_)) { (end - position).div_ceil(2) } else { 1 };
@@ -239,25 +248,36 @@ impl Follower<'_> {
         }
     }
 
-    /// Halts every replica. If the log lacks what has been served too, leaders halt by themselves, and no operator's word
-    /// would let them go on.
-    async fn log_loss(self, record: RecordId) -> Result<(), ControlError> {
+    /// Halts every replica, unless the log is to be compared once more.
+    async fn log_loss(self, loss: &Loss) -> Result<(), ControlError> {
+        // A witness that was cut off with a deposed broker gets past this only once the cut has ended.
+        if loss.is_shortfall {
+            if !self.calls_for_halt(loss).await {
+                return Ok(());
+            }
+            self.control.catch_up().await?;
+        }
+        if self.calls_for_halt(loss).await {
+            self.control.propose(&ControlRecord::Lost(loss.record)).await?;
+        }
+        Ok(())
+    }
+
+    /// If the log lacks what has been served too, leaders halt by themselves, and no operator's word would let them go on.
+    async fn calls_for_halt(self, loss: &Loss) -> bool {
         let (served, is_halted) = self.control.read(|state| (state.declared(), state.lost_writes().halt().is_some()));
-        if is_halted || !self.log().end_hint().await.is_ok_and(|end| end >= served.cutoff) {
-            return Ok(());
+        let shows_loss = |end| end >= served.cutoff && !(loss.is_shortfall && end >= loss.record.position);
+        if is_halted || !self.log().end_hint().await.is_ok_and(shows_loss) {
+            return false;
         }
-        if let Some(record_id) = served.record_id
-            && matches!(self.look_up(record_id).await, None | Some(Ok(false)))
-        {
-            return Ok(());
-        }
-        self.control.propose(&ControlRecord::Lost(record)).await
+        let Some(record_id) = served.record_id else { return true };
+        !matches!(self.look_up(record_id).await, None | Some(Ok(false)))
     }
 
     /// Ends a halt once the log has been put back.
     async fn log_found_writes(self) {
         for write in self.control.read(|state| Vec::from_iter(state.lost_writes().open())) {
-            if self.with(|followed| followed.trust == Trust::Sound) && self.look_up(write).await == Some(Ok(true)) {
+            if self.with(|followed| followed.trust == Trust::Sound) && self.finds(write).await {
                 tracing::info!(write.position, "the update log has the lost record again");
                 // The control log remembers a failure, and the coordinator ends on it.
                 drop(self.control.propose(&ControlRecord::Found(write)).await);
@@ -265,11 +285,21 @@ impl Follower<'_> {
         }
     }
 
+    /// Whether the log has this very record, or had it when this witness read that position and has since been trimmed.
+    async fn finds(self, record: RecordId) -> bool {
+        match self.look_up(record).await {
+            Some(Err(LogError::Trimmed(_))) => {
+                self.with(|followed| followed.chain.record(record.position)) == Some(record)
+            }
+            outcome => outcome == Some(Ok(true)),
+        }
+    }
+
     async fn look_up(self, record: RecordId) -> Option<Result<bool, LogError>> {
         self.control.host().runtime.within(LOOK_LIMIT, record.is_in(self.log())).await
     }
 
-    fn describe(self, Loss { record, holder }: &Loss) -> String {
+    fn describe(self, Loss { record, holder, .. }: &Loss) -> String {
         let position = record.position;
         match self.log {
             LogName::Updates => format!(
