@@ -26,6 +26,7 @@ mod allocator;
 mod call_fields;
 mod commands;
 mod connection;
+mod durable;
 mod fatal;
 mod fields;
 mod files;

@@ -1,7 +1,6 @@
 //! `tidewater certificates`: everything that a cluster needs for TLS, from a new authority of its own.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -38,8 +37,7 @@ pub fn run(Arguments { out, hosts, days }: Arguments) -> Result<()> {
         bail!("{} exists already; choose another --out", out.join(name).display());
     }
     for (name, content) in files {
-        let written = File::create_new(out.join(name)).and_then(|mut file| file.write_all(content.as_bytes()));
-        written.with_context(|| format!("cannot write {name}"))?;
+        crate::durable::write(&out.join(name), content)?;
     }
 
     let path = |name| toml::Value::from(out.join(name).to_string_lossy().as_ref());

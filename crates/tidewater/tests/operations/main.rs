@@ -11,6 +11,8 @@ mod secrets;
 mod secured_up;
 mod security;
 mod slow_kafka;
+#[cfg(target_os = "linux")]
+mod syncs;
 mod up;
 mod witnesses;
 

@@ -59,23 +59,16 @@ impl Folder {
         self.join("past")
     }
 
-    /// Replaces a file, so that a reader sees all of the old one or all of the new.
-    pub fn replace(&self, name: &str, content: &str) -> Result<()> {
+    /// Replaces a file that no later start reads, so that a reader sees all of the old one or all of the new.
+    pub fn replace_report(&self, name: &str, content: &str) -> Result<()> {
         let (path, draft) = (self.join(name), self.join(format!("{name}.new")));
         let written = fs::write(&draft, content).and_then(|()| fs::rename(&draft, &path));
         written.with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// The same, and a power cut afterwards does not undo it.
+    /// Replaces any other file. A power cut afterwards does not undo it.
     pub fn replace_durably(&self, name: &str, content: impl AsRef<[u8]>) -> Result<()> {
-        let (path, draft) = (self.join(name), self.join(format!("{name}.new")));
-        let write = || {
-            fs::write(&draft, &content)?;
-            File::open(&draft)?.sync_all()?;
-            fs::rename(&draft, &path)?;
-            File::open(path.parent().unwrap_or(&self.path))?.sync_all()
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        crate::durable::write(&self.join(name), content)
     }
 
     pub fn remove(&self, name: &str) -> Result<()> {
@@ -88,13 +81,18 @@ impl Folder {
     /// Binds the folder to one kind of log. On another, the cluster would start empty as if nothing were wrong.
     pub fn insist_on_log(&self, kind: &str) -> Result<()> {
         const NOTE: &str = "data/log-kind";
-        let known = fs::read_to_string(self.join(NOTE)).unwrap_or_default();
-        let (known, path) = (known.trim(), self.path.display());
+        let (noted, path) = (fs::read_to_string(self.join(NOTE)).unwrap_or_default(), self.path.display());
+        // Earlier releases did not sync the note, so a power cut may have emptied it.
+        let known = if noted.is_empty() && self.join(NOTE).exists() && self.join("kafka").is_dir() {
+            "kafka"
+        } else {
+            noted.trim()
+        };
         ensure!(
             known.is_empty() || known == kind,
             "the cluster in {path} keeps its updates with --log {known}; give that again, or choose another --dir"
         );
-        self.replace(NOTE, kind)
+        if noted == kind { Ok(()) } else { self.replace_durably(NOTE, kind) }
     }
 }
 

@@ -127,7 +127,7 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     security::secure(&mut settings, &folder)?;
     if let (Some(path), Some(model)) = (&mut settings.engine.model, programs.iter().find_map(|it| it.model.as_ref())) {
         // A coordinator that restarts reads the model again, and the user's file may have been replaced by then.
-        folder.replace(MODEL_FILE, &model.text()?)?;
+        folder.replace_durably(MODEL_FILE, model.text()?)?;
         *path = folder.join(MODEL_FILE);
     }
 
@@ -193,7 +193,7 @@ async fn operate(
     settings.announce_trimming();
     let heading =
         "# Written by `tidewater up` at each start. To add a worker: tidewater worker --config THIS --dir DIR";
-    folder.replace(SETTINGS_FILE, &format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
+    folder.replace_durably(SETTINGS_FILE, format!("{heading}\n\n{}", toml::to_string(&settings)?))?;
 
     let old_epoch = control.read(ControlState::epoch_number);
     let planner = Planner::new(folder, &settings, has_zones)?;
@@ -283,7 +283,7 @@ async fn keep_reporting(
         let nodes = Vec::from_iter(running_nodes.borrow_and_update().values().chain(&members).cloned());
         let report = json!({ "gateways": gateways, "nodes": nodes });
         // It is only a report: a full disk is no reason to stop serving reads.
-        if let Err(error) = folder.replace(REPORT_FILE, &format!("{report:#}\n")) {
+        if let Err(error) = folder.replace_report(REPORT_FILE, &format!("{report:#}\n")) {
             tracing::warn!("{error:#}");
         }
         tokio::select! {

@@ -80,7 +80,7 @@ pub fn for_kafka(folder: &Folder) -> Result<(Keys, PathBuf)> {
         "security.protocol=SSL\nssl.endpoint.identification.algorithm=none\n\
          ssl.ca.location={authority}\nssl.certificate.location={certificate}\nssl.key.location={key}\n"
     );
-    folder.replace(KAFKA_LOGIN_FILE, &login)?;
+    folder.replace_durably(KAFKA_LOGIN_FILE, login)?;
 
     let read = |path: PathBuf| fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
     let [authority, certificate, key] = paths.map(read);
