@@ -10,7 +10,7 @@ They are files in a place of their own, which no backup read.
 
 ## Fix
 
-A backup copies them through its gateway, and fails if it cannot, unless the loss is accepted. A restore puts them into the gateways' place, and replaces no file there. A backup that has them is not overwritten through a gateway that has no such place.
+A backup copies them through its gateway, and fails if it cannot, unless the loss is accepted. A restore puts them into the gateways' place, and replaces no file there. A backup is not overwritten by one that lacks one of its cases, or all of its files. The first attempt refused only if the place could not be listed, and a second tester lost every case to an empty one.
 
 ## Test
 

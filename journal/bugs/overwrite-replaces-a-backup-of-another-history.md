@@ -10,7 +10,7 @@ An equal identity and a position that was not lower were taken for the same hist
 
 ## Fix
 
-A gateway leaves an empty object in the store for each backup that begins, under the number of losses accepted so far. A cold copy's store lacks the later ones. A backup without such a note is replaced only if the log leads from its running checksum to the new one's. If that part is trimmed and an earlier release made the backup, the control log must remember one that went as far.
+A gateway leaves an empty object in the store for each backup that begins, under the number of losses accepted so far. A cold copy's store lacks the later ones. A backup without such a note is replaced only if the log leads from its running checksum to the new one's. If that part is trimmed and an earlier release made the backup, an earlier release must have made one in this history that went as far. The first attempt asked only for any backup that went as far, and a second tester unlocked it with a backup to another place.
 
 Nor is a backup replaced by one that leaves out a record that it has, or whose indexes could not be read.
 

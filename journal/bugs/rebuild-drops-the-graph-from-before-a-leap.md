@@ -10,7 +10,7 @@ A rebuild copied only the newest checkpoint and the log since.
 
 ## Fix
 
-Before it seals the old logs, a rebuild also backs up the graph from before the leap, into `before-leaps/` in the store, and names the place. If it cannot, it fails, unless the loss is accepted.
+Before it seals the old logs, a rebuild also backs up the graph from before the leap, into `before-leaps/` in the store, and names the place. If no witness has the last records before the leap, it says so and keeps the checkpoint before them. At first it failed then, and a second tester showed that new disks for the witnesses so stopped a whole rebuild.
 
 ## What was weighed
 

@@ -10,7 +10,7 @@ Every manifest was put under one name.
 
 ## Fix
 
-Each has a name of its own, `manifests/NUMBER-RUN/manifest`, and the highest counts. The old backup is deleted only once the new manifest has been read back. A run whose manifest may yet arrive keeps its objects. Going back to an older checkpoint takes a new folder, since a late delete could hit a name that was written again. The one `manifest` of earlier releases is still read, as the lowest.
+Each has a name of its own, `manifests/NUMBER-RUN/manifest`, and the highest counts. The old backup is deleted only once the new manifest has been read back. A run whose manifest may yet arrive keeps its objects. Going back to an older checkpoint takes a new folder, since a late delete could hit a name that was written again. The one `manifest` of earlier releases is still read, and counts if its superstep is the later. At first it always ranked lowest, and a second tester lost a backup that a release had written after going back.
 
 ## What was weighed
 

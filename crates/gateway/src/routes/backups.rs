@@ -2,7 +2,6 @@
 //!
 //! None of it needs a worker, so it works on a cluster that has halted.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -16,7 +15,7 @@ use tidewater_api::{BINARY, Hold, HoldEnd};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{Record, Time};
 use tidewater_past::{case, snapshot};
-use tidewater_protocol::control::{FinishedBackup, HoldAnswer, PAST_PREFIX, Vouched};
+use tidewater_protocol::control::{BackupsBegun, FinishedBackup, HoldAnswer, PAST_PREFIX, Vouched};
 use tidewater_protocol::store::checkpoint_keys;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -64,10 +63,10 @@ pub async fn hold(
         _ => cluster.update_log().await?.end_hint().await?,
     };
     let witnessed = witnessed.unwrap_or_default().updates;
-    let (held, declared, last_backup) =
-        control.read(|state| (state.held(id, readable.max(witnessed.until)), state.declared(), state.last_backup()));
+    let (held, declared, are_repairs_off) = control
+        .read(|state| (state.held(id, readable.max(witnessed.until)), state.declared(), state.are_repairs_off()));
     let mut held = held.ok_or_else(not_started)?;
-    let mut backups_begun = BTreeSet::new();
+    let mut backups_begun = BackupsBegun::default();
     if mark_end {
         backups_begun = backups_begun::note(control, held.cluster, id).await;
     } else {
@@ -75,7 +74,7 @@ pub async fn hold(
         held.log_end = readable.max(held.checkpoints.first().map_or(0, |newest| newest.cutoff));
     }
     let past = OptionFuture::from(past.store().ok().map(list_past)).await;
-    let answer = HoldAnswer { held, vouched: Vouched { declared, witnessed }, backups_begun, last_backup, past };
+    let answer = HoldAnswer { held, vouched: Vouched { declared, witnessed }, backups_begun, are_repairs_off, past };
     Ok(([(CONTENT_TYPE, BINARY)], answer.encode()).into_response())
 }
 

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_model::Position;
 use tidewater_model::format::{Format, FormatError};
 
-use super::backups::{FinishedBackup, Held};
+use super::backups::Held;
 use super::replica::Declaration;
+use super::state::ControlState;
 use crate::anchor::LogRange;
 
 const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", version: 1 };
@@ -24,16 +26,30 @@ pub struct Vouched {
     pub witnessed: LogRange,
 }
 
+/// The backups that were begun in this history, as far as the store tells.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BackupsBegun {
+    /// The ids of their holds.
+    pub ids: BTreeSet<u64>,
+    /// How far those of earlier releases went, which have no ids.
+    pub released_through: Option<Position>,
+}
+
+impl ControlState {
+    /// Whether an operator has set `repairs = false`.
+    pub fn are_repairs_off(&self) -> bool {
+        self.newest_epoch().is_some_and(|epoch| epoch.replicas == 1 && !epoch.is_repairable)
+    }
+}
+
 /// A gateway's answer to a hold. It is never stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct HoldAnswer {
     pub held: Held,
     pub vouched: Vouched,
-    /// The ids of the holds under which backups of this history were begun, as far as the store tells.
-    pub backups_begun: BTreeSet<u64>,
-    /// The backup that goes furthest.
-    pub last_backup: Option<FinishedBackup>,
+    pub backups_begun: BackupsBegun,
+    pub are_repairs_off: bool,
     /// The keys of the cases and snapshots, or why they cannot be listed. `None` if the gateway has no place for them.
     pub past: Option<Result<Vec<String>, String>>,
 }

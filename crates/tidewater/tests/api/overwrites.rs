@@ -104,3 +104,40 @@ async fn no_put_of_an_earlier_backup_spoils_a_later_one_by_arriving_late() {
     nightly(&cluster).unwrap();
     assert!(before.iter().all(|file| !file.exists()), "the next backup clears them all away");
 }
+
+#[tokio::test]
+async fn old_snapshots_may_be_deleted_but_the_last_copy_of_a_lost_place_or_of_a_case_stays() {
+    let cluster = start(&OPTIONS).await;
+    let save = |key: &str| {
+        let path = cluster.dir().join("past").join(key);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, key)).unwrap();
+        path
+    };
+    let [older, newer] = ["snapshots/1-1.parquet", "snapshots/2-2.parquet"].map(save);
+    nightly(&cluster).unwrap();
+    fs::remove_file(older).unwrap();
+    nightly(&cluster).unwrap();
+    fs::remove_file(newer).unwrap();
+    assert!(nightly(&cluster).unwrap_err().contains("2-2.parquet, which this one would lack"));
+
+    let [_, case] = ["snapshots/2-2.parquet", "cases/0123456789ab.json"].map(save);
+    nightly(&cluster).unwrap();
+    fs::remove_file(case).unwrap();
+    assert!(nightly(&cluster).unwrap_err().contains(".json, which this one would lack"));
+}
+
+#[tokio::test]
+async fn of_an_earlier_releases_backup_and_a_numbered_one_in_one_place_the_later_counts() {
+    let cluster = start(&OPTIONS).await;
+    for (day, number) in [("monday", 1), ("tuesday", 2)] {
+        apply(&cluster, day, &[insert(number, 21, 1, 70)]).await;
+        run(&cluster, &["backup", "--out", day]).unwrap();
+    }
+    let (expected, place) = (edges(&cluster).await, cluster.dir().join("backup"));
+    for (released, numbered) in [("monday", "tuesday/."), ("tuesday", "monday/.")] {
+        copy(&cluster.dir().join(released), &place);
+        fs::rename(&files(&place.join("manifests"))[0], place.join("manifest")).unwrap();
+        assert!(Command::new("cp").arg("-a").arg(cluster.dir().join(numbered)).arg(&place).status().unwrap().success());
+        assert_eq!(edges(&start_restored(&cluster, "backup", &OPTIONS).await).await, expected);
+    }
+}

@@ -30,7 +30,7 @@ async fn status_of(cluster: &Cluster, fields: &[&str]) -> Vec<Value> {
 #[tokio::test]
 async fn unusual_settings_orders_and_cases_outlast_each_way_back() {
     let options = ["--workers=3", "--programs=fraud"];
-    let mut cluster = start(&[&options[..], &["--window=100s", "--region=GB"]].concat()).await;
+    let mut cluster = start(&[&options[..], &["--window=100s", "--region=GB", "--repairs=false"]].concat()).await;
     apply(&cluster, "a", &test_vector()).await;
     for command in ["retire worker-2", "migration pause", "case open id:3 --in past", "snapshot --to past"] {
         run(&cluster, &Vec::from_iter(command.split(' '))).unwrap();
@@ -52,7 +52,9 @@ async fn unusual_settings_orders_and_cases_outlast_each_way_back() {
         assert_eq!(state(&cluster).await, expected);
         assert_eq!(status_of(&cluster, &["orders"]).await, orders);
     }
-    assert_eq!(state(&start_restored(&cluster, "backup", &ONE_WORKER).await).await, expected);
+    let restored = start_restored(&cluster, "backup", &ONE_WORKER).await;
+    assert_eq!(state(&restored).await, expected);
+    assert!(fs::read_to_string(restored.dir().join("tidewater.toml")).unwrap().contains("repairs = false"));
 
     let place = fs::read_dir(cluster.dir().join("data/store/rebuilds")).unwrap().next().unwrap().unwrap().path();
     let (edges, region, window, _) = state(&start_restored(&cluster, place.to_str().unwrap(), &ONE_WORKER).await).await;

@@ -40,7 +40,7 @@ use crate::settings::Written;
 
 const MANIFEST: Format = Format { name: "backup's manifest", tag: *b"TWbk", version: 3 };
 const MANIFESTS: &str = "manifests";
-/// Where earlier releases put every manifest. It sorts before those with numbers.
+/// Where earlier releases put every manifest.
 const UNNUMBERED_MANIFEST: &str = "manifest";
 pub const SETTINGS: &str = "settings.toml";
 pub const MODEL: &str = "model.json";
@@ -159,7 +159,7 @@ impl Occupant {
 
     /// The clock puts it above a failed run's manifest too, which may yet arrive.
     fn next_key(&self, run: &str) -> String {
-        let last = self.keys.last().and_then(|key| number_of(key)).unwrap_or(0);
+        let last = self.keys.iter().filter_map(|key| number_of(key)).max().unwrap_or(0);
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         format!("{MANIFESTS}/{:020}-{run}/{UNNUMBERED_MANIFEST}", now.max(last + 1))
     }
@@ -208,8 +208,19 @@ impl Archive {
         let is_unnumbered = self.store.contains(UNNUMBERED_MANIFEST).await?;
         let mut keys = self.store.list(MANIFESTS).await?;
         keys.retain(|key| number_of(key).is_some());
-        keys.extend(is_unnumbered.then(|| UNNUMBERED_MANIFEST.into()));
         keys.sort();
+        if is_unnumbered {
+            // An earlier release does not see numbered manifests, so it may have written after them. Supersteps only rise.
+            let moment = async |key: &str| {
+                let manifest = MANIFEST.decode::<Manifest>(&self.store.get(key).await?);
+                Ok::<_, StoreError>(manifest.ok().map(|it| (it.superstep, it.cutoff)))
+            };
+            let is_later = match keys.last() {
+                Some(numbered) => moment(UNNUMBERED_MANIFEST).await? > moment(numbered).await?,
+                None => true,
+            };
+            keys.insert(if is_later { keys.len() } else { 0 }, UNNUMBERED_MANIFEST.into());
+        }
         Ok(keys)
     }
 
@@ -222,7 +233,7 @@ impl Archive {
     /// Makes these objects the backup that is here, and then deletes those that it has `replaced`.
     pub async fn commit(&self, manifest: &Manifest, replaced: &Occupant) -> Result<()> {
         let (place, key, stored) = (&self.place, replaced.next_key(&manifest.run), MANIFEST.encode(manifest));
-        if self.occupant().await?.keys.last() > replaced.keys.last() {
+        if self.occupant().await?.keys.last().is_some_and(|last| !replaced.keys.contains(last)) {
             self.discard(&manifest.run).await;
             bail!("another backup has been written to {place} meanwhile");
         }

@@ -75,6 +75,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         id: holding.id,
         held,
         vouched: *vouched,
+        are_repairs_off: answer.are_repairs_off,
         past: past.as_ref(),
         inheritance: None,
         cutoff,
@@ -115,6 +116,7 @@ pub struct Plan<'a> {
     pub id: u64,
     pub held: &'a Held,
     pub vouched: Vouched,
+    pub are_repairs_off: bool,
     /// The keys of the cases and snapshots, or why they cannot be listed, if the origin has a place for them.
     pub past: Option<&'a Result<Vec<String>, String>>,
     /// Only a rebuild's backup has one.
@@ -189,7 +191,8 @@ impl<O: Origin> Draft<'_, O> {
             self.put(INHERITANCE, inheritance.encode()).await?;
         }
 
-        let mut file = settings::Engine::of(&settings)?.to_file()?;
+        let repairs = plan.are_repairs_off.then_some(false);
+        let mut file = settings::Engine { repairs, ..settings::Engine::of(&settings)? }.to_file()?;
         file.extend(self.origin.region().await?.map(|region| format!("\n[gateway]\nregion = {region:?}\n")));
         self.put(SETTINGS, file.into()).await?;
         if let Some(model) = settings.programs.iter().find_map(|program| program.model.as_ref()) {
@@ -295,8 +298,7 @@ impl<O: Origin> Draft<'_, O> {
         for name in keys.iter().map(|key| format!("{PAST_PREFIX}{key}")) {
             match self.origin.object(&name).await {
                 Ok(Some(file)) => self.put(&name, file).await?,
-                // Someone has deleted it meanwhile.
-                Ok(None) => {}
+                Ok(None) => eprintln!("{name} is left out: it has just been deleted, or Tidewater did not name it."),
                 Err(error) => return go_without(&error),
             }
         }

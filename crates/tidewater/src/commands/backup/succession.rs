@@ -8,7 +8,8 @@ use futures::TryStreamExt;
 use tidewater_model::Position;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::checksum;
-use tidewater_protocol::control::{Held, HoldAnswer};
+use tidewater_past::case;
+use tidewater_protocol::control::{Held, HoldAnswer, PAST_PREFIX};
 
 use super::archive::{Archive, Manifest, Occupant};
 use super::origin::{Origin, is_trimmed};
@@ -39,9 +40,14 @@ pub fn ensure_lacks_no_more(archive: &Archive, old: &Manifest, new: &Finished) -
             "the backup in {place} has position {position}, which this one would lack; {ADVICE}"
         );
     }
-    let is_missed = |name: &&String| {
-        new.unread_folders.iter().any(|folder| name.starts_with(folder)) && !new.manifest.objects.contains_key(*name)
+    // Operators may delete old snapshots. But a place that has none of its files left has been lost, or is not mounted.
+    let has_same_past =
+        old.objects.keys().any(|it| it.starts_with(PAST_PREFIX) && new.manifest.objects.contains_key(it));
+    let must_stay = |name: &str| {
+        new.unread_folders.iter().any(|folder| name.starts_with(folder))
+            || name.strip_prefix(PAST_PREFIX).is_some_and(|key| !has_same_past || key.starts_with(case::FOLDER))
     };
+    let is_missed = |name: &&String| must_stay(name) && !new.manifest.objects.contains_key(*name);
     match old.objects.keys().find(is_missed) {
         Some(name) => anyhow::bail!("the backup in {place} has {name}, which this one would lack; {ADVICE}"),
         None => Ok(()),
@@ -58,13 +64,13 @@ pub async fn ensure_same_history(
 ) -> Result<()> {
     let old = occupant.sound_manifest(&archive.place)?.filter(|old| old.cluster == answer.held.cluster);
     let Some(old) = old else { return Ok(()) };
-    if answer.backups_begun.iter().any(|&id| old.run.starts_with(&run_name(id))) {
+    if answer.backups_begun.ids.iter().any(|&id| old.run.starts_with(&run_name(id))) {
         return Ok(());
     }
     let outcome = match leads_to(origin, archive, &old, new).await {
-        // Earlier releases left no notes in the store, so only the control log remembers their backups.
+        // Earlier releases left no notes in the store, so all that is known is how far their backups went.
         Err(error) if is_trimmed(&error) && occupant.is_of_earlier_release() => {
-            Ok(answer.last_backup.is_some_and(|last| last.cutoff >= old.cutoff))
+            Ok(answer.backups_begun.released_through >= Some(old.cutoff))
         }
         outcome => outcome,
     };

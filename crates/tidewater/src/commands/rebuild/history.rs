@@ -98,6 +98,7 @@ impl History {
             id: getrandom::u64()?,
             held: &self.held,
             vouched: Vouched { declared: self.state.declared(), ..Vouched::default() },
+            are_repairs_off: self.state.are_repairs_off(),
             // Cases and snapshots stay where they are.
             past: None,
             inheritance: Some(&self.inheritance),

@@ -9,7 +9,7 @@ mod merge;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tidewater_cluster::control::Control;
 use tidewater_model::hash::Digest;
@@ -107,21 +107,24 @@ async fn write(history: &History, archive: &Archive, plan: Plan<'_>) -> Result<(
 }
 
 /// The new logs begin after any leap of stream time. So the way back from one is kept as a backup of its own.
+///
+/// Witnesses on new disks may lack the last records before the leap. That must not keep the logs from being rebuilt.
 async fn keep_graph_before_leap(history: &History, store: &StoreSpec) -> Result<()> {
-    let Some(cutoff) = history.position_before_leap() else { return Ok(()) };
-    let plan = Plan { cutoff, inheritance: None, ..history.plan()? };
-    let place = place_in(store, &format!("before-leaps/{}-{cutoff}", plan.held.cluster))?;
-    match write(history, &Archive::create(place.clone())?, plan).await {
-        Ok(()) => println!(
-            "Stream time leapt after position {cutoff}. If the dates were wrong, restore the graph from before that, which is \
-             backed up in {place}"
-        ),
-        Err(error) if plan.accepts_loss => eprintln!("The graph from before a leap of stream time is lost: {error:#}"),
-        Err(error) => {
-            bail!(
-                "the graph from before a leap of stream time cannot be kept: {error:#}. With --accept-loss it is given up"
-            )
+    let Some(before) = history.position_before_leap() else { return Ok(()) };
+    let held = history.plan()?.held;
+    let place = place_in(store, &format!("before-leaps/{}-{before}", held.cluster))?;
+    let saved = held.checkpoints.iter().map(|checkpoint| checkpoint.cutoff).find(|&cutoff| cutoff < before);
+    for cutoff in [before].into_iter().chain(saved) {
+        let plan = Plan { cutoff, inheritance: None, ..history.plan()? };
+        if let Err(error) = write(history, &Archive::create(place.clone())?, plan).await {
+            eprintln!("The graph at position {cutoff}, from before a leap of stream time, cannot be kept: {error:#}");
+            continue;
         }
+        println!(
+            "Stream time leapt after position {before}. If the dates were wrong, restore the graph at position {cutoff}, \
+             which is backed up in {place}"
+        );
+        break;
     }
     Ok(())
 }
