@@ -193,6 +193,11 @@ impl Publisher {
     pub fn check_replaced(&self, staged: &Published) -> Option<Digests> {
         let cutoff = staged.summary.stamp.cutoff;
         let replaced = self.completed.as_ref().filter(|completed| completed.summary.stamp.cutoff == cutoff)?;
+        // The share of a worker that has been lost since would be missing from the sum.
+        let [before, now] = [&replaced.table, &staged.table].map(|table| &table.layout().epoch);
+        if before.ranks().any(|rank| !now.has_rank(rank)) {
+            return None;
+        }
         let digests = share_of_digests(&replaced.table, self.rank);
         if replaced.proof().has_layout_of(staged.proof()) && digests != share_of_digests(&staged.table, self.rank) {
             tracing::error!(cutoff, "the results that this worker served differ from those computed from scratch");
