@@ -58,7 +58,9 @@ impl ZoneLayout {
             logs.push(host.runtime.within(PROBE_LIMIT, log.copies()).await.flatten().unwrap_or_else(unknown));
         }
         let replicas = control.read(|state| {
-            let serving = state.epochs().filter(|epoch| !epoch.is_shadow && state.is_in_step(epoch.replica));
+            let serving = state
+                .epochs()
+                .filter(|epoch| !state.replica(epoch.replica).is_shadow() && state.is_in_step(epoch.replica));
             serving.map(|epoch| epoch.members.iter().map(|member| member.zone.clone()).collect()).collect()
         });
         Self { logs, witnesses_listed: listed.len(), witnesses: witnesses.into_iter().flatten().collect(), replicas }

@@ -110,7 +110,11 @@ async fn verify_replica(
         // All of the superstep is downloaded before the long replay, so that it is pinned only briefly.
         let observed = observe(&client, catalog, status, replica, wanted).await?;
         let later = client.status(Wanted::LATEST).await?.value;
-        ensure!(later.programs == status.programs, "the cluster's programs changed meanwhile; try again");
+        // Whether a program has converged is a fact about one superstep.
+        let programs = |status: &Status| {
+            Vec::from_iter(status.programs.iter().map(|it| ProgramInfo { converged: true, ..it.clone() }))
+        };
+        ensure!(programs(&later) == programs(status), "the cluster's programs changed meanwhile; try again");
         Ok((replay(&client, &held, observed.stamp.cutoff).await?, observed))
     };
     let (Replayed { graph, trusted, skipped }, observed) = holding(&client, gathering).await?;
