@@ -159,6 +159,11 @@ impl Cluster {
         epoch.ok_or_else(|| Refusal::unavailable("the cluster has not started"))
     }
 
+    /// How many losses of the update log operators have accepted, as far as this gateway has read.
+    pub fn losses_accepted(&self) -> usize {
+        self.connected().map_or(0, |reader| reader.control().read(|state| state.lost_writes().accepted_count()))
+    }
+
     /// The reader, if it has connected yet.
     pub fn connected(&self) -> Option<&Reader> {
         self.frontend.get().map(|frontend| &frontend.reader)

@@ -99,11 +99,15 @@ pub async fn reserve(
         let detail = format!("`count` must be from 1 to {RESERVED_IDS_MAX}");
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
-    let source = reserved_source(caller.name.as_deref(), &*cluster.started_epoch().await?);
+    let losses = cluster.losses_accepted();
+    let source = reserved_source(caller.name.as_deref(), &cluster).await?;
     // A reservation opens one gap, as an id above all others does.
     let intent = Intent::new(caller.name.as_deref(), [(&source, u64::MAX..=u64::MAX)]);
     let logged =
         change_source(&writes, &caller, intent, SourceChange::Reserve { source: source.clone(), count }).await?;
+    if cluster.losses_accepted() != losses {
+        return Err(Refusal::unavailable("the update log has lost writes meanwhile"));
+    }
     Ok(Json(ReservedIds { source, first_seq: reserved_ids(logged.position, count).start }))
 }
 

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use axum::http::StatusCode;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Record, Source, SourceChange, reserved_ids};
-use tidewater_protocol::epoch::Epoch;
 
 use crate::cluster::Cluster;
 use crate::refusal::Refusal;
@@ -17,18 +16,20 @@ pub(super) const RESERVED_PREFIX: &str = "reserved:";
 
 /// The source under which ids are reserved for the token of this name.
 ///
-/// Reserved ids follow from positions, which a restored cluster uses again. But it does so in epochs of its own.
-pub fn reserved_source(token: Option<&str>, epoch: &Epoch) -> Source {
-    Source::new(reserved_prefix(token) + &epoch_suffix(epoch)).expect("the name is short and plain")
+/// Reserved ids follow from positions, which are used again after a restore or an accepted loss. So each of those gives
+/// another source.
+pub async fn reserved_source(token: Option<&str>, cluster: &Cluster) -> Result<Source, Refusal> {
+    Ok(Source::new(reserved_prefix(token) + &present_suffix(cluster).await?).expect("the name is short and plain"))
 }
 
 pub(super) fn reserved_prefix(token: Option<&str>) -> String {
     format!("{RESERVED_PREFIX}{:.16}:", Digest::of(token.unwrap_or_default().as_bytes()))
 }
 
-fn epoch_suffix(epoch: &Epoch) -> String {
+async fn present_suffix(cluster: &Cluster) -> Result<String, Refusal> {
+    let nonce = cluster.started_epoch().await?.nonce;
     // The nonce itself would give away the secret by which vertices are placed.
-    format!("{:.16}", Digest::of(&epoch.nonce.to_le_bytes()))
+    Ok(format!("{:.16}", Digest::of(&nonce.wrapping_add(cluster.losses_accepted() as u64).to_le_bytes())))
 }
 
 /// What a record makes seen in reserved sources.
@@ -73,7 +74,7 @@ impl ReservedUse {
         if self.highest.is_empty() {
             return Ok(());
         }
-        let present = epoch_suffix(&*cluster.started_epoch().await?);
+        let present = present_suffix(cluster).await?;
         let checked = self.highest.iter().filter(|(source, _)| self.is_closing || source.as_str().ends_with(&present));
         let Some((source, &seq)) = checked.max_by_key(|(_, seq)| **seq) else { return Ok(()) };
         let first_after = |position: u64| reserved_ids(position + 1, 0).start;
