@@ -36,13 +36,19 @@ pub async fn join(site: &Site, control: &Control) -> Result<(), SiteError> {
     await_admission(control, |logged| site.resembles(logged)).await
 }
 
-/// The same for a coordinator, whose site the cluster has from then on. Of two on blank logs, the first wins.
+/// The same for a coordinator. Blank logs get its site, and of two the first wins.
 pub async fn settle(site: &Site, control: &Control) -> Result<(), SiteError> {
-    settle_if(site, control, |logged| site.resembles(logged)).await
+    enter(site, control, |logged| site.resembles(logged)).await
 }
 
-/// The same for one that knows better than by the coordinators which logged site `is_own`.
+/// The same for whoever starts all nodes, and knows better than by the coordinators which logged site `is_own`. The
+/// cluster has its site from then on.
 pub async fn settle_if(site: &Site, control: &Control, is_own: impl Fn(&Site) -> bool) -> Result<(), SiteError> {
+    enter(site, control, is_own).await?;
+    Ok(impose(site, control).await?)
+}
+
+async fn enter(site: &Site, control: &Control, is_own: impl Fn(&Site) -> bool) -> Result<(), SiteError> {
     if control.read(|state| state.site().is_none()) {
         mark(site, control).await;
         control.propose(&ControlRecord::Settle(site.clone())).await?;
@@ -51,7 +57,7 @@ pub async fn settle_if(site: &Site, control: &Control, is_own: impl Fn(&Site) ->
     if control.read(|state| state.site() != Some(site)) {
         mark(site, control).await;
     }
-    Ok(impose(site, control).await?)
+    Ok(())
 }
 
 /// Until the first checkpoint, nothing else in the store shows that it is the cluster's. A store that is out, or that
@@ -149,6 +155,7 @@ mod tests {
             let adoption = adoption_key(own.read(|state| state.cluster()).unwrap());
             elsewhere.store.put(&adoption, "".into()).await.unwrap();
             settle(&moved, &other).await.unwrap();
+            settle_if(&moved, &other, |_| false).await.unwrap();
             assert_eq!(other.read(|state| state.site().cloned()), Some(moved));
         });
     }

@@ -67,6 +67,14 @@ impl FailureDetector {
         }
     }
 
+    pub(crate) fn set_failure_timeout(&mut self, failure_timeout: Duration) {
+        self.failure_timeout = failure_timeout;
+    }
+
+    pub(crate) fn listen_anew(&mut self, now: Duration) {
+        self.listening_since = now;
+    }
+
     pub(crate) fn failure_timeout(&self) -> Duration {
         self.failure_timeout
     }

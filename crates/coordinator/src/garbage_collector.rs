@@ -96,7 +96,8 @@ impl<'a> GarbageCollector<'a> {
             self.trim_updates(&state, margin).await?;
         }
         self.chunks.run(self.control, &state, self.updates_trimmed).await?;
-        let kept = state.checkpoints().chain(state.held_checkpoints()).flat_map(|it| [it.epoch.number, it.base]);
+        let kept = state.checkpoints().chain(state.held_checkpoints()).chain(state.reserved_checkpoints());
+        let kept = kept.flat_map(|it| [it.epoch.number, it.base]);
         let (kept, now) = (kept.chain([state.epoch_number()]).collect(), self.host.runtime.now());
         if self.collected.as_ref().is_none_or(|(then_kept, then)| *then_kept != kept || now >= *then + RELISTING) {
             if let Err(error) = self.collect(&state).await {
@@ -141,7 +142,8 @@ impl<'a> GarbageCollector<'a> {
         for epoch in state.epochs().filter(|epoch| has_stopped.get(epoch.replica) == Some(&true)) {
             let since = before.get(&epoch.number).copied().unwrap_or(now);
             self.down.insert(epoch.number, since);
-            if now - since >= margin.max(DOWNTIME_MIN) && state.may_release(epoch.replica) {
+            let is_due = now - since >= margin.max(DOWNTIME_MIN) && state.may_release(epoch.replica);
+            if is_due && can_recover(self.control, state, |lender| state.is_in_step(lender)).await {
                 tracing::info!(epoch.replica, "no longer keeping the log for a replica that stays down");
                 self.control.propose(&ControlRecord::Release { epoch: epoch.number }).await?;
             }
@@ -160,7 +162,7 @@ impl<'a> GarbageCollector<'a> {
     async fn trim_updates(&mut self, state: &ControlState, margin: Duration) -> Result<(), CoordinatorError> {
         // Each replica must be able to recover by itself, so one that has no point holds all of the log.
         let points = state.replicas().iter().filter(|it| it.holds_log()).map(|it| it.trim_point().unwrap_or(0));
-        let point = points.min().unwrap_or(0);
+        let point = points.chain(state.reserved_checkpoints().map(|reserved| reserved.cutoff)).min().unwrap_or(0);
         // Until the log has been trimmed, a cluster goes on with a store that has lost its checkpoints.
         if point > self.updates_trimmed && !self.finds_checkpoints(state).await {
             return Ok(());
@@ -175,31 +177,35 @@ impl<'a> GarbageCollector<'a> {
         let (revision, due) = self.control.read(|state| (state.retention().revision(), state.retention().due()));
         self.counted = Some((revision, self.host.runtime.now()));
         let needed = due.min(point).min(state.held_position().unwrap_or(point));
-        if needed > self.updates_trimmed && can_recover(self.control, state).await {
+        if needed > self.updates_trimmed && can_recover(self.control, state, |_| true).await {
             trim(&*self.host.updates, needed, &mut self.updates_trimmed).await;
         }
         Ok(())
     }
 }
 
-/// Whether the store lists every base and delta of some checkpoint of each replica. A copy that was made in part, or a
-/// store that has been exchanged and put back, may have a checkpoint's first and last objects and lack those between.
-async fn can_recover(control: &Control, state: &ControlState) -> bool {
-    let listing = control.host().store.list(FOLDER).await;
-    let listed = BTreeSet::from_iter(listing.iter().flatten());
-    let is_whole = |kept: &Checkpoint| kept.first_names().iter().all(|name| listed.contains(&kept.key_of(name)));
-    let mut replicas = state.replicas().iter().filter(|replica| replica.holds_log());
-    let can_recover = replicas.all(|replica| replica.checkpoints.iter().any(is_whole));
+/// Whether the store lists every object of some checkpoint of each replica that `counts`. A copy that was made in part,
+/// or a store that has been exchanged and put back, may have a checkpoint's first and last objects and lack any other.
+async fn can_recover(control: &Control, state: &ControlState, counts: impl Fn(usize) -> bool) -> bool {
+    let listed = match control.host().store.list(FOLDER).await {
+        Ok(keys) => BTreeSet::from_iter(keys),
+        Err(error) => {
+            tracing::warn!("could not trim the logs: the checkpoints cannot be listed: {error}");
+            return false;
+        }
+    };
+    let is_whole = |kept: &Checkpoint| state.base_parts(kept).is_some_and(|parts| kept.is_whole_in(&listed, parts));
+    let replicas = state.replica_numbers().filter(|&number| counts(number)).map(|number| state.replica(number));
+    let mut holders = replicas.filter(|replica| replica.holds_log());
+    let Some(lacking) = holders.find(|replica| !replica.checkpoints.iter().any(is_whole)) else { return true };
     // An append may have held this run up for so long that another coordinator has collected these checkpoints.
     let is_current = control.read(|latest| latest.checkpoints().eq(state.checkpoints()));
-    match &listing {
-        Err(error) => tracing::warn!("could not trim the logs: the checkpoints cannot be listed: {error}"),
-        Ok(_) if !can_recover && is_current => {
-            tracing::warn!("the log is not trimmed until the store has a whole checkpoint")
-        }
-        Ok(_) => {}
+    // A store with nothing of them has been exchanged since its check, and the next check says so.
+    let has_trace = |kept: &Checkpoint| kept.first_names().iter().any(|name| listed.contains(&kept.key_of(name)));
+    if is_current && lacking.checkpoints.iter().any(|kept| state.base_parts(kept).is_some() && has_trace(kept)) {
+        tracing::warn!("the log is not trimmed until the store has a whole checkpoint");
     }
-    can_recover
+    false
 }
 
 /// A failure is left to the next run.
@@ -216,10 +222,12 @@ async fn trim(log: &dyn Log, position: Position, trimmed: &mut Position) {
 mod tests {
     use std::sync::Arc;
 
+    use itertools::Itertools;
     use tidewater_host::MemoryCluster;
     use tidewater_protocol::control::ReplicaState;
     use tidewater_protocol::epoch::Epoch;
     use tidewater_protocol::settings::Settings;
+    use tidewater_protocol::store::checkpoint_keys::{Kind, name};
 
     use super::*;
 
@@ -234,26 +242,34 @@ mod tests {
     }
 
     #[test]
-    fn the_log_is_not_trimmed_into_a_store_that_lacks_a_delta_of_every_checkpoint() {
-        let cluster = MemoryCluster::default();
-        let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
+    fn the_log_is_not_trimmed_into_a_store_that_lacks_any_one_object_of_every_checkpoint() {
         let kept = vec![checkpoint(1, 5, 7), checkpoint(1, 1, 4)];
-        let keys = Vec::from_iter(kept.iter().flat_map(|it| it.first_names().into_iter().map(|name| it.key_of(&name))));
-        let (lost, present): (Vec<_>, _) = keys.iter().partition(|key| key.contains("/2.") || key.contains("/6."));
+        let [newer, older] = [&kept[0], &kept[1]].map(|kept| {
+            let later_parts = [1, 2].map(|part| name(kept.base, Kind::Base(0, part)));
+            Vec::from_iter(kept.first_names().iter().chain(&later_parts).map(|name| kept.key_of(name)))
+        });
         let replica =
             ReplicaState { epoch: Some(Arc::clone(&kept[0].epoch)), checkpoints: kept, ..ReplicaState::default() };
-        let state = ControlState::default().assuming_replicas(vec![replica]);
-        cluster.block_on(async {
-            let control = Control::connect(&host).await.unwrap();
-            let mut collector = GarbageCollector::new(&host, &control, &witness);
-            for (arrivals, trimmed) in [(&present[..], 0), (&lost[..1], 104)] {
-                for key in arrivals {
-                    host.store.put(key, "".into()).await.unwrap();
+        let mut state = ControlState::default().assuming_replicas(vec![replica]);
+        for base in [1, 5] {
+            state.apply(base, ControlRecord::BaseParts { epoch: 1, base, parts: 3 });
+        }
+        for lost in newer.iter().cartesian_product(&older) {
+            let cluster = MemoryCluster::default();
+            let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
+            let present = Vec::from_iter(newer.iter().chain(&older).filter(|&key| key != lost.0 && key != lost.1));
+            cluster.block_on(async {
+                let control = Control::connect(&host).await.unwrap();
+                let mut collector = GarbageCollector::new(&host, &control, &witness);
+                for (arrivals, trimmed) in [(present, 0), (vec![lost.0], 104)] {
+                    for key in arrivals {
+                        host.store.put(key, "".into()).await.unwrap();
+                    }
+                    collector.trim_updates(&state, Duration::ZERO).await.unwrap();
+                    assert_eq!(collector.updates_trimmed, trimmed, "without {lost:?}");
                 }
-                collector.trim_updates(&state, Duration::ZERO).await.unwrap();
-                assert_eq!(collector.updates_trimmed, trimmed);
-            }
-        });
+            });
+        }
     }
 
     #[test]

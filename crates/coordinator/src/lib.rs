@@ -24,6 +24,7 @@ mod repairing;
 mod resizing;
 mod roster;
 mod service;
+mod settings;
 mod witness;
 mod worker_pool;
 
@@ -33,7 +34,6 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::select_all;
-use itertools::Itertools;
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Appends;
@@ -41,12 +41,15 @@ use tidewater_cluster::store::SharedStore;
 use tidewater_host::{Address, Host, LogError, Service, race};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Record, Time};
-use tidewater_protocol::control::{Configuration, ControlRecord, ControlState, REPLICAS_MAX, Role};
+use tidewater_protocol::control::{
+    Configuration, ControlRecord, ControlState, Declaration, REPLICAS_MAX, Role, Start, Supervision,
+};
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
 use tidewater_protocol::settings::Settings;
+use tidewater_protocol::site::Site;
 use tidewater_protocol::term::{Amendment, Term};
 
 use crate::backoff::Backoff;
@@ -56,6 +59,7 @@ use crate::meeting_scheduler::MeetingScheduler;
 use crate::membership::{Decision, Membership};
 use crate::roster::Target;
 use crate::service::CoordinatorState;
+use crate::settings::Policy;
 use crate::witness::Witness;
 use crate::worker_pool::WorkerPool;
 
@@ -63,7 +67,7 @@ use crate::worker_pool::WorkerPool;
 /// its waits again. So that must be a few ticks, or no wait would ever end.
 pub const FAILURE_TIMEOUT_MIN: Duration = TICK.saturating_mul(10);
 
-/// A coordinator's configuration.
+/// A coordinator's configuration. What concerns the whole cluster counts only if it differs from that of its last start.
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
     /// Where the other coordinators reach it.
@@ -172,7 +176,7 @@ pub struct Coordinator {
     host: Host,
     config: CoordinatorConfig,
     /// The part of it that goes into the control log.
-    configuration: Configuration,
+    start: Start,
     state: Arc<CoordinatorState>,
     created: Duration,
 }
@@ -184,10 +188,19 @@ impl Coordinator {
         assert!(config.failure_timeout >= FAILURE_TIMEOUT_MIN, "the failure timeout is too short");
         let (host, appends) = Appends::observe(host);
         let witness = Witness::new(config.seed, config.address.clone());
-        let state = Arc::new(CoordinatorState::new(&host, appends, witness, &config));
-        let CoordinatorConfig { settings, replicas, programs_as_written, .. } = config.clone();
+        let CoordinatorConfig { settings, replicas, programs_as_written, failure_timeout, repairs, .. } =
+            config.clone();
+        let supervision = Supervision { workers: config.expected_workers, failure_timeout, repairs };
+        let state = Arc::new(CoordinatorState::new(&host, appends, witness, &config, Policy { replicas, supervision }));
         let configuration = Configuration { settings, replicas, programs_as_written };
-        Self { created: host.runtime.now(), host, config, configuration, state }
+        let start = Start { coordinator: config.address.clone(), configuration, supervision, site: None };
+        Self { created: host.runtime.now(), host, config, start, state }
+    }
+
+    /// The same coordinator, with the list of coordinators and the store that its settings name.
+    pub fn at_site(mut self, site: Site) -> Self {
+        self.start.site = Some(site);
+        self
     }
 
     /// What to serve at the coordinator's address.
@@ -221,15 +234,26 @@ impl Coordinator {
 
     async fn coordinate(&self) -> Result<Infallible, CoordinatorError> {
         let control = &Control::connect(&self.host).await?;
-        self.check_window(control)?;
+        settings::check_window(control, &self.start)?;
         provenance::check(&self.host, control).await?;
-        self.note_promoted_programs(control);
+        control.read(|state| settings::explain(state, &self.start));
+        let is_replaced = control.read(|state| state.has_replaced(&self.start));
+        if !is_replaced {
+            settings::ask_for(control, &self.start).await?;
+        }
+        self.adopt_policy(control);
         let store = &self.state.connect(control);
-        let deciding =
-            select_all((0..self.state.replicas()).map(|replica| Box::pin(self.decide_epochs(control, replica))));
-        let deciding = race(async { deciding.await.0 }, race(self.notice_own_pauses(), self.try_failed_logs()));
-        let probing =
-            Box::pin(prober::keep_probing(control, &self.state, || self.config.repairs && self.is_active(control)));
+        let returning = async {
+            if is_replaced {
+                settings::await_recall(control, &self.start).await;
+                settings::ask_for(control, &self.start).await?;
+            }
+            std::future::pending().await
+        };
+        let deciding = race(Box::pin(self.decide_by_logged_policy(control)), Box::pin(returning));
+        let deciding = race(deciding, race(self.notice_own_pauses(), self.try_failed_logs()));
+        let is_probing = || self.state.policy().supervision.repairs && self.is_active(control);
+        let probing = Box::pin(prober::keep_probing(control, &self.state, is_probing));
         let deciding = race(deciding, async { Ok(probing.await) });
         let meetings = &Mutex::default();
         let deciding =
@@ -246,22 +270,39 @@ impl Coordinator {
         control.read(|state| state.coordinator() == Some(&self.config.address))
     }
 
-    fn check_window(&self, control: &Control) -> Result<(), CoordinatorError> {
-        let configured = self.config.settings.window;
-        let restored = |state: &ControlState| state.restoration().map(|restoration| restoration.window);
-        match control.read(|state| state.cluster_settings().map(|cluster| cluster.window).or(restored(state))) {
-            Some(logged) if logged != configured => Err(CoordinatorError::WindowChanged { logged, configured }),
-            _ => Ok(()),
+    fn adopt_policy(&self, control: &Control) {
+        control.read(|state| self.state.adopt(Policy::of(state, &self.start), state.replicas().len()));
+    }
+
+    /// Decides for every replica, and begins anew whenever the cluster is given another policy.
+    async fn decide_by_logged_policy(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
+        let at_start = control.read(|state| (state.epoch_number(), state.declared()));
+        let mut since = self.created;
+        loop {
+            let decide = |replica| Box::pin(self.decide_epochs(control, replica, since, at_start));
+            let deciding = select_all((0..self.state.replicas()).map(decide));
+            let policy = self.state.policy();
+            let change = control.until(|state| (Policy::of(state, &self.start) != policy).then_some(()));
+            race(change.err_into(), async { deciding.await.0.map(|never| match never {}) }).await?;
+            self.adopt_policy(control);
+            since = self.host.runtime.now();
         }
     }
 
-    async fn decide_epochs(&self, control: &Control, replica: usize) -> Result<Infallible, CoordinatorError> {
+    /// `at_start` is how far the cluster had come when this coordinator first looked.
+    async fn decide_epochs(
+        &self,
+        control: &Control,
+        replica: usize,
+        since: Duration,
+        at_start: (u64, Declaration),
+    ) -> Result<Infallible, CoordinatorError> {
         let (runtime, mut backoff) = (&self.host.runtime, Backoff::default());
-        let is_wanted = replica < self.config.replicas;
-        let replicas = if is_wanted { self.config.replicas } else { self.state.replicas() };
-        let target = Target { replicas, workers: self.config.expected_workers };
-        let mut membership = Membership::new(replica, target, self.created).with_repairs(self.config.repairs);
-        let at_start = control.read(|state| (state.epoch_number(), state.declared()));
+        let Policy { replicas: wanted, supervision } = self.state.policy();
+        let is_wanted = replica < wanted;
+        let replicas = if is_wanted { wanted } else { self.state.replicas() };
+        let target = Target { replicas, workers: supervision.workers };
+        let mut membership = Membership::new(replica, target, since).with_repairs(supervision.repairs);
         loop {
             runtime.within(TICK, self.state.await_loss()).await;
             if !is_wanted && control.read(|state| replica >= state.replicas().len()) {
@@ -271,7 +312,11 @@ impl Coordinator {
             if !self.is_active(control) || !backoff.allows(runtime.now()) {
                 continue;
             }
-            if !self.configure(control).await? || !(is_wanted || self.have_wanted_replicas_stopped(control)) {
+            if wanted == 1 {
+                settings::check_replicas(control, &self.start)?;
+            }
+            let is_configured = control.read(|state| state.configured().is_some());
+            if !is_configured || !(is_wanted || self.have_wanted_replicas_stopped(control)) {
                 continue;
             }
             let (newest, epoch, decision) = control.read(|state| {
@@ -287,10 +332,15 @@ impl Coordinator {
                 Decision::Claim { .. } | Decision::Amend(_) if !self.state.witness().trusts_control_log() => {}
                 Decision::Claim { .. } if control.read(|state| state.lost_writes().halt().is_some()) => {}
                 Decision::Claim { members, reason } => {
+                    let Some(is_start) = control.read(|state| self.is_start(state, replica, at_start)) else {
+                        continue;
+                    };
                     tracing::info!(epoch = newest + 1, replica, workers = members.len(), "claiming an epoch: {reason}");
                     let claim = control.read(|state| self.claim(state, newest + 1, replica, members, reason));
-                    let is_idle = control.read(|state| (state.epoch_number(), state.declared()) == at_start);
-                    self.leap(control, &claim, is_idle).await?;
+                    let now = self.state.present(replica, &claim.members).unwrap_or_default();
+                    if let Some(record) = control.read(|state| state.renumbering(&claim, is_start, now)) {
+                        control.propose(&record).await?;
+                    }
                     control.propose(&ControlRecord::Claim(Arc::new(claim))).await?;
                     // A claim that lost its number to another replica's is made again at once.
                     if control
@@ -321,51 +371,25 @@ impl Coordinator {
         }
     }
 
-    /// Has an epoch that is about to be claimed number its supersteps from the present, if no other replica is running.
-    /// Among replicas that ends the others' epochs, so the cluster must have been idle since this coordinator started.
-    async fn leap(&self, control: &Control, claim: &Epoch, is_idle: bool) -> Result<(), ControlError> {
-        let has_all_stopped = || control.read(|state| self.state.stopped(state)).into_iter().all(|stopped| stopped);
-        let is_due = claim.number > 1 && (claim.replicas == 1 || (is_idle && has_all_stopped()));
-        match self.state.present(claim.replica, &claim.members).filter(|_| is_due) {
-            Some(present) => {
-                control.propose(&ControlRecord::Leap { epoch: claim.number, present: present.as_micros() as u64 }).await
-            }
-            None => Ok(()),
+    /// Whether a claim for this replica starts the whole cluster, so that numbers leap. That ends the other replicas'
+    /// epochs, so nothing must have happened since this coordinator started. `None` until it knows whether those run.
+    fn is_start(&self, state: &ControlState, replica: usize, at_start: (u64, Declaration)) -> Option<bool> {
+        let stopped = self.state.stopped(state);
+        let mut others = (0..stopped.len()).filter(|&other| other != replica && !stopped[other]).peekable();
+        match others.peek() {
+            _ if (state.epoch_number(), state.declared()) != at_start => Some(false),
+            None => Some(stopped.get(replica) != Some(&false)),
+            Some(_) => others.any(|other| self.state.is_at_work(state, other)).then_some(false),
         }
     }
 
     /// If so, a replica that is to be dropped is all that the cluster has, and must still recover from its faults.
     fn have_wanted_replicas_stopped(&self, control: &Control) -> bool {
-        control.read(|state| self.state.stopped(state)).into_iter().take(self.config.replicas).all(|stopped| stopped)
-    }
-
-    /// Logs this coordinator's settings, unless they are the cluster's already. Returns whether they are now.
-    async fn configure(&self, control: &Control) -> Result<bool, CoordinatorError> {
-        let is_logged = |state: &ControlState| state.configured() == Some(&self.configuration);
-        let term = control.read(|state| state.term());
-        if self.config.replicas == 1 && !control.read(ControlState::may_go_alone) {
-            return Err(CoordinatorError::LoneReplicaDisputed);
-        }
-        if !control.read(is_logged) && self.is_active(control) {
-            self.check_window(control)?;
-            let configuration = Box::new(self.configuration.clone());
-            control.propose(&ControlRecord::Configure { term, configuration }).await?;
-        }
-        Ok(control.read(is_logged))
-    }
-
-    fn note_promoted_programs(&self, control: &Control) {
-        control.read(|state| {
-            let is_known =
-                state.configured().is_some_and(|it| it.programs_as_written == self.config.programs_as_written);
-            let configured = state.with_switches_kept(self.config.settings.programs.clone());
-            if is_known && state.served().trial.is_none() && state.served().programs != configured {
-                let served = state.served().programs.iter().format(", ");
-                tracing::info!(
-                    "the settings ask for nothing new, so the programs and the model that were served stay: {served}"
-                );
-            }
-        });
+        control
+            .read(|state| self.state.stopped(state))
+            .into_iter()
+            .take(self.state.policy().replicas)
+            .all(|stopped| stopped)
     }
 
     fn claim(&self, state: &ControlState, number: u64, replica: usize, members: Vec<Member>, reason: String) -> Epoch {
@@ -379,7 +403,7 @@ impl Coordinator {
             is_shadow,
             is_voluntary: self.state.stopped(state).get(replica) == Some(&false)
                 && state.required_change(replica).is_none(),
-            is_repairable: self.config.repairs && replicas == 1,
+            is_repairable: self.state.policy().supervision.repairs && replicas == 1,
             nonce: mix_all([self.config.seed, number]),
             // It is kept, so that vertices which were placed at their homes are still there after a recovery.
             home_key: state.newest_epoch().map_or(self.config.seed, |epoch| epoch.home_key),
@@ -400,7 +424,7 @@ impl Coordinator {
         loop {
             runtime.sleep(MEETING_TICK).await;
             let is_due = |state: &_| meetings.lock().is_meeting_due(state, &self.state.stopped(state), runtime.now());
-            if self.config.replicas > 1
+            if self.state.policy().replicas > 1
                 && self.is_active(control)
                 && self.state.witness().is_sound()
                 && control.read(is_due)
@@ -421,7 +445,7 @@ impl Coordinator {
         let mut refused = control.read(|state| state.refused_epochs().clone());
         loop {
             self.host.runtime.sleep(MEETING_TICK).await;
-            if self.config.replicas == 1 || !self.is_active(control) {
+            if self.state.policy().replicas == 1 || !self.is_active(control) {
                 continue;
             }
             let records = control.read(|state| {
@@ -507,7 +531,8 @@ impl Coordinator {
             });
             let listed = self.state.listed_by_workers();
             let adoption = listed.and_then(|listed| control.read(|state| state.adoption_of_witnesses(&listed)));
-            for record in change.into_iter().chain(adoption).filter(|_| self.is_active(control)) {
+            let need = control.read(|state| state.due_need(self.state.need(state)?));
+            for record in change.into_iter().chain(adoption).chain(need).filter(|_| self.is_active(control)) {
                 control.propose(&record).await?;
             }
         }

@@ -65,6 +65,15 @@ pub(crate) mod node {
     pub(crate) const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 }
 
+pub(crate) mod settings {
+    use super::Duration;
+
+    /// How long a coordinator that was replaced waits for the others' answers, and between its questions.
+    pub(crate) const ROLL_CALL_LIMIT: Duration = Duration::from_secs(1);
+    /// Its successors must all be gone for this long, which is more than a restart of them takes.
+    pub(crate) const DESERTION: Duration = Duration::from_secs(10);
+}
+
 pub(crate) mod meeting_scheduler {
     use super::Duration;
 
@@ -158,6 +167,8 @@ pub(crate) mod witness_disk {
     use super::Duration;
 
     pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+    /// How much of what it has had to read again goes into one sync.
+    pub(crate) const BACKFILL_BYTES: usize = 16 << 20;
     pub(crate) const TRIM_INTERVAL: Duration = Duration::from_secs(5);
 }
 

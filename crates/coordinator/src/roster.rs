@@ -94,6 +94,11 @@ impl<'a> Roster<'a> {
     /// Whether an epoch of so many workers may begin. Workers that would be full at once are better than no results,
     /// but they are not better than another replica's.
     pub(crate) fn can_hold(&self, count: usize) -> bool {
+        // After a restart of every node only the control log knows. An operator who wants fewer workers may try them.
+        let is_forgotten = count < self.members().len().min(self.wanted()) && self.pool.need(self.members()).is_none();
+        if is_forgotten && !self.pool.can_meet(self.state.need(), count, self.now) {
+            return false;
+        }
         if self.is_covered() { self.has_room(count) } else { self.pool.has_memory(self.members(), count, 100) }
     }
 

@@ -14,13 +14,14 @@ use tidewater_cluster::log::{Appends, is_free_of};
 use tidewater_cluster::store::SharedStore;
 use tidewater_host::{Address, Host, LogName, Service, Watched};
 use tidewater_protocol::anchor::Objection;
-use tidewater_protocol::control::{ControlState, EpochAssignment, REPLICAS_MAX, WorkerStatus, WorkerStatuses};
+use tidewater_protocol::control::{ControlState, EpochAssignment, Need, REPLICAS_MAX, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::messages::{Heartbeat, HeartbeatReply, Standing, ToCoordinator};
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::store::{Vote, Voters};
 
 use crate::limits::service::FOREIGN_STORE_MEMORY;
+use crate::settings::Policy;
 use crate::witness::Witness;
 use crate::worker_pool::WorkerPool;
 use crate::{CoordinatorConfig, CoordinatorVitals};
@@ -34,9 +35,7 @@ pub(crate) struct CoordinatorState {
     appends: Appends,
     machine: String,
     zone: Option<String>,
-    heartbeat_hold: Duration,
-    workers_wanted: usize,
-    replicas_wanted: usize,
+    policy: Mutex<Policy>,
     /// More than are wanted, while the cluster still has some that are to be dropped.
     replicas: AtomicUsize,
     /// By replica. Each hears every worker of a wanted replica, since an idle one may stand in anywhere.
@@ -54,18 +53,21 @@ pub(crate) struct CoordinatorState {
 }
 
 impl CoordinatorState {
-    pub(crate) fn new(host: &Host, appends: Appends, witness: Witness, config: &CoordinatorConfig) -> Self {
-        let CoordinatorConfig { replicas, expected_workers, failure_timeout, .. } = *config;
-        let pool = |replica| Mutex::new(WorkerPool::new(replica, failure_timeout, host.runtime.now()));
+    pub(crate) fn new(
+        host: &Host,
+        appends: Appends,
+        witness: Witness,
+        config: &CoordinatorConfig,
+        policy: Policy,
+    ) -> Self {
+        let pool = |replica| Mutex::new(WorkerPool::new(replica, config.failure_timeout, host.runtime.now()));
         Self {
             host: host.clone(),
             appends,
             machine: config.machine.clone(),
             zone: config.zone.clone(),
-            heartbeat_hold: failure_timeout / HEARTBEATS_PER_TIMEOUT,
-            workers_wanted: replicas * expected_workers,
-            replicas_wanted: replicas,
-            replicas: replicas.into(),
+            policy: Mutex::new(policy),
+            replicas: policy.replicas.into(),
             pools: (0..REPLICAS_MAX).map(pool).collect(),
             foreign_stores: Mutex::default(),
             witness,
@@ -79,9 +81,28 @@ impl CoordinatorState {
     /// From now on it answers from this view of the control log. Returns the store, as checked against that.
     pub(crate) fn connect(&self, control: &Control) -> Arc<SharedStore> {
         let store = Arc::new(SharedStore::following(&self.host, control));
-        self.replicas.store(control.read(|state| state.replicas().len()).max(self.replicas_wanted), Ordering::Relaxed);
         *self.connected.lock() = Some((control.clone(), Arc::clone(&store)));
         store
+    }
+
+    /// From now on it goes by this policy, in a cluster that has so many replicas.
+    pub(crate) fn adopt(&self, policy: Policy, present_replicas: usize) {
+        let (replicas, timeout) = (present_replicas.max(policy.replicas), policy.supervision.failure_timeout);
+        let has_heard_all = policy.replicas <= self.policy().replicas && replicas <= self.replicas();
+        *self.policy.lock() = policy;
+        self.replicas.store(replicas, Ordering::Relaxed);
+        for replica in 0..REPLICAS_MAX {
+            self.with_pool(replica, |pool, now| {
+                pool.set_failure_timeout(timeout);
+                if !has_heard_all {
+                    pool.listen_anew(now);
+                }
+            });
+        }
+    }
+
+    pub(crate) fn policy(&self) -> Policy {
+        *self.policy.lock()
     }
 
     /// How many replicas it looks after.
@@ -115,7 +136,7 @@ impl CoordinatorState {
 
     /// How long apart a worker's heartbeats are.
     pub(crate) fn heartbeat_hold(&self) -> Duration {
-        self.heartbeat_hold
+        self.policy().supervision.failure_timeout / HEARTBEATS_PER_TIMEOUT
     }
 
     /// Notes that probes have found these workers of a lone replica lost, and has that decided on at once.
@@ -137,8 +158,11 @@ impl CoordinatorState {
 
     /// Whether no replica is at work.
     pub(crate) fn is_none_at_work(&self, state: &ControlState) -> bool {
-        !(0..self.replicas())
-            .any(|replica| self.with_pool(replica, |pool, now| pool.is_at_work(state.replica(replica), now)))
+        !(0..self.replicas()).any(|replica| self.is_at_work(state, replica))
+    }
+
+    pub(crate) fn is_at_work(&self, state: &ControlState, replica: usize) -> bool {
+        self.with_pool(replica, |pool, now| pool.is_at_work(state.replica(replica), now))
     }
 
     /// The coordinators in the settings of the first worker that it hears.
@@ -153,6 +177,12 @@ impl CoordinatorState {
             let times = Vec::from_iter(heartbeats.map(|heartbeat| heartbeat.unix_time).sorted());
             times.get(times.len().checked_sub(1)? / 2).copied()
         })
+    }
+
+    /// What the graph needs, as the first replica that is in step has it.
+    pub(crate) fn need(&self, state: &ControlState) -> Option<Need> {
+        let mut in_step = (0..self.replicas()).filter(|&replica| state.is_in_step(replica));
+        in_step.find_map(|replica| self.with_pool(replica, |pool, _| pool.need(state.replica(replica).members())))
     }
 
     /// What to tell operators.
@@ -218,9 +248,9 @@ impl CoordinatorState {
     async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
         let Heartbeat { member, own_replica, replica: last, .. } = &heartbeat;
         self.foreign_stores.lock().remove(&member.name);
-        let own = own_replica.unwrap_or(0);
+        let (own, wanted) = (own_replica.unwrap_or(0), self.policy().replicas);
         if own < self.replicas() {
-            for replica in (if own < self.replicas_wanted { 0 } else { self.replicas_wanted })..self.replicas() {
+            for replica in (if own < wanted { 0 } else { wanted })..self.replicas() {
                 self.with_pool(replica, |pool, now| pool.hear(heartbeat.clone(), now));
             }
         }
@@ -238,7 +268,7 @@ impl CoordinatorState {
             let Some(control) = control else { return std::future::pending().await };
             control.until_claimed(newer).await
         };
-        let assignment = self.host.runtime.within(self.heartbeat_hold, newer).await;
+        let assignment = self.host.runtime.within(self.heartbeat_hold(), newer).await;
         let is_trial_wanted =
             *last < self.replicas() && self.with_pool(*last, |pool, now| pool.detector().are_supersteps_slow(now));
         HeartbeatReply { assignment, is_trial_wanted }
@@ -281,7 +311,10 @@ impl Service for CoordinatorState {
                 ToCoordinator::IsFreeOf { fault, reply } => reply.with(is_free_of(&self.host, fault).await),
                 ToCoordinator::Zone { reply } => reply.with(self.zone.clone()),
                 ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
-                ToCoordinator::WorkersWanted { reply } => reply.with(self.workers_wanted),
+                ToCoordinator::WorkersWanted { reply } => {
+                    let Policy { replicas, supervision } = self.policy();
+                    reply.with(replicas * supervision.workers)
+                }
                 ToCoordinator::Voters { reply } => reply.with(self.control().map(|control| control.read(Voters::of))),
                 ToCoordinator::Search { search, reply } => {
                     reply.with(Vote { machine: self.machine.clone(), finding: search.run(&*self.host.store).await })

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use tidewater_protocol::control::{ControlState, ReplicaState, WorkerStatus, WorkerStatuses};
+use tidewater_protocol::control::{ControlState, Need, ReplicaState, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::messages::{Heartbeat, Trouble};
 use tidewater_protocol::sickness::{FAILED, Sickness};
@@ -48,6 +48,15 @@ impl WorkerPool {
 
     pub(crate) fn detector(&self) -> &FailureDetector {
         &self.detector
+    }
+
+    pub(crate) fn set_failure_timeout(&mut self, failure_timeout: Duration) {
+        self.detector.set_failure_timeout(failure_timeout);
+    }
+
+    /// Holds no worker's silence until now against it, since its heartbeats may have been passed over.
+    pub(crate) fn listen_anew(&mut self, now: Duration) {
+        self.detector.listen_anew(now);
     }
 
     pub(crate) fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
@@ -152,6 +161,20 @@ impl WorkerPool {
         let heartbeats = members.iter().filter_map(|member| self.detector.latest(&member.name));
         let needed = heartbeats.map(|heartbeat| heartbeat.checks.graph_percent).max().unwrap_or(0);
         count >= members.len() || needed <= percent * count as u64
+    }
+
+    /// What the graph needs, if one of `members` has a limit and has completed a superstep since it started.
+    pub(crate) fn need(&self, members: &[Member]) -> Option<Need> {
+        let heartbeats = members.iter().filter_map(|member| self.detector.latest(&member.name));
+        let needs =
+            heartbeats.filter_map(|it| Some(Need { percent: it.checks.graph_percent, limit_bytes: it.memory_limit? }));
+        needs.filter(|need| need.percent > 0).max_by_key(|need| (need.percent, std::cmp::Reverse(need.limit_bytes)))
+    }
+
+    /// Whether `count` workers could hold a graph that needs so much, if each had the highest limit of those that are heard.
+    pub(crate) fn can_meet(&self, need: Need, count: usize, now: Duration) -> bool {
+        let limit = self.detector.responsive(now).map(|heartbeat| heartbeat.memory_limit.unwrap_or(u64::MAX)).max();
+        need.percent_of(limit.unwrap_or(u64::MAX)) <= 100 * count as u64
     }
 
     /// The members that have given up the present epoch.
@@ -264,6 +287,7 @@ mod tests {
                     term: Default::default(),
                     trouble: None,
                     has_regained_object: false,
+                    memory_limit: None,
                     has_read_store: true,
                     pace,
                     checks,

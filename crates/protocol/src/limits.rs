@@ -20,6 +20,11 @@ pub(crate) mod control_compression {
     pub(crate) const BYTES_MAX: u64 = 1 << 28;
 }
 
+pub(crate) mod control_starts {
+    /// How many coordinators' last settings are remembered. Any other's next start asks for its own.
+    pub(crate) const REMEMBERED_MAX: usize = 64;
+}
+
 pub(crate) mod control_witnesses {
     /// Coordinators that have moved leave their addresses behind, so only the latest are kept.
     pub(crate) const ENROLLED_MAX: usize = 16;

@@ -99,6 +99,8 @@ pub struct Heartbeat {
     pub has_regained_object: bool,
     /// Whether it has read anything from the store in that epoch.
     pub has_read_store: bool,
+    /// Its `memory_limit` in bytes, if it has one.
+    pub memory_limit: Option<u64>,
     /// How long its supersteps are taking just now.
     pub pace: Duration,
     /// What its clock says, since 1970.

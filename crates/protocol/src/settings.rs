@@ -48,7 +48,7 @@ impl Default for Settings {
     }
 }
 
-/// The settings that hold for all replicas alike, as the active coordinator last logged them.
+/// The settings that hold for all replicas alike, as they were last logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each is described in `Settings` or `Limits`")]
 pub struct ClusterSettings {
@@ -62,11 +62,11 @@ pub struct ClusterSettings {
 }
 
 impl Settings {
-    pub(crate) fn of_cluster(&self) -> ClusterSettings {
+    /// The `running` programs need not be those that the settings name.
+    pub(crate) fn of_cluster<'a>(&self, running: impl Iterator<Item = &'a ProgramSpec>) -> ClusterSettings {
         let Self { window, trim_after, source_budgets, limits, .. } = *self;
         let Limits { snapshot_records, control_records_kept, .. } = limits;
-        let parameters =
-            self.programs.iter().flat_map(|program| &program.parameters).map(|(name, value)| (name, value));
+        let parameters = running.flat_map(|program| &program.parameters).map(|(name, value)| (name, value));
         let clock_lead_max = window.map(|window| ProgramSpec::clock_lead_max(parameters, window));
         ClusterSettings { window, clock_lead_max, trim_after, source_budgets, snapshot_records, control_records_kept }
     }

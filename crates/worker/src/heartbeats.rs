@@ -19,6 +19,7 @@ pub(crate) struct Heartbeats {
     name: String,
     build: u64,
     is_spare: bool,
+    memory_limit: Option<u64>,
     coordinators: Vec<Address>,
     status: Arc<EpochStatus>,
     checks: Arc<SelfChecks>,
@@ -32,6 +33,7 @@ impl Heartbeats {
             name: worker.config.member.name.clone(),
             build: worker.config.build,
             is_spare: worker.config.is_spare,
+            memory_limit: worker.config.memory_limit,
             coordinators: worker.config.coordinators.clone(),
             status: Arc::clone(&worker.status),
             checks: Arc::clone(checks),
@@ -53,6 +55,7 @@ impl Heartbeats {
             let heartbeat = Box::new(self.status.heartbeat(
                 self.build,
                 self.is_spare,
+                self.memory_limit,
                 self.checks.results(),
                 self.coordinators.clone(),
             ));

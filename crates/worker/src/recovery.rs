@@ -72,7 +72,7 @@ pub(crate) async fn recover(
     requests: &Arc<LeaderRequests>,
 ) -> Result<Recovered, EpochError> {
     let (host, epoch) = (peers.host().clone(), Arc::clone(peers.epoch()));
-    let kept = &control.replica(epoch.replica).checkpoints;
+    let kept = control.checkpoints_to_load(epoch.replica);
     let (loader, mut timer) = (Loader::new(&host, peers.memory()), PhaseTimer::start(&host.runtime));
     let start = |peers: &Peers, shard: Shard, sequencer| {
         let edges = shard.partition().counts().edges_out * peers.size() as u64;
@@ -91,12 +91,12 @@ pub(crate) async fn recover(
 
     // The cutoff of the newest checkpoint that may well be sound, and the object that this worker lacked of it.
     let mut passed_over = None;
-    let (mut checkpoints, mut has_store_failed) = (kept.iter(), false);
+    let (mut checkpoints, mut has_store_failed) = (kept.clone(), false);
     let (cutoff, (mut shard, leader)) = loop {
         let Some(checkpoint) = checkpoints.next() else {
             // Once the log has been trimmed, nothing else can stand in for the store, so they are all tried again.
             if has_store_failed && !is_log_whole(peers).await? {
-                (checkpoints, has_store_failed, passed_over) = (kept.iter(), false, None);
+                (checkpoints, has_store_failed, passed_over) = (kept.clone(), false, None);
                 loader.renew_patience();
                 continue;
             }

@@ -213,6 +213,7 @@ impl EpochStatus {
         &self,
         build: u64,
         is_spare: bool,
+        memory_limit: Option<u64>,
         checks: CheckResults,
         coordinators: Vec<Address>,
     ) -> Heartbeat {
@@ -227,6 +228,7 @@ impl EpochStatus {
             term: state.term,
             trouble: state.trouble.clone(),
             has_regained_object: state.has_regained_object,
+            memory_limit,
             has_read_store: state.store.as_ref().is_some_and(|store| store.has_been_read()),
             pace: state.pace.at(self.runtime.now()),
             checks: if self.has_foreign_logs() { CheckResults { logs: Some(FAILED), ..checks } } else { checks },

@@ -5,8 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_cluster::control::Control;
-use tidewater_cluster::site;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig};
 use tidewater_frontend::{Frontend, Reader};
 use tidewater_host::{Address, Host};
@@ -159,6 +157,12 @@ impl Cluster {
         self.nodes.lock()[number].role = Role::Removed;
     }
 
+    /// Has nodes that start from now on take each of these for what the other was.
+    pub(crate) fn swap_roles(&self, one: usize, other: usize) {
+        let mut nodes = self.nodes.lock();
+        (nodes[one].role, nodes[other].role) = (nodes[other].role, nodes[one].role);
+    }
+
     /// It takes effect when the node next starts.
     pub(crate) fn set_misaddressed(&self, number: usize, is_misaddressed: bool) {
         self.nodes.lock()[number].is_misaddressed = is_misaddressed;
@@ -257,11 +261,7 @@ impl Cluster {
         let coordinator = Coordinator::new(host.clone(), config.clone());
         process.listen(&config.address, coordinator.service());
         process.compute(async move {
-            let coordinating = async {
-                site::impose(&site, &Control::connect(&host).await?).await?;
-                coordinator.run().await
-            };
-            let Err(error) = coordinating.await;
+            let Err(error) = coordinator.at_site(site).run().await;
             tracing::error!("a coordinator has stopped: {error}");
         });
     }

@@ -154,6 +154,22 @@ fn a_change_of_workers_never_takes_down_the_last_replica_in_step() {
 }
 
 #[test]
+fn only_an_operator_changes_the_settings_or_the_witnesses() {
+    passes(Scenario::StaleSettings, 15, &[]);
+    passes(Scenario::ReturningCoordinator, 10, &[]);
+}
+
+#[test]
+fn a_replica_that_cannot_read_what_it_has_borrowed_recovers_from_its_own_checkpoints() {
+    passes(Scenario::BadLoan, 6, &[]);
+}
+
+#[test]
+fn a_full_run_that_is_asked_for_during_a_repair_finds_no_difference() {
+    passes(Scenario::CheckedRepair, 30, &[]);
+}
+
+#[test]
 fn no_client_notices_a_change_of_the_settings_or_of_the_number_of_replicas() {
     passes(Scenario::TakingTurns, 100, &["settings changed while running", "replicas added or dropped while running"]);
 }

@@ -349,8 +349,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "Superstep numbers have no digit for the replica",
         file: "crates/protocol/src/control/numbering.rs",
-        find: "(start + replica as u64..",
-        replace: "(start + (replica as u64).min(0)..",
+        find: "(self.first + replica as u64..",
+        replace: "(self.first + (replica as u64).min(0)..",
     },
     Bug {
         name: "A shadow is shown below its boundary",
@@ -486,15 +486,39 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "Numbers never leap",
-        file: "crates/coordinator/src/lib.rs",
-        find: "claim.number > 1 &&",
-        replace: "claim.number > 1_000 &&",
+        file: "crates/protocol/src/control/numbering.rs",
+        find: "_ => present,",
+        replace: "_ => None,",
+    },
+    Bug {
+        name: "A coordinator's every start imposes its settings",
+        file: "crates/protocol/src/control/starts.rs",
+        find: "starts.forget(|other| *other == coordinator);",
+        replace: "starts.forget(|_| true);",
+    },
+    Bug {
+        name: "A replaced coordinator brings its list back",
+        file: "crates/protocol/src/control/starts.rs",
+        find: "self.enrolled_witnesses.contains(&start.coordinator)",
+        replace: "self.enrolled_witnesses.is_empty()",
+    },
+    Bug {
+        name: "A replica gives up its own checkpoints when it borrows",
+        file: "crates/protocol/src/control/kept.rs",
+        find: "&& !state.is_shadow()",
+        replace: "&& state.is_shadow()",
+    },
+    Bug {
+        name: "A full run is compared with results that lack a lost worker's share",
+        file: "crates/compute/src/publish/publisher.rs",
+        find: "before.ranks().any(",
+        replace: "before.ranks().all(",
     },
     Bug {
         name: "The log is trimmed behind the fastest replica",
         file: "crates/coordinator/src/garbage_collector.rs",
-        find: "points.min()",
-        replace: "points.max()",
+        find: "points.chain(",
+        replace: "points.max().into_iter().chain(",
     },
     Bug {
         name: "Only the cluster's newest epoch may yet commit a checkpoint",
@@ -523,8 +547,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A superstep's number has no digit for its replica",
         file: "crates/protocol/src/control/numbering.rs",
-        find: "(start + replica as u64..",
-        replace: "(start + replica as u64 / 10..",
+        find: "(self.first + replica as u64..",
+        replace: "(self.first + replica as u64 / 10..",
     },
     Bug {
         name: "A read with no floor trusts a log's end that is not proven",

@@ -58,6 +58,7 @@ impl Scene {
             term: Default::default(),
             trouble: None,
             has_regained_object: false,
+            memory_limit: None,
             has_read_store: true,
             pace: Duration::ZERO,
             unix_time: Duration::ZERO,
@@ -419,6 +420,18 @@ fn a_slow_worker_is_kept_while_the_others_lack_the_memory_for_its_share() {
     assert_eq!(scene.run("abc", 60), ["ab"]);
     scene.worker('a').checks.graph_percent = 2 * 90;
     assert!(scene.run("abc", 60).is_empty());
+}
+
+#[test]
+fn after_a_restart_of_every_node_too_few_workers_wait_unless_they_have_grown_or_fewer_are_wanted() {
+    for (wanted, limit, epochs) in [(4, Some(100), 0), (4, Some(400), 1), (4, None, 1), (1, Some(100), 1)] {
+        let mut scene = Scene { state: Scene::running(4, "abcd").state, ..Scene::new(wanted) };
+        let record = scene.state.due_need(tidewater_protocol::control::Need { percent: 300, limit_bytes: 100 });
+        scene.state.apply(0, record.unwrap());
+        scene.worker('a').member.incarnation = 1;
+        scene.worker('a').memory_limit = limit;
+        assert_eq!(scene.run("a", 60).len(), epochs, "{wanted} wanted, of {limit:?}");
+    }
 }
 
 #[test]

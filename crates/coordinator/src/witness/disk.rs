@@ -2,8 +2,9 @@
 
 use std::convert::Infallible;
 
+use bytes::Bytes;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Anchor, Host, LogError, LogName, PerLog, WitnessedRecord};
+use tidewater_host::{Anchor, Host, LogError, LogName, PerLog, WitnessSummary, WitnessedRecord};
 use tidewater_model::Position;
 use tidewater_protocol::anchor::{Anchors, LogRange};
 use tidewater_protocol::error::ControlError;
@@ -46,6 +47,7 @@ impl Witness {
         losses_accepted: usize,
     ) -> Result<Infallible, ControlError> {
         let host = control.host();
+        let mut is_first = true;
         loop {
             let has_news = |known: &Known, log: LogName| {
                 known.logs[log].chain.end() > known.on_disk.map_or(0, |anchors| anchors.ranges[log].until)
@@ -53,6 +55,15 @@ impl Witness {
             let is_due = |known: &Known| known.is_sound() && LogName::BOTH.iter().any(|&log| has_news(known, log));
             let ends =
                 self.known.until(|known| is_due(known).then(|| per_log(|log| known.logs[log].chain.end()))).await;
+            let has_dropped = |log: &LogName| self.known.with(|known| !known.logs[*log].dropped.is_empty());
+            if std::mem::take(&mut is_first) || LogName::BOTH.iter().any(has_dropped) {
+                let WitnessSummary { anchors, note } = await_summary(host).await;
+                for log in LogName::BOTH {
+                    self.known.update(|known| known.logs[log].resume_at(anchors[log]));
+                    self.backfill(control, log, &note).await;
+                }
+                continue;
+            }
             let (cluster, starts) =
                 control.read(|state| (state.cluster(), per_log(|log| anchored_after(state, log, ends[log]))));
             let (ranges, records) = self.known.with(|known| {
@@ -60,14 +71,10 @@ impl Witness {
                 (ranges, per_log(|log| known.logs[log].unsynced.clone()))
             });
             let anchors = Anchors { cluster, losses_accepted, ranges };
-            append(host, records, anchors).await;
+            append(host, records, anchors.note()).await;
             self.known.update(|known| {
                 known.on_disk = Some(anchors);
-                for log in LogName::BOTH {
-                    let followed = &mut known.logs[log];
-                    followed.unsynced.retain(|record| record.anchor.position > ranges[log].until);
-                    followed.unsynced_bytes = followed.unsynced.iter().map(|record| record.payload.len()).sum();
-                }
+                LogName::BOTH.into_iter().for_each(|log| known.logs[log].note_written(ranges[log].until));
             });
         }
     }
@@ -78,10 +85,8 @@ impl Witness {
         loop {
             host.runtime.sleep(TRIM_INTERVAL).await;
             let Some(anchors) = self.known.with(|known| known.on_disk.filter(|_| known.is_sound())) else { continue };
-            let needed = control.read(|state| {
-                let oldest = state.checkpoints().chain(state.held_checkpoints()).map(|kept| kept.cutoff).min();
-                PerLog { updates: oldest.unwrap_or(0), control: state.snapshot_position() }
-            });
+            let needed = control
+                .read(|state| PerLog { updates: state.oldest_kept_cutoff(), control: state.snapshot_position() });
             // A failure is left to the next time.
             drop(host.witness.trim_before(per_log(|log| needed[log].min(anchors.ranges[log].after))).await);
         }
@@ -109,13 +114,25 @@ pub(super) async fn load_chain(host: &Host, log: LogName, anchor: LogRange) -> C
     chain
 }
 
-/// Returns once the disk has these records and anchors.
-async fn append(host: &Host, records: PerLog<Vec<WitnessedRecord>>, anchors: Anchors) {
-    let note = anchors.note();
+/// What the disk holds. One that is damaged counts as empty, as the next append will make it.
+async fn await_summary(host: &Host) -> WitnessSummary {
+    loop {
+        match host.witness.summary().await {
+            Err(LogError::Unavailable(reason)) => pause_after_failure(host, &reason).await,
+            outcome => return outcome.unwrap_or_default(),
+        }
+    }
+}
+
+/// Returns once the disk has these records, and this note of its anchors.
+pub(super) async fn append(host: &Host, records: PerLog<Vec<WitnessedRecord>>, note: Bytes) {
+    let has_them = |summary: &WitnessSummary| {
+        LogName::BOTH.iter().all(|&log| records[log].last().is_none_or(|last| last.anchor == summary.anchors[log]))
+    };
     while let Err(error) = host.witness.append(records.clone(), note.clone()).await {
         pause_after_failure(host, &error.to_string()).await;
         match host.witness.summary().await {
-            Ok(summary) if summary.note == note => return,
+            Ok(summary) if summary.note == note && has_them(&summary) => return,
             // These anchors cover the earlier ones, so a new start forgets only copies of records.
             Err(LogError::Untrustworthy(_)) => drop(host.witness.reset().await),
             _ => {}

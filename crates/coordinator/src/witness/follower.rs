@@ -15,7 +15,7 @@ use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
-use super::{Followed, Trust, Witness, anchored_after, log_of};
+use super::{Followed, Trust, Witness, anchored_after, log_of, never_trimmed_after};
 use crate::limits::witness_follower::{LOOK_LIMIT, LOOK_PAUSE, REREAD_INTERVAL, SHORT_LOOKS_MAX, UNSYNCED_BYTES_MAX};
 use crate::witness::disk;
 
@@ -60,7 +60,7 @@ impl Follower<'_> {
     async fn start_from_disk(self) {
         let own = self.witness.known.with(|known| known.on_disk.unwrap_or_default().ranges[self.log]);
         let (start, declared, restored) = self.control.read(|state| {
-            let needed = self.oldest_needed(state);
+            let needed = never_trimmed_after(state, self.log);
             (anchored_after(state, self.log, needed).max(self.first(state)), state.declared(), self.first(state))
         });
         let chain = match own.until {
@@ -69,6 +69,7 @@ impl Follower<'_> {
         };
         self.update(|followed| {
             (followed.chain, followed.unsynced, followed.unsynced_bytes) = (chain, Vec::new(), 0);
+            followed.dropped.clear();
             let served = declared.record_id.filter(|record_id| record_id.position > restored).map(LogRange::of);
             let served = served.into_iter().chain([LogRange::empty(declared.cutoff)]);
             for range in served.filter(|_| self.log == LogName::Updates).chain([own]) {
@@ -98,8 +99,8 @@ impl Follower<'_> {
             // A record that a new reader cannot read either is trimmed or damaged, which is no sign of another log.
             let next = self.with(|followed| followed.chain.end() + 1);
             if failed_at.replace(next) == Some(next) && self.log().end_hint().await.is_ok_and(|end| end >= next) {
-                let trimmed =
-                    matches!(error, LogError::Trimmed(_)).then(|| self.control.read(|it| self.oldest_needed(it)));
+                let trimmed = matches!(error, LogError::Trimmed(_))
+                    .then(|| self.control.read(|it| never_trimmed_after(it, self.log)));
                 self.update(|followed| followed.chain.skip_to(next.max(trimmed.unwrap_or(0))));
             }
             self.sleep(RETRY_PAUSE).await;
@@ -110,9 +111,8 @@ impl Follower<'_> {
     fn take(self, Entry { position, payload }: Entry) {
         let record = RecordId::new(position, &payload);
         self.update(|followed| {
-            // It may have to read far before it may sync. Other witnesses have these records, so its copy may have a gap.
             if followed.unsynced_bytes >= UNSYNCED_BYTES_MAX {
-                (followed.unsynced, followed.unsynced_bytes) = (Vec::new(), 0);
+                followed.drop_payloads();
             }
             followed.unsynced_bytes += payload.len();
             followed.unsynced.push(WitnessedRecord { anchor: followed.chain.push(record), payload });
@@ -315,14 +315,6 @@ impl Follower<'_> {
     /// The position after which the cluster has its own records. Earlier updates came with a backup.
     fn first(self, state: &ControlState) -> Position {
         if self.log == LogName::Updates { state.restored_cutoff() } else { 0 }
-    }
-
-    /// The position after which the log is never trimmed.
-    fn oldest_needed(self, state: &ControlState) -> Position {
-        match self.log {
-            LogName::Updates => state.checkpoints().map(|kept| kept.cutoff).max().unwrap_or(0),
-            LogName::Control => state.snapshot_position(),
-        }
     }
 
     fn log(&self) -> &dyn Log {

@@ -3,6 +3,7 @@
 //! It moves its anchors only along logs that contain its old ones and those of the other witnesses. So a log that has
 //! lost an acknowledged or shown record gets no vote from it, whatever has taken that record's place.
 
+mod backfill;
 mod catch_up;
 mod chain;
 pub(crate) mod disk;
@@ -26,6 +27,7 @@ use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
+use self::backfill::Dropped;
 use self::chain::Chain;
 use self::follower::Follower;
 use self::last_writes::OldAnchors;
@@ -62,6 +64,8 @@ struct Followed {
     /// Anchors that the log has yet to be compared with, each with whose it is.
     required: VecDeque<(LogRange, String)>,
     old_anchors: OldAnchors,
+    /// What has been read and not synced: first the records that must be read again, and then those that are at hand.
+    dropped: VecDeque<Dropped>,
     unsynced: Vec<WitnessedRecord>,
     unsynced_bytes: usize,
 }
@@ -232,6 +236,14 @@ fn anchored_after(state: &ControlState, log: LogName, end: Position) -> Position
         LogName::Control => state.snapshot_position(),
     };
     checked.min(end.saturating_sub(ANCHORED_RECORDS_MIN)).max(end.saturating_sub(chain::RECORDS_MAX as Position / 2))
+}
+
+/// The position after which a rebuild needs a log, so that it is never trimmed.
+fn never_trimmed_after(state: &ControlState, log: LogName) -> Position {
+    match log {
+        LogName::Updates => state.rebuilt_cutoff(),
+        LogName::Control => state.snapshot_position(),
+    }
 }
 
 fn log_of(host: &Host, log: LogName) -> &dyn tidewater_host::Log {

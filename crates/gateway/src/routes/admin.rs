@@ -63,7 +63,7 @@ async fn order_retirement(control: &Control, worker: &str) -> Result<tidewater_p
     .await?
 }
 
-/// Returns whether the worker is at work.
+/// Returns whether the worker is one of those that its replica is to have at work. One that another has replaced is not.
 fn may_retire(worker: &str, state: &ControlState) -> Result<bool, Refusal> {
     let refuse = |why| Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why));
     let own = state.epochs().find(|epoch| epoch.members.iter().any(|member| member.name == worker));
@@ -76,7 +76,7 @@ fn may_retire(worker: &str, state: &ControlState) -> Result<bool, Refusal> {
     } else if working.len() == 1 {
         refuse(format!("{worker} is the last worker; add another first"))
     } else {
-        Ok(true)
+        Ok(state.supervision().is_none_or(|supervision| working.len() <= supervision.workers))
     }
 }
 

@@ -114,7 +114,7 @@ impl ControlState {
         self.revision
     }
 
-    /// The active coordinator's configuration.
+    /// The configuration that an operator last asked for.
     pub fn configured(&self) -> Option<&Configuration> {
         self.configured.as_ref()
     }

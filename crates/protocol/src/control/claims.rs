@@ -18,7 +18,7 @@ use crate::term::Term;
 /// A replica borrows checkpoints that are this many meetings newer than its own, since that saves replaying the log.
 const BORROWING_MEETINGS: usize = 6;
 
-/// What the active coordinator has been told that the cluster should be.
+/// What a coordinator has been told that the cluster should be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Configuration {
     /// For every new epoch, though the served programs may be others.
@@ -127,10 +127,14 @@ impl ControlState {
         }
     }
 
-    /// Takes in the active coordinator's configuration, and the programs that it asks for, if any.
-    pub(super) fn configure(&mut self, asked: Option<Vec<ProgramSpec>>, new: Configuration) {
+    pub(super) fn may_configure(&self, new: &Configuration) -> bool {
         let is_window_kept = self.cluster_settings().is_none_or(|cluster| cluster.window == new.settings.window);
-        if !is_window_kept || !(1..=REPLICAS_MAX).contains(&new.replicas) {
+        is_window_kept && (1..=REPLICAS_MAX).contains(&new.replicas)
+    }
+
+    /// Takes in a coordinator's configuration, and the programs that it asks for, if any.
+    pub(super) fn configure(&mut self, asked: Option<Vec<ProgramSpec>>, new: Configuration) {
+        if !self.may_configure(&new) {
             return;
         }
         let asked = asked.map(|programs| self.with_switches_kept(programs));
@@ -225,6 +229,7 @@ impl ControlState {
             replica.checkpoints.clear();
         }
         let borrowed = self.checkpoints_to_borrow(epoch.replica).map(<[Checkpoint]>::to_vec);
+        borrowed.iter().for_each(|borrowed| self.reserve_checkpoints(epoch.replica, borrowed));
         let restored = self.restoration.as_mut().and_then(|restoration| restoration.checkpoint.take());
         let dropped = self.replicas.split_off(epoch.replicas.min(self.replicas.len()));
         self.resize(epoch.replicas);

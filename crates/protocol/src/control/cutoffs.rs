@@ -28,6 +28,11 @@ impl Cutoffs {
         self.0.range(self.0.partition_point(|&cutoff| cutoff < position)..).copied()
     }
 
+    /// Whether this cutoff is listed, and every one since is still kept.
+    pub(super) fn contains(&self, cutoff: Position) -> bool {
+        (cutoff == 0 && self.0.len() < CUTOFFS_KEPT) || self.from(cutoff).next() == Some(cutoff)
+    }
+
     /// Whether `second` is known to be the next listed cutoff after `first`.
     pub fn are_consecutive(&self, first: Position, second: Position) -> bool {
         let begins_list = first == 0 && self.0.len() < CUTOFFS_KEPT && self.0.front() == Some(&second);
@@ -64,7 +69,11 @@ impl ControlState {
                 // Earlier arrivals are from release 0.1.0, whose digests of the same results may be others.
                 self.meetings.forget_arrivals();
             }
+            let newest = self.cutoffs.newest();
             self.cutoffs.propose(after, cutoff);
+            if self.cutoffs.newest() > newest {
+                self.number_newest_cutoff();
+            }
         }
     }
 }

@@ -39,6 +39,8 @@ impl Inheritance {
             enrolled_witnesses: _,
             listed_by_workers: _,
             worker_statuses: _,
+            starts: _,
+            need: _,
             // These belong to the old identity, and end with its logs and epochs.
             position: _,
             cluster: _,
@@ -67,6 +69,8 @@ impl Inheritance {
             retention: _,
             history: _,
             repairs: _,
+            renumbered_epoch: _,
+            kept: _,
         } = state;
         Some(Self::new(configured.clone()?, served.programs.clone(), orders.clone()))
     }

@@ -75,7 +75,7 @@ impl ControlState {
     pub(super) fn accept_losses(&mut self) {
         let LostWrites { open, accepted } = &mut self.lost_writes;
         accepted.extend(std::mem::take(open).into_keys());
-        self.cutoffs.forget_after(self.declared.cutoff);
+        self.forget_undeclared_cutoffs();
         self.look_at_the_log_again();
     }
 

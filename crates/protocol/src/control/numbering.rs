@@ -1,16 +1,22 @@
 //! How supersteps are numbered, so that a number means one cutoff for ever and a greater one never has a lower cutoff.
 //!
-//! A lone replica counts. Several cannot, since none waits for another, so each works its numbers out from the cutoff:
-//! `origin + cutoff × 1000 + turn × 10 + replica`. The *turn* counts the supersteps that have the same cutoff.
+//! A lone replica counts. Several cannot, since none waits for another. So each listed cutoff has a thousand numbers,
+//! its [`Turns`], and a number's last digit is its replica's.
 //!
-//! A new epoch that runs alone *leaps* to the present in microseconds. Numbers then rise even if the control log has gone
-//! back together with every witness.
+//! Every start of a whole cluster *leaps* to the present in microseconds, and numbers then rise more slowly than the clock.
+//! So they rise even after a restore, or if the control log has gone back together with every witness.
+//! See `journal/superstep-numbers.md`.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Position, Superstep};
 
-use super::replica::Dismissal;
-use super::state::ControlState;
+use super::replica::{Declaration, Dismissal};
+use super::state::{ControlRecord, ControlState};
 use crate::epoch::Epoch;
 
 /// The most replicas that a cluster can have: one for each last digit of a superstep's number.
@@ -19,35 +25,17 @@ const PER_TURN: u64 = REPLICAS_MAX as u64;
 const PER_CUTOFF: u64 = 100 * PER_TURN;
 /// No leap goes further, whatever the clocks say. That leaves as many numbers again below 2^53, which JavaScript can hold.
 const LEAP_MAX: Superstep = 1 << 52;
+/// How far ahead of the clock every leap goes. Under control records of version 15, numbers gained 2^40 on the clock with each
+/// restore, and up to a thousand with each logged record. This passes 64 such restores, or 70 billion records.
+const LEAD: Superstep = 1 << 46;
+/// How far a restored cluster passes its backup if the clocks are of no use: twelve days of the old cluster's numbers.
+const RESTORE_MARGIN: Superstep = 1 << 40;
 
-/// The present in microseconds, as of an epoch's claim.
+/// The number that an epoch's supersteps are to be above.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leap {
     pub(super) epoch: u64,
     pub(super) present: Superstep,
-}
-
-impl ControlState {
-    /// The number that this epoch's supersteps are to be above, if it has leapt.
-    pub fn leap_of(&self, epoch: u64) -> Option<Superstep> {
-        self.leap.filter(|leap| leap.epoch == epoch && leap.present <= LEAP_MAX).map(|leap| leap.present)
-    }
-
-    /// Whether this epoch's first superstep may be the first after a leap.
-    pub fn follows_leap(&self, epoch: u64) -> bool {
-        self.leap.is_some_and(|leap| leap.epoch == epoch || leap.present > self.declared.superstep)
-    }
-
-    /// Among replicas a leap raises the origin, and ends the epochs that still go by the old one.
-    pub(super) fn leap_with(&mut self, claimed: &Epoch) {
-        let Some(present) = self.leap_of(claimed.number) else { return };
-        let Numbering::ByCutoff { origin } = &mut self.numbering else { return };
-        if present > self.declared.superstep.max(*origin) {
-            *origin = present.next_multiple_of(PER_CUTOFF);
-            let running = self.replicas.iter_mut().filter(|replica| replica.is_running(replica.epoch_number()));
-            running.for_each(|replica| replica.dismiss(Dismissal::Renumbered));
-        }
-    }
 }
 
 /// The rule in force. It changes only with a claim that leaves no epoch running under the old one.
@@ -56,9 +44,11 @@ impl ControlState {
 pub enum Numbering {
     #[default]
     Counted,
-    ByCutoff {
-        origin: Superstep,
-    },
+    /// Every position of the update log has its turns, so over a thousand records a second outrun the clock. Only a claim
+    /// without a [`ControlRecord::Renumber`] begins this.
+    ByCutoff { origin: Superstep },
+    /// Only the listed cutoffs have turns, and those of the last one begin at `newest`.
+    ByListedCutoff { newest: Superstep },
 }
 
 impl Numbering {
@@ -67,20 +57,8 @@ impl Numbering {
         match self {
             _ if count == 1 => Self::Counted,
             Self::Counted => Self::ByCutoff { origin: highest.next_multiple_of(PER_CUTOFF) },
-            Self::ByCutoff { .. } => self,
+            _ => self,
         }
-    }
-
-    /// The least number above `last` that this replica may give to this cutoff. `None` if its turns are used up.
-    pub fn next(self, last: Superstep, cutoff: Position, replica: usize) -> Option<Superstep> {
-        let Self::ByCutoff { origin } = self else { return Some(last + 1) };
-        let start = origin + cutoff * PER_CUTOFF;
-        (start + replica as u64..start + PER_CUTOFF).step_by(REPLICAS_MAX).find(|&number| number > last)
-    }
-
-    /// Whether this replica may give this number to this cutoff.
-    pub fn allows(self, superstep: Superstep, cutoff: Position, replica: usize) -> bool {
-        superstep.checked_sub(1).and_then(|last| self.next(last, cutoff, replica)) == Some(superstep)
     }
 
     /// Among several replicas, the lowest number that can have the same cutoff as this one.
@@ -99,39 +77,125 @@ impl Numbering {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
+/// The numbers that several replicas may give to one cutoff: `first + turn × 10 + replica`, for a hundred turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turns {
+    first: Superstep,
+}
 
-    use super::*;
-    use crate::control::state::ControlRecord;
+impl Turns {
+    /// The least of a replica's numbers above `last`. `None` if its turns are used up.
+    pub fn next(self, last: Superstep, replica: usize) -> Option<Superstep> {
+        (self.first + replica as u64..self.first + PER_CUTOFF).step_by(REPLICAS_MAX).find(|&number| number > last)
+    }
 
-    #[test]
-    fn a_leap_raises_the_origin_and_ends_the_other_replicas_epochs_unless_the_clocks_are_behind_or_absurd() {
-        let claim = |number, replica| Epoch { number, replica, replicas: 2, ..Epoch::on_machines(["m"]) };
-        for (present, origin) in [(5_000_001, 5_001_000), (0, 0), (LEAP_MAX + 1, 0)] {
-            let mut state = ControlState::default();
-            state.apply(1, ControlRecord::Claim(Arc::new(claim(1, 0))));
-            state.apply(2, ControlRecord::Claim(Arc::new(claim(2, 1))));
-            state.apply(3, ControlRecord::Leap { epoch: 3, present });
-            state.apply(4, ControlRecord::Claim(Arc::new(claim(3, 0))));
-            assert_eq!(state.numbering, Numbering::ByCutoff { origin });
-            assert_eq!((state.replica(0).is_running(3), state.replica(1).is_running(2)), (true, origin == 0));
+    /// Whether this is one of a replica's numbers.
+    pub fn allows(self, superstep: Superstep, replica: usize) -> bool {
+        superstep.checked_sub(1).and_then(|last| self.next(last, replica)) == Some(superstep)
+    }
+}
+
+impl ControlState {
+    /// The numbers of a cutoff. `None` for a lone replica, and for a cutoff that is not listed, or no longer.
+    pub fn turns_of(&self, cutoff: Position) -> Option<Turns> {
+        let first = match self.numbering {
+            Numbering::Counted => return None,
+            Numbering::ByCutoff { origin } => origin + cutoff * PER_CUTOFF,
+            Numbering::ByListedCutoff { .. } if !self.cutoffs.contains(cutoff) => return None,
+            Numbering::ByListedCutoff { newest } => newest.checked_sub(self.numbers_listed_after(cutoff))?,
+        };
+        Some(Turns { first })
+    }
+
+    /// What to log before a claim, if anything. `is_start` says that no other replica is running, and `now` is Unix time.
+    pub fn renumbering(&self, claim: &Epoch, is_start: bool, now: Duration) -> Option<ControlRecord> {
+        let present = Superstep::try_from(now.as_micros() + u128::from(LEAD)).ok().filter(|&it| it <= LEAP_MAX);
+        let above = match (claim.number, &self.restoration) {
+            // Nobody has been shown a number of a new cluster.
+            (1, None) => None,
+            (1, Some(_)) => {
+                let backed_up = self.declared.superstep;
+                present.filter(|&present| present > backed_up).or(Some(backed_up + RESTORE_MARGIN))
+            }
+            _ => present,
+        };
+        let is_due = match claim.replicas {
+            1 => above.is_some(),
+            _ => is_start || !matches!(self.numbering, Numbering::ByListedCutoff { .. }),
+        };
+        is_due.then_some(ControlRecord::Renumber { epoch: claim.number, above })
+    }
+
+    /// The number that this epoch's supersteps are to be above, if it has leapt.
+    pub fn leap_of(&self, epoch: u64) -> Option<Superstep> {
+        let is_sane = |leap: &Leap| leap.present <= LEAP_MAX || self.renumbered_epoch == epoch;
+        self.leap.filter(|leap| leap.epoch == epoch && is_sane(leap)).map(|leap| leap.present)
+    }
+
+    /// Whether this epoch's first superstep may be the first after a leap.
+    pub fn follows_leap(&self, epoch: u64) -> bool {
+        self.leap.is_some_and(|leap| leap.epoch == epoch || leap.present > self.declared.superstep)
+    }
+
+    /// Whether a replica may give this number to this cutoff.
+    pub(super) fn is_numbered_rightly(&self, declaration: Declaration, replica: usize) -> bool {
+        let Declaration { superstep, cutoff, .. } = declaration;
+        match self.turns_of(cutoff) {
+            Some(turns) => turns.allows(superstep, replica),
+            None if self.numbering == Numbering::Counted => superstep > 0,
+            // Its leader took the cutoff from the list, which has moved on during a long superstep.
+            None => {
+                let oldest = self.cutoffs.from(0).next().filter(|&oldest| cutoff < oldest);
+                oldest.and_then(|oldest| self.turns_of(oldest)).is_some_and(|turns| superstep < turns.first)
+                    && Numbering::replica_of(superstep, REPLICAS_MAX) == replica
+            }
         }
     }
 
-    #[test]
-    fn a_number_has_one_cutoff_and_one_replica_and_follows_those_that_were_counted() {
-        let numbering = Numbering::Counted.for_replicas(2, 1_500);
-        assert_eq!(numbering.next(1_500, 0, 1), Some(2_001));
-        assert_eq!(numbering.next(2_001, 0, 0), Some(2_010));
-        assert_eq!(numbering.next(2_010, 7, 0), Some(9_000));
-        assert_eq!([0, 1].map(|replica| numbering.next(9_990, 7, replica)), [None, Some(9_991)]);
-        assert_eq!(
-            [(7, 1), (7, 0), (6, 1)].map(|(at, replica)| numbering.allows(9_011, at, replica)),
-            [true, false, false]
-        );
-        assert_eq!(numbering.for_replicas(3, 9_011), numbering);
-        assert_eq!(numbering.for_replicas(1, 9_011).next(9_011, 8, 0), Some(9_012));
+    pub(super) fn note_renumbering(&mut self, epoch: u64, above: Option<Superstep>) {
+        self.renumbered_epoch = epoch;
+        self.leap = above.map(|present| Leap { epoch, present });
+    }
+
+    /// Among replicas a leap gives the cutoffs other numbers, and ends the epochs that still go by the old ones.
+    pub(super) fn leap_with(&mut self, claimed: &Epoch) {
+        let (present, highest) = (self.leap_of(claimed.number).unwrap_or(0), self.declared.superstep);
+        let first = present.max(highest).next_multiple_of(PER_CUTOFF);
+        self.numbering = match self.numbering {
+            Numbering::Counted => return,
+            Numbering::ByListedCutoff { .. } if present <= highest => return,
+            _ if self.renumbered_epoch == claimed.number => {
+                Numbering::ByListedCutoff { newest: first + self.numbers_listed_after(self.declared.cutoff) }
+            }
+            Numbering::ByCutoff { origin } if present > highest.max(origin) => Numbering::ByCutoff { origin: first },
+            _ => return,
+        };
+        self.dismiss_running(Dismissal::Renumbered);
+    }
+
+    /// Gives the cutoff that has just been listed its numbers.
+    pub(super) fn number_newest_cutoff(&mut self) {
+        if let Numbering::ByListedCutoff { newest } = &mut self.numbering {
+            *newest += PER_CUTOFF;
+        }
+    }
+
+    /// Drops the cutoffs that no superstep has had. Others will get their numbers, so no leader may go on to them.
+    pub(super) fn forget_undeclared_cutoffs(&mut self) {
+        let freed = self.numbers_listed_after(self.declared.cutoff);
+        self.cutoffs.forget_after(self.declared.cutoff);
+        if let (Numbering::ByListedCutoff { newest }, 1..) = (&mut self.numbering, freed) {
+            *newest -= freed;
+            self.dismiss_running(Dismissal::WriteLost);
+        }
+    }
+
+    fn numbers_listed_after(&self, cutoff: Position) -> u64 {
+        self.cutoffs.from(cutoff + 1).len() as u64 * PER_CUTOFF
+    }
+
+    fn dismiss_running(&mut self, dismissal: Dismissal) {
+        let running = self.replicas.iter_mut().filter(|replica| replica.is_running(replica.epoch_number()));
+        running.for_each(|replica| replica.dismiss(dismissal));
     }
 }

@@ -181,6 +181,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         generation: 3,
         is_complete: true,
     };
+    let saved = scene.state.checkpoints().next().unwrap().clone();
     for record in [
         ControlRecord::Complete {
             epoch: scene.epoch(0),
@@ -227,6 +228,22 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::ListedByWorkers { term: 1, coordinators: vec!["coordinator:7402".into()] },
         ControlRecord::Enrol("coordinator:7402".into()),
         ControlRecord::Leap { epoch: scene.state.epoch_number() + 1, present: 17 },
+        ControlRecord::Renumber { epoch: scene.state.epoch_number() + 1, above: Some(19) },
+        ControlRecord::BaseParts { epoch: saved.epoch.number, base: saved.base, parts: 20 },
+        ControlRecord::Start {
+            revision: 1,
+            start: Box::new(super::starts::Start {
+                coordinator: "c:7402".into(),
+                configuration: scene.state.configured.clone().unwrap(),
+                supervision: super::starts::Supervision {
+                    workers: 21,
+                    failure_timeout: Duration::from_secs(2),
+                    repairs: true,
+                },
+                site: Some(crate::site::Site { coordinators: vec![], store: "/store".into() }),
+            }),
+        },
+        ControlRecord::Need { term: 1, need: super::need::Need { percent: 22, limit_bytes: 23 } },
         ControlRecord::HandedOver(18),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::site::Site { coordinators: vec![], store: "/store".into() }),

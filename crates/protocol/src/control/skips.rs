@@ -112,6 +112,7 @@ impl ControlState {
                 self.revision += 1;
             }
         }
+        self.skip_in_reserves(position);
         self.skipped.insert(position, Omission { is_accepted: true, ..omission });
     }
 }

@@ -21,28 +21,31 @@ use super::claims::Configuration;
 use super::completions::Completion;
 use super::cutoffs::Cutoffs;
 use super::history::{EpochEvent, PastEpoch};
+use super::kept::Kept;
 use super::leap_hold::LeapHold;
 use super::lineage::PastClaim;
 use super::lost_writes::LostWrites;
 use super::meetings::{Arrival, Meetings};
+use super::need::Need;
 use super::numbering::{Leap, Numbering};
 use super::past_programs::PastPrograms;
 use super::repairs::Repairs;
 use super::replica::{Checkpoint, Declaration, Halt, ReplicaState};
 use super::retention::Retention;
 use super::shadows::{Served, Trial};
+use super::starts::{Start, Starts};
 use super::switches::SwitchOff;
 use super::time_note::TimeNote;
 use super::witnesses::Handover;
 use super::worker_status::{WorkerStatus, WorkerStatuses};
-use crate::control::{compression, version_14};
+use crate::control::{compression, version_14, version_15};
 use crate::epoch::{Epoch, Member};
 use crate::record_id::RecordId;
 use crate::settings::ClusterSettings;
 use crate::site::Site;
 use crate::term::Amendment;
 
-pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 15 };
+pub(super) const RECORD: Format = Format { name: "control record", tag: *b"TWct", version: 16 };
 
 /// A record of the control log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +78,7 @@ pub enum ControlRecord {
     WorkerStatuses { term: u64, worker_statuses: WorkerStatuses },
     /// What a gateway knows of the time. The first record of a revision wins.
     Time(TimeNote),
-    /// The active coordinator's configuration.
+    /// The active coordinator's configuration, as version 15 logged it at each takeover. It is only read.
     Configure { term: u64, configuration: Box<Configuration> },
     /// The same from release 0.1.0, whose settings asked for programs by another rule. It is only read.
     ReleasedConfigure { term: u64, configuration: Box<Configuration> },
@@ -133,12 +136,22 @@ pub enum ControlRecord {
     Enrol(Address),
     /// The coordinators that the workers list, from an active one whose own settings list none.
     ListedByWorkers { term: u64, coordinators: Vec<Address> },
-    /// Has the next epoch, if it gets this number, number its supersteps from the present.
+    /// Has the next epoch, if it gets this number, number its supersteps from the present, by the rule of version 15. It is
+    /// only read.
     Leap { epoch: u64, present: Superstep },
     /// Most witnesses have anchored all that those from before the change of their list at this position had.
     HandedOver(Position),
     /// Begins the next term of a running epoch. The first record of a term wins.
     Amend(Box<Amendment>),
+    /// Has the next epoch, if it gets this number, number its supersteps anew: `above` that, and among replicas by the
+    /// list of cutoffs.
+    Renumber { epoch: u64, above: Option<Superstep> },
+    /// A coordinator has started with other settings than at its last start. The first record of a revision wins.
+    Start { revision: u64, start: Box<Start> },
+    /// How many parts the bases of a logged checkpoint have between them.
+    BaseParts { epoch: u64, base: u64, parts: u64 },
+    /// How much memory the active coordinator has heard that the graph needs.
+    Need { term: u64, need: Need },
 }
 
 /// Why a position may not be skipped.
@@ -175,7 +188,7 @@ pub struct Orders {
     pub revision: u64,
     /// The names of workers that are to be left out.
     pub retired: BTreeSet<String>,
-    /// Those of them that were not at work when they were retired, and so do not make the cluster smaller.
+    /// Those of them that were not at work, or had been replaced, when they were retired, and so do not make the cluster smaller.
     pub retired_idle: BTreeSet<String>,
     /// About how many bytes a second each worker may spend on migration. 0 pauses it.
     pub migration_bytes_per_s: Option<u64>,
@@ -257,7 +270,7 @@ pub struct ControlState {
     pub(super) claims: Vec<PastClaim>,
     /// Rises with each claim, and each other change in which replicas there are and which of them may be read.
     pub(super) revision: u64,
-    /// The active coordinator's configuration.
+    /// The configuration that an operator last asked for.
     pub(super) configured: Option<Configuration>,
     /// The programs that readers are answered from, and any that are on trial.
     pub(super) served: Served,
@@ -291,6 +304,14 @@ pub struct ControlState {
     pub(super) history: Vec<PastEpoch>,
     /// What has become of the losses of workers.
     pub(super) repairs: Repairs,
+    /// The last epoch whose claim followed a [`ControlRecord::Renumber`]. Version 15 lacks the fields from here on.
+    pub(super) renumbered_epoch: u64,
+    /// What the coordinators were last started with.
+    pub(super) starts: Starts,
+    /// What else is known of checkpoints.
+    pub(super) kept: Kept,
+    /// What the graph needed when workers last had it.
+    pub(super) need: Need,
 }
 
 impl ControlRecord {
@@ -302,7 +323,11 @@ impl ControlRecord {
 
     /// Reads a logged record.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        RECORD.decode_or_convert::<version_14::ControlRecord, _>(version_14::VERSION, &compression::decompress(bytes)?)
+        let record = compression::decompress(bytes)?;
+        if RECORD.at_version(version_15::VERSION).labels(&record) {
+            return version_15::decode(&record);
+        }
+        RECORD.decode_or_convert::<version_14::ControlRecord, _>(version_14::VERSION, &record)
     }
 }
 
@@ -345,7 +370,8 @@ impl ControlState {
     /// What holds for all replicas alike. `None` until the cluster has started.
     pub fn cluster_settings(&self) -> Option<ClusterSettings> {
         let newest = &self.newest_epoch()?.settings;
-        Some(self.configured.as_ref().map_or(newest, |configured| &configured.settings).of_cluster())
+        let running = self.epochs().flat_map(|epoch| &epoch.settings.programs).chain(&self.served.programs);
+        Some(self.configured.as_ref().map_or(newest, |configured| &configured.settings).of_cluster(running))
     }
 
     /// Whether this epoch has ended: it has been succeeded, dismissed or halted, or its replica has been dropped.
@@ -443,6 +469,7 @@ impl ControlState {
             }
             ControlRecord::Inherit { configuration, served } if self.term == 0 => {
                 (self.configured, self.served.programs) = (Some(*configuration), served);
+                self.starts.forget(|_| true);
             }
             ControlRecord::ReleasedConfigure { term, configuration } if term == self.term => {
                 self.configure(self.programs_asked_by_released_rule(&configuration), *configuration);
@@ -480,8 +507,15 @@ impl ControlState {
             ControlRecord::Trust { epoch } => self.trust(epoch),
             ControlRecord::Failed { epoch, failure } => self.note_failure(epoch, failure),
             ControlRecord::Switch { revision, program, is_on } => self.order_switch(revision, &program, is_on),
+            ControlRecord::Renumber { epoch, above } if epoch == self.epoch_number() + 1 => {
+                self.note_renumbering(epoch, above);
+            }
+            ControlRecord::Need { term, need } if term == self.term => self.need = need,
+            ControlRecord::Start { revision, start } => self.note_start(revision, *start),
+            ControlRecord::BaseParts { epoch, base, parts } => self.note_base_parts(epoch, base, parts),
             _ => {}
         }
+        self.end_reserves();
     }
 
     pub(crate) fn has_member(&self, name: &str) -> bool {
@@ -489,8 +523,10 @@ impl ControlState {
     }
 
     fn declare(&mut self, epoch: u64, declaration: Declaration) {
-        for (number, replica) in self.replicas.iter_mut().enumerate() {
-            if self.numbering.allows(declaration.superstep, declaration.cutoff, number) {
+        for number in 0..self.replicas.len() {
+            let is_numbered_rightly = self.is_numbered_rightly(declaration, number);
+            let replica = &mut self.replicas[number];
+            if is_numbered_rightly {
                 replica.declare(epoch, declaration);
             }
             if replica.declared.superstep > self.declared.superstep {
@@ -521,6 +557,7 @@ impl ControlRecord {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::settings::Settings;
 
     fn claim(number: u64, nonce: u64) -> ControlRecord {
         ControlRecord::Claim(Arc::new(Epoch { number, nonce, ..Epoch::on_machines(["m"]) }))
@@ -559,6 +596,24 @@ mod tests {
         let state =
             fold([claim(1, 0), declare(1, 1, 5), declare(1, 2, 6), declare(1, 1, 5), claim(2, 0), declare(1, 3, 9)]);
         assert_eq!((state.declared.superstep, state.declared.cutoff), (2, 6));
+    }
+
+    #[test]
+    fn the_programs_that_run_bound_a_calls_time_whatever_the_settings_name() {
+        let settings =
+            |program: &str| Settings { window: Some(604_800), programs: vec![program.into()], ..Settings::default() };
+        let strict = format!("recent:{}=300", ProgramSpec::CLOCK_LEAD);
+        for (running, named, lead) in
+            [(&*strict, "fraud", 300), ("fraud", &strict, tidewater_model::clock_lead_max(604_800))]
+        {
+            let mut state = fold([ControlRecord::Claim(Arc::new(Epoch {
+                settings: settings(running),
+                ..Epoch::on_machines(["m"])
+            }))]);
+            state.configured =
+                Some(Configuration { settings: settings(named), replicas: 1, programs_as_written: String::new() });
+            assert_eq!(state.cluster_settings().unwrap().clock_lead_max, Some(lead));
+        }
     }
 
     fn claim_for(replica: usize, replicas: usize, number: u64) -> ControlRecord {

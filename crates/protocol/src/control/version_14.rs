@@ -224,6 +224,7 @@ impl From<ControlState> for super::state::ControlState {
             time_note: old.time_note,
             worker_statuses: old.worker_statuses,
             history: Vec::new(),
+            ..Self::default()
         }
     }
 }

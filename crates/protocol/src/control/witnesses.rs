@@ -30,7 +30,9 @@ impl ControlState {
         let sorted = |state: &Self| Vec::from_iter(BTreeSet::from_iter(state.witnesses()));
         let former = sorted(self);
         change(self);
-        if !former.is_empty() && former != sorted(self) {
+        let present = sorted(self);
+        self.starts.forget(|coordinator| former.contains(coordinator) && !present.contains(coordinator));
+        if !former.is_empty() && former != present {
             let handover = self.handover.get_or_insert_default();
             handover.position = self.position;
             if !handover.former_lists.contains(&former) {
@@ -39,7 +41,7 @@ impl ControlState {
         }
     }
 
-    /// The coordinators in the settings of the last one that started. If those list none, the ones in the workers'
+    /// The coordinators in the settings that were last asked for. If those list none, the ones in the workers'
     /// settings, and until a worker has been heard, the active one.
     pub fn witnesses(&self) -> Vec<Address> {
         let lists =

@@ -1,5 +1,6 @@
 //! The keys of checkpoints' objects.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -97,7 +98,8 @@ impl Origin {
         if state.cluster() != Some(self.cluster) {
             return false;
         }
-        let own = || state.checkpoints().chain(state.held_checkpoints()).filter(|it| it.epoch.number == self.epoch);
+        let kept = || state.checkpoints().chain(state.held_checkpoints()).chain(state.reserved_checkpoints());
+        let own = || kept().filter(|it| it.epoch.number == self.epoch);
         let has_ended = self.epoch <= state.epoch_number() && state.epochs().all(|epoch| epoch.number != self.epoch);
         let is_past = has_ended || own().any(|checkpoint| self.barrier < checkpoint.base);
         is_past && !own().any(|checkpoint| (checkpoint.base..=checkpoint.head).contains(&self.barrier))
@@ -149,6 +151,13 @@ impl Checkpoint {
             deltas.chain([name(self.base, Kind::Base(rank, 0))])
         };
         self.epoch.ranks().flat_map(of_rank).chain([self.sequencer_name()]).collect()
+    }
+
+    /// Whether a listing of the store has every one of its objects, given how many parts its bases have between them.
+    pub fn is_whole_in(&self, listed: &BTreeSet<String>, base_parts: u64) -> bool {
+        let has_part = |rank, part| listed.contains(&key(&self.epoch, self.base, Kind::Base(rank, part)));
+        let parts = self.epoch.ranks().map(|rank| (0..).take_while(|&part| has_part(rank, part)).count() as u64);
+        parts.sum::<u64>() == base_parts && self.first_names().iter().all(|name| listed.contains(&self.key_of(name)))
     }
 
     /// The name of the object with the ids that were seen.

@@ -83,9 +83,10 @@ pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, c
         service.pass_others_to(coordinator.service());
         let control = Control::connect(&host).await?;
         node::ensure_own_topics(&settings, &control).await?;
-        site::settle(&node::site(&settings)?, &control).await.map_err(node::site_failure)?;
+        let site = node::site(&settings)?;
+        site::settle(&site, &control).await.map_err(node::site_failure)?;
         drop(control);
-        coordinator.run().await.map_err(fatal)
+        coordinator.at_site(site).run().await.map_err(fatal)
     };
     tracing::info!("listening on {}", server.address());
     let metrics = monitoring::serve(own.metrics, |registry| {

@@ -3,7 +3,6 @@
 //! One control record says that a restore has begun, and no epoch can be claimed after it. All of the backup is then put
 //! into the store under the new identity, and a second record adopts it. The update log gets one record, which
 //! says that it is not a whole history.
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store};
-use tidewater_model::{ClusterId, FileIndex, Position, Record, Superstep, Time};
+use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_protocol::control::{ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote};
 use tidewater_protocol::store::checkpoint_keys;
 use tidewater_storage::StoreSpec;
@@ -121,17 +120,6 @@ fn has_loaded(state: &ControlState) -> bool {
     state.checkpoints().any(|checkpoint| checkpoint.epoch.number > 0)
 }
 
-/// The old cluster went on after its backup, and clients may have seen numbers that no backup has. So the new one leaps
-/// far past the backup's. It leaps at least to the present in microseconds, which passes a cluster that was itself
-/// restored from this backup.
-fn superstep_to_pass(backed_up: Superstep, now: Duration) -> Superstep {
-    /// A billion records' worth, even where replicas take a thousand numbers for each.
-    const LEAP: Superstep = 1 << 40;
-    /// However wrong the clock is, numbers stay exact as JavaScript's.
-    const CLOCK_MAX: u128 = 1 << 52;
-    (backed_up + LEAP).max(now.as_micros().min(CLOCK_MAX) as Superstep)
-}
-
 /// Puts a backup in place, or whatever of it an earlier attempt has left undone. Returns the new cluster's identity.
 ///
 /// Its cases and snapshots go to `past`, the gateways' place for them.
@@ -153,7 +141,7 @@ pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<S
         checkpoint: manifest.saved.as_ref().map(|saved| saved.in_cluster(cluster)),
         saved: manifest.saved_cutoff(),
         declared: Declaration {
-            superstep: superstep_to_pass(manifest.superstep, control.host().runtime.unix_time()),
+            superstep: manifest.superstep,
             cutoff: manifest.cutoff,
             log_checksum: backup.log.checksum,
             record_id: None,

@@ -19,7 +19,7 @@ use super::upload::{Upload, Writer};
 /// Roughly what a base takes for each vertex and each end of an edge. A journal that is larger gives way to a base.
 const BYTES_PER_LOAD: usize = 2;
 
-/// How far the workers are with their checkpoints. Each field counts workers.
+/// How far the workers are with their checkpoints. Each field but the last counts workers.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub struct SaveProgress {
@@ -33,6 +33,8 @@ pub struct SaveProgress {
     pub gaps: u64,
     /// Those whose deltas have grown larger than their bases.
     pub outgrown_bases: u64,
+    /// The parts of their last bases, of those that are saved.
+    pub base_parts: u64,
 }
 
 impl Aggregate for SaveProgress {
@@ -128,6 +130,7 @@ impl Checkpointer {
             failing: self.delta.iter().chain(&self.base).any(Upload::is_failing).into(),
             gaps: self.has_gap.into(),
             outgrown_bases: is_outgrown.into(),
+            base_parts: self.base.as_ref().map_or(0, Upload::saved_parts),
         });
     }
 

@@ -23,8 +23,8 @@ use tidewater_model::format::{Format, FormatError, append, take};
 pub use self::checkpointer::{Checkpointer, SaveProgress};
 pub(crate) use self::fallback::Fallback;
 pub(crate) use self::load::Loader;
-pub(crate) use self::plan::Planner;
 pub use self::plan::{Barrier, Urgency};
+pub(crate) use self::plan::{Commit, Planner};
 pub(crate) use self::restore::Restored;
 
 const OBJECT: Format = Format { name: "checkpoint object", tag: *b"TWck", version: 9 };

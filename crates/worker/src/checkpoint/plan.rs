@@ -4,9 +4,11 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewater_cluster::control::Control;
 use tidewater_model::Position;
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::epoch::Epoch;
+use tidewater_protocol::error::ControlError;
 
 use super::checkpointer::SaveProgress;
 
@@ -28,6 +30,29 @@ pub enum Urgency {
     Urgent,
 }
 
+/// A checkpoint that is whole in the store, and is to be logged.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Commit {
+    epoch: u64,
+    term: u64,
+    base: u64,
+    head: u64,
+    cutoff: Position,
+    base_parts: u64,
+}
+
+impl Commit {
+    /// Logs the checkpoint and, once for each base, the count by which others can tell that the store still has all of it.
+    pub(crate) async fn log(self, control: Control) -> Result<(), ControlError> {
+        let Self { epoch, term, base, head, cutoff, base_parts } = self;
+        control.propose(&ControlRecord::Checkpoint { epoch, term, base, head, cutoff }).await?;
+        match control.read(|state| state.due_base_parts(epoch, base, base_parts)) {
+            Some(record) => control.propose(&record).await,
+            None => Ok(()),
+        }
+    }
+}
+
 /// At most one delta and one base are on their way at a time, so a slow store makes barriers rarer and queues nothing.
 #[derive(Debug)]
 pub(crate) struct Planner {
@@ -44,6 +69,7 @@ pub(crate) struct Planner {
     /// The last barrier with a base, and the last whose base is saved.
     base: u64,
     saved_base: u64,
+    saved_base_parts: u64,
     /// The last barrier for which some worker had no delta. No later barrier can be reached from an earlier base.
     last_gap: u64,
     /// The number and cutoff of the last barrier that can be reached from the newest base, without crossing a gap.
@@ -70,6 +96,7 @@ impl Planner {
             is_head_saved: true,
             base: 0,
             saved_base: 0,
+            saved_base_parts: 0,
             // No journal is kept until the first barrier.
             last_gap: head + 1,
             reach: (0, 0),
@@ -139,12 +166,12 @@ impl Planner {
         self.has_moves = true;
     }
 
-    /// Takes in the workers' progress. Returns the record that commits a checkpoint, if a new one is whole.
-    pub(crate) fn observe(&mut self, progress: SaveProgress) -> Option<ControlRecord> {
+    /// Takes in the workers' progress. Returns a new checkpoint, if one is whole.
+    pub(crate) fn observe(&mut self, progress: SaveProgress) -> Option<Commit> {
         self.is_head_saved = progress.unsaved_deltas == 0;
         self.are_bases_outgrown = progress.outgrown_bases > 0;
         if progress.unsaved_bases == 0 {
-            self.saved_base = self.base;
+            (self.saved_base, self.saved_base_parts) = (self.base, progress.base_parts);
         }
         if progress.gaps > 0 {
             self.last_gap = self.head;
@@ -161,7 +188,7 @@ impl Planner {
         };
         (self.is_head_saved && (base, head) != self.committed).then(|| {
             self.committed = (base, head);
-            ControlRecord::Checkpoint { epoch: self.epoch, term: self.term, base, head, cutoff }
+            Commit { epoch: self.epoch, term: self.term, base, head, cutoff, base_parts: self.saved_base_parts }
         })
     }
 }
@@ -171,7 +198,7 @@ mod tests {
     use super::*;
 
     const SAVED: SaveProgress =
-        SaveProgress { unsaved_deltas: 0, unsaved_bases: 0, failing: 0, gaps: 0, outgrown_bases: 0 };
+        SaveProgress { unsaved_deltas: 0, unsaved_bases: 0, failing: 0, gaps: 0, outgrown_bases: 0, base_parts: 0 };
     const SAVING: SaveProgress = SaveProgress { unsaved_bases: 1, ..SAVED };
     const SAVED_WITH_GAP: SaveProgress = SaveProgress { gaps: 1, ..SAVED };
     const SAVING_WITH_GAP: SaveProgress = SaveProgress { gaps: 1, ..SAVING };
@@ -184,10 +211,7 @@ mod tests {
         progress: SaveProgress,
     ) -> (Option<Urgency>, Option<(u64, Position)>) {
         let barrier = planner.barrier(second, Duration::from_secs(second));
-        let committed = planner.observe(progress).map(|record| match record {
-            ControlRecord::Checkpoint { base, cutoff, .. } => (base, cutoff),
-            other => panic!("{other:?} commits nothing"),
-        });
+        let committed = planner.observe(progress).map(|commit| (commit.base, commit.cutoff));
         (barrier.and_then(|barrier| barrier.base), committed)
     }
 

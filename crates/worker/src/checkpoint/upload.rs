@@ -35,6 +35,7 @@ pub(super) struct Upload {
 #[derive(Default)]
 struct Progress {
     bytes: AtomicUsize,
+    parts: AtomicUsize,
     is_done: AtomicBool,
     is_failing: AtomicBool,
     is_corrupt: AtomicBool,
@@ -73,6 +74,11 @@ impl Upload {
     /// The size of a base's parts, or 0 until that is known.
     pub(super) fn encoded_bytes(&self) -> usize {
         self.progress.bytes.load(Ordering::Relaxed)
+    }
+
+    /// How many parts a base has, or 0 until they have all been saved.
+    pub(super) fn saved_parts(&self) -> u64 {
+        self.progress.parts.load(Ordering::Relaxed) as u64
     }
 
     fn spawn<Work: Future<Output = ()> + Send + 'static>(writer: Writer, work: impl FnOnce(Writer) -> Work) -> Self {
@@ -141,6 +147,7 @@ impl Writer {
             }
             // The first part goes last, so that no base looks whole before it is.
             save(0, count, first).await;
+            self.progress.parts.store(count, Ordering::Relaxed);
         };
         join(self.encode(graph, seal, sender), storing).await;
     }

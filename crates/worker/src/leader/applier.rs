@@ -9,7 +9,7 @@ use tidewater_compute::shard::{MarkNotes, address, send_call_record};
 use tidewater_host::{Host, LogError, RETRY_PAUSE};
 use tidewater_model::{CallRecord, Change, Position, Record, Update};
 use tidewater_protocol::anchor::LogRange;
-use tidewater_protocol::control::ControlState;
+use tidewater_protocol::control::{ControlState, Turns};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::log_mismatch::{LogMismatch, Stretch};
@@ -83,6 +83,8 @@ enum Phase {
 /// What a superstep has taken from the log.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Applied {
+    /// The numbers of its cutoff, among several replicas.
+    pub turns: Option<Turns>,
     pub cutoff: Position,
     pub log_checksum: u64,
     pub record_id: Option<RecordId>,
@@ -329,8 +331,8 @@ impl LogApplier {
                 full_run.note_updates(effective);
                 let import = self.sequencer.import_of(&logged.record).map(|import| import.began);
                 if import.is_some() || matches!(logged.record, Record::Bulk(_)) {
-                    // The preview has done all the waiting that its rows have earned.
-                    let awaited = if logged.position > self.previewed { import } else { None };
+                    // The preview has done all the waiting that its rows have earned, and so has an earlier superstep.
+                    let awaited = import.filter(|_| logged.position > self.previewed.max(self.inherited.until));
                     full_run.note_import(awaited, effective, self.host.runtime.now());
                 }
             }
@@ -370,12 +372,15 @@ impl LogApplier {
     }
 
     /// Ends the superstep, unless another wave must follow the one that was just taken.
-    pub(super) async fn finish(&mut self, cutoffs: Option<&mut SharedCutoffs>) -> Result<Option<Applied>, EpochError> {
+    pub(super) async fn finish(
+        &mut self,
+        mut cutoffs: Option<&mut SharedCutoffs>,
+    ) -> Result<Option<Applied>, EpochError> {
         if !self.backlog.is_empty() {
             return self.examine_next_chunk().await.map(|()| None);
         }
         let position = self.sequencer.position();
-        let cutoff = match (self.cutoff, &cutoffs) {
+        let cutoff = match (self.cutoff, &mut cutoffs) {
             (Some(cutoff), _) => cutoff,
             _ if self.take_more().await? => return Ok(None),
             (None, Some(cutoffs)) => cutoffs.at_or_after(position).await?,
@@ -388,7 +393,12 @@ impl LogApplier {
             return Ok(None);
         }
         (self.phase, self.cutoff) = (Phase::Idle, None);
-        Ok(Some(Applied { is_leap: cutoffs.is_some_and(|cutoffs| cutoffs.note_cutoff(cutoff)), ..self.applied() }))
+        let turns = cutoffs.as_ref().map(|cutoffs| cutoffs.turns(cutoff));
+        Ok(Some(Applied {
+            turns,
+            is_leap: cutoffs.is_some_and(|cutoffs| cutoffs.note_cutoff(cutoff)),
+            ..self.applied()
+        }))
     }
 
     /// Prepares another wave, if a superstep without an agreed cutoff needs one. Returns whether it does.
@@ -432,6 +442,7 @@ impl LogApplier {
         self.log_end = None;
         let (sequencer, full_run) = (&self.sequencer, self.full_run.as_ref());
         Applied {
+            turns: None,
             cutoff: sequencer.position(),
             log_checksum: sequencer.log_checksum(),
             record_id: sequencer.record_id().or(self.inherited_record_id),

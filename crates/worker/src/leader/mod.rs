@@ -231,8 +231,8 @@ impl Leader {
             let arrival = Arrival { replica: self.epoch.replica, epoch: self.epoch.number, superstep, digest };
             self.meeting = Some(self.propose_in_background(ControlRecord::Met { cutoff, arrival }));
         }
-        if let Some(record) = self.scheduler.conclude(summary, reports.sum()) {
-            self.committing = Some(self.propose_in_background(record));
+        if let Some(commit) = self.scheduler.conclude(summary, reports.sum()) {
+            self.committing = Some(Task::spawn(&*self.host.runtime, commit.log(self.control.clone()).map(drop)));
         }
     }
 

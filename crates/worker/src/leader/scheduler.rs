@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_model::Superstep;
-use tidewater_protocol::control::{ControlRecord, ControlState, Declaration, Numbering};
+use tidewater_protocol::control::{ControlState, Declaration, Numbering, Turns};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::results::{PinId, PinMoment, Summary};
 use tidewater_protocol::term::Amendment;
@@ -15,7 +15,7 @@ use super::pacing::{Pacing, Placing};
 use super::plan::SuperstepPlan;
 use super::replica_lag::ReplicaLag;
 use super::requests::PinRequest;
-use crate::checkpoint::{Planner, SaveProgress};
+use crate::checkpoint::{Commit, Planner, SaveProgress};
 
 /// Numbers an epoch's supersteps, and gives each its pins, its checkpoint barrier and its allowance for migration.
 pub(super) struct Scheduler {
@@ -24,7 +24,8 @@ pub(super) struct Scheduler {
     /// Whether an amendment has begun that term, and it has yet to declare a superstep.
     is_term_new: bool,
     replica: usize,
-    numbering: Numbering,
+    /// Among several replicas, the numbers of the last declared cutoff, unless no superstep of this epoch can have it.
+    turns: Option<Turns>,
     /// The number that a lone replica counts on from, if it is higher than the last.
     leap: Superstep,
     /// The last superstep that this epoch or an earlier one declared.
@@ -51,7 +52,7 @@ impl Scheduler {
             term: epoch.term.number,
             is_term_new: false,
             replica: epoch.replica,
-            numbering: control.numbering(),
+            turns: control.turns_of(control.declared().cutoff),
             leap: control.leap_of(epoch.number).filter(|_| control.numbering() == Numbering::Counted).unwrap_or(0),
             declared: control.declared(),
             previous: None,
@@ -122,7 +123,7 @@ impl Scheduler {
     /// Whether only a superstep without updates would take this replica past another's number. If that has a later
     /// cutoff, updates are on their way.
     pub(super) fn is_due_to_pass(&self, superstep: Superstep, control: &ControlState) -> bool {
-        let is_at_cutoff = |replica| self.numbering.allows(superstep, self.declared.cutoff, replica);
+        let is_at_cutoff = |replica| self.turns.is_some_and(|turns| turns.allows(superstep, replica));
         superstep > self.declared.superstep && control.replica_numbers().any(is_at_cutoff)
     }
 
@@ -130,7 +131,7 @@ impl Scheduler {
     pub(super) fn needs_new_cutoff(&self, control: &ControlState) -> bool {
         let is_used_up = |last: &Declaration| {
             last.cutoff == self.declared.cutoff
-                && self.numbering.next(last.superstep, last.cutoff, self.replica).is_none()
+                && self.turns.is_some_and(|turns| turns.next(last.superstep, self.replica).is_none())
         };
         [self.declared, control.declared()].iter().any(is_used_up)
     }
@@ -146,6 +147,7 @@ impl Scheduler {
     /// Fixes the superstep's number and cutoff, and everything that it is to do.
     pub(super) fn plan(&mut self, applied: Applied, control: &ControlState, now: Duration) -> SuperstepPlan {
         let Applied {
+            turns,
             cutoff,
             log_checksum,
             record_id,
@@ -162,10 +164,14 @@ impl Scheduler {
         let is_undone = self.previous.as_ref().is_some_and(|previous| previous.stamp.cutoff < self.declared.cutoff);
         let has_news = is_full_run || cutoff > self.declared.cutoff || (self.is_term_new && is_undone);
         // Above every replica's if the cutoff allows it, so that no reader finds the superstep below its floor.
-        let above = |last: Superstep| self.numbering.next(last.max(self.declared.superstep), cutoff, self.replica);
+        let above = |floor: Superstep| {
+            let last = floor.max(self.declared.superstep);
+            turns.map_or(Some(last + 1), |turns| turns.next(last, self.replica))
+        };
         let floors = [self.leap.max(control.declared().superstep), control.declared().superstep, 0];
         let superstep = floors.into_iter().find_map(above).expect("a used-up cutoff is moved on");
         self.declared = Declaration { superstep, cutoff, log_checksum, record_id };
+        self.turns = turns;
         self.is_term_new = false;
         if has_news {
             self.pacing.note_news(now);
@@ -215,7 +221,7 @@ impl Scheduler {
     }
 
     /// Grants a completed superstep's pins. Returns the record that commits a checkpoint, if a new one is whole.
-    pub(super) fn conclude(&mut self, summary: &Arc<Summary>, saved: SaveProgress) -> Option<ControlRecord> {
+    pub(super) fn conclude(&mut self, summary: &Arc<Summary>, saved: SaveProgress) -> Option<Commit> {
         for (pin, request) in self.next_pins().zip(std::mem::take(&mut self.pin_requests)) {
             self.pins_granted = pin.number;
             // A gateway that has died or been cut off leaves its pin to lapse.

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use tidewater_cluster::control::Control;
 use tidewater_host::race;
 use tidewater_model::Position;
-use tidewater_protocol::control::{ControlRecord, ControlState, Cutoffs};
+use tidewater_protocol::control::{ControlRecord, ControlState, Cutoffs, Turns};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
 
@@ -26,6 +26,8 @@ pub(super) struct SharedCutoffs {
     control: Control,
     /// The cutoff of this epoch's last superstep.
     last: Option<Position>,
+    /// The cutoff that was last agreed on, and its numbers. The list may have moved on by the time that it is declared.
+    agreed: Option<(Position, Turns)>,
     /// When the present superstep was given a new cutoff.
     began: Option<Duration>,
     /// How long the last such supersteps took.
@@ -39,6 +41,7 @@ impl SharedCutoffs {
             epoch: Arc::clone(epoch),
             control: control.clone(),
             last: None,
+            agreed: control.read(|state| state.turns_of(0)).map(|turns| (0, turns)),
             began: None,
             durations: VecDeque::new(),
         })
@@ -63,11 +66,19 @@ impl SharedCutoffs {
     }
 
     /// The cutoff for a superstep that has already taken the log up to `position`, as a full run does.
-    pub(super) async fn at_or_after(&self, position: Position) -> Result<Position, EpochError> {
-        if position == self.last.unwrap_or(0) {
+    pub(super) async fn at_or_after(&mut self, position: Position) -> Result<Position, EpochError> {
+        if self.agreed.is_some_and(|(cutoff, _)| cutoff == position) {
             return Ok(position);
         }
         self.agree(position, |cutoffs| cutoffs.from(position).next()).await
+    }
+
+    /// The numbers of the present superstep's cutoff.
+    pub(super) fn turns(&self, cutoff: Position) -> Turns {
+        self.agreed
+            .filter(|&(agreed, _)| agreed == cutoff)
+            .expect("a superstep ends at the cutoff that was agreed on")
+            .1
     }
 
     /// Takes note of a superstep's cutoff. Returns whether the superstep leaps.
@@ -96,13 +107,13 @@ impl SharedCutoffs {
 
     /// Proposes `wanted` until `find` has a listed cutoff, which may be another replica's.
     async fn agree(
-        &self,
+        &mut self,
         wanted: Position,
         find: impl Fn(&Cutoffs) -> Option<Position>,
     ) -> Result<Position, EpochError> {
         let verdict = |state: &ControlState| match state.has_superseded(&self.epoch) {
             true => Some(Err(EpochError::Superseded)),
-            false => find(state.cutoffs()).map(Ok),
+            false => find(state.cutoffs()).map(|cutoff| Ok((cutoff, state.turns_of(cutoff)))),
         };
         let proposing = async {
             loop {
@@ -118,10 +129,12 @@ impl SharedCutoffs {
                 }
             }
         };
-        match self.control.read(verdict) {
+        let (cutoff, turns) = match self.control.read(verdict) {
             Some(outcome) => outcome,
             None => race(self.control.until(verdict), proposing).await?,
-        }
+        }?;
+        self.agreed = turns.map(|turns| (cutoff, turns));
+        Ok(cutoff)
     }
 }
 

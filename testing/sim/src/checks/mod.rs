@@ -86,7 +86,7 @@ pub(crate) fn judge(cluster: &Cluster) -> Verdict {
     tagged(&reads, &control_log)?;
     one_definition(&reads, &world.control.records())?;
     gated(&world.control.records())?;
-    numbered(&reads)?;
+    numbered(&reads, &world.control.records())?;
     forwards(&reads)?;
     let mut by_cutoff: Vec<_> = reads.iter().map(|read| &read.answer).collect();
     by_cutoff.sort_by_key(|answer| answer.stamp.superstep);

@@ -219,12 +219,28 @@ pub(super) fn tagged(reads: &[Read], control_log: &[Logged]) -> Verdict {
     Ok(())
 }
 
-/// Among several replicas, a number's last digit is its replica, and its thousands are its cutoff plus a constant.
-pub(super) fn numbered(reads: &[Read]) -> Verdict {
+/// Among several replicas, a number's last digit is its replica, and its thousands are its cutoff's place in the list
+/// plus a constant.
+pub(super) fn numbered(reads: &[Read], control_log: &[Logged]) -> Verdict {
+    // By epoch, since an accepted loss takes cutoffs off the list.
+    let mut places = BTreeMap::new();
+    let (mut state, mut listed) = (ControlState::default(), vec![0]);
+    for (logged, position) in control_log.iter().zip(1..) {
+        let Ok(record) = ControlRecord::decode(&logged.payload) else { continue };
+        if let ControlRecord::Declare { epoch, declaration, .. } = &record
+            && let Ok(place) = listed.binary_search(&declaration.cutoff)
+        {
+            places.entry((*epoch, declaration.cutoff)).or_insert(place as u64);
+        }
+        state.apply(position, record);
+        listed.truncate(listed.partition_point(|&cutoff| cutoff < state.cutoffs().newest()));
+        listed.push(state.cutoffs().newest());
+    }
     let mut origins = BTreeMap::new();
     for Answer { stamp, layout, .. } in reads.iter().map(|read| &read.answer).filter(|it| it.layout.epoch.replicas > 1)
     {
-        let origin = (stamp.superstep / 1000).checked_sub(stamp.cutoff);
+        let place = places.get(&(layout.epoch.number, stamp.cutoff));
+        let origin = place.and_then(|&place| (stamp.superstep / 1000).checked_sub(place));
         let is_right = stamp.superstep % 10 == layout.epoch.replica as u64
             && origin.is_some()
             && origin == *origins.entry(layout.epoch.number).or_insert(origin);

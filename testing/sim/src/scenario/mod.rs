@@ -16,8 +16,8 @@ use tidewater_model::hash::mix_all;
 use tidewater_protocol::settings::Limits;
 
 use self::scripted::{
-    feeds, floors, healing, health, late_losses, leaps, logs, mended_logs, misleading_stores, nodes, programs, readers,
-    repairs, replicas, sickness, stops, storage, terms, time, turns, witnesses,
+    authority, feeds, floors, healing, health, late_losses, leaps, logs, mended_logs, misleading_stores, nodes,
+    programs, readers, repairs, replicas, sickness, stops, storage, terms, time, turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -131,6 +131,14 @@ pub enum Scenario {
     LostMajority,
     /// Replicas change their settings or their number one at a time, and no client notices
     TakingTurns,
+    /// Coordinators with old settings restart and take over, and nothing changes
+    StaleSettings,
+    /// A coordinator that was replaced runs once more, and the witnesses stay
+    ReturningCoordinator,
+    /// A replica borrows checkpoints that cannot be read, and falls back on its own
+    BadLoan,
+    /// A full run that is asked for during a repair finds no difference
+    CheckedRepair,
     /// A shadow's programs take over at one superstep number
     Promotion,
     /// A replica with wrong results is found out, refused, and made to recompute or halt
@@ -361,6 +369,10 @@ impl Scenario {
             Self::ExposedPlacement => replicas::exposed_placement(load).await,
             Self::LastReplica => replicas::last_replica(load).await,
             Self::TakingTurns => turns::taking_turns(load).await,
+            Self::StaleSettings => authority::stale_settings(load).await,
+            Self::ReturningCoordinator => authority::returning_coordinator(load).await,
+            Self::BadLoan => turns::bad_loan(load).await,
+            Self::CheckedRepair => repairs::checked_repair(load).await,
             Self::Promotion => turns::promotion(load).await,
             Self::DifferingReplica => turns::differing_replica(load).await,
             Self::AbandonedReplica => turns::abandoned_replica(load).await,
@@ -493,7 +505,11 @@ impl Scenario {
                 return setup;
             }
             Self::StormRepairs => return repairs::setup(Self::ImportStorm.setup(rng), rng),
-            Self::RepairedLosses | Self::LossDuringRepair | Self::NeedlessRepairs | Self::FailedRepair => {
+            Self::RepairedLosses
+            | Self::CheckedRepair
+            | Self::LossDuringRepair
+            | Self::NeedlessRepairs
+            | Self::FailedRepair => {
                 return repairs::setup_without_fallbacks(rng);
             }
             Self::WaitingFields => return fields::setup(Self::WrongDates.setup(rng), rng),
@@ -509,6 +525,7 @@ impl Scenario {
             Self::BriefCrossing | Self::FalseCrossing | Self::UnreadPromotion => rng.usize(1..=3),
             Self::TakingTurns | Self::Promotion | Self::DifferingReplica | Self::AbandonedReplica => rng.usize(1..=3),
             Self::FailingProgram | Self::FailingShadow | Self::OrphanedFeed | Self::CutOffFeed => rng.usize(1..=3),
+            Self::StaleSettings | Self::ReturningCoordinator | Self::BadLoan => rng.usize(1..=2),
             Self::WrongClock | Self::FullWindow => pick(rng, [1, 1, 2, 3, 12]),
             Self::ReturningMachine | Self::ShortReplica => 6,
             Self::PatchyStore | Self::LongPatchyStore => 10,
@@ -649,6 +666,12 @@ impl Scenario {
             Self::UnreadPromotion => (settings.programs, setup.replicas) = (vec!["pagerank:rounds=2".into()], 2),
             Self::FalseCrossing => {
                 (settings.programs, settings.limits, setup.replicas) = (vec![Echo::NAME.into()], Limits::default(), 3)
+            }
+            Self::StaleSettings => setup.replicas = 2,
+            Self::ReturningCoordinator => setup.coordinators = 3,
+            Self::BadLoan => {
+                (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1);
+                (setup.replicas, setup.spares) = (2, 0);
             }
             Self::AbandonedReplica => {
                 settings.trim_after = Some(Duration::from_secs(pick(rng, [0, 4, 40])));

@@ -201,8 +201,10 @@ async fn expect_word_of_flag(cluster: &Cluster, cutoff: Position) -> Verdict {
     let deadline = world.now() + A_WHILE;
     let mut feed = follower::open(cluster, GATEWAY).await.expect("it is on record");
     let gaps = world.observer.times(GAPS);
-    // In a cluster that began with several replicas, a superstep's thousands are its cutoff.
-    while feed.told() / 1000 < cutoff {
+    let control = cluster.control();
+    let turns = control.cutoffs().from(cutoff).next().and_then(|listed| control.turns_of(listed));
+    let first = turns.and_then(|turns| turns.next(0, 0)).expect("a read has just shown that cutoff");
+    while feed.told() < first {
         require!("progress", world.now() < deadline, "a feed stays at {}, short of cutoff {cutoff}", feed.told());
         _ = follower::advance(cluster, &mut feed).await;
         world.sleep(PAUSE).await;

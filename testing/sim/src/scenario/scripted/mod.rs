@@ -1,5 +1,6 @@
 //! One fault each, with what the cluster must do while it is still in force.
 
+pub(super) mod authority;
 pub(super) mod feeds;
 pub(super) mod floors;
 pub(super) mod healing;

@@ -173,6 +173,29 @@ pub(crate) async fn failed_repair(load: &Load) -> Verdict {
     recovery(load).await
 }
 
+/// An operator asks for a full run, to check the results, just as a loss is being repaired.
+pub(crate) async fn checked_repair(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    load.asks_for_full_runs.store(false, Ordering::Relaxed);
+    warm_up(load).await?;
+    let epoch = protected(cluster).await?;
+    world.sleep(A_WHILE).await;
+    let victim = node_of(cluster, &epoch.members[rng.usize(1..epoch.members.len())]);
+    let reader = cluster.reader(GATEWAYS[0]).await;
+    let checking = async {
+        await_amendment(cluster).await;
+        loop {
+            world.activity(rng.usize(..20)).await;
+            if let Ok((_, digests)) = reader.recompute(0).await {
+                return digests;
+            }
+        }
+    };
+    let digests = Fault::Crash(vec![victim], Disk::Intact).during(cluster, world.within(PATIENCE, checking)).await;
+    require!("exact", digests.is_some_and(|[served, anew]| served == anew), "the check gave {digests:?}");
+    recovery(load).await
+}
+
 /// Plays a scene under load, once every worker is protected. Every read must be answered, and the epoch must go on.
 async fn in_one_epoch(load: &Load, scene: impl Future<Output = Verdict>) -> Verdict {
     load.asks_for_full_runs.store(false, Ordering::Relaxed);

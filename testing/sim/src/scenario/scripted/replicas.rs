@@ -265,8 +265,9 @@ async fn feed(load: &Load, is_calm: impl Fn() -> bool) -> Result<Infallible, Vio
         loop {
             world.sleep(Duration::from_millis(200)).await;
             let Some(told) = cluster.history.feed.lock().as_ref().map(Followed::told) else { continue };
-            deadlines.extend(reader.latest().map(|latest| (latest.stamp.cutoff, world.now() + FEED_LATENESS_MAX)));
-            // In a cluster that began with several replicas, a superstep's thousands are its cutoff.
+            // Among several replicas, a superstep's thousands stand for its cutoff.
+            deadlines
+                .extend(reader.latest().map(|latest| (latest.stamp.superstep / 1000, world.now() + FEED_LATENESS_MAX)));
             deadlines.retain(|&(due, _)| told / 1000 < due);
             let missed = deadlines.front().filter(|(_, deadline)| *deadline <= world.now());
             require!("masked", missed.is_none(), "a feed is at {told}, short of {missed:?}");

@@ -16,7 +16,7 @@ use crate::checks::{PATIENCE, Verdict, Violation, progress, recoverable, recover
 use crate::client::{self, Question};
 use crate::cluster::{Cluster, GATEWAYS, Role};
 use crate::echo::Flaw;
-use crate::faults::{Disk, Fault, any};
+use crate::faults::{DAMAGED_CHECKPOINTS, Disk, Fault, any};
 use crate::load::Load;
 use crate::operator;
 use crate::setup::other_programs;
@@ -201,4 +201,35 @@ pub(crate) async fn abandoned_replica(load: &Load) -> Verdict {
     load.during(fault.during(cluster, outage)).await?;
     recovery(load).await?;
     recoverable(cluster)
+}
+
+/// A replica comes back so far behind that it borrows the other's checkpoints, of which the store has lost a part.
+pub(crate) async fn bad_loan(load: &Load) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    warm_up(load).await?;
+    load.during(until(cluster, "collected", "the log was trimmed", |_| world.updates.last_trim().0 > 1)).await?;
+    let outage = async {
+        load.during(world.sleep(A_WHILE * 6)).await;
+        let losing = async {
+            world.sleep(A_WHILE / 4).await;
+            world.observer.count(DAMAGED_CHECKPOINTS, 1_u64);
+            for lent in &cluster.control().replica(0).checkpoints {
+                world.store.objects.lock().remove(&lent.key_of(&lent.sequencer_name()));
+            }
+        };
+        Fault::Crash(cluster.workers_of(0), Disk::Lost).during(cluster, losing).await;
+    };
+    Fault::Crash(cluster.workers_of(1), Disk::Intact).during(cluster, outage).await;
+    let mending = async {
+        let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
+        until(cluster, "checkpointed", "the borrower saved", |it| it.replica(1).saved_cutoff() >= Some(cutoff)).await?;
+        // The lender has halted on its own checkpoints. Once its workers are restarted, it borrows in its turn.
+        Fault::Crash(cluster.workers_of(0), Disk::Intact).during(cluster, async {}).await;
+        recovery(load).await
+    };
+    let outcome = mending.await;
+    for expected in ["no checkpoint can be read", "until the store has a whole checkpoint"] {
+        world.observer.take_warnings(expected);
+    }
+    outcome
 }

@@ -1,0 +1,100 @@
+//! Asking for a coordinator's own settings, and working by the cluster's. `protocol/control/starts.rs` has the rule.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use tidewater_cluster::control::Control;
+use tidewater_host::Address;
+use tidewater_protocol::control::{ControlState, Start, Supervision};
+use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::rpc::ask;
+use tidewater_protocol::site::Site;
+
+use crate::CoordinatorError;
+use crate::limits::settings::{DESERTION, ROLL_CALL_LIMIT};
+
+/// The settings by which a coordinator decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Policy {
+    pub replicas: usize,
+    pub supervision: Supervision,
+}
+
+impl Policy {
+    /// The cluster's, or a coordinator's `own` as far as none has been logged.
+    pub(crate) fn of(state: &ControlState, own: &Start) -> Self {
+        let replicas = state.configured().unwrap_or(&own.configuration).replicas;
+        Self { replicas, supervision: state.supervision().unwrap_or(own.supervision) }
+    }
+}
+
+pub(crate) fn check_window(control: &Control, own: &Start) -> Result<(), CoordinatorError> {
+    let configured = own.configuration.settings.window;
+    let restored = |state: &ControlState| state.restoration().map(|restoration| restoration.window);
+    match control.read(|state| state.cluster_settings().map(|cluster| cluster.window).or(restored(state))) {
+        Some(logged) if logged != configured => Err(CoordinatorError::WindowChanged { logged, configured }),
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn check_replicas(control: &Control, own: &Start) -> Result<(), CoordinatorError> {
+    let is_refused = own.configuration.replicas == 1 && !control.read(ControlState::may_go_alone);
+    if is_refused { Err(CoordinatorError::LoneReplicaDisputed) } else { Ok(()) }
+}
+
+/// Makes a coordinator's settings the cluster's, unless its last start has done so.
+pub(crate) async fn ask_for(control: &Control, own: &Start) -> Result<(), CoordinatorError> {
+    while let Some(record) = control.read(|state| state.due_start(own)) {
+        check_window(control, own)?;
+        check_replicas(control, own)?;
+        control.propose(&record).await?;
+    }
+    Ok(())
+}
+
+/// Says what becomes of settings that ask for nothing.
+pub(crate) fn explain(state: &ControlState, own: &Start) {
+    let is_known = state.configured().is_some_and(|it| it.programs_as_written == own.configuration.programs_as_written);
+    let configured = state.with_switches_kept(own.configuration.settings.programs.clone());
+    if is_known && state.served().trial.is_none() && state.served().programs != configured {
+        let served = state.served().programs.iter().format(", ");
+        tracing::info!(
+            "the settings ask for nothing new, so the programs and the model that were served stay: {served}"
+        );
+    }
+    if state.has_replaced(own) {
+        tracing::warn!(
+            "this coordinator has been replaced, so its settings count for nothing. The cluster's coordinators are {}: \
+             stop this one, or list it in their settings",
+            state.witnesses().iter().format(", ")
+        );
+    } else if state.due_start(own).is_none() && !state.has_settings_of(own) {
+        tracing::info!(
+            "another coordinator has been started with other settings since this one was given its own, so it works by those"
+        );
+    }
+}
+
+/// Waits until a coordinator that was replaced is wanted again. Either another has listed it, or a move of all of them
+/// is being undone: those that took their places have all gone, and most of its own list are running.
+pub(crate) async fn await_recall(control: &Control, own: &Start) {
+    let runtime = &control.host().runtime;
+    let listed = Vec::from_iter(own.site.iter().flat_map(Site::coordinator_addresses));
+    let mut deserted_since: Option<Duration> = None;
+    while control.read(|state| state.has_replaced(own)) {
+        let is_deserted = count_running(control, &control.read(ControlState::witnesses)).await == 0
+            && count_running(control, &listed).await * 2 > listed.len();
+        deserted_since = deserted_since.or(Some(runtime.now())).filter(|_| is_deserted);
+        if deserted_since.is_some_and(|since| runtime.now() >= since + DESERTION) {
+            return;
+        }
+        runtime.sleep(ROLL_CALL_LIMIT).await;
+    }
+}
+
+async fn count_running(control: &Control, coordinators: &[Address]) -> usize {
+    let question = to_coordinator::UnixTime {};
+    let answers = join_all(coordinators.iter().map(|it| ask(control.host(), it, &question, ROLL_CALL_LIMIT))).await;
+    answers.into_iter().flatten().count()
+}

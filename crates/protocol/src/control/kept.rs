@@ -1,0 +1,83 @@
+//! What keeps a copy of the graph from being given up before its successor is known to be whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::Position;
+
+use super::replica::{Checkpoint, ReplicaState};
+use super::state::{ControlRecord, ControlState};
+
+/// What is known of checkpoints beside the replicas' lists of them. No rule of the fold reads it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Kept {
+    /// By replica, its own checkpoints from before it borrowed another's, until it saves one. Newest first.
+    reserves: BTreeMap<usize, Vec<Checkpoint>>,
+    /// By epoch and barrier, how many parts all workers' bases have between them.
+    base_parts: BTreeMap<(u64, u64), u64>,
+}
+
+impl ControlState {
+    /// The checkpoints that a replica's recovery tries, in order.
+    pub fn checkpoints_to_load(&self, replica: usize) -> impl Iterator<Item = &Checkpoint> + Clone {
+        self.replica(replica).checkpoints.iter().chain(self.kept.reserves.get(&replica).into_iter().flatten())
+    }
+
+    /// The checkpoints that replicas fall back on if they cannot read the ones that they have borrowed.
+    pub fn reserved_checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.kept.reserves.values().flatten()
+    }
+
+    /// The cutoff of the checkpoint that a rebuild would start from, or 0.
+    pub fn rebuilt_cutoff(&self) -> Position {
+        let newest = self.newest_checkpoints(Position::MAX).first().map(|newest| newest.cutoff);
+        newest.or(self.replicas.iter().filter_map(ReplicaState::saved_cutoff).min()).unwrap_or(0)
+    }
+
+    /// The position after which some kept checkpoint, or some hold, needs the update log.
+    pub fn oldest_kept_cutoff(&self) -> Position {
+        let cutoffs = self.checkpoints().chain(self.reserved_checkpoints()).map(|kept| kept.cutoff);
+        cutoffs.chain(self.held_position()).min().unwrap_or(0)
+    }
+
+    /// How many parts a checkpoint's bases have between them, if that has been logged.
+    pub fn base_parts(&self, checkpoint: &Checkpoint) -> Option<u64> {
+        self.kept.base_parts.get(&(checkpoint.epoch.number, checkpoint.base)).copied()
+    }
+
+    /// What a leader must log after a checkpoint with this base, unless that has been done.
+    pub fn due_base_parts(&self, epoch: u64, base: u64, parts: u64) -> Option<ControlRecord> {
+        (!self.kept.base_parts.contains_key(&(epoch, base))).then_some(ControlRecord::BaseParts { epoch, base, parts })
+    }
+
+    pub(super) fn note_base_parts(&mut self, epoch: u64, base: u64, parts: u64) {
+        let kept = self.checkpoints().chain(self.reserved_checkpoints()).chain(self.held_checkpoints());
+        let bases = BTreeSet::from_iter(kept.map(|checkpoint| (checkpoint.epoch.number, checkpoint.base)));
+        self.kept.base_parts.insert((epoch, base), parts);
+        self.kept.base_parts.retain(|base, _| bases.contains(base));
+    }
+
+    /// Keeps the checkpoints of a replica that is about to take `borrowed` ones, which nobody may have read yet. A
+    /// shadow's graph is not kept, since its release is on trial.
+    pub(super) fn reserve_checkpoints(&mut self, replica: usize, borrowed: &[Checkpoint]) {
+        let state = self.replica(replica);
+        let own = Vec::from_iter(state.checkpoints.iter().filter(|own| !borrowed.contains(own)).cloned());
+        if !own.is_empty() && !state.is_shadow() {
+            self.kept.reserves.entry(replica).or_insert(own);
+        }
+    }
+
+    /// Gives up the reserves that would bring a skipped position back.
+    pub(super) fn skip_in_reserves(&mut self, position: Position) {
+        self.kept.reserves.values_mut().for_each(|reserve| reserve.retain(|kept| kept.cutoff < position));
+    }
+
+    /// Gives up the reserves of replicas that have saved a checkpoint, or are disputed, released or dropped.
+    pub(super) fn end_reserves(&mut self) {
+        let needs_them = |replica: &ReplicaState| {
+            let has_saved = replica.checkpoints.first().is_some_and(|it| it.epoch.number == replica.epoch_number());
+            !has_saved && replica.dispute.is_none() && replica.holds_log()
+        };
+        self.kept.reserves.retain(|&replica, _| self.replicas.get(replica).is_some_and(needs_them));
+    }
+}

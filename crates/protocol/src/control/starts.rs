@@ -1,0 +1,159 @@
+//! Who decides the cluster's settings.
+//!
+//! An operator asks for settings by starting a coordinator with others than it had at its last start. Nothing else
+//! changes them: neither a takeover, nor the restart of one whose own are out of date. Every coordinator works by the
+//! logged ones. See `journal/who-decides-settings.md`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_host::Address;
+use tidewater_model::format::append;
+use tidewater_model::hash::checksum;
+
+use super::claims::Configuration;
+use super::state::{ControlRecord, ControlState};
+use crate::limits::control_starts::REMEMBERED_MAX;
+use crate::site::Site;
+
+/// How the coordinators are to look after the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supervision {
+    /// How many workers each replica should have.
+    pub workers: usize,
+    /// How long a worker may be silent before the cluster goes on without it.
+    pub failure_timeout: Duration,
+    /// Whether a lone replica's epochs are repaired in place when they lose workers.
+    pub repairs: bool,
+}
+
+/// All that a coordinator was started with, of what concerns the whole cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Start {
+    pub coordinator: Address,
+    pub configuration: Configuration,
+    pub supervision: Supervision,
+    /// `None` leaves the cluster's site as it is.
+    pub site: Option<Site>,
+}
+
+impl Start {
+    fn checksum(&self) -> u64 {
+        let mut bytes = Vec::new();
+        append(&mut bytes, self);
+        checksum(0, &bytes)
+    }
+}
+
+/// What the coordinators' starts have left in the control log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Starts {
+    /// Counts them.
+    revision: u64,
+    /// The checksum of each coordinator's last one, latest last.
+    checksums: Vec<(Address, u64)>,
+    /// That of the latest.
+    supervision: Option<Supervision>,
+}
+
+impl Starts {
+    /// Makes the next start of each of these coordinators ask for its settings.
+    pub(super) fn forget(&mut self, is_forgotten: impl Fn(&Address) -> bool) {
+        self.checksums.retain(|(coordinator, _)| !is_forgotten(coordinator));
+    }
+}
+
+impl ControlState {
+    /// How the coordinators are to look after the workers, once one has said.
+    pub fn supervision(&self) -> Option<Supervision> {
+        self.starts.supervision
+    }
+
+    /// The record that asks for a coordinator's settings, unless its last start has asked for the same.
+    pub fn due_start(&self, start: &Start) -> Option<ControlRecord> {
+        let is_new = !self.starts.checksums.contains(&(start.coordinator.clone(), start.checksum()));
+        is_new.then(|| ControlRecord::Start { revision: self.starts.revision + 1, start: Box::new(start.clone()) })
+    }
+
+    /// Whether the cluster's settings are those of this start. Machines may name one store differently.
+    pub fn has_settings_of(&self, start: &Start) -> bool {
+        let is_list_logged = |own: &Site| self.site.as_ref().is_some_and(|site| site.coordinators == own.coordinators);
+        self.configured.as_ref() == Some(&start.configuration)
+            && self.supervision() == Some(start.supervision)
+            && start.site.as_ref().is_none_or(is_list_logged)
+    }
+
+    /// Whether a coordinator has been taken off the witnesses' list, and its own settings would put it back.
+    pub fn has_replaced(&self, start: &Start) -> bool {
+        let lists_it = |site: &Site| site.coordinator_addresses().any(|address| address == start.coordinator);
+        self.enrolled_witnesses.contains(&start.coordinator)
+            && start.site.as_ref().is_some_and(lists_it)
+            && self.site.as_ref().is_some_and(|site| !site.coordinators.is_empty() && !lists_it(site))
+    }
+
+    pub(super) fn note_start(&mut self, revision: u64, start: Start) {
+        if revision != self.starts.revision + 1 || !self.may_configure(&start.configuration) {
+            return;
+        }
+        let checksum = start.checksum();
+        let Start { coordinator, configuration, supervision, site } = start;
+        self.configure(self.programs_asked_by(&configuration), configuration);
+        if site.is_some() {
+            self.change_witnesses(|state| state.site = site);
+        }
+        let starts = &mut self.starts;
+        starts.forget(|other| *other == coordinator);
+        starts.checksums.push((coordinator, checksum));
+        starts.checksums.drain(..starts.checksums.len().saturating_sub(REMEMBERED_MAX));
+        (starts.revision, starts.supervision) = (revision, Some(supervision));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::settings::Settings;
+
+    fn start(coordinator: &str, workers: usize, listed: &str) -> Start {
+        Start {
+            coordinator: coordinator.into(),
+            configuration: Configuration { settings: Settings::default(), replicas: 1, programs_as_written: "".into() },
+            supervision: Supervision { workers, failure_timeout: Duration::from_secs(2), repairs: true },
+            site: Some(Site { coordinators: listed.chars().map(String::from).collect(), store: String::new() }),
+        }
+    }
+
+    /// Returns how many workers the cluster is then to have.
+    fn log(state: &mut ControlState, record: Option<ControlRecord>) -> usize {
+        record.into_iter().for_each(|record| state.apply(state.position + 1, record));
+        state.supervision().unwrap().workers
+    }
+
+    #[test]
+    fn only_a_start_with_other_settings_than_that_coordinators_last_changes_the_clusters() {
+        let mut state = ControlState::default();
+        for (coordinator, own, listed, logged) in [
+            ("a", 1, "ab", 1),
+            ("b", 1, "ab", 1),
+            ("a", 2, "ab", 2),
+            ("b", 1, "ab", 2),
+            ("a", 1, "ab", 1),
+            // A move to other addresses, and back.
+            ("c", 3, "cd", 3),
+            ("b", 1, "ab", 1),
+        ] {
+            let record = state.due_start(&start(coordinator, own, listed));
+            assert_eq!(log(&mut state, record), logged, "{coordinator} with {own}");
+        }
+    }
+
+    #[test]
+    fn a_start_that_arrives_late_or_twice_undoes_no_later_one() {
+        let mut state = ControlState::default();
+        let first = state.due_start(&start("a", 1, "a"));
+        log(&mut state, first.clone());
+        let second = state.due_start(&start("a", 2, "a"));
+        assert_eq!([second, first].map(|record| log(&mut state, record)), [2, 2]);
+    }
+}
