@@ -220,9 +220,10 @@ pub(crate) async fn bad_loan(load: &Load) -> Verdict {
         Fault::Crash(cluster.workers_of(0), Disk::Lost).during(cluster, losing).await;
     };
     Fault::Crash(cluster.workers_of(1), Disk::Intact).during(cluster, outage).await;
+    let lost = cluster.control().replica(0).saved_cutoff();
     let mending = async {
-        let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
-        until(cluster, "checkpointed", "the borrower saved", |it| it.replica(1).saved_cutoff() >= Some(cutoff)).await?;
+        let saving = until(cluster, "checkpointed", "the borrower saved", |it| it.replica(1).saved_cutoff() > lost);
+        load.during(saving).await?;
         // The lender has halted on its own checkpoints. Once its workers are restarted, it borrows in its turn.
         Fault::Crash(cluster.workers_of(0), Disk::Intact).during(cluster, async {}).await;
         recovery(load).await
