@@ -224,7 +224,9 @@ pub(crate) async fn bad_loan(load: &Load) -> Verdict {
     let mending = async {
         let saving = until(cluster, "checkpointed", "the borrower saved", |it| it.replica(1).saved_cutoff() > lost);
         load.during(saving).await?;
-        // The lender has halted on its own checkpoints. Once its workers are restarted, it borrows in its turn.
+        // A lender that has halted on its own checkpoints borrows in its turn, once its workers are restarted.
+        let has_settled = |it: &ControlState| it.halt_of(0).is_some() || it.is_in_step(0);
+        load.during(until(cluster, "progress", "the lender halted or recovered", has_settled)).await?;
         Fault::Crash(cluster.workers_of(0), Disk::Intact).during(cluster, async {}).await;
         recovery(load).await
     };
