@@ -119,7 +119,7 @@ fn no_alert_ends_because_a_number_becomes_a_hub() {
         let scores = [1_024, 1_025, 5_000].map(|contacts| score(size, callers, contacts, flagged));
         assert!(scores.iter().all(|&it| it >= ALERT_SCORE), "{callers} of {size}, with flags {flagged:?}: {scores:?}");
     }
-    assert_eq!([1_024, 1_025, 5_000].map(|contacts| score(1, 1, contacts, &[])), [727; 3]);
+    assert_eq!([1_024, 1_025, 5_000].map(|contacts| score(1, 1, contacts, &[])), [599; 3]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! The score of a lone caller, as it rings more and more strangers who never ring back.
+//! The score of a lone caller, as it rings more and more strangers, or the same ones again.
 
-use tidewater_model::Edge;
-use tidewater_suspicion::{ALERT_SCORE, Labelled, Model, Network};
+use tidewater_model::{CallKind, Edge, GivenFields, Time, Window};
+use tidewater_suspicion::{ALERT_SCORE, ActivitiesBuilder, Input, Labelled, Model, Network};
 
 /// No count of those whom a subscriber may have rung is seen above this.
 const REACH_MAX: u64 = 128;
@@ -40,15 +40,19 @@ fn a_caller_is_an_alert_by_its_sixteenth_victim_and_stays_one() {
 fn a_ring_stays_an_alert_when_strangers_make_all_its_members_too_large_for_triangles() {
     let call = |src, dst, weight| Edge { src, dst, weight, time: 0 };
     for size in [6, 12, 24, 40, 60] {
-        for (weight, flagged) in [(9, &[][..]), (1, &[0, 1])] {
+        let styles = [1, 2, 3, 8].into_iter().flat_map(|rings| [(9, &[][..], rings), (1, &[0, 1], rings)]);
+        for (weight, flagged, rings) in styles {
             let scores = [64, 65, 100, 255, 256].map(|contacts| {
                 let inside = (0..size).flat_map(|src| (0..src).map(move |dst| call(src, dst, weight)));
-                let outside =
-                    (0..size).flat_map(|src| (size - 1..contacts).map(move |nth| call(src, (src + 1) << 32 | nth, 1)));
+                let outside = (0..size)
+                    .flat_map(|src| (size - 1..contacts).map(move |nth| call(src, (src + 1) << 32 | nth, rings)));
                 Network::new(inside.chain(outside).collect(), flagged, &[]).scores(&Model::built_in())
                     [size as usize / 2]
             });
-            assert!(scores.iter().all(|&score| score >= ALERT_SCORE), "{size} members, {weight} calls: {scores:?}");
+            assert!(
+                scores.iter().all(|&score| score >= ALERT_SCORE),
+                "{size} members, {weight} and {rings} calls: {scores:?}"
+            );
         }
     }
 }
@@ -72,6 +76,50 @@ fn ringing_each_victim_again_brings_no_fall_back() {
     for weight in [2, 3, 8] {
         assert_never_falls(&scores(&Model::built_in(), weight));
     }
+}
+
+/// The score of a caller that rings each victim so many times in one burst, while every `ringing_back`th rings back.
+fn score_of_burst(model: &Model, victims: u64, rings: u32, fields: GivenFields, ringing_back: u64) -> u16 {
+    const CALLER: u64 = 447_400_000_000;
+    const NOW: Time = 1_800_000_000;
+    let call = |src, dst| Edge { src, dst, weight: 1, time: NOW };
+    let mut calls = Vec::from_iter((1..=victims).map(|nth| call(CALLER, CALLER + nth))).repeat(rings as usize);
+    calls.extend((1..=victims / ringing_back).map(|nth| call(CALLER + nth, CALLER)));
+    let mut activities = ActivitiesBuilder::new(Window::new(7 * 86_400), NOW);
+    calls.iter().for_each(|&call| activities.add(Input::Call(call, fields.resolve())));
+    let activities = activities.finish();
+    Network::new(calls, &[], &[]).with_activities(model.costly(), |id| activities.get(id)).scores(model)[0]
+}
+
+#[test]
+fn a_caller_of_any_kind_stays_an_alert_however_often_it_rings_its_victims() {
+    let lasting = |seconds| GivenFields { duration: Some(seconds), ..GivenFields::default() };
+    let text = GivenFields { kind: Some(CallKind::Sms), ..GivenFields::default() };
+    for fields in [GivenFields::default(), text, lasting(0), lasting(5), lasting(60), lasting(900)] {
+        for victims in [16, 24, 40, 64, 65, 128, 255, 256, 1_024, 1_025, 3_000] {
+            let scores = |ringing_back| {
+                [1, 2, 3, 4, 8, 20, 130]
+                    .map(|rings| score_of_burst(&Model::built_in(), victims, rings, fields, ringing_back))
+            };
+            let alone = scores(u64::MAX);
+            assert!(alone[0] >= ALERT_SCORE && alone.is_sorted(), "{victims} victims, {fields:?}: {alone:?}");
+            let rung_back = scores(20);
+            let are_alerts = rung_back.map(|score| score >= ALERT_SCORE);
+            assert!(are_alerts.is_sorted(), "{victims} victims, some ringing back, {fields:?}: {rung_back:?}");
+        }
+    }
+}
+
+#[test]
+fn training_cannot_teach_that_callers_who_redial_are_honest() {
+    let calls = |src: u64| {
+        (0..40).map(move |nth| Edge { src, dst: (src + 1) << 32 | nth, weight: 1 + src as u32 / 40, time: 0 })
+    };
+    let network = Network::new((0..120).flat_map(calls).collect(), &[], &[]);
+    let model = Labelled::new(network, |id| id < 40).tune(&Model::built_in(), &|| {}).unwrap();
+    assert_ne!(model, Model::built_in());
+    let scores = [1, 2, 3, 8].map(|rings| score_of_burst(&model, 40, rings, GivenFields::default(), u64::MAX));
+    assert!(scores.is_sorted(), "{scores:?}");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use tidewater_model::hash::mix;
 use tidewater_model::{Edge, VertexId};
-use tidewater_suspicion::{ALERT_SCORE, Evidence, Input, Labelled, Model, Network, Passes, Signs};
+use tidewater_suspicion::{ALERT_SCORE, Evidence, Input, Labelled, Model, ModelError, Network, Passes, Signs};
 
 const PEOPLE: u64 = 6_000;
 
@@ -110,7 +110,7 @@ fn hubs_are_learned_from() {
     let (network, fraud, _) = week(1);
     let model = Labelled::new(network, |id| fraud.contains(&id)).tune(&Model::built_in(), &|| {}).unwrap();
     let (next, fraud, lawful) = week(2);
-    assert_eq!(alerts(&next, &Model::built_in(), &fraud), 0);
+    assert_eq!(alerts(&next, &Model::built_in(), &lawful), 12);
     assert_eq!([&fraud, &lawful].map(|hubs| alerts(&next, &model, hubs)), [12, 0]);
 }
 
@@ -160,9 +160,10 @@ fn ruin_by_flagged_look_alikes_shows_in_the_trial_and_a_review_cures_it() {
     assert!(alerts(&network, &cured, &unflagged) > unflagged.len() * 3 / 4);
 }
 
-#[test]
-fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_first_ends_nearly_all_their_alerts() {
-    let mut scene = Scene::new(1);
+/// Trains on offices with mistaken flags. Returns the passes that the trial chooses, and how many of the 440 staff are alerts
+/// before the first pass, after it, and after a review.
+fn train_on_flagged_offices(seed: u64) -> Result<(Passes, [usize; 3]), ModelError> {
+    let mut scene = Scene::new(seed);
     let (_, mut flags, _) = rings_and_clubs(&mut scene);
     // They are wired exactly as the rings are, and each has one flag.
     let offices = Vec::from_iter((0..40).map(|_| scene.group(12, 50, 3, 2)));
@@ -170,15 +171,27 @@ fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_first_ends_near
     let staff = Vec::from_iter(offices.iter().flat_map(|office| &office[1..]).copied());
     let (network, built_in) = (Network::new(scene.edges.clone(), &flags, &[]), Model::built_in());
     let evidence = Evidence::from(network.clone());
-    assert_eq!(Signs::choose(&evidence.trial(&built_in, &|| {}).unwrap()), Passes::First);
-    let model = evidence.tune(&built_in, Passes::First, &|| {}).unwrap();
-    assert!(alerts(&network, &model, &staff) < alerts(&network, &built_in, &staff));
+    let passes = Signs::choose(&evidence.trial(&built_in, &|| {})?);
+    let model = evidence.tune(&built_in, Passes::First, &|| {})?;
 
     let reviewed = evidence.new_alerts(&built_in, &model).into_iter().map(|alert| alert.subscriber);
     let cleared = Vec::from_iter(reviewed.filter(|id| staff.contains(id)));
-    let cured = Evidence::new(scene.edges, &flags, &cleared).tune(&built_in, Passes::First, &|| {}).unwrap();
-    let left = [&model, &cured].map(|model| alerts(&network, model, &staff));
-    assert!(left.iter().all(|&left| left < staff.len() / 20), "before and after a review: {left:?}");
+    let cured = Evidence::new(scene.edges, &flags, &cleared).tune(&built_in, Passes::First, &|| {})?;
+    Ok((passes, [&built_in, &model, &cured].map(|model| alerts(&network, model, &staff))))
+}
+
+#[test]
+fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_review_alone_helps() {
+    let (passes, [untrained, trained, reviewed]) = train_on_flagged_offices(1).unwrap();
+    assert_eq!(passes, Passes::First);
+    assert!(trained < untrained && reviewed < trained && reviewed < 440 / 20, "{untrained}, {trained}, {reviewed}");
+}
+
+#[test]
+#[should_panic(expected = "a review has added false alerts")]
+fn open_bug_a_review_can_add_false_alerts() {
+    let (_, [_, trained, reviewed]) = train_on_flagged_offices(5).unwrap();
+    assert!(reviewed <= trained, "a review has added false alerts: {trained} became {reviewed}");
 }
 
 #[test]

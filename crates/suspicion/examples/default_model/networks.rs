@@ -16,6 +16,7 @@ const USUAL_ONE_IN: u64 = 4;
 /// So many societies with fields also have rings that no field betrays, and all of those have flags. With more, close-knit
 /// honest groups outrank the five frauds. See `journal/fields-training.md`.
 const RINGS_PERCENT: u64 = 20;
+const LONE_CALLER: VertexId = 1 << 61;
 const DAY_SECONDS: Time = 86_400;
 const WEEK_DAYS: u32 = 7;
 /// How many days of calls a society has.
@@ -23,27 +24,44 @@ const HISTORIES: [u32; 12] = [1, 2, 3, 5, 7, 7, 7, 7, 7, 8, 14, 28];
 
 pub fn society(seed: u64) -> Labelled {
     let Society { mut edges, flags, rings, .. } = Society::new(SUBSCRIBERS, seed, None).expect("the size is allowed");
-    let mut fraud = BTreeSet::from_iter(rings.into_iter().flatten());
+    let fraud = BTreeSet::from_iter(rings.into_iter().flatten());
     if seed.is_multiple_of(4) {
         let callers = fraud.iter().copied().filter(|&id| mix_all([id, 0]) % 4 <= seed / 4 % 4);
         add_strangers(callers, &mut edges);
     }
-    fraud.extend(add_lone_caller(seed, &mut edges));
-    Labelled::new(Network::new(edges, &flags, &[]), |id| fraud.contains(&id))
+    edges.extend(lone_callers_edges(seed, &Vec::from_iter(edges.iter().map(|edge| edge.src))));
+    Labelled::new(Network::new(edges, &flags, &[]), |id| fraud.contains(&id) || is_fraudulent_lone_caller(seed, id))
 }
 
-/// Adds a number that only rings strangers, and returns it if it is fraud. Most that ring each once are, and most that ring
-/// every one of them again are lawful, as reminders are. The strangers are honest either way. Without such examples they
-/// get levels, which they lose when the caller becomes busy, and its score then falls.
-fn add_lone_caller(seed: u64, edges: &mut Vec<Edge>) -> Option<VertexId> {
-    let src = 1 << 61;
-    let weight = [1, 1, 1, 2, 2, 2, 3, 8][mix_all([seed, 10]) as usize % 8];
-    let listed = edges.len();
+/// The calls of a number that only rings strangers, some of them `people`, and of those who ring back. The strangers are
+/// honest. Without such examples they get levels, which they lose when the caller becomes busy, and its score then falls.
+fn lone_callers_edges(seed: u64, people: &[VertexId]) -> Vec<Edge> {
+    let weight = [1, 1, 1, 2, 2, 3, 8, 40][mix_all([seed, 10]) as usize % 8];
+    let ringing_back_percent = [0, 0, 5, 20][mix_all([seed, 15]) as usize % 4];
+    let mut edges = Vec::new();
     for nth in 0..10 + mix_all([seed, 11]) % (4 << (mix_all([seed, 12]) % 8)) {
-        let dst = if chance(seed, 13, 50) { src + 1 + nth } else { edges[mix_all([!seed, nth]) as usize % listed].src };
-        edges.push(Edge { src, dst, weight, time: 0 });
+        let known = people[mix_all([!seed, nth]) as usize % people.len()];
+        let dst = if chance(seed, 13, 50) { LONE_CALLER + 1 + nth } else { known };
+        edges.push(Edge { src: LONE_CALLER, dst, weight, time: 0 });
+        if chance(seed, dst, ringing_back_percent) {
+            edges.push(Edge { src: dst, dst: LONE_CALLER, weight: 1, time: 0 });
+        }
     }
-    chance(seed, 14, if weight == 1 { 85 } else { 15 }).then_some(src)
+    edges
+}
+
+/// Adds the same with fields, as one burst of like calls.
+fn add_lone_callers_burst(seed: u64, calls: &mut Vec<Call>) {
+    let model = calls[mix_all([seed, 16]) as usize % calls.len()];
+    for Edge { src, dst, weight, .. } in lone_callers_edges(seed, &Vec::from_iter(calls.iter().map(|call| call.src))) {
+        let call = Call { src, dst, fields: Fields { imei: src, ..model.fields }, ..model };
+        calls.extend(std::iter::repeat_n(call, weight as usize));
+    }
+}
+
+/// However often it rings each stranger, or redialling would make it innocent.
+fn is_fraudulent_lone_caller(seed: u64, id: VertexId) -> bool {
+    id == LONE_CALLER && chance(seed, 14, 92)
 }
 
 /// Has each caller ring strangers until it has over 64 contacts. Without such examples, a ring's member loses its
@@ -57,7 +75,8 @@ fn add_strangers(callers: impl Iterator<Item = VertexId>, edges: &mut Vec<Edge>)
     for (src, contacts) in contacts {
         let wanted = TRIANGLE_DEGREE_MAX + 1 + (mix_all([src, 1]) % (1 << (mix_all([src, 2]) % 7))) as usize;
         let called = strangers.by_ref().take(wanted.saturating_sub(contacts.len()));
-        edges.extend(called.map(|dst| Edge { src, dst, weight: 1, time: 0 }));
+        let weight = [1, 1, 1, 2, 3, 8][mix_all([src, 3]) as usize % 6];
+        edges.extend(called.map(|dst| Edge { src, dst, weight, time: 0 }));
     }
 }
 
@@ -79,13 +98,17 @@ pub fn society_with_fields(seed: u64, costly: &Prefixes) -> Labelled {
     let days = HISTORIES[mix_all([seed, 0]) as usize % HISTORIES.len()];
     let has_rings = chance(seed, 1, RINGS_PERCENT);
     let survey = Survey { days, has_rings, ..Survey::new(SUBSCRIBERS_WITH_FIELDS, seed) };
-    let Records { calls, mut flags, roles, .. } = Records::new(survey).expect("the size is allowed");
+    let Records { mut calls, mut flags, roles, .. } = Records::new(survey).expect("the size is allowed");
     if !has_rings && chance(seed, 8, 35) {
         flags.clear();
     }
     // A short history is that of a short window, or of a cluster's first days.
     let window_days = if chance(seed, 2, 50) { days } else { days.max(WEEK_DAYS) };
-    labelled(network(&calls, &flags, window_days, Columns::of(seed), costly), &roles)
+    if chance(seed, 17, 50) {
+        add_lone_callers_burst(seed, &mut calls);
+    }
+    let network = network(&calls, &flags, window_days, Columns::of(seed), costly);
+    Labelled::new(network, |id| is_fraud(&roles, id) || is_fraudulent_lone_caller(seed, id))
 }
 
 pub fn world_with_fields(seed: u64, costly: &Prefixes) -> Labelled {
@@ -93,11 +116,13 @@ pub fn world_with_fields(seed: u64, costly: &Prefixes) -> Labelled {
     let model = Model { window: Some(WEEK_DAYS * DAY_SECONDS), fields, ..model(seed) };
     let world = World::new(model).expect("the size is allowed");
     let calls = Vec::from_iter(world.base_calls(Share::WHOLE));
-    labelled(network(&calls, &world.flags(Share::WHOLE), WEEK_DAYS, Columns::of(seed), costly), &world.base_roles())
+    let network = network(&calls, &world.flags(Share::WHOLE), WEEK_DAYS, Columns::of(seed), costly);
+    let roles = world.base_roles();
+    Labelled::new(network, |id| is_fraud(&roles, id))
 }
 
-pub fn labelled(network: Network, roles: &BTreeMap<VertexId, Role>) -> Labelled {
-    Labelled::new(network, |id| roles.get(&id).is_some_and(|role| role.trade.is_fraud()))
+fn is_fraud(roles: &BTreeMap<VertexId, Role>, id: VertexId) -> bool {
+    roles.get(&id).is_some_and(|role| role.trade.is_fraud())
 }
 
 /// What a cluster with a window of so many days holds after these calls.

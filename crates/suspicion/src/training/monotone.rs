@@ -1,4 +1,4 @@
-//! Monotone constraints, by which no tree can take points from a mass caller for ringing one more stranger.
+//! Monotone constraints, by which no tree can take points from a mass caller for ringing one more stranger, or one again.
 //!
 //! A *stranger* is a contact that was rung once and never rang back, shares no contact, and has a plain standing. At
 //! least half of a *mass caller's* contacts are strangers. Each further one moves some features one way, so the constraint
@@ -65,15 +65,47 @@ fn trend(feature: &str) -> Option<Trend> {
     Some(Trend { range, limit, frees_leaves })
 }
 
-/// The pairs of leaves such that ringing more strangers may take a mass caller from the first to the second.
+/// How a feature of a mass caller moves as it rings a stranger again, while none of its contacts has a level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Redial {
+    Rises,
+    Falls,
+    Stays,
+    StaysZero,
+}
+
+static REDIALS: LazyLock<Vec<Redial>> = LazyLock::new(|| features::names().iter().map(|it| redial(it)).collect());
+
+fn redial(feature: &str) -> Redial {
+    match feature {
+        "warm.contacts" | "heavy.contacts" | "open.contacts" | "warm_out" | "level" => Redial::Rises,
+        "repeated_share" | "top_digits" | "mean_digits" | "other_digits" => Redial::Rises,
+        _ if VOLUMES.contains(&feature) => Redial::Rises,
+        "cold_out.contacts" | "cold_out_share" | "cold_out_to_unclosed" => Redial::Falls,
+        _ if feature == "unsuspected" || ACCOMPLICES.contains(&feature) => Redial::Stays,
+        _ if feature.contains("level") || feature.contains("suspect") => Redial::StaysZero,
+        _ => Redial::Stays,
+    }
+}
+
+/// The pairs of leaves such that more calls to strangers may take a mass caller from the first to the second.
 pub(super) fn moves(splits: &[Split]) -> Vec<(usize, usize)> {
-    let bits =
-        |way| splits.iter().fold(0, |bits, &split| 2 * bits + usize::from(is_crossed_upwards(split) == Some(way)));
-    let rising = bits(true);
-    let falling = bits(false);
-    let leaves = Vec::from_iter((0..1 << splits.len()).filter(|&leaf| !is_free(splits, leaf)));
+    let bits = |test: &dyn Fn(Split) -> bool| splits.iter().fold(0, |bits, &split| 2 * bits + usize::from(test(split)));
+    let mut leaves = Vec::from_iter((0..1 << splits.len()).filter(|&leaf| !is_free(splits, leaf)));
+    let [rising, falling] = [true, false].map(|way| bits(&|split| is_crossed_upwards(split) == Some(way)));
+    let mut moves = Vec::from_iter(moves_among(&leaves, rising, falling));
+
+    let [rising, falling, zero] = [Redial::Rises, Redial::Falls, Redial::StaysZero]
+        .map(|way| bits(&|split| REDIALS[usize::from(split.feature)] == way));
+    leaves.retain(|leaf| leaf & zero == 0);
+    moves.extend(moves_among(&leaves, rising, falling));
+    moves
+}
+
+/// The pairs of leaves that differ only in that some `rising` bits are set, or some `falling` ones cleared.
+fn moves_among(leaves: &[usize], rising: usize, falling: usize) -> impl Iterator<Item = (usize, usize)> {
     let pairs = leaves.iter().flat_map(|&from| leaves.iter().map(move |&to| (from, to)));
-    pairs.filter(|&(from, to)| from != to && to & !from & !rising == 0 && from & !to & !falling == 0).collect()
+    pairs.filter(move |&(from, to)| from != to && to & !from & !rising == 0 && from & !to & !falling == 0)
 }
 
 /// `None` if no mass caller crosses this split by ringing a stranger.
@@ -139,6 +171,44 @@ mod tests {
                     trend.range.contains(&before) && towards_limit.contains(&after)
                 });
                 assert!(is_expected, "{} went from {before} to {after}", names[feature]);
+            }
+        }
+    }
+
+    #[test]
+    fn ringing_a_stranger_again_moves_each_feature_as_expected_and_costs_no_points_in_any_round() {
+        let (names, model) = (features::names(), Model::built_in());
+        for seed in 0..300 {
+            let draw = |what: [u64; 2], count: u64| mix_all([seed, what[0], what[1]]) % count;
+            let others = draw([0, 0], 20);
+            let other = |nth| Contact {
+                weights: Weights { made: draw([1, nth], 20) as u32, received: 1 + draw([2, nth], 20) as u32 },
+                common: draw([3, nth], others) as u32,
+                standing: Standing::new(draw([4, nth], 80) as usize, draw([5, nth], 5) == 0, false),
+            };
+            let plain = Standing::new(1, false, false);
+            let stranger = |&made: &u32| Contact { weights: Weights { made, received: 0 }, common: 0, standing: plain };
+            let count =
+                |calls: &[u32]| features::count(plain, (0..others).map(other).chain(calls.iter().map(stranger)));
+            let mut calls = vec![1; (others + 1 + draw([6, 0], 20)) as usize];
+            for call in 0..200 {
+                let before = count(&calls);
+                let callee = draw([7, call], calls.len() as u64);
+                calls[callee as usize] += 1;
+                let after = count(&calls);
+                for (feature, (before, after)) in before.into_iter().zip(after).enumerate() {
+                    let is_expected = match REDIALS[feature] {
+                        Redial::Rises => before <= after,
+                        Redial::Falls => before >= after,
+                        Redial::Stays => before == after,
+                        Redial::StaysZero => after == 0,
+                    };
+                    assert!(is_expected, "{} went from {before} to {after}", names[feature]);
+                }
+                for round in 1..=model.rounds() {
+                    let points = [&before, &after].map(|it| forest::points(model.trees(round), it));
+                    assert!(points.is_sorted(), "seed {seed}, round {round}: {points:?}");
+                }
             }
         }
     }
