@@ -10,7 +10,7 @@ The id was a digest of the cluster, the superstep and the label. `case open` wro
 
 The id is a digest of the whole file but its time. Different cases never share a name, so nothing needs to look, and the route's 409 is gone.
 
-`snapshot` had the same flaw: a second one of the same superstep, with a higher `--min-score`, replaced the fuller one. Its file's name is documented, so it looks first. Two such commands in the same instant can still race.
+`snapshot` had the same flaw: a second one of the same superstep, with a higher `--min-score`, replaced the fuller one. Its file's name is documented, so it looks first, and refuses if the file is another cluster's, which an independent tester (a model) found the first fix to trust. Two such commands in the same instant can still race.
 
 ## Test
 

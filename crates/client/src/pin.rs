@@ -47,9 +47,14 @@ impl Pin {
         self.client.read_pinned(&format!("/v1/rings/{label}"), &query).await
     }
 
-    /// Those of up to 10,000 subscribers that are members of one of a program's communities. `P` has its columns as fields.
-    pub async fn members_among<P: DeserializeOwned>(&self, ids: &[u64], program: &str) -> Result<Vec<P>, Error> {
-        let query = [("pin", &*self.name), ("program", program), ("members_only", "true")];
+    /// A program's results for up to 10,000 subscribers, or only for those that are members of its communities.
+    pub async fn lookup<P: DeserializeOwned>(
+        &self,
+        ids: &[u64],
+        program: &str,
+        members_only: bool,
+    ) -> Result<Vec<P>, Error> {
+        let query = [("pin", &*self.name), ("program", program), ("members_only", &members_only.to_string())];
         let found: Found<P> = self.client.ask_pinned("/v1/lookup", &query, &Lookup { ids: ids.to_vec() }).await?;
         Ok(found.subscribers)
     }

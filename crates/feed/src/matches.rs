@@ -38,7 +38,7 @@ async fn in_pages(pin: &Pin, sql: &str) -> Result<AlertEvent<Alert>, Error> {
     loop {
         let last = alerts.last().and_then(|alert| alert.get("id")).map_or("-1".into(), Value::to_string);
         let page =
-            pin.query::<Vec<Value>>(&format!("{sql} AND id > {last} ORDER BY id LIMIT {PAGE_ROWS}")).await?.value;
+            pin.query::<Vec<Value>>(&format!("{sql} AND id > +{last} ORDER BY id LIMIT {PAGE_ROWS}")).await?.value;
         let is_last = page.rows.len() < PAGE_ROWS;
         alerts.extend(page.rows.into_iter().map(|row| page.columns.iter().cloned().zip(row).collect()));
         if is_last {

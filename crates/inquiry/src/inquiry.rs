@@ -99,11 +99,15 @@ impl Inquiry {
         containment::call_async(self.names.program, explaining).await?
     }
 
-    /// The label of each of some subscribers' communities. Those that are members of none are left out.
-    pub async fn labels(&self, ids: &[VertexId]) -> Result<Vec<(VertexId, VertexId)>, InquiryError> {
+    /// The label of each of some subscribers' communities. With `members_only`, those that only have its label are left out.
+    pub async fn labels(
+        &self,
+        ids: &[VertexId],
+        members_only: bool,
+    ) -> Result<Vec<(VertexId, VertexId)>, InquiryError> {
         let mut labels = Vec::new();
         for result in self.pin.lookup(ids).await?.iter().flatten() {
-            if self.is_member(result)? {
+            if !members_only || self.is_member(result)? {
                 labels.push((result.id, self.row(result)[self.community_column]));
             }
         }

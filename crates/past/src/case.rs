@@ -144,6 +144,11 @@ impl Case {
         self.members.iter().map(|member| member.id).sorted().collect()
     }
 
+    /// False for a case on one number, which need never have been a member of any community.
+    pub fn is_of_group(&self) -> bool {
+        self.members.len() > 1
+    }
+
     /// Where it stands, given the present label of each original member that is in a community. Nobody has joined until
     /// [`Standing::add_members`] says who.
     pub fn standing(&self, labels: impl IntoIterator<Item = (VertexId, VertexId)>) -> Standing {

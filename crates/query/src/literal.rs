@@ -45,12 +45,10 @@ pub(crate) fn subscriber(planner: &Planner, tree: &ast::Expr, comparison: Compar
         _ => return Ok(None),
     };
     match planner.catalog.numbering.read(written.as_bytes(), None) {
-        // The graph cannot tell what the end of a range means, since that need be nobody's number.
+        Reading { by_rule: Ok(_), as_printed: Some(id) } if planner.takes_as_id(id) => Ok(Some(id)),
+        // The end of a range need be nobody's number, so its absence from the graph says nothing.
         Reading { by_rule: Ok(national), as_printed: Some(id) } if comparison == Comparison::Order => {
             invalid(format!("{id} could be an id or a national number; write +{id} or +{national}"))
-        }
-        Reading { by_rule: Ok(national), as_printed: Some(id) } => {
-            Ok(Some(if planner.takes_as_id(id) { id } else { national }))
         }
         Reading { by_rule: Ok(id), .. } | Reading { as_printed: Some(id), .. } => Ok(Some(id)),
         _ if is_integer => Ok(None),

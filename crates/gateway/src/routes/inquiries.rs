@@ -80,7 +80,9 @@ pub async fn lookup(
     let ids = at_most(LOOKUP_IDS_MAX, received.json(&headers)?)?;
     let answer = async |shared: Arc<SharedPin>| {
         let ids = match members_only {
-            Some(true) => score.open(&scorers, &shared)?.labels(&ids).await?.into_iter().map(|(id, _)| id).collect(),
+            Some(true) => {
+                score.open(&scorers, &shared)?.labels(&ids, true).await?.into_iter().map(|(id, _)| id).collect()
+            }
             _ => ids.clone(),
         };
         let program = scorers.choose(shared.pin().layout(), score.program.as_deref())?;

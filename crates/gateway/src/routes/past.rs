@@ -95,7 +95,7 @@ pub async fn case(
     let case = in_turn(&account, past.case(&id)).await?;
     let answer = async |shared: Arc<SharedPin>| {
         let inquiry = Inquiry::new(shared.pin().clone(), &scorers, Some(&case.program))?;
-        let mut standing = case.standing(inquiry.labels(&case.originals()).await?);
+        let mut standing = case.standing(inquiry.labels(&case.originals(), case.is_of_group()).await?);
         if let Some(label) = standing.label {
             let ring = inquiry.community(label, INQUIRY_ITEMS_MAX).await?;
             standing.add_members(ring.members.iter().map(Profile::id), ring.truncated);

@@ -167,6 +167,10 @@ async fn a_case_keeps_nobody_who_is_no_longer_a_suspect() {
     assert_left(json!([ring[0]])).await;
     apply(&cluster, "clear", &Vec::from_iter((1..=10).map(Change::Clear))).await;
     assert_left((1..=10).collect()).await;
+
+    let of_one = run(&cluster, &["case", "open", "7", "--in", "past"]).unwrap();
+    assert_eq!(json_of(&cluster, &format!("case show {} --in past", of_one.trim()))["kept"], json!([7]));
+    assert_eq!(get(&cluster, &format!("/v1/cases/{}", of_one.trim())).await.json()["kept"], json!([7]));
 }
 
 #[tokio::test]
@@ -175,15 +179,38 @@ async fn history_reads_a_number_as_its_cluster_did_and_no_snapshot_replaces_a_fu
     /// In Singapore, and also a national number of the US.
     const ABROAD: u64 = 6_598_765_432;
     let cluster = start(&["--workers", "1", "--programs", "fraud", "--region", "US"]).await;
-    apply(&cluster, "calls", &[insert(HOME, ABROAD, 1, 70)]).await;
+    apply(&cluster, "calls", &[insert(HOME, ABROAD, 1, 70), insert(HOME, 447_400_123_456, 1, 70)]).await;
     // Requests share a superstep for as long as one of them holds it.
     post(&cluster, "/v1/pins", "application/json", "").await.json();
     for min_score in ["0", "1001"] {
         run(&cluster, &["snapshot", "--to", "past", "--min-score", min_score]).unwrap();
     }
-    for (written, id) in [("2025550100", HOME), ("202-555-0100", HOME), ("12025550100", HOME), ("6598765432", ABROAD)] {
+    for (written, id) in [
+        ("2025550100", HOME),
+        ("202-555-0100", HOME),
+        ("12025550100", HOME),
+        ("4407400123456", 447_400_123_456),
+        ("6598765432", ABROAD),
+    ] {
         let found = json_of(&cluster, &format!("history {written} --from past"));
         assert_eq!(found["history"][0]["row"]["id"], id, "{written}");
         assert_eq!(get(&cluster, &format!("/v1/subscribers/{written}/history")).await.json(), found);
     }
+}
+
+#[tokio::test]
+async fn a_snapshot_neither_replaces_nor_stands_for_another_clusters() {
+    let cluster = start(&["--workers", "1", "--programs", "fraud"]).await;
+    apply(&cluster, "calls", &[insert(1, 2, 1, 70)]).await;
+    post(&cluster, "/v1/pins", "application/json", "").await.json();
+    run(&cluster, &["snapshot", "--to", "past"]).unwrap();
+    let path = std::fs::read_dir(cluster.dir().join("past/snapshots")).unwrap().next().unwrap().unwrap().path();
+    let own = cluster.client().status(Wanted::LATEST).await.unwrap().value.cluster.to_string();
+    let saved = std::fs::read(&path).unwrap();
+    let foreign = regex::bytes::Regex::new(&own).unwrap().replace(&saved, b"00ff00ff00ff00ff");
+    std::fs::write(&path, &foreign).unwrap();
+    let outcome = run(&cluster, &["snapshot", "--to", "past"]);
+    let is_of_later_superstep = std::fs::read_dir(path.parent().unwrap()).unwrap().count() == 2;
+    assert!(is_of_later_superstep || outcome.unwrap_err().contains("another cluster"));
+    assert!(std::fs::read(&path).unwrap() == *foreign);
 }

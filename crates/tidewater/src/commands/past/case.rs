@@ -100,7 +100,7 @@ async fn open(client: &Client, member: VertexId, note: Option<String>, place: &P
 }
 
 async fn follow(case: Case, pin: &Pin) -> Result<Shown> {
-    let members: Vec<Labelled> = pin.members_among(&case.originals(), &case.program).await?;
+    let members: Vec<Labelled> = pin.lookup(&case.originals(), &case.program, case.is_of_group()).await?;
     let mut standing = case.standing(members.iter().map(|member| (member.id, member.community)));
     if let Some(label) = standing.label {
         let ring: Community<Member, Value> = pin.ring(label, &case.program).await?;

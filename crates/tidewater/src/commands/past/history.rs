@@ -38,37 +38,40 @@ pub struct Arguments {
 pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> Result<()> {
     let place = &Place::open(from)?;
     let keys = place.list(snapshot::FOLDER).await?;
-    let moments = Moment::among(&keys);
-    let moments = match at {
-        Some(at) => Vec::from_iter(moments.rev().find(|moment| moment.time <= at)),
-        None => moments.collect(),
+    let all = Vec::from_iter(Moment::among(&keys));
+    let wanted = match at {
+        Some(at) => Vec::from_iter(all.iter().copied().rfind(|moment| moment.time <= at)),
+        None => all.clone(),
     };
-    if moments.is_empty() {
+    let (Some(newest), false) = (all.last(), wanted.is_empty()) else {
         bail!("{} has no snapshot{}", place.name, at.map(|at| format!(" up to {}", utc(at))).unwrap_or_default());
-    }
-    let newest = Moment::among(&keys).next_back().expect("there is a snapshot");
+    };
     let saved_region = place.read(&newest.key(), snapshot::metadata).await?.region;
-    let knows_region = region.is_given() || saved_region.is_some();
+    let lacks_region = !region.is_given() && saved_region.is_none();
     let numbering = saved_region.filter(|name| !name.is_empty()).map(|name| name.parse::<Numbering>()).transpose()?;
-    let found = history_of_number(place, &moments, &number, region.or(numbering)).await?;
+    let id = subscriber(place, &all, &number, region.or(numbering)).await?;
     ensure!(
-        knows_region || has_rows(&found) || !may_be_national(&number),
-        "no snapshot has the id {}, and they do not say in which region it would be a national number; write it with a + and \
-         its country's code, or give --region",
-        found.id
+        !(lacks_region && may_be_national(&number)) || is_in_any(place, &all, id).await?,
+        "no snapshot has the id {id}, and they do not say in which region it would be a national number; write it with a + \
+         and its country's code, or give --region"
     );
-    output.print(&found, |found| format!("Subscriber {}\n{}", found.id, found.history.iter().map(describe).join("\n")))
+    output.print(&history_of(place, &wanted, id).await?, |found| {
+        format!("Subscriber {id}\n{}", found.history.iter().map(describe).join("\n"))
+    })
 }
 
-/// The snapshots stand in for the graph: digits that are the id of a subscriber in them name that subscriber.
-async fn history_of_number(place: &Place, moments: &[Moment], number: &str, region: Region) -> Result<History> {
-    if let Some(id) = region.as_printed(number) {
-        let found = history_of(place, moments, id).await?;
-        if has_rows(&found) || !may_be_national(number) {
-            return Ok(found);
+/// Reads a number as a route does, with the snapshots in the graph's place. They lack those with low scores, so it says
+/// when digits have another reading.
+async fn subscriber(place: &Place, moments: &[Moment], number: &str, region: Region) -> Result<VertexId> {
+    match (region.parse(number), region.as_printed(number)) {
+        (Ok(national), Some(id)) if !is_in_any(place, moments, id).await? => {
+            eprintln!(
+                "{id} is read as the phone number +{national}. For the id, which no snapshot has, write id:{id}."
+            );
+            Ok(national)
         }
+        (by_rule, as_printed) => as_printed.map_or(by_rule, Ok),
     }
-    history_of(place, moments, region.parse(number)?).await
 }
 
 async fn history_of(place: &Place, moments: &[Moment], id: VertexId) -> Result<History> {
@@ -79,8 +82,8 @@ async fn history_of(place: &Place, moments: &[Moment], id: VertexId) -> Result<H
     Ok(History { id, history: entries.buffered(FILES_AT_ONCE).try_collect().await? })
 }
 
-fn has_rows(found: &History) -> bool {
-    found.history.iter().any(|entry| entry.row.is_some())
+async fn is_in_any(place: &Place, moments: &[Moment], id: VertexId) -> Result<bool> {
+    Ok(history_of(place, moments, id).await?.history.iter().any(|entry| entry.row.is_some()))
 }
 
 fn may_be_national(number: &str) -> bool {

@@ -77,10 +77,20 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
     // A cluster that gets no updates stays in one superstep, and a higher score must not replace that superstep's rows.
     if place.contains(&moment.key()).await?
         && let Ok(saved) = place.read(&moment.key(), snapshot::metadata).await
-        && saved.min_score < min_score
     {
-        println!("{} has these subscribers already, and all others from the score {}.", moment.key(), saved.min_score);
-        return Ok(());
+        ensure!(
+            saved.cluster == metadata.cluster,
+            "another cluster has saved {} here; give each its own place",
+            moment.key()
+        );
+        if saved.min_score < min_score {
+            println!(
+                "{} has these subscribers already, and all others from the score {}.",
+                moment.key(),
+                saved.min_score
+            );
+            return Ok(());
+        }
     }
     place.put(&moment.key(), snapshot::encode(&metadata, &columns)?).await?;
     println!("Saved {} subscribers as {}.", columns[0].values.len(), moment.key());
