@@ -161,9 +161,12 @@ impl<'a> Binder<'a> {
                 let operands = [value.expr, low.expr, self.comparable(high, value.shown_as, Comparison::Order)?.expr];
                 Ok(Typed::condition(Expr::Between(Box::new(operands)), *negated))
             }
-            ast::Expr::In { expr, target, negated, .. } => {
-                let Typed { expr, shown_as } = self.bind(expr)?;
+            ast::Expr::In { expr: member, target, negated, .. } => {
+                let Typed { mut expr, shown_as } = self.bind(member)?;
                 let set = self.set(target, shown_as)?;
+                if let (Some(_), Set::Selected(plan)) = (literal(member), &set) {
+                    expr = self.comparable(member, plan.columns()[0].shown_as, Comparison::Equality)?.expr;
+                }
                 Ok(Typed::condition(Expr::In(Box::new(expr), position_or_push(&mut self.sets, set)), *negated))
             }
             ast::Expr::IsNull(it) => Ok(Typed::is(self.bind(it)?.expr, NULL, false)),

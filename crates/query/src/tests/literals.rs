@@ -31,6 +31,9 @@ fn a_subscriber_is_read_as_a_route_reads_it() {
             );
         }
     }
+    let among_callers =
+        |id| plan(&format!("SELECT dst FROM edges WHERE {id} IN (SELECT src FROM edges)"), &us).unwrap();
+    assert_eq!(among_callers("2025550123").pipeline, among_callers("12025550123").pipeline);
     let range = plan("SELECT src FROM edges WHERE dst BETWEEN 2025550123 AND 2025550199", &us);
     assert!(range.is_err_and(|fault| fault.to_string().contains("+12025550123")));
     assert!(plan("SELECT id FROM subscribers WHERE id > 2025550124", &us).is_ok(), "paging by ids in the graph works");

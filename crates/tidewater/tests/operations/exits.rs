@@ -3,6 +3,7 @@
 use tidewater_harness::Process;
 
 use crate::roles::{Site, await_output};
+use crate::{assert_refused, extend_and_check};
 
 const CRASH_AT_CLEANUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/exit_handler.c");
 
@@ -14,4 +15,17 @@ fn openssl_frees_nothing_when_a_role_that_has_used_kafka_exits() {
         .map(|role| Process::spawn(&mut site.command_with_library(&[role, &log], CRASH_AT_CLEANUP)));
     nodes.iter().for_each(|node| await_output(node, "waiting for Kafka"));
     assert_eq!(nodes.map(|mut node| node.stop().code()), [Some(0); 2]);
+}
+
+#[tokio::test]
+async fn nor_does_it_when_any_other_role_exits_or_a_start_is_refused() {
+    let site = Site::new("");
+    let nodes = ["coordinator", "gateway", "worker"]
+        .map(|role| Process::spawn(&mut site.command_with_library(&[role], CRASH_AT_CLEANUP)));
+    extend_and_check(&site.client(), 0).await;
+    assert_eq!(nodes.map(|mut node| node.stop().code()), [Some(0); 3]);
+
+    let mut refused = site.command_with_library(&["gateway", "--tokens=tokens"], CRASH_AT_CLEANUP);
+    assert_refused(&mut refused, "tokens keep nobody out");
+    assert!(Process::spawn(&mut refused).wait().code().is_some());
 }
