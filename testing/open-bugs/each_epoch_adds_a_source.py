@@ -3,13 +3,17 @@
 
 So the leader's memory and every checkpoint grow with the cluster's age, though the graph is the same. With --control there are no new epochs.
 """
+
 from cluster import *
 
 with Cluster("--workers", 1) as cluster:
+
     def sources_after_a_flag():
         assert until(lambda: cluster.run("flag", 7, "--url", cluster.url).returncode == 0, 300), "no flag was taken"
         position = until(lambda: (reply := cluster.write([]))[0] == 200 and reply[1], 120)["position"]
-        listed = until(lambda: (reply := cluster.call(f"/v1/sources?min_cutoff={position}"))[0] == 200 and reply[1], 120)
+        listed = until(
+            lambda: (reply := cluster.call(f"/v1/sources?min_cutoff={position}"))[0] == 200 and reply[1], 120
+        )
         return len(listed["sources"])
 
     counts = [sources_after_a_flag()]

@@ -4,6 +4,7 @@
 Only the leader knows a source's gaps, and a gateway asks it only when it has itself taken a budget's worth on trust. Nothing that was
 acknowledged is lost. The leader keeps more gaps than the setting says. With --control one gateway takes all the writes.
 """
+
 # Its outcome depends on timing.
 from cluster import *
 
@@ -20,6 +21,8 @@ with Cluster("--workers", 1, "--gaps-per-source", BUDGET) as cluster:
                 taken += BATCH * (cluster.write(rows, gateway=gateway)[0] == 200)
     finally:
         os.kill(worker, signal.SIGCONT)
-    gaps = until(lambda: (reply := cluster.call("/v1/sources?prefix=switch"))[0] == 200 and reply[1], 60)["sources"][0]["gaps"]
+    gaps = until(lambda: (reply := cluster.call("/v1/sources?prefix=switch"))[0] == 200 and reply[1], 60)["sources"][0][
+        "gaps"
+    ]
     assert gaps == taken > 0, (gaps, taken)
     verdict(gaps > BUDGET + BATCH, f"with a budget of {BUDGET} gaps and batches of {BATCH}, the source has {gaps}")

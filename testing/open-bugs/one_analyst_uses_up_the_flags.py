@@ -3,11 +3,14 @@
 
 The budget follows from `memory_limit`, and nothing counts whose the marks are. With --control the first analyst sends only one batch.
 """
+
 from cluster import *
 
 with Cluster("--workers", 1, "--memory-limit", "128MiB", secure=True) as cluster:
     for name in ("greedy", "honest"):
-        cluster.tokens[name] = cluster.run("token", name, "--role", "analyst", "--tokens", cluster.folder / "secrets/tokens").stdout.strip()
+        cluster.tokens[name] = cluster.run(
+            "token", name, "--role", "analyst", "--tokens", cluster.folder / "secrets/tokens"
+        ).stdout.strip()
 
     def flag(name, first, count):
         """Tries until the flags are taken, or are refused for the budget. Returns whether they were taken."""
@@ -21,4 +24,7 @@ with Cluster("--workers", 1, "--memory-limit", "128MiB", secure=True) as cluster
         while not (taken and "--control" in sys.argv) and flag("greedy", taken, count):
             taken += count
     is_taken = flag("honest", 1 << 40, 1)
-    verdict(not is_taken, f"one analyst flagged {taken} numbers, and another's first flag was {'taken' if is_taken else 'refused'}")
+    verdict(
+        not is_taken,
+        f"one analyst flagged {taken} numbers, and another's first flag was {'taken' if is_taken else 'refused'}",
+    )

@@ -34,4 +34,6 @@ with tempfile.TemporaryDirectory() as folder:
         is_back = until(lambda: cluster.freshness(5) < 5, 60)
         flag.unlink()
         is_mended = until(lambda: cluster.freshness(5) < 5, 60)
-        verdict(not is_back, f"writes resumed within a minute: {is_back}; and once the disks were quick again: {is_mended}")
+        verdict(
+            not is_back, f"writes resumed within a minute: {is_back}; and once the disks were quick again: {is_mended}"
+        )
