@@ -264,7 +264,7 @@ test("by default a ring without a flag opens by itself, with the reasons for a m
   const page = await visit("", plain.tokens.analyst, plain.url);
   await shows(card(page, "Case"), "from its members' scores");
   const reasons = page.getByRole("list", { name: "Reasons" });
-  await shows(reasons, "without being rung back");
+  await shows(reasons, "of its 207 contacts, and calls go both ways with 0");
   const named = await reasons.getByRole("link").allTextContents();
   assert.ok(
     named.some((id) => GANG.includes(id)),

@@ -152,7 +152,8 @@ async fn a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_
     }
     let replicas = await_replica(&|replica| replica["health"].to_string().contains("out of memory")).await;
     assert_eq!([&replicas[0]["in_step"], &replicas[1]["in_step"]], [true, false]);
-    assert_eq!(post_rows(&cluster, "a,1,insert,1,2,1,0").await.status, 200);
+    let reply = post_rows(&cluster, "a,1,insert,1,2,1,0").await;
+    assert_eq!(reply.status, 200, "{}", reply.text());
     assert_within_limit(&cluster);
 
     let roomy = Vec::from_iter((0..8).map(|number| cluster.node(&format!("worker-{number}"))));

@@ -149,7 +149,12 @@ async fn a_case_that_a_gateway_opens_is_the_command_lines_too_and_no_other_repla
 
 #[tokio::test]
 async fn a_case_keeps_nobody_who_is_no_longer_a_suspect() {
-    let cluster = start(&["--workers", "2", "--programs", "suspicion"]).await;
+    // Everyone is a suspect in two rounds, and in the last only those with several contacts are.
+    let round = |if_alone: i16| json!([{ "splits": vec![("all.contacts", 1); 5], "leaves": ([[if_alone; 16], [200; 16]].concat()) }]);
+    let model = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&model, json!({ "version": 4, "rounds": ([200, 200, -200].map(round)) }).to_string()).unwrap();
+    let cluster =
+        start(&["--workers", "2", "--programs", "suspicion", "--model", model.path().to_str().unwrap()]).await;
     let mut ring = Vec::from_iter(1..=10);
     ring.sort_by_key(|&id| tidewater_model::hash::mix(id));
     let calls = pairs(&ring).map(|(src, dst)| insert(src, dst, 20, 70));
@@ -160,7 +165,7 @@ async fn a_case_keeps_nobody_who_is_no_longer_a_suspect() {
         assert_eq!(get(&cluster, &format!("/v1/cases/{}", case.trim())).await.json()["left"], left);
     };
 
-    // The ring's namesake keeps one flagged contact, so it is a suspect in an early round, and the ring keeps its label.
+    // The ring's namesake keeps one contact, so it is a suspect only in the early rounds, and the ring keeps its label.
     let ended = pairs(&ring[..9]).filter(|&(src, dst)| src == ring[0] || dst == ring[0]);
     apply(&cluster, "leave", &Vec::from_iter(ended.map(|(src, dst)| Change::Expire { src, dst }))).await;
     assert_eq!(get(&cluster, &format!("/v1/subscribers/{}", ring[9])).await.json()["community"], ring[0]);
