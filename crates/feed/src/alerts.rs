@@ -13,6 +13,7 @@ use rdkafka::util::Timeout;
 use rdkafka::{Offset, TopicPartitionList};
 use serde::Serialize;
 use tidewater_client::{AlertEvent, AlertPlace, Client, ClusterId, Interest, Wanted};
+use tidewater_model::hash::checksum;
 use tidewater_model::{Position, Superstep, Time};
 
 use crate::kafka::{QUESTION_LIMIT, TopicProducer, insist};
@@ -219,14 +220,23 @@ impl AlertFeed {
         wanted.add_partition(&self.topic, 0);
         let committed = group.committed_offsets(wanted, QUESTION_LIMIT)?;
         let Some(note) = committed.find_partition(&self.topic, 0) else { return Ok(None) };
-        note.error().map(|()| note.metadata().parse().ok())
+        note.error()?;
+        // Those who met another rule or threshold have been told, so a place that was kept for that one is none.
+        let mut words = note.metadata().split(' ');
+        let place = words.next().and_then(|place| place.parse().ok());
+        Ok(place.filter(|_| words.next().is_none_or(|digest| digest == self.digest())))
+    }
+
+    /// Stands for what the feed watches.
+    fn digest(&self) -> String {
+        format!("{:016x}", checksum(0, json(&self.interest).as_bytes()))
     }
 
     fn keep_place(&self, group: &StreamConsumer, place: Option<AlertPlace>) -> Result<(), KafkaError> {
         let mut offsets = TopicPartitionList::new();
         let mut note = offsets.add_partition(&self.topic, 0);
         note.set_offset(Offset::Offset(0))?;
-        note.set_metadata(place.map_or("none".into(), |place| place.to_string()));
+        note.set_metadata(place.map_or("none".into(), |place| format!("{place} {}", self.digest())));
         group.commit(&offsets, CommitMode::Sync)
     }
 }

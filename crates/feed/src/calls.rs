@@ -52,7 +52,7 @@ impl CallFeed {
         }
         self.kafka.existing_partitions(&self.topic).await?;
         self.kafka.provide(&self.dead_letters).await?;
-        measure_lag(Topic::new(&self.kafka, &self.topic)?.with_uncommitted(&self.kafka)?, figures);
+        measure_lag(Topic::new(&self.kafka, &self.topic)?, figures);
         loop {
             // A client keeps to one cluster, so nothing that was read for the old one is settled in the new.
             match self.feed(&client.anew().for_feed(), figures).await {
@@ -133,7 +133,11 @@ impl CallFeed {
 
     fn advise(&self, error: Error, findings: &Findings) -> Error {
         if !error.is_over_budget() {
-            return if error.is_unprocessable() { Error::Stuck(error.to_string()) } else { error };
+            return if error.is_unprocessable() || error.is_foreign() {
+                Error::Stuck(error.to_string())
+            } else {
+                error
+            };
         }
         let remedy = match self.give_up_after {
             _ if findings.have_ambiguous.get() => "--if-ambiguous, since some have numbers that fit two readings",

@@ -219,7 +219,8 @@ impl<'a> Follower<'a> {
         let standings = self.ledger.standings(partitions.keys().copied()).await?;
         for (&partition, progress) in &partitions {
             // Only a cluster whose folder was put back from a copy does this and keeps its identity.
-            if standings[&partition].read_below < progress.settled_below() {
+            let Standing { read_below, last_record, .. } = standings[&partition];
+            if read_below < progress.settled_below() || last_record < progress.last_record() {
                 tracing::warn!("the cluster has gone back in partition {partition}");
                 return Ok(None);
             }
@@ -259,7 +260,7 @@ impl<'a> Follower<'a> {
         }
         // With no gap and no letter, the calls' own ids say how far the partition has been read.
         if standing.read_below < read_below {
-            self.ledger.close_below(self.ledger.read_mark(partition), read_below).await?;
+            self.ledger.advance(self.ledger.read_mark(partition), standing.marked_below..read_below).await?;
         }
         progress.settle();
         if are_counted {
@@ -297,8 +298,8 @@ impl<'a> Follower<'a> {
             }
         }
         let marks = last_records.into_iter().filter_map(|(partition, last)| {
-            let leader_epoch = progress_of(partitions, partition).note_leader_epoch(last.leader_epoch);
-            Some((partition, Fingerprint::of(&last.record)?, leader_epoch))
+            let fingerprint = Fingerprint::of(&last.record)?;
+            Some((partition, progress_of(partitions, partition).note_last_record(fingerprint, last.leader_epoch)))
         });
         let noted = self.ledger.note_last_records(marks.collect());
         let servers = &BTreeSet::from_iter(served.iter().map(|it| it.broker));
@@ -366,7 +367,8 @@ impl<'a> Follower<'a> {
             {
                 let offsets = next.max(*batch.start())..=next.max(*batch.end());
                 self.ensure_still_as_resumed([(partition, &*progress)].into_iter()).await?;
-                let last = Fingerprint::of_unreadable(*offsets.end()).map(|last| (partition, last, None));
+                let last = Fingerprint::of_unreadable(*offsets.end())
+                    .map(|last| (partition, progress.note_last_record(last, None)));
                 self.ledger.note_last_records(Vec::from_iter(last)).await?;
                 dead_letters.send_unreadable(partition, offsets.clone()).await?;
                 progress.note_unreadable(offsets);

@@ -50,7 +50,12 @@ const STEPPING_FIXED: &[(&str, &str)] = &[
 ];
 
 /// A Kafka cluster with a feed's topics. Using it needs tokio's multi-threaded runtime.
-pub struct Kafka(pub KafkaSpec);
+pub struct Kafka {
+    /// Where it is, and how to log in.
+    pub spec: KafkaSpec,
+    /// The group that is named by consumers which never join one. Kafka must allow it all the same.
+    pub nominal_group: String,
+}
 
 impl Kafka {
     pub(crate) fn consumer<C: ConsumerContext + 'static>(
@@ -75,7 +80,7 @@ impl Kafka {
     }
 
     fn assigned_consumer(&self, tuned: &[(&str, &str)], reset: &str) -> Result<Arc<StreamConsumer<Reports>>, Error> {
-        let tuned = [CONSUMER_TUNED, &[("group.id", "tidewater-feed")], tuned].concat();
+        let tuned = [CONSUMER_TUNED, &[("group.id", &*self.nominal_group)], tuned].concat();
         let fixed = [CONSUMER_FIXED, &[("enable.partition.eof", "true"), ("auto.offset.reset", reset)]].concat();
         Ok(with_failover(self.config(&tuned, &fixed).create_with_context(Reports::default())?, StreamConsumer::client))
     }
@@ -111,7 +116,7 @@ impl Kafka {
 
     /// How many partitions a topic has, which must exist.
     pub(crate) async fn existing_partitions(&self, topic: &str) -> Result<usize, Error> {
-        self.partitions(topic).await?.ok_or_else(|| Error::Setup(format!("{} has no topic {topic}", self.0.brokers)))
+        self.partitions(topic).await?.ok_or_else(|| Error::Setup(format!("{} has no topic {topic}", self.spec.brokers)))
     }
 
     /// Makes a topic, unless it exists. Returns whether it did not.
@@ -156,7 +161,7 @@ impl Kafka {
             // Left alone, this would be three of those intervals.
             ("metadata.max.age.ms", "60000"),
         ];
-        self.0.layered_config(&[&common, tuned].concat(), fixed)
+        self.spec.layered_config(&[&common, tuned].concat(), fixed)
     }
 }
 

@@ -60,6 +60,15 @@ pub(crate) struct Standing {
 
 pub(crate) type Standings = BTreeMap<i32, Standing>;
 
+/// What a feed tells the cluster of the last record that it has read from a partition.
+pub(crate) struct LastRecord {
+    pub fingerprint: Fingerprint,
+    /// The one that it told before, unless it has resumed since.
+    pub previous: Option<Fingerprint>,
+    /// `None` if the cluster has been told.
+    pub leader_epoch: Option<u32>,
+}
+
 impl Standing {
     /// How far calls have been applied, which is beyond `read_below` if a feed ended between two rounds.
     pub fn applied_below(&self) -> u64 {
@@ -301,17 +310,26 @@ impl<'a> Ledger<'a> {
         Ok(standings)
     }
 
-    /// Notes each partition's last record, and its leader's epoch if that is given. It must come before the use of any
-    /// id up to that record's, so that whenever a feed is killed, the loss of a record whose id is used is also the loss
-    /// of the one that is noted.
-    pub async fn note_last_records(&self, records: Vec<(i32, Fingerprint, Option<u32>)>) -> Result<(), Error> {
-        let note = async |(partition, record, leader_epoch): (i32, Fingerprint, Option<u32>)| {
+    /// Notes each partition's last record. It must come before the use of any id up to that record's, so that whenever a
+    /// feed is killed, the loss of a record whose id is used is also the loss of the one that is noted.
+    pub async fn note_last_records(&self, records: Vec<(i32, LastRecord)>) -> Result<(), Error> {
+        let note = async |(partition, LastRecord { fingerprint, previous, leader_epoch }): (i32, LastRecord)| {
             if let Some(epoch) = leader_epoch {
                 self.close_below(self.term_mark(partition), u64::from(epoch) + 1).await?;
             }
-            self.close_below(self.last_mark(partition), record.0).await
+            self.advance(self.last_mark(partition), previous.map_or(0, |it| it.0)..fingerprint.0).await
         };
         stream::iter(records).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, note).await
+    }
+
+    /// Moves a mark on by one step. In a cluster that has gone back to a copy from before the step's start, that leaves
+    /// a gap, and the mark stays where the copy has it.
+    pub async fn advance(&self, mark: Source, step: Range<u64>) -> Result<(), Error> {
+        if step.start == 0 {
+            return self.close_below(mark, step.end).await;
+        }
+        let runs = [step.start..=step.end - 1];
+        Ok(persist(|| self.client.close_runs(mark.clone(), &runs)).await.map(drop)?)
     }
 
     /// Notes that no record follows the last one below this offset. It must come before those ids are closed.

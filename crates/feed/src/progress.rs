@@ -5,7 +5,9 @@
 
 use std::ops::RangeInclusive;
 
+use crate::fingerprint::Fingerprint;
 use crate::group::Place;
+use crate::ledger::LastRecord;
 
 /// These and a whole batch's are well within the least budget, which a successor that starts further back relies on.
 const GAPS_MAX: usize = 1_000;
@@ -22,7 +24,8 @@ pub(crate) struct Progress {
     /// How many records between them were set aside.
     letters: usize,
     has_had_record: bool,
-    /// That of the last record, of which the cluster has been told.
+    /// The last record of which the cluster has been told, and its leader's epoch.
+    last_record: Option<Fingerprint>,
     leader_epoch: Option<u32>,
     /// The end of the last history that was skipped.
     skipped_below: u64,
@@ -37,6 +40,7 @@ impl Progress {
             gaps: Vec::new(),
             letters: 0,
             has_had_record: false,
+            last_record: None,
             leader_epoch: None,
             skipped_below: 0,
         }
@@ -54,9 +58,14 @@ impl Progress {
         self.has_had_record
     }
 
-    /// Takes note of the epoch of the last record's leader, and returns it if the cluster has yet to be told.
-    pub(crate) fn note_leader_epoch(&mut self, epoch: Option<u32>) -> Option<u32> {
-        epoch.filter(|&epoch| self.leader_epoch.replace(epoch) != Some(epoch))
+    pub(crate) fn last_record(&self) -> Option<Fingerprint> {
+        self.last_record
+    }
+
+    /// Takes note of a batch's last record, and returns what the cluster must be told.
+    pub(crate) fn note_last_record(&mut self, fingerprint: Fingerprint, leader_epoch: Option<u32>) -> LastRecord {
+        let leader_epoch = leader_epoch.filter(|&epoch| self.leader_epoch.replace(epoch) != Some(epoch));
+        LastRecord { fingerprint, previous: self.last_record.replace(fingerprint), leader_epoch }
     }
 
     pub(crate) fn first(&self) -> u64 {

@@ -35,12 +35,9 @@ pub(crate) struct Topic {
 impl Topic {
     pub fn new(kafka: &Kafka, name: &str) -> Result<Self, Error> {
         let native_name = CString::new(name).map_err(|_| Error::Setup("a topic cannot have that name".into()))?;
-        Ok(Self { name: name.into(), native_name, admin: kafka.admin()? })
-    }
-
-    /// The same topic, whose partitions end after the records of open transactions too.
-    pub fn with_uncommitted(self, kafka: &Kafka) -> Result<Self, Error> {
-        Ok(Self { admin: kafka.config(&[], &[("isolation.level", "read_uncommitted")]).create()?, ..self })
+        // A partition then ends after the records of open transactions too, which are not lost.
+        let admin = kafka.config(&[], &[("isolation.level", "read_uncommitted")]).create()?;
+        Ok(Self { name: name.into(), native_name, admin })
     }
 
     /// Waits while there is no such topic. Any broker may answer.

@@ -93,7 +93,7 @@ struct Ends {
 
 impl Ends {
     fn kafka(&self) -> Kafka {
-        Kafka(self.kafka.clone())
+        Kafka { spec: self.kafka.clone(), nominal_group: self.group() }
     }
 
     fn group(&self) -> String {
@@ -179,8 +179,9 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
 }
 
 async fn recover_letters(ends: &Ends, mapping: &Mapping) -> Result<()> {
+    let kafka = Kafka { nominal_group: ends.group.clone().unwrap_or("tidewater-feed".into()), ..ends.kafka() };
     let Recovered { calls, doubtful, unreadable, ambiguous, needless, foreign } =
-        tidewater_feed::recover(&ends.kafka(), &ends.topic, mapping, &ends.connection.client()?).await?;
+        tidewater_feed::recover(&kafka, &ends.topic, mapping, &ends.connection.client()?).await?;
     println!("{calls} letters are calls, and the cluster has each of them once.");
     if needless > 0 {
         println!(

@@ -2,7 +2,7 @@
 
 use rdkafka::admin::{AlterConfig, ResourceSpecifier};
 
-use super::stops::{MAPPING, assert_stops};
+use super::stops::{MAPPING, assert_stops, transactional_producer};
 use super::*;
 
 /// Runs the commands that a feed has printed, of which there must be some.
@@ -128,11 +128,13 @@ async fn a_lost_end_stops_a_feed_and_its_remedy_counts_every_partition_once() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_remedy_that_is_followed_to_the_letter_leaves_every_call_once() {
     let kafka = Kafka::start();
-    in_parallel(0..5, async |scene| match scene {
+    in_parallel(0..7, async |scene| match scene {
         0 => for_a_mirrored_topic(&kafka).await,
         1 => for_a_topic_of_letters_that_is_too_small(&kafka).await,
         2 => for_junk_that_uses_up_the_gaps_before_any_partition_has_reached_its_limit(&kafka).await,
         3 => for_ambiguous_numbers_which_are_never_given_up(&kafka).await,
+        4 => none_is_needed_for_a_skip_into_an_open_transaction(&kafka).await,
+        5 => none_is_needed_for_a_return_to_a_cold_copy(&kafka).await,
         _ => none_is_needed_for_markers_that_a_killed_feed_left_open(&kafka).await,
     });
 }
@@ -231,11 +233,10 @@ async fn none_is_needed_for_markers_that_a_killed_feed_left_open(kafka: &Kafka) 
         client.write(&Batch::numbered(source.clone(), offset, [insert(offset, 0, 1, 1)])).await.unwrap();
     }
 
-    // Kafka gets those records only once the successor has tried the letters and made a round.
+    // Kafka gets those records only once the successor has tried the letters, and all but one after its next round.
     let successor = feed("unsettled-successor");
     wait_for("the letters to be tried", || successor.output().contains(" other records").then_some(()));
-    let producer: FutureProducer = kafka.config().set("transactional.id", "unsettled").create().unwrap();
-    producer.init_transactions(PATIENCE).unwrap();
+    let producer = transactional_producer(kafka, "unsettled");
     for call in calls(1..11) {
         producer.begin_transaction().unwrap();
         producer.send(FutureRecord::<(), _>::to("unsettled").payload(&call), PATIENCE).await.unwrap();
@@ -246,4 +247,44 @@ async fn none_is_needed_for_markers_that_a_killed_feed_left_open(kafka: &Kafka) 
     let mut recovery = kafka.feed(&cluster, "calls --topic unsettled-dead-letters --recover");
     assert!(recovery.wait().success(), "{}", recovery.output());
     assert_each_once(&cluster, 12).await;
+}
+
+async fn none_is_needed_for_a_skip_into_an_open_transaction(kafka: &Kafka) {
+    kafka.create("open", 1).await;
+    let (cluster, ports) = (start(&["--workers", "1"]).await, Ports::reserve());
+    let producer = transactional_producer(kafka, "open");
+    producer.begin_transaction().unwrap();
+    producer.send(FutureRecord::<(), _>::to("open").payload("history"), PATIENCE).await.unwrap();
+    run(&cluster, &["sources", "close", "kafka:open:0:read", "--below", "1"]).unwrap();
+    let metrics = format!("127.0.0.1:{}", ports.at(0));
+    let _feed = kafka.feed(&cluster, &format!("calls --topic open {MAPPING} --metrics {metrics}"));
+    await_page(&metrics, "/metrics", "lag_records{");
+    producer.commit_transaction(PATIENCE).unwrap();
+    kafka.send_to("open", 0, calls(0..3)).await;
+    assert_each_once(&cluster, 3).await;
+}
+
+/// The feed is frozen as soon as it has sent the calls that the copy lacks, which is nearly always before its next round.
+async fn none_is_needed_for_a_return_to_a_cold_copy(kafka: &Kafka) {
+    kafka.create("cold", 1).await;
+    let mut cluster = start(&["--workers", "1"]).await;
+    let feed = kafka.feed(&cluster, &format!("calls --topic cold {MAPPING}"));
+    let [data, copy] = ["data", "copy"].map(|name| cluster.dir().join(name));
+    let send = async |cluster: &Cluster, total| {
+        kafka.send_to("cold", 0, calls(total - 10..total)).await;
+        assert_each_once(cluster, total).await;
+    };
+    send(&cluster, 10).await;
+    assert!(cluster.supervisor().stop().success());
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    cluster.resume(&["--workers", "1"]);
+    send(&cluster, 20).await;
+
+    kill_process(feed.pid(), Signal::STOP).unwrap();
+    assert!(cluster.supervisor().stop().success());
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(copy, data).unwrap();
+    cluster.resume(&["--workers", "1"]);
+    kill_process(feed.pid(), Signal::CONT).unwrap();
+    send(&cluster, 30).await;
 }

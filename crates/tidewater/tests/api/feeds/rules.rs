@@ -43,4 +43,17 @@ async fn a_rules_feed_names_its_rule_and_sends_every_match_after_a_gap() {
     // A second rule has a group of its own, and so no place.
     let _second = feed("other");
     assert_catches_up("other").await;
+
+    let await_record = async |field: &str, value: Value| {
+        while !matches!(next().await, record if record["rule"] == "marked" && record[field] == value) {}
+    };
+    // The feed notes its place before it sends the next alert, and that place is none for another condition.
+    for id in [7, 8] {
+        apply(&cluster, &format!("later-{id}"), &[Change::Flag(id)]).await;
+        await_record("id", id.into()).await;
+    }
+    drop(first);
+    let _changed = kafka.feed(&cluster, "alerts --topic alerts --name marked --where score>=1000");
+    await_record("type", "gap".into()).await;
+    await_record("catch_up", true.into()).await;
 }

@@ -323,7 +323,7 @@ async fn await_ids_used(cluster: &Cluster, feed: &mut Process, source: &str, bel
     .await;
 }
 
-fn transactional_producer(kafka: &Kafka, id: &str) -> FutureProducer {
+pub(super) fn transactional_producer(kafka: &Kafka, id: &str) -> FutureProducer {
     let mut config = kafka.config();
     let producer: FutureProducer =
         config.set("transactional.id", id).set("transaction.timeout.ms", "900000").create().unwrap();
