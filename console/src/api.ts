@@ -21,6 +21,7 @@ export const access = new Signal<"granted" | "wanted" | "refused">("granted");
 /** The position of this page's last write. */
 export const written = new Signal(0);
 
+let hasRead = false;
 let latestSeen = 0;
 /** In a cluster that has gone back to a copy, a greater superstep can have a lower cutoff. */
 let cutoffSeen = 0;
@@ -42,10 +43,11 @@ export const isMissing = (error: unknown): error is Refusal => error instanceof 
 
 export const subscriberPath = (id: Id, part: string) => `subscribers/${exactly(id)}/${part}`;
 
-/** The token is kept for this tab alone. */
+/** The token is kept for this tab alone. A page that has read under another is loaded again, as by `signOut`. */
 export function signIn(token: string) {
   sessionStorage.setItem(TOKEN_KEY, token);
-  access.set("granted");
+  if (hasRead) location.reload();
+  else access.set("granted");
 }
 
 export const isSignedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
@@ -98,6 +100,7 @@ async function send(
     latestSeen = Math.max(latestSeen, Number(response.headers.get("tidewater-superstep")));
     cutoffSeen = Math.max(cutoffSeen, Number(response.headers.get("tidewater-cutoff")));
   }
+  hasRead ||= response.ok;
   if (response.ok) return response;
   if (response.status === 401 && token === sessionStorage.getItem(TOKEN_KEY)) access.set(token ? "refused" : "wanted");
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
@@ -109,7 +112,12 @@ export async function get<T>(path: string, query: Query = {}): Promise<T> {
   return decode(await (await send(path, query)).text());
 }
 
-const wanted = () => ({ min_superstep: latestSeen, min_cutoff: Math.max(written.value, cutoffSeen), wait_ms: 2000 });
+/** A floor of 0 would let a gateway that is cut off answer from before what others have shown. */
+const wanted = (): Query => ({
+  ...(latestSeen > 0 && { min_superstep: latestSeen }),
+  min_cutoff: Math.max(written.value, cutoffSeen),
+  wait_ms: 2000,
+});
 
 export async function read<T>(path: string, query: Query = {}, body?: object): Promise<T & Stamp> {
   return decode(await (await send(path, { ...query, ...wanted() }, body)).text());

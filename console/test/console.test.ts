@@ -54,6 +54,20 @@ test("a wrong token is asked for again, and a reader may look but not flag", asy
   await shows(page.getByRole("status"), "needs the role analyst");
 });
 
+test("whoever signs in after a revocation gets a new page, whose first read brings no floor", async () => {
+  const page = await visit("");
+  await shows(card(page, "Alerts"), "Watching");
+  await page.route("**/v1/**", (route) => route.fulfill({ status: 401, json: { detail: "revoked" } }));
+  await page.getByLabel("Token").waitFor();
+  await page.unroute("**/v1/**");
+  const isFirstRead = (url: string) => url.includes("/v1/status") && !url.includes("min_superstep");
+  await Promise.all([
+    page.waitForEvent("load"),
+    page.waitForRequest((request) => isFirstRead(request.url())),
+    signIn(page, cluster.tokens.reader),
+  ]);
+});
+
 test("the top ring opens by itself, drawn with its flagged members marked and its numbers whole", async () => {
   const page = await visit("");
   await shows(card(page, "Case").getByRole("heading"), await resultOf(GANG[0], "community"));

@@ -65,7 +65,8 @@ export async function decide(id: Id, choice: Choice, reason: string, updateId?: 
     updateId ??= await reserveUpdateId();
     await sendMark(updateId, `${OPS[choice.to]}_if_${choice.from}`, id, reason);
   } catch (error) {
-    const isRefused = error instanceof Refusal && error.status >= 400 && error.status < 500;
+    // A 401 may come from a revocation that found the mark on its way.
+    const isRefused = error instanceof Refusal && error.status >= 400 && error.status < 500 && error.status !== 401;
     if (isRefused && !mayHaveArrived) updateId = undefined;
     const cause = (error as Error).message;
     return tell(
