@@ -46,6 +46,9 @@ pub struct HandOver {
     pub source: Source,
     /// The token's name, and not the token itself.
     pub token: String,
+    /// Answer 409 if the source has gone to another token after this position, as a request that was held up must.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<u64>,
 }
 
 /// Which sources to list.

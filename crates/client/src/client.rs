@@ -277,7 +277,8 @@ impl Client {
 
     /// Gives a source to the token of this name.
     pub async fn hand_over(&self, source: Source, token: &str) -> Result<Position, Error> {
-        let order = HandOver { source, token: token.into() };
+        let (position, _) = self.sources_as_of(Some(source.clone()), 0).await?;
+        let order = HandOver { source, token: token.into(), as_of: Some(position) };
         let answer: Acknowledgement = self.session.post_json("/v1/admin/hand-over", &order, ANSWER_LIMIT).await?;
         Ok(answer.position)
     }
@@ -323,7 +324,7 @@ impl Client {
         wanted: Wanted,
     ) -> Result<Stamped<Option<T>>, Error> {
         let query = program.map(|name| ("program", name));
-        self.session.find(&format!("/v1/subscribers/{id}"), query.as_slice(), wanted).await
+        self.session.find(&format!("/v1/subscribers/id:{id}"), query.as_slice(), wanted).await
     }
 
     /// The head of the ring list.
@@ -463,7 +464,7 @@ impl Client {
         wanted: Wanted,
     ) -> Result<Stamped<Option<Contacts>>, Error> {
         let query = [("from", &*from.to_string()), ("limit", &*limit.to_string())];
-        self.session.find(&format!("/v1/subscribers/{id}/contacts"), &query, wanted).await
+        self.session.find(&format!("/v1/subscribers/id:{id}/contacts"), &query, wanted).await
     }
 
     /// The parts of a subscriber's score, with the `limit` contacts that contribute most.
@@ -473,7 +474,9 @@ impl Client {
         limit: usize,
         wanted: Wanted,
     ) -> Result<Stamped<Option<Explanation>>, Error> {
-        self.session.find(&format!("/v1/subscribers/{id}/explanation"), &[("limit", &limit.to_string())], wanted).await
+        self.session
+            .find(&format!("/v1/subscribers/id:{id}/explanation"), &[("limit", &limit.to_string())], wanted)
+            .await
     }
 
     /// Why any score is what it is, in sentences that each name at most `limit` contacts.
@@ -486,12 +489,12 @@ impl Client {
     ) -> Result<Stamped<Option<Reasons>>, Error> {
         let limit = limit.to_string();
         let query = Vec::from_iter(program.map(|name| ("program", name)).into_iter().chain([("limit", &*limit)]));
-        self.session.find(&format!("/v1/subscribers/{id}/explanation"), &query, wanted).await
+        self.session.find(&format!("/v1/subscribers/id:{id}/explanation"), &query, wanted).await
     }
 
     /// A number's mark, with who set it, when and why.
     pub async fn mark_of(&self, id: VertexId, wanted: Wanted) -> Result<Stamped<Marked>, Error> {
-        self.session.read(&format!("/v1/subscribers/{id}/mark"), &[], wanted).await
+        self.session.read(&format!("/v1/subscribers/id:{id}/mark"), &[], wanted).await
     }
 
     /// The members of the community with this label, and the calls among them.
@@ -511,7 +514,7 @@ impl Client {
         limit: usize,
         wanted: Wanted,
     ) -> Result<Stamped<Option<Community>>, Error> {
-        self.session.find(&format!("/v1/subscribers/{id}/ring"), &[("limit", &limit.to_string())], wanted).await
+        self.session.find(&format!("/v1/subscribers/id:{id}/ring"), &[("limit", &limit.to_string())], wanted).await
     }
 
     /// A subscriber's community with the reasons for every member's score, all from one superstep.
@@ -522,7 +525,7 @@ impl Client {
         program: Option<&str>,
         wanted: Wanted,
     ) -> Result<Stamped<Option<T>>, Error> {
-        self.evidence_at(&format!("/v1/subscribers/{id}/evidence"), program, wanted).await
+        self.evidence_at(&format!("/v1/subscribers/id:{id}/evidence"), program, wanted).await
     }
 
     /// The same for the community with this label.

@@ -25,7 +25,7 @@ PAUSE_MAX_SECONDS = 1.0
 IDLE_CONNECTIONS_MAX = 16
 CLUSTER_HEADER = "Tidewater-Cluster"
 # The requests that need a pin.
-INQUIRIES = re.compile(r"/v1/(query|lookup|suspects|export/|rings/|subscribers/\d+/)")
+INQUIRIES = re.compile(r"/v1/(query|lookup|suspects|export/|rings/|subscribers/id:\d+/)")
 
 Query = Mapping[str, int | str | None]
 
@@ -88,7 +88,9 @@ class Gateways:
             except TidewaterError as error:
                 is_passing = isinstance(error, Unreachable) or (isinstance(error, Refused) and error.is_temporary)
                 # Only a gateway's own refusal shows that nothing was done, and only if no attempt went before it.
-                error._may_be_done = attempts > 1 or is_passing or (isinstance(error, Refused) and error.status >= 500)
+                # A 401 may come from a revocation that found the request on its way.
+                is_unsure = isinstance(error, Refused) and (error.status >= 500 or error.status == 401)
+                error._may_be_done = attempts > 1 or is_passing or is_unsure
                 if not is_passing:
                     raise
                 self._current = (current + 1) % len(self._urls)

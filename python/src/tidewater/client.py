@@ -62,6 +62,7 @@ class _Number(msgspec.Struct):
 
 
 class _Sources(msgspec.Struct):
+    position: int
     sources: list[Source]
     next: str | None
 
@@ -171,7 +172,10 @@ class Client:
 
     def hand_over(self, source: str, *, to: str) -> int:
         """Gives a source to the token of this name, and returns the position. It needs an admin's token."""
-        return self._log("/v1/admin/hand-over", msgspec.json.encode({"source": source, "token": to}))
+        # An attempt that is left in a frozen gateway must not undo a later handover.
+        listed = self._gateways.request("/v1/sources", {"prefix": source, "min_cutoff": self._floor.cutoff})
+        order = {"source": source, "token": to, "as_of": msgspec.json.decode(listed.data, type=_Sources).position}
+        return self._log("/v1/admin/hand-over", msgspec.json.encode(order))
 
     def sources(self, prefix: str | None = None) -> Iterator[Source]:
         """The sources whose names begin with `prefix`, in order, with their owners, gaps and repeats."""
@@ -193,7 +197,7 @@ class Client:
 
     def subscriber(self, id: int) -> Subscriber | None:
         """One score, or None for a number with no calls and no flag. This is by far the cheapest read."""
-        return self._find(Subscriber, f"/v1/subscribers/{operator.index(id)}", {})
+        return self._find(Subscriber, f"/v1/subscribers/id:{operator.index(id)}", {})
 
     def lookup(self, ids: Iterable[int]) -> Found:
         """Up to 10,000 subscribers, all from one superstep."""
@@ -213,28 +217,30 @@ class Client:
 
     def ring_of(self, id: int, limit: int = 100) -> Community | None:
         """The same for a subscriber's community. Follow a case this way, since labels change."""
-        return self._find(Community, f"/v1/subscribers/{operator.index(id)}/ring", {"limit": limit})
+        return self._find(Community, f"/v1/subscribers/id:{operator.index(id)}/ring", {"limit": limit})
 
     def contacts(self, id: int, start: int = 0, limit: int = 100) -> Contacts | None:
         """A page of a subscriber's contacts."""
-        return self._find(Contacts, f"/v1/subscribers/{operator.index(id)}/contacts", {"from": start, "limit": limit})
+        return self._find(
+            Contacts, f"/v1/subscribers/id:{operator.index(id)}/contacts", {"from": start, "limit": limit}
+        )
 
     def mark_of(self, id: int) -> Marked:
         """A number's mark, with who set it, when and why."""
-        return self._read(Marked, f"/v1/subscribers/{operator.index(id)}/mark", {})
+        return self._read(Marked, f"/v1/subscribers/id:{operator.index(id)}/mark", {})
 
     def reasons(self, id: int, limit: int = 5) -> Reasons | None:
         """Why a subscriber has its score, in sentences that each name at most `limit` contacts."""
-        return self._find(Reasons, f"/v1/subscribers/{operator.index(id)}/explanation", {"limit": limit})
+        return self._find(Reasons, f"/v1/subscribers/id:{operator.index(id)}/explanation", {"limit": limit})
 
     def explain(self, id: int, limit: int = 100) -> Explanation | None:
         """The parts of a score of `fraud`, and the contacts that contribute most."""
         query: Query = {"limit": limit, "program": "fraud"}
-        return self._find(Explanation, f"/v1/subscribers/{operator.index(id)}/explanation", query)
+        return self._find(Explanation, f"/v1/subscribers/id:{operator.index(id)}/explanation", query)
 
     def evidence_of(self, id: int) -> Evidence | None:
         """A subscriber's community with the reasons for every member's score, all from one superstep."""
-        return self._find(Evidence, f"/v1/subscribers/{operator.index(id)}/evidence", {})
+        return self._find(Evidence, f"/v1/subscribers/id:{operator.index(id)}/evidence", {})
 
     def evidence(self, label: int) -> Evidence | None:
         """The same for the community with this label."""

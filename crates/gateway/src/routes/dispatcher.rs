@@ -73,5 +73,10 @@ impl Answerer for Dispatcher {
 /// The number in a single read's path, unless the router would have to decode it.
 fn plain_number(uri: &Uri) -> Option<&str> {
     let number = uri.path().strip_prefix("/v1/subscribers/").filter(|number| !number.is_empty())?;
-    number.bytes().all(|byte| byte.is_ascii_digit() || byte == b'+').then_some(number)
+    number
+        .strip_prefix("id:")
+        .unwrap_or(number)
+        .bytes()
+        .all(|byte| byte.is_ascii_digit() || byte == b'+')
+        .then_some(number)
 }

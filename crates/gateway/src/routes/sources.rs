@@ -38,7 +38,7 @@ pub async fn list(
     let (position, reports) =
         cluster.reader(LEADER_LIMIT).await?.sources(page, min_cutoff.max(end), LEADER_LIMIT).await?;
     let next = reports.get(PAGE_SOURCES - 1).map(|last| last.source.clone());
-    let describe = |SourceReport { source, owner, lowest_open, highest, gaps, repeats, file }| SourceStatus {
+    let describe = |SourceReport { source, owner, lowest_open, highest, gaps, repeats, file, .. }| SourceStatus {
         source,
         owner: owner.as_deref().map(Into::into),
         lowest_open,
@@ -137,7 +137,7 @@ pub async fn hand_over(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let HandOver { source, token } = body.json(&headers).await?;
+    let HandOver { source, token, as_of } = body.json(&headers).await?;
     // A token would end up in the log, and in every list of sources.
     if token.trim().is_empty() || token.starts_with("tw_") {
         return Err(Refusal::new(
@@ -147,6 +147,13 @@ pub async fn hand_over(
     }
     cluster.ensure_running()?;
     ensure_forges_no_mark(&cluster, &source).await?;
+    if as_of.is_some()
+        && let Some(report) = report_of(&cluster, &source).await?
+        && report.handed_over > as_of
+        && report.owner.as_deref() != Some(&token)
+    {
+        return Err(Refusal::new(StatusCode::CONFLICT, format!("{source} has been handed to another token since")));
+    }
     let record = Record::Source(SourceChange::HandOver { source: source.clone(), token: token.clone() });
     let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
@@ -163,10 +170,7 @@ async fn ensure_forges_no_mark(cluster: &Cluster, source: &Source) -> Result<(),
     if !matches!(parts[..], ["kafka", _, .., partition, "read" | "void"] if partition.parse::<u32>().is_ok()) {
         return Ok(());
     }
-    let page = SourcePage { prefix: Some(source.clone()), after: None, owner: None, limit: 1 };
-    let end = cluster.confirmed_end().await?;
-    let (_, listed) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
-    if listed.first().is_some_and(|first| first.source == *source) {
+    if report_of(cluster, source).await?.is_some() {
         return Ok(());
     }
     let detail = format!(
@@ -174,4 +178,11 @@ async fn ensure_forges_no_mark(cluster: &Cluster, source: &Source) -> Result<(),
          to the feed, and hand over the topic's other sources"
     );
     Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
+}
+
+async fn report_of(cluster: &Cluster, source: &Source) -> Result<Option<SourceReport>, Refusal> {
+    let page = SourcePage { prefix: Some(source.clone()), after: None, owner: None, limit: 1 };
+    let end = cluster.confirmed_end().await?;
+    let (_, listed) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
+    Ok(listed.into_iter().find(|report| report.source == *source))
 }

@@ -182,7 +182,10 @@ pub async fn with_role<Answering: Future<Output = Response>>(
     let changed = || Refusal::unavailable("this token has just been changed; try again");
     let response = tokio::select! {
         biased;
-        _ = revoked.wait() => return authorise().and(Err(changed())),
+        _ = revoked.wait() => {
+            // A 403 would promise that nothing of a write applies, and this one may be on its way.
+            return Err(authorise().err().filter(|why| why.status != StatusCode::FORBIDDEN).unwrap_or_else(changed));
+        }
         response = answer => response,
     };
     connection.close_on(Some(revoked.clone()));

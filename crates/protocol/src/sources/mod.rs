@@ -79,6 +79,8 @@ pub struct SourceReport {
     pub source: Source,
     /// The name of its token.
     pub owner: Option<Arc<str>>,
+    /// The position of its last handover.
+    pub handed_over: Option<Position>,
     /// The lowest number that would be new, unless there is none.
     pub lowest_open: Option<u64>,
     /// The highest that is seen.
@@ -277,7 +279,16 @@ impl Sources {
             let Entry { owner, seen, repeats } = entry.clone();
             let (lowest_open, highest) = (seen.lowest_open(), seen.highest());
             let file = self.imports.file(source);
-            SourceReport { source: source.clone(), owner, lowest_open, highest, gaps: seen.gaps(), repeats, file }
+            SourceReport {
+                source: source.clone(),
+                owner,
+                handed_over: self.owner_history.last_handover(source),
+                lowest_open,
+                highest,
+                gaps: seen.gaps(),
+                repeats,
+                file,
+            }
         });
         reports.take(*limit).collect()
     }

@@ -33,6 +33,10 @@ impl OwnerHistory {
         }
     }
 
+    pub(super) fn last_handover(&self, source: &Source) -> Option<Position> {
+        self.0.get(source)?.handovers.last().map(|(position, _)| *position)
+    }
+
     pub(super) fn is_shut_out(&self, token: &str, record: &Record) -> bool {
         let shuts_out = |succession: &Succession| {
             succession.are_others_shut_out && succession.handovers.iter().all(|(_, heir)| heir != token)

@@ -70,3 +70,14 @@ async fn no_handover_makes_a_mark_that_says_a_feed_has_checked_a_partition() {
         admin.hand_over(mark, "admin").await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_handover_that_was_held_up_undoes_no_later_one() {
+    let cluster = start(&["--workers", "1"]).await;
+    let order = serde_json::json!({"source": "switch", "token": "stand-in", "as_of": 0}).to_string();
+    let send = async || post(&cluster, "/v1/admin/hand-over", "application/json", order.clone()).await;
+    assert_eq!([send().await.status, send().await.status], [200; 2]);
+    cluster.client().hand_over(source("switch"), "writer").await.unwrap();
+    send().await.assert_refused(409, "another token since");
+    cluster.client().hand_over(source("switch"), "stand-in").await.unwrap();
+}

@@ -120,3 +120,16 @@ async fn a_files_own_convention_settles_ambiguous_digits_and_growth_never_change
     let said = run(&cluster, &["import", "calls.csv", "--if-ambiguous", "national"]).unwrap();
     assert!(said.contains("Imported 1 rows"), "{said}");
 }
+
+#[tokio::test]
+async fn an_id_without_calls_is_never_read_again_as_a_national_number() {
+    let cluster = start(&["--workers", "1", "--region", "GB"]).await;
+    apply(&cluster, "london", &[insert(442_079_460_000, MOBILE, 1, 0), Change::Flag(442_079_460_000)]).await;
+    let (client, id) = (cluster.client(), format!("id:{SYNTHETIC}"));
+    for command in ["get", "explain", "evidence"] {
+        run(&cluster, &[command, &id]).unwrap_err();
+    }
+    assert!(client.mark_of(SYNTHETIC, Wanted::LATEST).await.unwrap().value.mark.is_none());
+    assert!(client.contacts(SYNTHETIC, 0, 1, Wanted::LATEST).await.unwrap().value.is_none());
+    assert!(client.ring_of(SYNTHETIC, 1, Wanted::LATEST).await.unwrap().value.is_none());
+}
