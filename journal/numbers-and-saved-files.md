@@ -35,7 +35,7 @@ So the first tie in a file now has the whole file read for clues. Files without 
 
 - **A growing file.** A clue for one convention counts against the other, so growth can lead to a refusal but never to the other reading. An import's later passes keep what its first found, and half a last line is no clue.
 - **A burst from one foreign range.** A file that writes foreign numbers bare has clear ones too, and is then of both kinds. An international file needs more clear numbers than ties, since all of a German file's own mobiles can be ties.
-- **A feed** takes the national reading, as 0.1.0 did. Stopping at the first tie would let one caller stop the feed, and learning from earlier records would make a call depend on where the feed restarted.
+- **A feed** takes the national reading, as 0.1.0 did. Stopping at the first tie would let one caller stop the feed, and learning from earlier records would make a call depend on where the feed restarted. [It now sets ties aside](bugs/feed-reads-foreign-callers-as-national.md).
   But in `DE` that reading turns French mobiles into German fixed lines. One end of a call is the operator's own subscriber, so a bare 49… beside such a tie shows the switch's habit, and the record becomes a dead letter.
 
 Two first attempts were too strict. Counting only national numbers that no export could hold found no clue in a file from area code 201, all of which has the length of Egyptian numbers; those then counted if they outnumbered the ties, and [now always do](bugs/ordinary-files-are-refused.md).

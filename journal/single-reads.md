@@ -48,7 +48,7 @@ A replica is not asked once the floor has passed all that it declared, so a dead
 answering from the past. So a poll counts only for 15 s after the gateway last found the log's true end, which it does every 5 s while such reads come. That one case then rests on a timeout.
 
 **So polls are off by default,** behind the setting `poll_for_floor`. They were on at first, but a promise is not traded for speed. Having new witnesses wait out the 15 s would still rest on clocks, and would delay every start with other addresses.
-The figures for reads without a floor are with polls.
+The figures for reads without a floor are with polls. [They have since been removed](bugs/polled-floor-goes-back.md).
 
 The simulator's `polled-floor` caught a poll that asks half of the coordinators in 8 of 8 seeds, one that asks only the leader in 6, and one that counts for ever in 8.
 

@@ -12,18 +12,18 @@ Any of those could have heard only of the old leader, and the feed believed it. 
 
 ## Fix
 
-Before it believes that a partition ends too soon, the feed asks every broker who leads, until two have answered, or the only one. The library keeps the answer with the highest epoch.
+Before it believes that a partition ends too soon, the feed asks every broker who leads, until all that are listed have answered. The library keeps the answer with the highest epoch.
 If the partition then has the offset of the last record, and a consumer has not come upon it, the feed says so in its log and tries again each second. Its consumers already turn to the other brokers every three seconds.
 
 ## What was tried
 
-Two brokers that are cut off together, while the feed reaches no other, can still stop it. It then sees just what it would of a partition that had lost its end, so nothing more was built.
-`open_bug_two_brokers_that_are_cut_off_together_stop_a_sound_feed` is the expected failure.
+At first two answers were enough, so two brokers that were cut off together still stopped a feed. Most would not do either, since most brokers can be cut off from the controllers. Only a Kafka that works drops a dead broker from its list.
+Brokers that know of no other can still stop a feed. Its successor then [checks where it begins](advice-after-a-lost-end-doubles-calls.md), so the remedy counts nothing twice.
 
 ## Test
 
-`feeds::stale_brokers::a_leader_that_was_replaced_is_not_taken_for_a_partition_that_lost_its_end` failed without the fix. It starts no Kafka.
+`feeds::stale_brokers::a_leader_that_was_replaced_is_not_taken_for_a_partition_that_lost_its_end` failed without the fix. It starts no Kafka. The two tests before it have two brokers that are cut off together.
 
 ## Cost
 
-A feed whose partition has really lost its end stops up to ten seconds later, if a broker does not answer. It waits if it can reach only one of several.
+A feed whose partition has really lost its end stops up to ten seconds later, if a broker does not answer. It waits while it cannot reach a broker that Kafka lists.

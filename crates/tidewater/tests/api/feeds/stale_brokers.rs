@@ -72,6 +72,11 @@ impl View {
         unsafe { native::rd_kafka_mock_broker_set_host_port(self.mock, broker, c"127.0.0.1".as_ptr(), port) };
     }
 
+    fn set_running(&self, is_running: bool) {
+        let set = if is_running { native::rd_kafka_mock_broker_set_up } else { native::rd_kafka_mock_broker_set_down };
+        (1..=self.addresses.len() as i32).for_each(|broker| _ = unsafe { set(self.mock, broker) });
+    }
+
     fn delay(&self, broker: i32, delay: Duration) {
         unsafe { native::rd_kafka_mock_broker_set_rtt(self.mock, broker, delay.as_millis() as i32) };
     }
@@ -238,4 +243,18 @@ async fn a_leader_that_was_replaced_is_not_taken_for_a_partition_that_lost_its_e
     .await;
     stale.elect(CALLS, 0, SOUND);
     assert_eq!(await_calls(&cluster, 4).await, 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_that_starts_while_kafka_is_away_waits_for_it() {
+    let (kafka, cluster) = (View::new(&[1], 1), start(&["--workers", "1"]).await);
+    send(&kafka.config(1).create().unwrap(), 0, calls(0..1)).await;
+    kafka.set_running(false);
+    let mut feed = kafka.feed(1, &cluster, "--topic calls --group first");
+    wait_for("the feed to ask again", || {
+        assert_eq!(feed.ended(), None, "{}", feed.output());
+        feed.output().contains("waiting for Kafka").then_some(())
+    });
+    kafka.set_running(true);
+    await_calls(&cluster, 1).await;
 }
