@@ -12,6 +12,10 @@ Skipping left the ids open, just as a dead letter does, and a letter named no cl
 
 A feed closes the ids of whatever an operator has skipped. Letters name their cluster, and a feed applies only those of its own cluster and of the ones that it was restored from. `--recover` takes another's only for records that no source here has read.
 
+## What was tried
+
+At first every skip closed its ids. A second tester (a model) showed that accepting the loss of deleted records then voided their letters, so such a skip leaves them open, unless it comes before the partition's first record.
+
 ## Test
 
 `feeds::neighbours`, in the scene `beside_letters_of_the_history_that_it_skips`.

@@ -128,7 +128,7 @@ impl CallFeed {
     }
 
     async fn recovery<'a>(&'a self, client: &'a Client) -> Result<Recovery<'a>, Error> {
-        Recovery::open(&self.kafka, &self.dead_letters, &self.mapping, client, Some(&self.source)).await
+        Recovery::open(&self.kafka, &self.dead_letters, &self.mapping, client, Some(self)).await
     }
 
     fn advise(&self, error: Error, findings: &Findings) -> Error {

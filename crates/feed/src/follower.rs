@@ -85,7 +85,7 @@ impl<'a> Follower<'a> {
         if !begin(&succession, &group, &Vec::from_iter(0..claimed)).await? {
             return Err(made_anew(feed));
         }
-        let joined = group.choose(&places(&ledger, claimed).await?).await?;
+        let joined = group.choose(&places(&ledger, &topic, claimed).await?).await?;
         let (notifier, rebalances) = watch::channel(());
         let consumer = feed.kafka.consumer(&joined, Rebalances(notifier))?;
         Ok(Self {
@@ -145,7 +145,7 @@ impl<'a> Follower<'a> {
                 resumed = self.settle(std::mem::take(partitions)).await?;
                 if Instant::now() >= next_look {
                     next_look = Instant::now() + SETTLE_EVERY;
-                    match self.group.must_leave(&self.joined, places(&self.ledger, self.claimed)).await? {
+                    match self.group.must_leave(&self.joined, places(&self.ledger, &self.topic, self.claimed)).await? {
                         Some(true) => return Ok(()),
                         Some(false) => self.figures.note_round(),
                         None => {}
@@ -176,7 +176,7 @@ impl<'a> Follower<'a> {
         let topic = &self.feed.topic;
         let assigned = Vec::from_iter(self.consumer.assignment()?.elements().iter().map(|it| it.partition()));
         self.ledger.claim(&Vec::from_iter(assigned.iter().copied().filter(|&it| it >= self.claimed))).await?;
-        let standings = self.ledger.close_skipped(assigned.into_iter()).await?;
+        let standings = self.ledger.close_skipped(assigned.into_iter(), Some(&self.topic)).await?;
         self.ensure_same_topic().await?;
         let mut kept = Vec::new();
         for (&partition, standing) in &standings {
@@ -499,8 +499,13 @@ fn made_anew(CallFeed { topic, source, .. }: &CallFeed) -> Error {
 }
 
 /// Where the cluster stands in all of so many partitions.
-async fn places(ledger: &Ledger<'_>, partitions: i32) -> Result<Places, Error> {
-    Ok(ledger.close_skipped(0..partitions).await?.into_iter().map(|(partition, it)| (partition, it.into())).collect())
+async fn places(ledger: &Ledger<'_>, topic: &Topic, partitions: i32) -> Result<Places, Error> {
+    Ok(ledger
+        .close_skipped(0..partitions, Some(topic))
+        .await?
+        .into_iter()
+        .map(|(partition, it)| (partition, it.into()))
+        .collect())
 }
 
 fn progress_of(partitions: &mut Partitions, partition: i32) -> &mut Progress {

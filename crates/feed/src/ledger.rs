@@ -23,7 +23,7 @@ use tidewater_client::{Client, ClusterId, SourceStatus};
 use tidewater_model::{BATCH_UPDATES_MAX, Position, Source};
 
 use crate::fingerprint::Fingerprint;
-use crate::topic::TopicId;
+use crate::topic::{Topic, TopicId};
 use crate::{Error, persist};
 
 /// No topic has more partitions.
@@ -293,7 +293,14 @@ impl<'a> Ledger<'a> {
 
     /// Closes the ids of the history that an operator has skipped, so that no dead letter can bring it back. Returns
     /// the standings after that.
-    pub async fn close_skipped(&self, partitions: impl Iterator<Item = i32>) -> Result<Standings, Error> {
+    ///
+    /// A skip over records that Kafka has deleted only accepts their loss, so their letters may still apply. Without the
+    /// `topic` that cannot be told, and only a skip before the first record is dealt with.
+    pub async fn close_skipped(
+        &self,
+        partitions: impl Iterator<Item = i32>,
+        topic: Option<&Topic>,
+    ) -> Result<Standings, Error> {
         let mut standings = self.standings(partitions).await?;
         for (&partition, standing) in standings.iter_mut().filter(|(_, it)| it.has_skip_to_note()) {
             // A long list has pages of different moments, between which a feed's own progress looks like a skip.
@@ -302,7 +309,14 @@ impl<'a> Ledger<'a> {
             if skipped.is_empty() {
                 self.close_below(self.skip_mark(partition), 0).await?;
             } else if marks.skipped_below.is_some() {
-                self.close_gaps(partition, &[skipped.start..=skipped.end - 1]).await?;
+                let is_history = match topic {
+                    _ if marks.last_record.is_none() => true,
+                    Some(topic) => topic.offsets(partition).await?.start < skipped.end,
+                    None => continue,
+                };
+                if is_history {
+                    self.close_gaps(partition, &[skipped.start..=skipped.end - 1]).await?;
+                }
                 self.close_below(self.skip_mark(partition), skipped.end).await?;
                 standing.skipped_below = Some(skipped.end);
             }

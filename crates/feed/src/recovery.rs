@@ -13,7 +13,7 @@ use rdkafka::error::KafkaError;
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::{Client, ClusterId};
-use tidewater_model::BATCH_UPDATES_MAX;
+use tidewater_model::{BATCH_UPDATES_MAX, Source};
 
 use crate::dead_letters::Origin;
 use crate::inserts::{Insert, write};
@@ -22,7 +22,7 @@ use crate::ledger::{Ledger, Standing};
 use crate::mapping::{Call, Flaw};
 use crate::probe::{Found, Probe};
 use crate::topic::{Topic, TopicId};
-use crate::{Error, Kafka, Mapping};
+use crate::{CallFeed, Error, Kafka, Mapping};
 
 /// What became of the letters that were tried.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,13 +74,25 @@ struct Partition {
     standing: Standing,
     /// The offset below which letters may have been given up.
     lost_below: u64,
-    /// The standings of the topic's other sources.
-    others: Vec<Standing>,
+    /// The topic's other sources, and their standings.
+    others: Vec<(Source, Standing)>,
 }
 
 impl Partition {
+    /// An earlier source that may have applied this offset's letter ahead of its feed, as after a restore. Only under
+    /// that one's id does the letter count once.
+    fn forerunner(&self, offset: u64) -> Option<&Source> {
+        let is_ahead = |other: &Standing| {
+            other.applied_below() <= self.standing.skipped_below.unwrap_or(0)
+                && (other.applied_below()..other.seen_below).contains(&offset)
+        };
+        self.others.iter().find(|(_, other)| is_ahead(other)).map(|(source, _)| source)
+    }
+
     fn needs(&self, offset: u64, is_own: bool) -> bool {
-        let has_read = |other: &Standing| (other.skipped_below.unwrap_or(0)..other.applied_below()).contains(&offset);
+        let has_read = |(_, other): &(Source, Standing)| {
+            (other.skipped_below.unwrap_or(0)..other.applied_below()).contains(&offset)
+        };
         if is_own {
             offset < self.standing.applied_below() || !self.others.iter().any(has_read)
         } else {
@@ -101,8 +113,8 @@ pub(crate) struct Recovery<'a> {
     places: BTreeMap<i32, Offset>,
     mapping: &'a Mapping,
     client: &'a Client,
-    /// If it is given, only the letters of the topic that the cluster knows by this name are tried.
-    only: Option<&'a str>,
+    /// If it is given, only the letters of this feed's source are tried, and those of the sources that it succeeds.
+    only: Option<&'a CallFeed>,
     /// What the cluster makes of each name and topic that have come up.
     bindings: BTreeMap<(String, TopicId), Binding>,
     /// Whether each cluster that a source's letters name is this one, or one that it was restored from.
@@ -120,7 +132,7 @@ impl<'a> Recovery<'a> {
         topic: &'a str,
         mapping: &'a Mapping,
         client: &'a Client,
-        only: Option<&'a str>,
+        only: Option<&'a CallFeed>,
     ) -> Result<Self, Error> {
         let unfinished = BTreeSet::from_iter((0..).take(kafka.existing_partitions(topic).await?));
         let recovery = Self {
@@ -213,7 +225,8 @@ impl<'a> Recovery<'a> {
 
     /// The letter's calls, and for each whether its id may have been given up. Only a pointer can have several.
     async fn read(&mut self, origin: Option<Origin>, letter: &OwnedMessage) -> Result<Vec<Insert<bool>>, Error> {
-        let origin = origin.filter(|origin| self.only.is_none_or(|name| name == origin.name));
+        let origin =
+            origin.filter(|origin| self.only.is_none_or(|feed| feed.source == origin.name || !feed.count_again));
         let Some((ledger, origin)) = origin.and_then(|it| Some((Ledger::new(self.client, &it.name).ok()?, it))) else {
             self.recovered.foreign += 1;
             return Ok(Vec::new());
@@ -247,7 +260,9 @@ impl<'a> Recovery<'a> {
             match reading {
                 Ok((call, fields)) => match self.partition(origin, ledger).await? {
                     partition if partition.needs(offset, is_own) => {
-                        let (source, is_doubtful) = (ledger.calls(origin.partition), offset < partition.lost_below);
+                        let source =
+                            partition.forerunner(offset).cloned().unwrap_or_else(|| ledger.calls(origin.partition));
+                        let is_doubtful = offset < partition.lost_below;
                         inserts.push(Insert { source, offset, call, fields, origin: is_doubtful });
                     }
                     _ => self.recovered.needless += 1,
@@ -301,7 +316,22 @@ impl<'a> Recovery<'a> {
         &Origin { ref name, topic_id, .. }: &Origin,
         ledger: &Ledger<'_>,
     ) -> Result<Binding, Error> {
+        let successor = self.only.map(|feed| &feed.source).filter(|&source| source != name);
         let finding = async {
+            if let Some(successor) = successor {
+                if ledger.bound_topic().await? != Some(topic_id)
+                    || !ledger.other_sources(topic_id).await?.contains(successor)
+                {
+                    return Ok(Binding::Foreign);
+                }
+                return match ledger.close_below(ledger.calls(0), 0).await {
+                    Err(error) if error.is_foreign() => {
+                        tracing::warn!("the letters of the source {name} need --recover with its own token");
+                        Ok(Binding::Foreign)
+                    }
+                    outcome => outcome.map(|()| Binding::Bound),
+                };
+            }
             if ledger.bound_topic().await?.is_none() && !ledger.other_sources(topic_id).await?.is_empty() {
                 return Ok(Binding::Unused);
             }
@@ -311,15 +341,16 @@ impl<'a> Recovery<'a> {
     }
 
     async fn partition(&mut self, origin: &Origin, ledger: &Ledger<'_>) -> Result<&Partition, Error> {
-        let (number, is_in_feed) = (origin.partition, self.only.is_some());
+        let (number, is_feeds_own) = (origin.partition, self.only.is_some_and(|feed| feed.source == origin.name));
         let finding = async move {
             ledger.claim(&[number]).await?;
-            let standing = ledger.close_skipped(number..=number).await?[&number];
+            let standing = ledger.close_skipped(number..=number, None).await?[&number];
             // A feed has made sure already that its source begins where the others end.
-            let names = if is_in_feed { Vec::new() } else { ledger.other_sources(origin.topic_id).await? };
+            let names = if is_feeds_own { Vec::new() } else { ledger.other_sources(origin.topic_id).await? };
             let mut others = Vec::new();
             for name in names {
-                others.push(ledger.of_source(&name)?.standings(number..=number).await?[&number]);
+                let other = ledger.of_source(&name)?;
+                others.push((other.calls(number), other.standings(number..=number).await?[&number]));
             }
             Ok(Partition { standing, lost_below: ledger.lost_below(number).await?, others })
         };

@@ -77,16 +77,19 @@ impl Succession<'_> {
         let end = self.topic.offsets_reaching(partition, standing.read_below).await?.end;
         let Some(last) = standing.last_record else { return Ok(Some(standing.marked_below).filter(|&it| it <= end)) };
         let probe = Probe::new(&self.feed.kafka, &self.feed.topic)?;
-        Ok(match find_change(&probe, self.topic, self.holes, partition, last, standing.void_below).await? {
-            Some(Change::Replaced(offset)) if offset == last.offset() => match standing.leader_epoch {
-                // A Kafka that was put back from a copy may use an epoch again.
-                Some(epoch) => self.first_after_epoch(&probe, partition, epoch).await?.filter(|&it| it <= offset),
-                None => None,
-            },
-            Some(Change::Replaced(_)) => Some(last.offset() + 1),
-            _ if standing.read_below <= end => Some(standing.applied_below()),
-            _ => (standing.read_below <= standing.void_below).then_some(last.offset() + 1),
-        })
+        let first_unread =
+            match find_change(&probe, self.topic, self.holes, partition, last, standing.void_below).await? {
+                Some(Change::Replaced(offset)) if offset == last.offset() => match standing.leader_epoch {
+                    // A Kafka that was put back from a copy may use an epoch again.
+                    Some(epoch) => self.first_after_epoch(&probe, partition, epoch).await?.filter(|&it| it <= offset),
+                    None => None,
+                },
+                Some(Change::Replaced(_)) => Some(last.offset() + 1),
+                _ if standing.read_below <= end => Some(standing.applied_below()),
+                _ => (standing.read_below <= standing.void_below).then_some(last.offset() + 1),
+            };
+        // A feed notes a batch's last record first, and may have ended before it wrote the batch.
+        Ok(first_unread.map(|offset| offset.min(standing.applied_below())))
     }
 
     /// The offset that follows the last record which was written in this leader's epoch or an earlier one. A partition

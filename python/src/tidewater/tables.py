@@ -28,7 +28,10 @@ def to_arrow(rows: Sequence[msgspec.Struct | int | str]) -> pa.Table:
         values = [getattr(row, field.name) for row in rows]
         try:
             kind = _arrow_type(field.name, msgspec.inspect.type_info(field.type))
-            columns[field.name] = pa.array(msgspec.to_builtins(values) if pa.types.is_nested(kind) else values, kind)
+            if pa.types.is_nested(kind):
+                columns[field.name] = pa.array(msgspec.to_builtins(values), kind)
+            else:
+                columns[field.name] = pa.array(values, kind if field.name in _IDS else None)
         except TypeError:
             # Structs other than an answer's may have fields of any type.
             columns[field.name] = pa.array(values)
@@ -95,7 +98,9 @@ def _from_frame(frame: pd.DataFrame) -> pa.Table:
             names.append(name)
     table = pa.table(columns, names=names)
     levels = map(frame.index.get_level_values, range(frame.index.nlevels))
-    if _column(table, "time") is None and any(isinstance(it, pd.DatetimeIndex | pd.PeriodIndex) for it in levels):
+    if _column(table, "time") is None and any(
+        it.dtype.kind == "M" or it.inferred_type in ("date", "datetime", "period") for it in levels
+    ):
         raise ValueError("the index holds times, but is not called `time`; rename it, or drop it to date the calls now")
     return table
 
@@ -120,7 +125,7 @@ def _field(name: str, column: pa.ChunkedArray | None) -> pa.ChunkedArray:
             # The cast back refuses a number that is so long that its float may have rounded it.
             column = column.cast(pa.int64()).cast(column.type).cast(pa.int64())
         elif pa.types.is_decimal(column.type):
-            column = column.cast(pa.uint64())
+            column = column.cast(pa.decimal128(38))
         elif pa.types.is_temporal(column.type) or isinstance(column.type, pa.BaseExtensionType):
             raise ValueError(f"the column `{name}` has the type {column.type}; give whole numbers or text")
         return column.cast(pa.string())

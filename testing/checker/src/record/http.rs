@@ -119,14 +119,18 @@ impl Gateway {
         let response = self.open("GET", &format!("/v1/alerts?threshold={ALERT_THRESHOLD}{after}"), "", FEED_PATIENCE);
         let lines =
             response.into_iter().flat_map(|response| BufReader::new(response.into_body().into_reader()).lines());
-        let mut place = 0;
+        let (mut told, mut place) = (0, 0);
         lines.map_while(Result::ok).filter_map(move |line| {
             if let Some(id) = line.strip_prefix("id:") {
-                place = id.rsplit_once(':')?.1.parse().ok()?;
+                told = std::mem::replace(&mut place, id.rsplit_once(':')?.1.parse().ok()?);
             }
-            // Only its id has the number of the replica that tells an alert.
+            // Only its id has the number of the replica that tells an alert. Its own number must follow the last id, and be
+            // no higher than its id, of the same cutoff. Otherwise it is recorded as 0, which is out of order.
             Some(match serde_json::from_str(line.strip_prefix("data:")?).ok()? {
-                Notice::Alerts { cutoff, alerts, .. } => Notice::Alerts { superstep: place, cutoff, alerts },
+                Notice::Alerts { superstep, cutoff, alerts } => {
+                    let fits = (told + 1..=place).contains(&superstep) && superstep / 1000 == place / 1000;
+                    Notice::Alerts { superstep: if fits { place } else { 0 }, cutoff, alerts }
+                }
                 other => other,
             })
         })

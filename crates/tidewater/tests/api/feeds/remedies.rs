@@ -128,13 +128,16 @@ async fn a_lost_end_stops_a_feed_and_its_remedy_counts_every_partition_once() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_remedy_that_is_followed_to_the_letter_leaves_every_call_once() {
     let kafka = Kafka::start();
-    in_parallel(0..7, async |scene| match scene {
+    in_parallel(0..10, async |scene| match scene {
         0 => for_a_mirrored_topic(&kafka).await,
         1 => for_a_topic_of_letters_that_is_too_small(&kafka).await,
         2 => for_junk_that_uses_up_the_gaps_before_any_partition_has_reached_its_limit(&kafka).await,
         3 => for_ambiguous_numbers_which_are_never_given_up(&kafka).await,
         4 => none_is_needed_for_a_skip_into_an_open_transaction(&kafka).await,
         5 => none_is_needed_for_a_return_to_a_cold_copy(&kafka).await,
+        6 => for_deleted_records_whose_letters_are_left(&kafka).await,
+        7 => for_a_new_source_beside_the_old_ones_letters(&kafka).await,
+        8 => for_a_lost_end_that_was_noted_and_never_written(&kafka).await,
         _ => none_is_needed_for_markers_that_a_killed_feed_left_open(&kafka).await,
     });
 }
@@ -287,4 +290,74 @@ async fn none_is_needed_for_a_return_to_a_cold_copy(kafka: &Kafka) {
     cluster.resume(&["--workers", "1"]);
     kill_process(feed.pid(), Signal::CONT).unwrap();
     send(&cluster, 30).await;
+}
+
+/// A cluster that has read one call, five letters and another call, with a backup from after the first.
+async fn with_letters_since_a_backup(kafka: &Kafka, topic: &str) -> Cluster {
+    kafka.create(topic, 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let mut feed = kafka.feed(&cluster, &format!("calls --topic {topic} {MAPPING}"));
+    kafka.send_to(topic, 0, calls(0..1)).await;
+    await_calls(&cluster, 1).await;
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    kafka.send_to(topic, 0, (1..=5).map(|src| json!({"src": src, "dst": 0}).to_string()).chain(calls(1..2))).await;
+    eventually("a round", async || closed_below(&cluster, &format!("kafka:{topic}:0:read")).await == Some(7)).await;
+    assert!(feed.stop().success());
+    cluster
+}
+
+async fn for_deleted_records_whose_letters_are_left(kafka: &Kafka) {
+    let mut cluster = with_letters_since_a_backup(kafka, "expired").await;
+    let mut offsets = TopicPartitionList::new();
+    offsets.add_partition_offset("expired", 0, Offset::Offset(6)).unwrap();
+    kafka.admin().delete_records(&offsets, &AdminOptions::new()).await.unwrap();
+    restore_under(&[], &mut cluster, "backup");
+    let feed = || kafka.feed(&cluster, &format!("calls --topic expired {MAPPING}"));
+    let mut stopped = feed();
+    assert_stops(&mut stopped, "has deleted");
+    run_printed(&cluster, &stopped);
+    let _resigned = feed();
+    await_calls(&cluster, 2).await;
+    assert!(kafka.feed(&cluster, "calls --topic expired-dead-letters --recover").wait().success());
+    assert_each_once(&cluster, 7).await;
+}
+
+async fn for_a_new_source_beside_the_old_ones_letters(kafka: &Kafka) {
+    let mut cluster = with_letters_since_a_backup(kafka, "renamed").await;
+    let succeed = |cluster: &Cluster, mapping: &str| {
+        let feed = || kafka.feed(cluster, &format!("calls --topic renamed --source heir {mapping}"));
+        let mut stopped = feed();
+        assert_stops(&mut stopped, "would count twice");
+        run_printed(cluster, &stopped);
+        feed()
+    };
+    let mut mended = succeed(&cluster, "--src src");
+    assert_each_once(&cluster, 7).await;
+    assert!(mended.stop().success());
+
+    restore_under(&[], &mut cluster, "backup");
+    let recover = || assert!(kafka.feed(&cluster, "calls --topic renamed-dead-letters --recover").wait().success());
+    recover();
+    let _unmended = succeed(&cluster, MAPPING);
+    eventually("a round", async || closed_below(&cluster, "kafka:heir:0:read").await == Some(7)).await;
+    recover();
+    assert_each_once(&cluster, 7).await;
+}
+
+/// The test itself notes a record beyond the partition's end, as a feed did that was killed before it wrote the batch.
+async fn for_a_lost_end_that_was_noted_and_never_written(kafka: &Kafka) {
+    kafka.create("unwritten", 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = |options: &str| kafka.feed(&cluster, format!("calls --topic unwritten {MAPPING} {options}").trim());
+    kafka.send_to("unwritten", 0, calls(0..1)).await;
+    let mut first = feed("");
+    await_calls(&cluster, 1).await;
+    assert!(first.stop().success());
+    kafka.send_to("unwritten", 0, calls(1..10)).await;
+    cluster.client().for_feed().close(Source::new("kafka:unwritten:0:last").unwrap(), 12 << 20).await.unwrap();
+    let mut stopped = feed("");
+    assert_stops(&mut stopped, "has gone back");
+    run_printed(&cluster, &stopped);
+    let _successor = feed(&printed_option(&stopped));
+    assert_each_once(&cluster, 10).await;
 }
