@@ -48,6 +48,11 @@ struct Kafka {
 
 impl Kafka {
     fn start() -> Self {
+        Self::start_with("broker.session.timeout.ms=300000")
+    }
+
+    /// A broker that restarts may have to wait until its old session has ended.
+    fn start_with(session_timeout: &str) -> Self {
         let (jars, ports, folder) = (Jars::fetch().unwrap(), Ports::reserve(), TempDir::new().unwrap());
         let settings = [
             // The default of four replicas is left, so feeds have to make their topics with fewer.
@@ -57,7 +62,7 @@ impl Kafka {
             "transaction.state.log.min.isr=1",
             "group.initial.rebalance.delay.ms=0",
             "initial.broker.registration.timeout.ms=300000",
-            "broker.session.timeout.ms=300000",
+            session_timeout,
         ];
         let [address, guarded] = [1, 2].map(|offset| format!("127.0.0.1:{}", ports.at(offset)));
         let (listeners, properties) = guard(folder.path(), &address, &guarded);

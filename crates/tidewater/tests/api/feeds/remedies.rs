@@ -78,7 +78,7 @@ impl Leader {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lost_end_stops_a_feed_and_its_remedy_counts_every_partition_once() {
     const REGROWN: [u64; 3] = [0, 5, 30];
-    let kafka = Kafka::start();
+    let kafka = Kafka::start_with("broker.session.timeout.ms=30000");
     let (mut leader, mut kept, mut scenes) = (Leader::start(&kafka), Vec::new(), Vec::new());
     let properties = kafka.folder.path().join("patient.properties");
     fs::write(&properties, "session.timeout.ms=300000").unwrap();
