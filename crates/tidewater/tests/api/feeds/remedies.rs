@@ -339,7 +339,7 @@ async fn for_a_new_source_beside_the_old_ones_letters(kafka: &Kafka) {
     let recover = || assert!(kafka.feed(&cluster, "calls --topic renamed-dead-letters --recover").wait().success());
     recover();
     let _unmended = succeed(&cluster, MAPPING);
-    eventually("a round", async || closed_below(&cluster, "kafka:heir:0:read").await == Some(7)).await;
+    await_calls(&cluster, 7).await;
     recover();
     assert_each_once(&cluster, 7).await;
 }
