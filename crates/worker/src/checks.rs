@@ -30,6 +30,8 @@ use crate::store_proxy::StoreProxy;
 /// A link between two well workers is slow if a check takes this long, and [`LINK_TIMES_SLOWER`] times their others.
 const SLOW_LINK: Duration = SLOW_CHECK.saturating_mul(2);
 const LINK_TIMES_SLOWER: u32 = 4;
+/// A worker that is left out for a slow link stops timing it after so many checks in a row have not found it slow.
+const CLEARING_CHECKS: u32 = 5;
 const PEERS_ASKED: usize = 4;
 
 /// Together they are one [`PAUSE`]. They are uneven so that no regular stopping of the process keeps step with them.
@@ -153,6 +155,7 @@ impl SelfChecks {
     /// Times the link to a peer that supersteps wait for, and keeps to one that is slow. That needs no table of all pairs.
     async fn check_links(&self) -> Infallible {
         let mut suspect = None;
+        let mut last_slow: Option<(Member, u32)> = None;
         loop {
             self.host.runtime.sleep(PAUSE).await;
             let epoch = self.status.await_epoch().await;
@@ -173,6 +176,14 @@ impl SelfChecks {
                     // A machine's workers share its links, and would take over from a relay one after another.
                     suspect = their_suspect;
                 }
+            }
+            // One that is left out has no supersteps to name its peer again, so one lucky check must not clear the link.
+            last_slow = match &slow_link {
+                Some(link) => Some((link.peer.clone(), 0)),
+                None => last_slow.map(|(peer, clear)| (peer, clear + 1)).filter(|(_, clear)| *clear < CLEARING_CHECKS),
+            };
+            if suspect.is_none() && epoch.rank_of(&self.member).is_none() {
+                suspect = last_slow.as_ref().map(|(peer, _)| peer.clone());
             }
             self.findings.lock().slow_link = slow_link;
         }
