@@ -136,3 +136,13 @@ These record what was measured and judged at the commits that they name. [The ma
 The manual had grown to 75,000 words, because it retold every branch of the code and every run. It now gives the rule, the symptom and the remedy, and `cargo xtask tidy` holds it to 33,000.
 The branches are here, as they stood then: [writes, time and budgets](finer-rules/writes.md), [workers](finer-rules/workers.md), [logs and stores](finer-rules/storage.md), [Kafka and feeds](finer-rules/kafka.md),
 [placement](finer-rules/placement.md) and [the simulator's scenarios](finer-rules/simulator.md).
+
+## Losses and wrong answers around the engine
+
+- [Knowing a file whose reading has changed](changed-readings.md)
+- [The time that CI takes](ci-time.md)
+- [What the fixes to backups, imports, feeds, leaps and the control log cost](cost-of-correctness.md)
+- [A feed beside other clusters and sources](feeds-beside-others.md)
+- [Superstep numbers that only rise](superstep-numbers.md)
+- [Who decides the settings](who-decides-settings.md)
+- [Who says where the log ends](who-says-where-the-log-ends.md)

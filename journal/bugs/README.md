@@ -250,3 +250,127 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [One flipped bit in a broker's note of where its log starts erased the log on every replica](wrong-log-start-erases-every-replica.md)
 - [Only the replica that was ahead could say that memory was full](wrong-replica-says-memory-is-full.md)
 - [A write that was under a second old vanished unnoticed if the update log went back](young-write-vanishes.md)
+- [The remedy for a lost end counted every other partition twice](advice-after-a-lost-end-doubles-calls.md)
+- [An applied batch got 422 on its retry](applied-batch-gets-422-on-its-retry.md)
+- [The audit file claimed a mark whose condition had failed](audit-claims-a-mark-whose-condition-failed.md)
+- [The audit file denied a mark that had applied](audit-denies-a-mark-that-applied.md)
+- [The audit file can leave a mark's outcome unknown](audit-leaves-an-outcome-unknown.md)
+- [A cluster that had halted because its logs went back gave a backup without the lost updates](backup-of-a-halted-cluster-lacks-acknowledged-updates.md)
+- [A backup of an update log that had lost its end exited 0](backup-of-a-shortened-log-exits-0.md)
+- [A gateway with a copy of the logs gave a backup that ended at the copy](backup-through-a-cut-off-gateway-is-stale.md)
+- [Backups left out cases and snapshots](backups-leave-out-cases-and-snapshots.md)
+- [A blank IMEI was a shared handset over HTTP](blank-imei-is-a-shared-handset.md)
+- [A replica that borrowed checkpoints lost its own](borrowing-deletes-the-last-whole-checkpoints.md)
+- [Busy callers' calls could never be loaded again](busy-callers-prevent-every-restart.md)
+- [A case listed a number as kept that was no longer a suspect](case-keeps-a-member-who-has-left.md)
+- [Two cases that were opened on one ring at once lost a note](case-open-overwrites-a-colleagues-note.md)
+- [A rule that was changed under its name went on with no gap](changed-rule-goes-on-without-a-gap.md)
+- [With replicas, numbers went back on a return to a cold copy](cold-copy-takes-supersteps-back.md)
+- [Commands answered for another subscriber](commands-answer-for-another-subscriber.md)
+- [Commands read the past from a cut-off gateway](commands-read-the-past.md)
+- [A row that was commented out was imported](commented-row-is-imported.md)
+- [One corrected number stopped a growing file](corrected-number-stops-a-growing-file.md)
+- [Last month's ids dropped this month's calls](counter-of-a-long-file-drops-the-next.md)
+- [A process with Kafka clients could crash as it exited](crash-at-exit.md)
+- [A coordinator that reached only a deposed broker halted a sound cluster](cut-off-coordinator-reports-a-false-loss.md)
+- [A feed that was cut off from one broker said that it was ready](cut-off-feed-says-it-is-ready.md)
+- [A backup through a gateway that was cut off with the log's leader lacked acknowledged writes](cut-off-gateway-gives-a-backup-without-acknowledged-writes.md)
+- [A gateway that was cut off gave a good write a final 422](cut-off-gateway-refuses-a-reserved-id.md)
+- [A trial's dead letters brought back history that production had skipped](dead-letters-bring-back-skipped-history.md)
+- [A Delta table's removed files were imported](delta-table-counts-removed-rows.md)
+- [A coordinator's failover undid a promotion](failover-undoes-a-promotion.md)
+- [A feed that started while Kafka was down exited](feed-exits-while-kafka-is-down.md)
+- [Under ACLs, a feed needed a group that nothing named](feed-needs-a-second-group.md)
+- [A feed booked a foreign caller's calls to a domestic subscriber](feed-reads-foreign-callers-as-national.md)
+- [After a return to a cold copy, a running feed marked lost calls as read](feed-skips-calls-after-a-cold-copy.md)
+- [A feed that had resumed in a lull passed over new calls at reused offsets](feed-skips-records-at-reused-offsets.md)
+- [A file of release 0.1.0 counted twice with `--anyway`](file-of-the-first-release-counts-twice.md)
+- [A first batch was not told that a call waited](first-batch-hides-a-waiting-call.md)
+- [`--if-ambiguous national` flagged the foreign number](flag-ignores-if-ambiguous.md)
+- [After a restart of every node, too few workers were given the graph](full-restart-shrinks-below-the-graph.md)
+- [`verify --full-run` called the results of a repair wrong](full-run-check-blames-a-sound-repair.md)
+- [`--give-up-after` failed on a topic of many partitions](giving-up-fails-with-many-partitions.md)
+- [The graph from before a leap was dropped at once](graph-before-a-leap-is-dropped-at-once.md)
+- [A grown file was taken for an earlier release's](grown-file-is-taken-for-an-earlier-releases.md)
+- [`history` took a national number for another subscriber's id](history-reads-another-number.md)
+- [`hours_of_day` was not scaled as the definition said](hours-of-day-is-not-as-defined.md)
+- [After a skip, an import exited 0 without the lost rows](import-after-a-skip-exits-0-without-the-rows.md)
+- [After a skip, a file that had left rows out could not be imported again](import-after-a-skip-is-refused-for-ever.md)
+- [One call without an id excused two records with ids](import-by-id-drops-a-second-call.md)
+- [An import's leap kept no old graph](import-keeps-no-graph-from-before-its-leap.md)
+- [An import took scattered wrong dates](import-takes-scattered-wrong-dates.md)
+- [Calls under a second header were imported backwards](joined-files-swap-caller-and-callee.md)
+- [A phone number with an escape was refused](json-escape-in-a-number-is-refused.md)
+- [A misspelt member of JSON lost its field for good](json-field-is-dropped-for-good.md)
+- [A JSON object was hashed as a handset](json-object-becomes-a-handset.md)
+- [A killed gateway spoilt the next line of the audit file](killed-gateway-spoils-the-next-audit-line.md)
+- [The log was trimmed into a store that lacked parts of every base](log-is-trimmed-into-a-partial-checkpoint.md)
+- [A mended first row doubled its file after an upgrade](mended-first-row-doubles-a-file-after-an-upgrade.md)
+- [Mexico's old prefix changed numbers of other regions](mexican-prefix-doubles-a-file-after-an-upgrade.md)
+- [A witness kept no copy of what it caught up on](new-witness-drops-what-it-catches-up-on.md)
+- [`NULL` became a handset that strangers shared](null-is-a-shared-handset.md)
+- [One gateway's clock misdated marks](one-gateways-clock-misdates-marks.md)
+- [One imported row ended most of the graph](one-imported-row-ends-most-of-the-graph.md)
+- [One long call hid grouped durations](one-long-call-hides-grouped-durations.md)
+- [One wrong date after an upgrade ended most of the graph](one-wrong-date-after-an-upgrade.md)
+- [One wrong date emptied `run --window`](one-wrong-date-empties-run.md)
+- [A feed took an open transaction for a lost end](open-transaction-passes-for-a-lost-end.md)
+- [Ordinary files were refused or misread](ordinary-files-are-refused.md)
+- [After a return to a cold copy, a nightly backup deleted the last copy of later updates](overwrite-replaces-a-backup-of-another-history.md)
+- [A Parquet copy with UUIDs counted twice](parquet-copy-with-uuids-counts-twice.md)
+- [A data frame's durations all became 65,535 seconds](parquet-durations-become-18-hours.md)
+- [With `poll_for_floor`, a read could go back for 15 s](polled-floor-goes-back.md)
+- [A power cut emptied new certificates](power-cut-empties-new-certificates.md)
+- [A power cut made `up` forget that its log was Kafka](power-cut-makes-up-forget-its-log.md)
+- [Python said that a batch was not saved, though it applied](python-denies-a-write-that-applied.md)
+- [`write_calls` dropped a time that was the frame's index](python-drops-an-indexed-time.md)
+- [The Python client never got the answer to a query of over 15 s](python-gives-up-a-long-query.md)
+- [`tidewater.tables` raised for several lists in answers](python-tables-refuse-lists.md)
+- [Writes took German mobiles that had lost their zero](python-takes-mobiles-without-their-zero.md)
+- [A reason's "N in one hour of the clock" could not be counted in the calls](reason-miscounts-the-busiest-hour.md)
+- [A rebuild silently ended the way back from a leap of stream time](rebuild-drops-the-graph-from-before-a-leap.md)
+- [The rebuild of a folder that had been moved used an empty store at the old path](rebuild-of-a-moved-folder-uses-the-old-path.md)
+- [`recent` lost its bound on early calls after a restart or a promotion](recent-loses-its-guard-against-fast-clocks.md)
+- [Each recovery waited again for an importer that had died](recovery-waits-again-for-a-dead-importer.md)
+- [A mass caller that rang its victims again stopped being an alert](redialling-ends-a-mass-callers-alert.md)
+- [After a reindex, a second equal call was left out](reindex-makes-import-drop-a-call.md)
+- [With replicas, a repeated alert had another superstep](repeated-alert-has-another-superstep.md)
+- [Repeating an import with `--anyway` doubled the file](repeated-import-anyway-doubles-a-file.md)
+- [A repeated import took the row that it had rejected](repeated-import-takes-the-row-it-rejected.md)
+- [A replaced coordinator took its successor off the list](replaced-coordinator-brings-back-its-list.md)
+- [Reserved ids were given twice after an accepted loss](reserved-ids-are-given-twice-after-a-skip.md)
+- [A restarted feed gave up its dead letters far below its limit](restart-gives-up-dead-letters-early.md)
+- [After a restore, a feed read the history that it had been told to skip](restore-makes-a-feed-read-skipped-history.md)
+- [A restore turned repairs back on](restore-turns-repairs-back-on.md)
+- [Cells that Parquet had as floats were merged](rounded-cells-in-parquet-are-merged.md)
+- [Ids that were rounded or null made an import drop calls](rounded-ids-drop-calls.md)
+- [Calls above the first header were taken for titles](rows-above-a-header-are-dropped.md)
+- [`run` counted a copied file twice](run-counts-a-copied-file-twice.md)
+- [`run` dropped a list of edges that another began with](run-drops-a-file-without-times.md)
+- [Scattered wrong dates emptied the graph](scattered-wrong-dates-empty-the-graph.md)
+- [A cluster's search ignored its region](search-source-ignores-the-region.md)
+- [A search's source stopped an upgraded cluster](search-source-stops-an-upgraded-cluster.md)
+- [A shifted first row admitted all shifted rows](shifted-first-row-admits-shifted-rows.md)
+- [A query of 349 bytes ended all inquiries of a gateway](short-query-hangs-a-gateway.md)
+- [A worker that was left out for a slow link came back while the link was still slow](slow-link-is-forgotten.md)
+- [A spare stayed idle after a machine had been replaced](spare-stays-idle-after-machines-were-replaced.md)
+- [SQL found no rows for a number that was written as dialled](sql-misreads-phone-numbers.md)
+- [SQL compared and added a null as 2^64 - 1](sql-null-is-a-huge-number.md)
+- [Under a model of version 3, SQL and snapshots gave a hub the score 0](sql-shows-an-unscored-hub-as-0.md)
+- [The cost of a zone's loss left a promoted replica out](status-forgets-a-promoted-replica.md)
+- [A steady replay stalled after an upgrade](steady-replay-stalls-after-an-upgrade.md)
+- [A stray quotation mark lost the rest of an acknowledged batch](stray-quote-loses-an-acknowledged-batch.md)
+- [For twelve days after a restore, superstep numbers could go back](supersteps-go-back-after-a-restore.md)
+- [A frozen endpoint's late put brought an old manifest back, and no backup was left](thawed-endpoint-ruins-the-backup.md)
+- [A thawed gateway carried out an old handover, and undid a later one](thawed-gateway-undoes-a-handover.md)
+- [One old snapshot made `threshold` advise four times the budget](threshold-counts-an-old-snapshot.md)
+- [A title with a number refused its file](title-with-a-number-refuses-a-file.md)
+- [A trial call made a whole replay count for nothing](trial-call-voids-a-replay.md)
+- [A restart of Kafka undid a trim, and a record that was never acknowledged came into a backup](trimmed-records-return-with-a-stale-tail.md)
+- [A feed into a second cluster took half of the first one's calls](two-clusters-split-a-topic.md)
+- [A second switch's calls passed for corrections](two-switches-ids-drop-calls-of-one-date.md)
+- [Two topics could both be bound to one source](two-topics-share-one-source.md)
+- [A restored folder never started again if `up --restore` was repeated after a rebuild](up-as-before-after-a-rebuild-never-starts-again.md)
+- [After a rebuild, `up` forgot its window](up-forgets-its-window-after-a-rebuild.md)
+- [`up --log kafka` still refused to start after a rebuild](up-refuses-to-start-after-a-rebuild.md)
+- [`verify` took a program's convergence for a change of programs](verify-takes-convergence-for-a-change.md)

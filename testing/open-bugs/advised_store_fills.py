@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """With `suspicion` and call fields, a store with half as much again as deploy/README.md advises fills under a steady stream,
 though the graph does not grow and nothing fails. Every checkpoint is then refused. The control has ten times the room.
 If the guide's figure changes, change ADVISED_BYTES_AN_EDGE."""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """If the first of the local control log's two files loses its end, no node starts, though the mirror is whole.
 
 docs/fault-model.md lists damage to one of the two files as tolerated: "The other is read". That holds for changed bytes, and not

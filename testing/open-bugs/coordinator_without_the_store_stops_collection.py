@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """The store fails one machine, the active coordinator's. It stays active though both others reach the store, so no old checkpoint is
 deleted, while the workers go on saving new ones. The store grows without bound. The control cuts off a standby instead."""
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """A gateway that is cut off together with its zone's replica stays ready, and its feeds of alerts do not move on.
 
 Two `tidewater feed alerts` have both gateways in `--url`, in either order, and a third client follows gateway 1 over HTTP.

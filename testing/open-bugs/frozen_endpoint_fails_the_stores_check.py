@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """A worker checks its store by asking for an object that does not exist, and a miss is put to every endpoint in turn. So one frozen
 endpoint uses up 5 s of the check's 6 s, every time. Here one of six endpoints is frozen for everyone, as in the drill, and one
 machine's requests to the store take 0.25 s. That machine's worker is left out, and its replica is loaded again.

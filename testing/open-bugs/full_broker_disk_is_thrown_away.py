@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """A broker whose disk is full for half a minute never comes back, though room is made.
 
 Kafka ends when it cannot write. After three such ends its keeper blames the disk, moves the sound data aside to `damaged`, and

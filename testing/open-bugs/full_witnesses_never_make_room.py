@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """Once an outage of the store has filled the coordinators' disks, writes stay refused for ever, though the store is back.
 
 A witness makes room only once the oldest of three kept checkpoints has been displaced. That takes supersteps and further

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """After the disk of `up --log kafka` has been full for about a minute, Kafka never starts again, though room is made.
 
 Each controller ends three times, so its keeper marks the disk as damaged. That mark is cleared only by a start, and a damaged

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """`tidewater query --stream --out FILE.parquet` always fails if its scan takes over a minute and finds under 16 MiB.
 
 The gateway sends no byte of Parquet until a row group is full, and the client takes 60 s of silence for a dead gateway.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """The loss of one of two replicas stops all writes in the end, since the coordinators keep the log for it until their disks are full.
 
 A witness keeps the log back to the oldest checkpoint of any replica. A replica that is down saves no more, and gives its old ones

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """If the active coordinator's disk is full, nothing is collected any more, so the other coordinators' disks fill too, and writes stop.
 
 Its witness stops reading once 64 MiB are unsynced. The collector waits, with no limit, for that witness to have compared the log

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """A reader's queries, within every documented bound, take a worker to several times its memory_limit.
 
 A group by `src` is finished on the worker, and no page ends in the middle of a vertex. Each count(DISTINCT) may keep

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """The store fails the machines of replica 1, which stays in step and saves nothing. `checkpoints_failing` is that of whichever replica
 happens to answer, and `checkpoint_age_seconds` that of the best. So the metrics and the status disagree, and no alert can fire.
 In the control the store fails both replicas."""

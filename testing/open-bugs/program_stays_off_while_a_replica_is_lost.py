@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """While one of two replicas is lost, a program that is off cannot be switched on, though the other replica is sound.
 
 The score is switched off, and the one worker of replica 1 is then lost. `tidewater program on` is accepted, prints nothing,

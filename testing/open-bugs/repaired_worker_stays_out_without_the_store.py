@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """While the store is down, a worker whose loss was repaired is not taken back, though joining needs no store.
 The control leaves the store up."""
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """`tidewater retire` says that a worker may be switched off while an export and a pin still need it.
 
 An export of edges is under way, and a pin is in use. A worker is retired, and is stopped when the command has said that it

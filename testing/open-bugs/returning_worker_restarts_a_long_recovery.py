@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """A recovery that has taken 300 s is thrown away, and begun again, as soon as a worker that was left out is back.
 
 As in the drill, the store freezes for one machine, its worker is left out, and the store thaws. If that no longer evicts the

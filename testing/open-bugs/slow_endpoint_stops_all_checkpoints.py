@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """Every node keeps to the first endpoint for as long as it answers within 5 s. A vote on a saved object takes three requests, and is
 given 10 s. So while the first of three endpoints takes 3.5 to 4.5 s to answer, no checkpoint counts, though the other two are sound.
 The control slows the second endpoint instead."""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """With many sources and a short `trim_after`, `tidewater program on` halts a sound cluster, which blames its store.
 
 A repair, or a new epoch that keeps the workers' graphs, starts the leader from a copy of its sequencer. That is renewed only

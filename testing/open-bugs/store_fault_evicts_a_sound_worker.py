@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """A store that freezes for one machine gets that machine's worker left out, although the worker saves every checkpoint
 through a peer. Its whole replica is then loaded again. The control freezes nothing."""
 

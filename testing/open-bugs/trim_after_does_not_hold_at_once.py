@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """Setting `trim_after` on a cluster that had `never` trims nothing, though the manual says that it holds once the coordinators restart.
 
 With --control a worker is restarted too.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """While two of six endpoints are frozen, as with the loss of a zone, checkpoints are saved through the other four. But every worker
 reports that it has no store, so a worker that restarts is not taken back. The control freezes only one."""
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# It runs only with --all.
 """While a retirement waits because the others lack room, one restart of a worker stops all results until an operator acts.
 
 `tidewater retire b` is accepted, and b rightly stays at work, since a alone could not hold the graph. Then a is killed and

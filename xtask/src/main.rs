@@ -45,7 +45,11 @@ enum Task {
     /// Lint the Python client, check its types, and test it against real clusters; then run the black-box test's own tests
     Python,
     /// Run the scripts that show the known issues, each of which is expected to fail
-    OpenBugs,
+    OpenBugs {
+        /// Also run those that take minutes, judge by time, or need root
+        #[arg(long)]
+        all: bool,
+    },
     /// Run the acceptance checks against a release build
     Accept {
         /// The checker, a Python program that is kept outside this repository
@@ -84,7 +88,7 @@ fn run() -> Result<()> {
         Task::Tidy => tidy(&shell),
         Task::Console => console::test(&shell),
         Task::Python => python::check(&shell),
-        Task::OpenBugs => open_bugs::run(&shell),
+        Task::OpenBugs { all } => open_bugs::run(&shell, all),
         Task::Accept { checker } => acceptance::run(&shell, &checker),
         Task::Graphalytics { folder } => compare_with_graphalytics(&shell, &folder),
         Task::Mutants { names } => mutants::run(&shell, &names),

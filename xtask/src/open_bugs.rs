@@ -11,6 +11,8 @@ use crate::{acceptance, parallel};
 const FOLDER: &str = "testing/open-bugs";
 /// A script with this line may pass, or fail to set its scene, by luck.
 const TIMED: &str = "# Its outcome depends on timing.";
+/// A script with this line takes minutes, judges by time, or needs root.
+const COSTLY: &str = "# It runs only with --all.";
 /// How a script ends when it has shown its bug.
 const SHOWN: i32 = 1;
 const CORES_PER_SCRIPT: usize = 4;
@@ -30,11 +32,13 @@ pub fn check(shell: &Shell) -> Result<()> {
     Ok(())
 }
 
-/// Runs them all against a release build.
-pub fn run(shell: &Shell) -> Result<()> {
+/// Runs them against a release build, and the costly ones only if `all` are wanted.
+pub fn run(shell: &Shell, all: bool) -> Result<()> {
     acceptance::build(shell)?;
     let root = shell.current_dir();
-    let outcomes = parallel::run(&scripts(shell)?, CORES_PER_SCRIPT, |name, thread| -> Result<_> {
+    let mut scripts = scripts(shell)?;
+    scripts.retain(|name| all || !shell.read_file(Path::new(FOLDER).join(name)).is_ok_and(|it| it.contains(COSTLY)));
+    let outcomes = parallel::run(&scripts, CORES_PER_SCRIPT, |name, thread| -> Result<_> {
         let script = root.join(FOLDER).join(name);
         let mut python = Command::new("python3");
         python.arg("-B").arg(&script).arg(root.join("target/release/tidewater"));

@@ -22,7 +22,11 @@ pub fn check(shell: &Shell) -> Result<()> {
     cmd!(shell, "{tools}/ruff check").run()?;
     cmd!(shell, "{tools}/mypy").run()?;
 
-    let _folder = shell.push_dir("../../testing/blackbox");
+    let _open_bugs = shell.push_dir("../../testing/open-bugs");
+    cmd!(shell, "{tools}/ruff format --check").run()?;
+    cmd!(shell, "{tools}/ruff check").run()?;
+
+    let _folder = shell.push_dir("../blackbox");
     cmd!(shell, "{tools}/ruff format --check").run()?;
     cmd!(shell, "{tools}/ruff check").run()?;
     Ok(cmd!(shell, "{tools}/python -m unittest").run()?)

@@ -34,7 +34,7 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
     failures.extend(side_by_side(&timed, CORES_PER_TIMED_STAGE)?);
 
     // Each of the rest fills the machine by itself.
-    failures.extend(failure_of(("open bugs", &open_bugs::run)));
+    failures.extend(failure_of(("open bugs", &|shell| open_bugs::run(shell, false))));
     failures.extend(outside_stage("graphalytics", graphs, crate::compare_with_graphalytics));
     failures.extend(outside_stage("acceptance", checker, acceptance::run));
     if !failures.is_empty() {

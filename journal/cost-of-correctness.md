@@ -1,0 +1,30 @@
+# What the fixes to backups, imports, feeds, leaps and the control log cost
+
+`f19da5bc` and the mended build ran in turn, three times each, on an idle machine of 32 cores. Both were built with 16 codegen units. Every run was verified by checksum and sample.
+
+```sh
+tidewater bench --log kafka --window 7d --programs suspicion --writers 8 --bulk --verify sampled \
+    --workers 20 --subscribers 1000000 --settle 3 --rate 100000 --reads 10000 --duration 10
+```
+
+| | `f19da5bc` | Mended |
+|---|---|---|
+| Freshness p99, ms | 115, 92, 107 | 108, 88, 91 |
+| Acknowledgement p99, ms | 47, 44, 53 | 52, 42, 43 |
+| Read p99, ms | 5.0, 4.6, 4.8 | 5.1, 4.3, 4.6 |
+| Workers' CPU, s | 51.2, 49.4, 48.0 | 48.4, 49.4, 49.3 |
+| Gateways' CPU, s | 26.3, 25.5, 25.6 | 25.2, 26.0, 25.1 |
+| Bytes an edge | 205, 204, 211 | 216, 218, 212 |
+
+Only memory differs by more than the runs do, by about 4%, for a cause that is not known. Call fields, replicas, scans, feeds and a new client's first read were not timed.
+
+Checkpoints are now of format 9, and control records and requests of version 16.
+
+## Failures whose causes are only inferred
+
+These were seen once or twice while over 300 threads waited for 32 cores, and passed with less load.
+
+- `brokers_and_a_controller_come_back_with_empty_or_old_disks` did not get 1,500 writes in 180 s. Kafka had leaders and four copies in sync.
+- `a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_until_it_has_them_again` got a 429, probably since the sound replica's probes were late. It now prints the refusal.
+- Two tests in `pressure.rs` had their frozen workers killed by `up` before they had logged their chunks.
+- The script of [the trim into a partial checkpoint](bugs/log-is-trimmed-into-a-partial-checkpoint.md) showed its loss in two runs of ten. Its set-up then outlasts `trim_after`, so the trim may have come before the parts were deleted.
