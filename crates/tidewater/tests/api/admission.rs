@@ -327,7 +327,10 @@ async fn feeds_of_alerts_count_while_they_wait_and_while_they_are_unread() {
         }
     };
     let future = "/v1/alerts?threshold=1&after=999999999";
-    let _waiting = Vec::from_iter((0..40).map(|_| send(Role::Analyst, &format!("{future}&wait_ms=600000"))));
+    let waiting = Vec::from_iter((0..40).map(|_| send(Role::Analyst, &format!("{future}&wait_ms=600000"))));
+    // A probe that came among those would take one of their places, and then leave it free.
+    waiting.iter().for_each(|feed| feed.set_nonblocking(true).unwrap());
+    eventually("a feed is turned away", async || waiting.iter().any(|feed| feed.peek(&mut [0]).is_ok())).await;
     await_refusal(Role::Analyst, &format!("{future}&wait_ms=0"), "", "feeds of alerts").await;
 
     // One superstep raises 100,000 scores, whose alerts take about 10 MB.

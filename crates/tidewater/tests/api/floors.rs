@@ -71,14 +71,18 @@ async fn without_the_control_log_every_read_needs_a_floor_and_0_will_do() {
     // A new client has no floor, and the last known status gives it none.
     let client = cluster.client().with_patience(std::time::Duration::ZERO);
     client.with_patience(PATIENCE).last_known_status(false).await.unwrap();
-    let refusals = tokio::join!(
-        async { client.subscriber(1, Wanted::LATEST).await.err() },
-        async { client.lookup(&[1], Wanted::LATEST).await.err() },
-        async { client.status(Wanted::LATEST).await.err() },
-    );
-    for refusal in <[_; 3]>::from(refusals) {
-        assert!(refusal.expect("it was answered").to_string().contains("brought no min_superstep"));
-    }
+    // None is ever answered. On a busy machine, a client without patience may give up before it hears why.
+    let are_all_told_why = async || {
+        let refusals = tokio::join!(
+            async { client.subscriber(1, Wanted::LATEST).await.err() },
+            async { client.lookup(&[1], Wanted::LATEST).await.err() },
+            async { client.status(Wanted::LATEST).await.err() },
+        );
+        let refusals = <[_; 3]>::from(refusals).map(|refusal| refusal.expect("it was answered").to_string());
+        println!("{refusals:?}");
+        refusals.iter().all(|refusal| refusal.contains("brought no min_superstep"))
+    };
+    eventually("each read is told that it needs a floor", are_all_told_why).await;
     std::thread::scope(|threads| {
         threads.spawn(|| run(&cluster, &["get", "1"]).unwrap_err());
         assert!(run(&cluster, &["status"]).unwrap().contains("10 edges"));
