@@ -265,14 +265,16 @@ impl Demand {
     }
 
     /// The room that the fullest worker of `summary` has for the likes of this, if any has a limit. Until memory is
-    /// full there is room for a whole batch, or inserts would be refused with nothing to move the window.
+    /// full there is room for any one batch, or inserts would be refused with nothing to move the window.
     pub fn room_in(&self, summary: &Summary) -> Option<u64> {
         if self.inserts == 0 {
             return Some(summary.room_bytes(OTHERS_PERCENT)?.max(room_without_edges(summary)));
         }
-        let rows = BATCH_UPDATES_MAX as u64;
-        let batch = Self { inserts: rows, vertices: 2 * rows, hub_ends: rows, ..Self::default() }.with_gaps(rows);
-        Some(summary.room_bytes(INSERTS_PERCENT)?.max(batch.bytes_each(summary.workers.len() as u64)))
+        let (rows, workers) = (BATCH_UPDATES_MAX as u64, summary.workers.len() as u64);
+        let plain = Self { inserts: rows, vertices: 2 * rows, hub_ends: rows, ..Self::default() }.with_gaps(rows);
+        // Fields, marks and new sources make a batch take more than a plain one.
+        let own_bytes = if self.updates <= rows { self.bytes_each(workers) } else { 0 };
+        Some(summary.room_bytes(INSERTS_PERCENT)?.max(plain.bytes_each(workers)).max(own_bytes))
     }
 
     /// The room that each of so many workers needs for it, even when nothing else is waiting.

@@ -520,6 +520,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn any_one_batch_is_taken_until_memory_is_full() {
+        let log = MemoryCluster::default().host().updates;
+        let calls = Demand::of(&batch(Change::Insert(Edge { src: 1, dst: 2, weight: 1, time: 0 })), 0);
+        let with_fields = calls.with_call_records(10_000);
+        for demand in [calls, with_fields, with_fields.with_gaps(10_000), with_fields.with_gaps(20_000)] {
+            for (workers, resident_mebibytes) in (1..=8).flat_map(|workers| (90..=102).map(move |it| (workers, it))) {
+                let (room, mut summary) = (MemoryAdmission::default(), summary(workers, resident_mebibytes, 0));
+                summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(128));
+                let first = room.reserve(demand, None, false, &summary, &*log, KEY).await;
+                assert!(first.is_ok(), "{demand:?} on {workers} workers with {resident_mebibytes} MiB");
+                if (workers, resident_mebibytes) == (1, 102) {
+                    assert!(room.reserve(demand, None, false, &summary, &*log, KEY).await.is_err());
+                }
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn full_workers_take_expiries_and_marks_within_their_budget_but_no_inserts() {
         let (log, room) = (MemoryCluster::default().host().updates, MemoryAdmission::default());
         let mut full = summary(1, 800, 0);

@@ -1,5 +1,7 @@
 //! What a memory limit has admitted is loaded again under that limit, whatever takes the memory.
 
+use std::time::Instant;
+
 use tidewater_model::hash::mix;
 
 use super::*;
@@ -20,13 +22,13 @@ fn calls(batch: u64, each: u64) -> String {
 
 async fn fill_and_restart(calls_each: u64) {
     let mut cluster = start(&OPTIONS).await;
-    let mut batches = 0;
+    let (mut batches, mut last_taken) = (0, Instant::now());
     loop {
         let reply = post(&cluster, "/v1/updates", "text/csv", calls(batches, calls_each)).await;
         match reply.status {
-            200 => batches += 1,
+            200 => (batches, last_taken) = (batches + 1, Instant::now()),
             429 if reply.text().contains("memory is full") => break,
-            429 | 503 => tokio::time::sleep(std::time::Duration::from_millis(50)).await,
+            429 | 503 if last_taken.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(50)).await,
             _ => panic!("{}", reply.text()),
         }
     }
