@@ -14,6 +14,7 @@ mod parallel;
 mod python;
 mod rust_tests;
 mod schedule;
+mod scratch;
 
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;

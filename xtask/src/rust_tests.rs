@@ -49,11 +49,12 @@ fn targets(shell: &Shell, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<String
 }
 
 fn run(shell: &Shell, selections: &[String]) -> Result<()> {
-    let root = shell.current_dir();
+    let (root, temporary_folder) = (shell.current_dir(), shell.var_os("TMPDIR"));
     let failures = parallel::run(selections, CORES_PER_JOB, |selection, _| {
         let arguments = format!("{TEST} {selection}");
         let mut cargo = std::process::Command::new("cargo");
         cargo.args(arguments.split(' ')).current_dir(&root).env("TIDEWATER_POST_MORTEMS", root.join(POST_MORTEMS));
+        cargo.envs(temporary_folder.as_ref().map(|folder| ("TMPDIR", folder)));
         let outcome = parallel::output(&mut cargo);
         let failure = outcome.is_err().then(|| format!("cargo {arguments}"));
         println!("$ cargo {arguments}\n{}", outcome.unwrap_or_else(|printed| printed.to_string()));

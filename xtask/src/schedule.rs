@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use xshell::Shell;
 
-use crate::{acceptance, console, install, open_bugs, parallel, python, root_shell, rust_tests};
+use crate::{acceptance, console, install, open_bugs, parallel, python, root_shell, rust_tests, scratch};
 
 const CORES_PER_UNTIMED_STAGE: usize = 4;
 const CORES_PER_TIMED_STAGE: usize = 24;
@@ -22,7 +22,7 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
     // A busy machine cannot fail these, and each build has long stretches on few cores.
     let untimed: [Stage; 3] =
         [("lint", &lint_apart), ("untimed tests", &rust_tests::untimed), ("release build", &acceptance::build)];
-    let mut failures = side_by_side(&untimed, CORES_PER_UNTIMED_STAGE)?;
+    let mut failures = side_by_side(&untimed, CORES_PER_UNTIMED_STAGE, &std::env::temp_dir())?;
 
     // These have time limits, but mostly wait. The first takes as long as the others together.
     let timed: [Stage; 4] = [
@@ -31,9 +31,9 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
         ("console", &console::test),
         ("python", &python::check),
     ];
-    failures.extend(side_by_side(&timed, CORES_PER_TIMED_STAGE)?);
+    failures.extend(side_by_side(&timed, CORES_PER_TIMED_STAGE, scratch::folder()?.path())?);
 
-    // Each of the rest fills the machine by itself.
+    // Each of the rest fills the machine by itself, and has the disk to itself.
     failures.extend(failure_of(("open bugs", &|shell| open_bugs::run(shell, false))));
     failures.extend(outside_stage("graphalytics", graphs, crate::compare_with_graphalytics));
     failures.extend(outside_stage("acceptance", checker, acceptance::run));
@@ -50,8 +50,14 @@ fn lint_apart(shell: &Shell) -> Result<()> {
     crate::lint(shell)
 }
 
-fn side_by_side(stages: &[Stage], cores_per_stage: usize) -> Result<Vec<String>> {
-    Ok(parallel::run(stages, cores_per_stage, |stage, _| failure_of(*stage))?.into_iter().flatten().collect())
+fn side_by_side(stages: &[Stage], cores_per_stage: usize, temporary_folder: &Path) -> Result<Vec<String>> {
+    let run = |&(name, work): &Stage, _| {
+        failure_of((name, &|shell| {
+            shell.set_var("TMPDIR", temporary_folder);
+            work(shell)
+        }))
+    };
+    Ok(parallel::run(stages, cores_per_stage, run)?.into_iter().flatten().collect())
 }
 
 fn failure_of((name, work): Stage) -> Option<String> {
