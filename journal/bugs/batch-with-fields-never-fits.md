@@ -8,6 +8,6 @@
 
 **Fix.** The room is at least the charge of the batch that is being judged, whatever it holds. So it is taken once nothing else waits. The test's loop is now bounded.
 
-**Test.** `any_one_batch_is_taken_until_memory_is_full`.
+**Test.** `any_one_batch_is_taken_until_memory_is_full`, which was not run on the old code. Instead a real worker was filled to 99 of 128 MiB in small steps: the old build then refused each try of a whole batch, and the new one took it.
 
 **Cost.** One more multiplication for each write.

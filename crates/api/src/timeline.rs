@@ -10,6 +10,9 @@ pub struct Timeline {
     pub samples: Vec<Sample>,
     /// The cluster's latest epochs, oldest first. Every gateway has the same, through any restart.
     pub epochs: Vec<EpochInfo>,
+    /// Likewise the repairs and changes of workers that took no new epoch. Each is ready once it is over.
+    #[serde(default)]
+    pub amendments: Vec<EpochInfo>,
 }
 
 /// One second.

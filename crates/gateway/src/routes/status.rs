@@ -96,8 +96,9 @@ pub async fn timeline(
     if since.arrivals {
         timeline.measure_arrivals();
     }
-    let history = cluster.connected().map(|reader| reader.control().read(|state| state.history().to_vec()));
-    Json(timeline.since(since.after_ms, history.unwrap_or_default()))
+    let history = |state: &ControlState| (state.history().to_vec(), state.past_amendments().to_vec());
+    let (epochs, amendments) = cluster.connected().map(|reader| reader.control().read(history)).unwrap_or_default();
+    Json(timeline.since(since.after_ms, epochs, amendments))
 }
 
 /// The file of a model that a replica runs

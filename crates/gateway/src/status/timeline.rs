@@ -12,7 +12,7 @@ use tidewater_api as api;
 use tidewater_api::{EpochInfo, Freshness, Sample};
 use tidewater_frontend::{Answer, Frontend, Reader, Wanted};
 use tidewater_model::Position;
-use tidewater_protocol::control::{EpochEvent, PastEpoch};
+use tidewater_protocol::control::{EpochEvent, PastAmendment, PastEpoch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::arrivals::ArrivalMeter;
@@ -71,10 +71,11 @@ impl Timeline {
         self.state.lock().measures_arrivals_until = Some(Instant::now() + ARRIVALS_MEASURED_FOR);
     }
 
-    pub fn since(&self, after_ms: u64, history: Vec<PastEpoch>) -> api::Timeline {
+    pub fn since(&self, after_ms: u64, epochs: Vec<PastEpoch>, amendments: Vec<PastAmendment>) -> api::Timeline {
         let mut state = self.state.lock();
         let samples = state.samples.iter().filter(|sample| sample.time_ms > after_ms).copied().collect();
-        api::Timeline { samples, epochs: state.describe(history) }
+        let (epochs, amendments) = state.describe(epochs, amendments);
+        api::Timeline { samples, epochs, amendments }
     }
 
     pub async fn follow(&self, cluster: &Cluster, frontend: &Frontend) -> Infallible {
@@ -139,7 +140,7 @@ impl Timeline {
 
 impl State {
     /// An event that has no logged time gets the one at which this gateway first told of it.
-    fn describe(&mut self, history: Vec<PastEpoch>) -> Vec<EpochInfo> {
+    fn describe(&mut self, epochs: Vec<PastEpoch>, amendments: Vec<PastAmendment>) -> (Vec<EpochInfo>, Vec<EpochInfo>) {
         let first_told = std::mem::take(&mut self.first_told);
         let mut time_of = |event, logged: Option<u64>| {
             logged.unwrap_or_else(|| {
@@ -149,16 +150,17 @@ impl State {
                 time
             })
         };
-        let describe = |past: PastEpoch| EpochInfo {
+        let mut describe = |[claimed, ready]: [EpochEvent; 2], past: PastEpoch| EpochInfo {
             epoch: past.number,
             replica: past.replica,
             worker_count: past.worker_count,
-            claimed_ms: time_of(EpochEvent::Claimed(past.number), past.claimed_ms),
-            ready_ms: past.is_ready.then(|| time_of(EpochEvent::Ready(past.number), past.ready_ms)),
+            claimed_ms: time_of(claimed, past.claimed_ms),
+            ready_ms: past.is_ready.then(|| time_of(ready, past.ready_ms)),
             dated: past.claimed_ms.is_some() && past.is_ready == past.ready_ms.is_some(),
             reason: past.reason,
         };
-        history.into_iter().map(describe).collect()
+        let epochs = epochs.into_iter().map(|past| describe(past.events(), past)).collect();
+        (epochs, amendments.into_iter().map(|past| describe(past.events(), past.epoch)).collect())
     }
 }
 
@@ -201,7 +203,7 @@ mod tests {
         };
         let mut state = State { first_told: vec![(EpochEvent::Ready(2), 9)], ..State::default() };
         for _ in 0..2 {
-            let told = state.describe(vec![past(1, Some(3), Some(4)), past(2, Some(5), None)]);
+            let (told, _) = state.describe(vec![past(1, Some(3), Some(4)), past(2, Some(5), None)], Vec::new());
             let times = told.iter().map(|info| (info.claimed_ms, info.ready_ms, info.dated));
             assert_eq!(Vec::from_iter(times), [(3, Some(4), true), (5, Some(9), false)]);
         }

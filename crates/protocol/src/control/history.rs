@@ -1,9 +1,10 @@
-//! The latest epochs and their times, kept in the control log so that every gateway tells operators the same history.
+//! The latest epochs, repairs and resizes, and their times, kept in the control log so that every gateway tells operators the same history.
 
 use serde::{Deserialize, Serialize};
 
 use super::state::ControlState;
 use crate::epoch::Epoch;
+use crate::term::Amendment;
 
 /// Every node that follows the control log holds the history, and so does every snapshot and assignment.
 const EPOCHS_KEPT: usize = 25;
@@ -27,6 +28,15 @@ pub struct PastEpoch {
     pub ready_ms: Option<u64>,
 }
 
+/// What operators are told of a repair or a resize, which takes no new epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastAmendment {
+    /// Its first term.
+    pub term: u64,
+    /// The epoch as amended, with the amendment's reason and times. It is ready once the repair or the resize is over.
+    pub epoch: PastEpoch,
+}
+
 /// Something that happens once to an epoch, whose number it holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EpochEvent {
@@ -34,31 +44,79 @@ pub enum EpochEvent {
     Claimed(u64),
     /// It completed its first superstep.
     Ready(u64),
+    /// A repair or a resize began with the term that it also holds.
+    Amended(u64, u64),
+    /// That repair or resize was over.
+    Settled(u64, u64),
+}
+
+impl PastEpoch {
+    fn new(epoch: &Epoch, reason: &str) -> Self {
+        Self {
+            number: epoch.number,
+            replica: epoch.replica,
+            reason: reason.into(),
+            worker_count: epoch.members.len() - epoch.term.draining.len(),
+            is_ready: false,
+            claimed_ms: None,
+            ready_ms: None,
+        }
+    }
+
+    /// Its beginning and its readiness.
+    pub fn events(&self) -> [EpochEvent; 2] {
+        [EpochEvent::Claimed(self.number), EpochEvent::Ready(self.number)]
+    }
+}
+
+impl PastAmendment {
+    /// Its beginning and its end.
+    pub fn events(&self) -> [EpochEvent; 2] {
+        [EpochEvent::Amended(self.epoch.number, self.term), EpochEvent::Settled(self.epoch.number, self.term)]
+    }
+}
+
+fn keep<T>(history: &mut Vec<T>, entry: T) {
+    if history.len() == EPOCHS_KEPT {
+        history.remove(0);
+    }
+    history.push(entry);
 }
 
 impl ControlState {
+    /// The latest repairs and resizes, oldest first.
+    pub fn past_amendments(&self) -> &[PastAmendment] {
+        &self.past_amendments
+    }
+
     /// The events of the history that have no time.
     pub fn undated_events(&self) -> impl Iterator<Item = EpochEvent> {
-        self.history.iter().flat_map(|past| {
-            let claimed = past.claimed_ms.is_none().then_some(EpochEvent::Claimed(past.number));
-            let ready = (past.is_ready && past.ready_ms.is_none()).then_some(EpochEvent::Ready(past.number));
-            claimed.into_iter().chain(ready)
+        let epochs = self.history.iter().map(|past| (past.events(), past));
+        let amendments = self.past_amendments.iter().map(|past| (past.events(), &past.epoch));
+        epochs.chain(amendments).flat_map(|([claimed, ready], past)| {
+            let claimed = past.claimed_ms.is_none().then_some(claimed);
+            claimed.into_iter().chain((past.is_ready && past.ready_ms.is_none()).then_some(ready))
         })
     }
 
     pub(super) fn add_to_history(&mut self, epoch: &Epoch) {
-        if self.history.len() == EPOCHS_KEPT {
-            self.history.remove(0);
+        keep(&mut self.history, PastEpoch::new(epoch, &epoch.reason));
+    }
+
+    /// A resize takes several terms, of which only the first changes who is to work.
+    pub(super) fn note_amendment(&mut self, amendment: &Amendment, amended: &Epoch) {
+        let Amendment { term, joining, draining, resizing, is_repair, .. } = amendment;
+        if *is_repair || !joining.is_empty() || !draining.is_empty() {
+            let epoch = PastEpoch::new(amended, resizing.as_deref().unwrap_or_default());
+            keep(&mut self.past_amendments, PastAmendment { term: *term, epoch });
         }
-        self.history.push(PastEpoch {
-            number: epoch.number,
-            replica: epoch.replica,
-            reason: epoch.reason.clone(),
-            worker_count: epoch.members.len(),
-            is_ready: false,
-            claimed_ms: None,
-            ready_ms: None,
-        });
+    }
+
+    /// Notes that an epoch's latest repair or resize is over.
+    pub(super) fn note_settled(&mut self, epoch: u64) {
+        if let Some(past) = self.past_amendments.iter_mut().rfind(|past| past.epoch.number == epoch) {
+            past.epoch.is_ready = true;
+        }
     }
 
     /// Notes a completed superstep. A leader that has been replaced may still log one, and that does not count.
@@ -71,12 +129,12 @@ impl ControlState {
 
     /// The first time that the active coordinator gives an event stands.
     pub(super) fn date(&mut self, term: u64, event: EpochEvent, unix_ms: u64) {
-        let time = match event {
-            _ if term != self.term => None,
-            EpochEvent::Claimed(epoch) => self.past_epoch(epoch).map(|past| &mut past.claimed_ms),
-            EpochEvent::Ready(epoch) => self.past_epoch(epoch).map(|past| &mut past.ready_ms),
-        };
-        if let Some(time) = time {
+        let epochs = self.history.iter_mut().map(|past| (past.events(), past));
+        let amendments = self.past_amendments.iter_mut().map(|past| (past.events(), &mut past.epoch));
+        let mut times = epochs
+            .chain(amendments)
+            .flat_map(|([claimed, ready], past)| [(claimed, &mut past.claimed_ms), (ready, &mut past.ready_ms)]);
+        if let Some((_, time)) = times.rfind(|(other, _)| *other == event && term == self.term) {
             time.get_or_insert(unix_ms);
         }
     }

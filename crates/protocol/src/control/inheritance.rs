@@ -68,6 +68,7 @@ impl Inheritance {
             leased: _,
             retention: _,
             history: _,
+            past_amendments: _,
             repairs: _,
             renumbered_epoch: _,
             kept: _,

@@ -48,7 +48,7 @@ pub use self::claims::{Configuration, Role};
 pub use self::completions::Completion;
 pub use self::cutoffs::Cutoffs;
 pub use self::disputes::{Dispute, TrustError};
-pub use self::history::{EpochEvent, PastEpoch};
+pub use self::history::{EpochEvent, PastAmendment, PastEpoch};
 pub use self::hold_answer::{BackupsBegun, HoldAnswer, PAST_PREFIX, Vouched};
 pub use self::inheritance::Inheritance;
 pub use self::meetings::{Arrival, Meeting, Meetings};

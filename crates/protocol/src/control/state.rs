@@ -20,7 +20,7 @@ use super::chunks::Chunks;
 use super::claims::Configuration;
 use super::completions::Completion;
 use super::cutoffs::Cutoffs;
-use super::history::{EpochEvent, PastEpoch};
+use super::history::{EpochEvent, PastAmendment, PastEpoch};
 use super::kept::Kept;
 use super::leap_hold::LeapHold;
 use super::lineage::PastClaim;
@@ -312,6 +312,8 @@ pub struct ControlState {
     pub(super) kept: Kept,
     /// What the graph needed when workers last had it.
     pub(super) need: Need,
+    /// The latest repairs and resizes, oldest first.
+    pub(super) past_amendments: Vec<PastAmendment>,
 }
 
 impl ControlRecord {

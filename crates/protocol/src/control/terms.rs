@@ -94,8 +94,9 @@ impl ControlState {
         };
         self.worker_statuses.retain(|name, _| amendment.joining.iter().all(|member| member.name != *name));
         let former_members = (!is_repair && !amendment.vacated.is_empty()).then(|| replica.members().to_vec());
-        replica.transition = Some(Transition { amendment, former_members, is_declared: is_repair });
-        replica.epoch = Some(Arc::new(amended));
+        replica.transition = Some(Transition { amendment: amendment.clone(), former_members, is_declared: is_repair });
+        let amended = Arc::clone(replica.epoch.insert(Arc::new(amended)));
+        self.note_amendment(&amendment, &amended);
         self.revision += 1;
     }
 
@@ -119,8 +120,13 @@ impl ControlState {
             (ControlRecord::Declare { .. }, Some(transition)) if is_newest => transition.is_declared = true,
             (ControlRecord::Complete { .. }, Some(Transition { is_declared: true, amendment, .. })) if is_newest => {
                 self.repairs.completed += u64::from(amendment.is_repair);
+                let is_over = amendment.is_repair || amendment.resizing.is_none();
                 replica.transition = None;
                 self.revision += 1;
+                if is_over {
+                    self.note_settled(epoch);
+                }
+                return true;
             }
             _ => {}
         }
@@ -133,7 +139,7 @@ mod tests {
     use tidewater_model::Superstep;
 
     use super::*;
-    use crate::control::Declaration;
+    use crate::control::{Declaration, EpochEvent};
 
     fn log(state: &mut ControlState, record: ControlRecord) {
         state.apply(state.position + 1, record);
@@ -207,6 +213,11 @@ mod tests {
         [repair(&state, vec![2]), second].into_iter().for_each(|record| log(&mut state, record));
         let repairs = state.repairs();
         assert_eq!((repairs.completed, repairs.fallbacks, repairs.last_fallback.as_deref()), (1, 1, Some("why")));
+
+        log(&mut state, ControlRecord::Dated { term: 0, event: EpochEvent::Settled(1, 2), unix_ms: 9 });
+        let told = state.past_amendments().iter().map(|past| (past.term, &past.epoch));
+        let told = told.map(|(term, past)| (term, past.worker_count, past.is_ready, past.ready_ms));
+        assert_eq!(Vec::from_iter(told), [(1, 6, false, None), (2, 4, true, Some(9)), (3, 3, false, None)]);
     }
 
     #[test]
