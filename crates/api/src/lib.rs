@@ -47,7 +47,7 @@ pub use status::{
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{
     Acknowledgement, BatchAcknowledgement, ImportBeginning, ImportEnd, ImportTimes, ImportedFiles, InvalidReason,
-    MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk,
+    MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk, disturbs_a_line,
 };
 
 /// The header that names the superstep of an answer.

@@ -114,10 +114,14 @@ impl MarkReason {
         if text.len() > REASON_BYTES_MAX {
             return Err(InvalidReason::TooLong);
         }
-        // JSON escapes only some of these. The others end a line in some viewers, or make it read backwards.
-        let disturbs = |it: char| it.is_control() || matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-        if text.contains(disturbs) { Err(InvalidReason::NotOneLine) } else { Ok(text.into()) }
+        if text.contains(disturbs_a_line) { Err(InvalidReason::NotOneLine) } else { Ok(text.into()) }
     }
+}
+
+/// Whether a character controls a terminal, ends a line in some viewers, or makes it read backwards. JSON escapes only
+/// some of these.
+pub fn disturbs_a_line(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 /// Says which files some sources stand for.

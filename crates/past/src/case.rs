@@ -20,7 +20,8 @@ pub const FOLDER: &str = "cases";
 const ID_DIGITS: usize = 12;
 
 /// The first hex digits of a digest of all that a case says but the time. So two cases never share a file, even if
-/// they are opened at once, and a repeated request opens no second one.
+/// they are opened at once, and a request that is repeated in one superstep, or with its idempotency key, opens no
+/// second one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CaseId(String);
 
@@ -67,7 +68,7 @@ pub struct CaseSummary {
 pub struct Standing {
     /// Its id.
     pub case: String,
-    /// `continues` if one community has at least half of the original members and at least two, and else `dissolved`.
+    /// `continues` if one community has at least half of the original members, and two if there were several, and else `dissolved`.
     pub state: &'static str,
     /// The community with most of the original members, unless none of them is in any.
     pub label: Option<u64>,
@@ -111,12 +112,16 @@ impl CaseId {
     }
 }
 
-/// The id and the file of a new case, given the gateway's whole answer with a ring's evidence.
-pub fn encode(mut evidence: Value, note: Option<&str>) -> Result<(CaseId, Bytes)> {
+/// The id and the file of a new case, given the gateway's whole answer with a ring's evidence. A `request` that
+/// may be repeated in a later superstep stands for the evidence in the id.
+pub fn encode(mut evidence: Value, note: Option<&str>, request: Option<(VertexId, &str)>) -> Result<(CaseId, Bytes)> {
     let fields = evidence.as_object_mut().context("this is no evidence")?;
     fields.insert("note".into(), json!(note));
-    let timeless = Vec::from_iter(fields.iter().filter(|(name, _)| *name != "exported_at"));
-    let id = format!("{:.ID_DIGITS$}", Digest::of(&serde_json::to_vec(&timeless)?));
+    let identity = match request {
+        Some(request) => json!([request, note, (["cluster", "program", "exported_by"].map(|name| fields.get(name)))]),
+        None => json!(Vec::from_iter(fields.iter().filter(|(name, _)| *name != "exported_at"))),
+    };
+    let id = format!("{:.ID_DIGITS$}", Digest::of(&serde_json::to_vec(&identity)?));
     fields.insert("case".into(), json!(id));
     Ok((CaseId(id), serde_json::to_vec_pretty(&evidence)?.into()))
 }
@@ -157,7 +162,11 @@ impl Case {
         let kept = kept.unwrap_or_default();
         Standing {
             case: self.case.clone(),
-            state: if kept.len() >= 2 && 2 * kept.len() >= self.members.len() { "continues" } else { "dissolved" },
+            state: if kept.len() >= self.members.len().min(2) && 2 * kept.len() >= self.members.len() {
+                "continues"
+            } else {
+                "dissolved"
+            },
             label,
             joined: Vec::new(),
             left: self.originals().into_iter().filter(|id| kept.binary_search(id).is_err()).collect(),

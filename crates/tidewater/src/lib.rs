@@ -17,9 +17,9 @@ compile_error!(
     "remove `panic = \"abort\"` from the profile: a program's panic could not be caught, and would stop the cluster"
 );
 
-// These are the standard macros, except that they do not panic when the reader has gone, as `head` does.
-#[macro_use(println, eprintln)]
-extern crate anstream;
+// Its macros take the place of the standard ones in the modules that follow.
+#[macro_use]
+mod terminal;
 
 mod activity_file;
 mod allocator;

@@ -8,6 +8,8 @@ use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
 use tidewater_model::Time;
 
+use crate::terminal::harmless;
+
 /// Who is reading.
 #[derive(Clone, Copy, Debug, clap::Args)]
 #[group(skip)]
@@ -21,7 +23,7 @@ impl Output {
     /// Prints `value` as JSON, or as `for_people` puts it.
     pub fn print<T: Serialize>(self, value: &T, for_people: impl FnOnce(&T) -> String) -> Result<()> {
         let text = if self.json { serde_json::to_string(value)? } else { for_people(value) };
-        match writeln!(stdout(), "{text}") {
+        match writeln!(stdout(), "{}", harmless(&text)) {
             // The reader has seen enough, as `head` does.
             Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
             written => Ok(written?),

@@ -46,18 +46,21 @@ impl Past {
         })
     }
 
-    /// Newest first.
-    pub async fn cases(&self) -> Result<Vec<CaseSummary>, Refusal> {
-        let mut cases = Vec::new();
+    /// Newest first, and what is wrong with any that cannot be read.
+    pub async fn cases(&self) -> Result<(Vec<CaseSummary>, Vec<String>), Refusal> {
+        let (mut cases, mut unreadable) = (Vec::new(), Vec::new());
         for id in CaseId::among(&self.store()?.list(case::FOLDER).await?) {
             if !self.summaries.lock().contains_key(&id) {
-                let summary = self.case(&id).await?.summary();
-                self.summaries.lock().insert(id.clone(), summary);
+                match self.case(&id).await {
+                    Ok(case) => _ = self.summaries.lock().insert(id.clone(), case.summary()),
+                    Err(refusal) if refusal.status.is_client_error() => unreadable.push(refusal.detail),
+                    Err(refusal) => return Err(refusal),
+                }
             }
-            cases.push(self.summaries.lock()[&id].clone());
+            cases.extend(self.summaries.lock().get(&id).cloned());
         }
         cases.sort_by_key(|it| std::cmp::Reverse((it.opened_at, it.superstep)));
-        Ok(cases)
+        Ok((cases, unreadable))
     }
 
     /// Saves a case, unless the very same one is there already.

@@ -60,6 +60,8 @@ pub async fn history(
 pub struct Cases {
     /// Newest first.
     cases: Vec<CaseSummary>,
+    /// What is wrong with each case's file that cannot be read.
+    unreadable: Vec<String>,
 }
 
 /// The cases
@@ -68,7 +70,8 @@ pub async fn cases(
     State(past): State<Arc<Past>>,
     Extension(account): Extension<Arc<Account>>,
 ) -> Result<Json<Cases>, Refusal> {
-    Ok(Json(Cases { cases: in_turn(&account, past.cases()).await? }))
+    let (cases, unreadable) = in_turn(&account, past.cases()).await?;
+    Ok(Json(Cases { cases, unreadable }))
 }
 
 /// A case as it was, and as it is.
@@ -113,6 +116,8 @@ pub struct NewCase {
     id: u64,
     /// What the case is about.
     note: Option<String>,
+    /// Any text. A request that is repeated with it opens no second case, though the results have moved on.
+    idempotency_key: Option<String>,
 }
 
 /// A case that has been saved.
@@ -139,7 +144,7 @@ pub async fn open_case(
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Response, Refusal> {
-    let NewCase { id, note } = body.receive(SMALL_BODY).await?.json(&headers)?;
+    let NewCase { id, note, idempotency_key } = body.receive(SMALL_BODY).await?.json(&headers)?;
     past.store()?;
     let gathering = async |shared: Arc<SharedPin>| {
         let inquiry = score.open(&scorers, &shared)?;
@@ -148,8 +153,9 @@ pub async fn open_case(
         Ok((stamp, json!(Stamped { superstep: stamp.superstep, cutoff: stamp.cutoff, value })))
     };
     let (stamp, evidence) = pins.inquire(&caller.account, moment, gathering).await?;
-    let (case, file) =
-        encode(evidence, note.as_deref()).map_err(|why| Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, why))?;
+    let request = idempotency_key.as_deref().map(|key| (id, key));
+    let (case, file) = encode(evidence, note.as_deref(), request)
+        .map_err(|why| Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, why))?;
     caller.account.spend(Allowance::Cases, file.len())?;
     in_turn(&caller.account, past.save(&case, file)).await?;
     Ok(stamped(stamp, OpenedCase { case: case.to_string() }))

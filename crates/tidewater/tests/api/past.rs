@@ -148,6 +148,29 @@ async fn a_case_that_a_gateway_opens_is_the_command_lines_too_and_no_other_repla
 }
 
 #[tokio::test]
+async fn neither_a_note_nor_a_damaged_file_hides_another_case() {
+    const NOTE: &str = "a\u{1b}[1A\u{9b}2K\r\u{202e}é";
+    let cluster = start(&["--workers", "1", "--programs", "fraud"]).await;
+    apply(&cluster, "call", &[insert(1, 2, 9, 70)]).await;
+    let open = |note| run(&cluster, &["case", "open", "1", "--in", "past", "--note", note]).unwrap();
+    let [noted, damaged] = [NOTE, "other"].map(|note| open(note).trim().to_owned());
+    let table = run(&cluster, &["case", "list", "--in", "past"]).unwrap();
+    assert!(table.contains(r"a\u001b[1A\u009b2K\u000d\u202eé"), "{table:?}");
+    let json = run(&cluster, &["case", "list", "--in", "past", "--json"]).unwrap();
+    assert!(!json.contains(['\u{9b}', '\u{202e}']));
+    assert!(serde_json::from_str::<Vec<Value>>(&json).unwrap().iter().any(|case| case["note"] == NOTE));
+
+    std::fs::write(cluster.dir().join(format!("past/cases/{damaged}.json")), "{").unwrap();
+    let listed = get(&cluster, "/v1/cases").await.json();
+    assert_eq!(listed["cases"][0]["case"], noted);
+    assert!(listed["unreadable"][0].as_str().unwrap().contains(&damaged));
+    let output =
+        Command::new(BINARY).args(["case", "list", "--in", "past"]).current_dir(cluster.dir()).output().unwrap();
+    let [table, error] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(!output.status.success() && table.contains(&noted) && error.contains(&damaged), "{table}{error}");
+}
+
+#[tokio::test]
 async fn a_case_keeps_nobody_who_is_no_longer_a_suspect() {
     // Everyone is a suspect in two rounds, and in the last only those with several contacts are.
     let round = |if_alone: i16| json!([{ "splits": vec![("all.contacts", 1); 5], "leaves": ([[if_alone; 16], [200; 16]].concat()) }]);

@@ -94,7 +94,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 async fn open(client: &Client, member: VertexId, note: Option<String>, place: &Place) -> Result<CaseId> {
     let answer = client.evidence_of::<Map<String, Value>>(member, None, Wanted::LATEST).await?;
     ensure!(answer.value.is_some(), "superstep {} has no such subscriber", answer.superstep);
-    let (id, file) = case::encode(json!(answer), note.as_deref())?;
+    let (id, file) = case::encode(json!(answer), note.as_deref(), None)?;
     place.put(&id.key(), file).await?;
     Ok(id)
 }
@@ -124,9 +124,12 @@ fn describe(Shown { superstep, standing }: &Shown) -> String {
 }
 
 async fn list(place: &Place, output: Output) -> Result<()> {
-    let mut cases = Vec::new();
+    let (mut cases, mut unreadable) = (Vec::new(), Vec::new());
     for id in CaseId::among(&place.list(case::FOLDER).await?) {
-        cases.push(place.read(&id.key(), Case::decode).await?.summary());
+        match place.read(&id.key(), |file| Ok(Case::decode(file))).await? {
+            Ok(case) => cases.push(case.summary()),
+            Err(error) => unreadable.push(format!("cannot read {}: {error}", id.key())),
+        }
     }
     cases.sort_by_key(|case| (case.superstep, case.case.clone()));
     let line = |it: &CaseSummary| {
@@ -136,5 +139,7 @@ async fn list(place: &Place, output: Output) -> Result<()> {
         |it: &CaseSummary| json!({ "case": it.case, "superstep": it.superstep, "size": it.size, "note": it.note });
     output.print(&Vec::from_iter(cases.iter().map(entry)), |_| {
         table(["Case", "Superstep", "Size", "Note"], cases.iter().map(line))
-    })
+    })?;
+    ensure!(unreadable.is_empty(), "{}", unreadable.join("\n"));
+    Ok(())
 }

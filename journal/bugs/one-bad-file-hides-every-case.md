@@ -1,0 +1,11 @@
+# One unreadable file hides every case
+
+**Found by** an independent tester (a model), reading the code of cases.
+
+**How it showed.** With one case's file cut short, `/v1/cases` got 422 and `case list` printed nothing.
+
+**Cause.** Both loops ended at their first error.
+
+**Fix.** Both list the rest and name the bad files, as does the console. The command still exits with 1.
+
+**Test.** `neither_a_note_nor_a_damaged_file_hides_another_case`. On the old build it fails before it reaches this part, which the tester's script showed.
