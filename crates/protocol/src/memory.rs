@@ -125,6 +125,8 @@ const BUFFER_PERCENT: u64 = 2;
 const UNDO_PERCENT: u64 = 3;
 /// What the calls that end in an incremental superstep may take. Any more make it a full run.
 const EXPIRY_PERCENT: u64 = 10;
+/// The pages of all queries may take this share. A table that grows can double that before its page is ended.
+pub const QUERIES_PERCENT: u64 = 10;
 /// Marks never leave the window, so they may take only this share.
 const MARKS_PERCENT: u64 = 12;
 /// Nor do sources and their gaps. Beyond this share of the leader's limit, each token may have only a few.

@@ -49,9 +49,12 @@ fn named_by<'a>(condition: &'a Expr, columns: &[usize], sets: &'a [Vec<Value>]) 
 /// a condition by which most callees are passed over.
 pub(crate) fn prefers_callees(pipeline: &Pipeline) -> bool {
     let filters_callees = pipeline.filter.iter().any(|condition| Expr::columns_of([condition]) == [DST]);
+    can_read_callees(pipeline) && (filters_callees || pipeline.groups_by(DST)) && named_ids(pipeline, [SRC]).is_none()
+}
+
+/// Whether a pipeline over edges reads no time, which only their callers have.
+pub(crate) fn can_read_callees(pipeline: &Pipeline) -> bool {
     pipeline.columns().iter().all(|&column| column < TIME)
-        && (filters_callees || pipeline.groups_by(DST))
-        && named_ids(pipeline, [SRC]).is_none()
 }
 
 /// Among the edges of one vertex, each other end occurs once, so counting those needs no set and no budget.

@@ -12,7 +12,7 @@ use tidewater_protocol::results::edge_columns::{DST, SRC};
 use tidewater_protocol::results::{Cursor, ResultColumn, Scan, ScannedTable};
 use tidewater_scan::{Batch, Execution, Expr, Output, OverBudget, Partial, Pipeline, ROWS_MAX, Value};
 
-use crate::access::{named_ids, prefers_callees, simplify_counts_of_edges};
+use crate::access::{can_read_callees, named_ids, prefers_callees, simplify_counts_of_edges};
 use crate::error::{QueryError, Result, invalid};
 use crate::plan::{Plan, Set, Source};
 use crate::tables::Table;
@@ -33,10 +33,14 @@ pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin) -> BoxFuture<'a, Result<Vec<Valu
     let answering = async move {
         let run = Run::new(plan, pin, WORKERS_AT_ONCE).await?;
         let mut outcome = run.merge(run.partials(plan.source).await?).await;
-        // Groups of callers that are too many to merge can still be finished at the callers' owners.
-        let has_read_callees = plan.source == Source::Table(Table::Edges) && prefers_callees(&run.pipeline);
-        if has_read_callees && run.pipeline.groups_by(SRC) && matches!(outcome, Err(QueryError::OverBudget(_))) {
-            outcome = run.merge(run.edges_by_caller().await?).await;
+        // Groups by one end that are too many to merge can still be finished at the owners of that end.
+        if plan.source == Source::Table(Table::Edges) && matches!(outcome, Err(QueryError::OverBudget(_))) {
+            let has_read_callees = prefers_callees(&run.pipeline);
+            if has_read_callees && run.pipeline.groups_by(SRC) {
+                outcome = run.merge(run.edges_by_caller().await?).await;
+            } else if !has_read_callees && run.pipeline.groups_by(DST) && can_read_callees(&run.pipeline) {
+                outcome = run.merge(run.scan(ScannedTable::EdgesByCallee).await?).await;
+            }
         }
         let mut cells = outcome?;
         let mut columns = (0..run.pipeline.output.columns.len()).cycle();
@@ -196,6 +200,9 @@ impl Run {
             });
             cells.map(Value::from).collect()
         }))?;
+        if self.pipeline.groups_by(ResultColumn::Id.number()) {
+            execution.close_groups();
+        }
         Ok(execution.into_partial())
     }
 }

@@ -177,6 +177,11 @@ impl Groups {
         self.keys.cells().len() + self.keys.len() * self.accumulators.len() + counted.sum::<usize>()
     }
 
+    pub(crate) fn heap_bytes(&self) -> usize {
+        let accumulators = self.accumulators.iter().map(|totals| totals.capacity() * size_of::<Accumulator>());
+        self.keys.heap_bytes() + accumulators.chain(self.counted.iter().map(RowSet::heap_bytes)).sum::<usize>()
+    }
+
     fn check_budget(&self) -> Result<(), OverBudget> {
         if self.keys.len() > ROWS_MAX {
             return Err(OverBudget::Groups);

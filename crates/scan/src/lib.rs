@@ -50,7 +50,7 @@ pub const NULL: Value = Value::MIN;
 /// The most rows, groups, distinct values or values of a subquery that a query may have.
 pub const ROWS_MAX: usize = 100_000;
 
-/// What a query has over [`ROWS_MAX`] of.
+/// What a query has too much of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum OverBudget {
@@ -60,4 +60,8 @@ pub enum OverBudget {
     Groups,
     #[error("the query counts over {ROWS_MAX} distinct values; add a condition")]
     DistinctValues,
+    #[error(
+        "a worker lacks the memory for this query; ask for fewer aggregates, leave out the busiest numbers, or run fewer queries at once"
+    )]
+    Memory,
 }

@@ -64,6 +64,10 @@ impl Collector {
         (self.cells.len() / self.width).min(self.limit.unwrap_or(usize::MAX))
     }
 
+    pub(crate) fn heap_bytes(&self) -> usize {
+        self.cells.capacity() * size_of::<Value>() + self.seen.as_ref().map_or(0, RowSet::heap_bytes)
+    }
+
     pub(crate) fn push(&mut self, output: &Output, batch: &Batch, sets: &[Vec<Value>]) {
         let columns = Vec::from_iter(output.columns.iter().map(|column| column.evaluate(batch, sets)));
         let columns = Vec::from_iter(columns.iter().map(|column| &**column));

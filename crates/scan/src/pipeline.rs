@@ -48,6 +48,11 @@ impl Pipeline {
         Expr::columns_of(self.filter.iter().chain(after_filter))
     }
 
+    /// How many values each of the table's rows can add.
+    pub fn width(&self) -> usize {
+        self.grouping.as_ref().map_or(0, |it| it.keys.len() + it.aggregates.len()).max(self.output.columns.len())
+    }
+
     /// Whether all the rows of any group have the same value in this column.
     pub fn groups_by(&self, column: usize) -> bool {
         self.grouping.as_ref().is_some_and(|grouping| grouping.keys.contains(&Expr::Column(column)))
@@ -91,6 +96,11 @@ impl Execution {
     /// How many values its [`Partial`] would have now.
     pub fn size(&self) -> usize {
         self.groups.size() + self.collector.rows() * self.pipeline.output.columns.len()
+    }
+
+    /// The memory that it holds.
+    pub fn heap_bytes(&self) -> usize {
+        self.groups.heap_bytes() + self.collector.heap_bytes()
     }
 
     /// Ends this execution, for another to [merge](Self::merge).

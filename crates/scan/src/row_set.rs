@@ -26,6 +26,10 @@ impl RowSet {
         &self.cells
     }
 
+    pub(crate) fn heap_bytes(&self) -> usize {
+        self.cells.capacity() * size_of::<Value>() + self.numbers.allocation_size()
+    }
+
     pub(crate) fn clear(&mut self) {
         self.cells.clear();
         self.numbers.clear();

@@ -48,7 +48,7 @@ impl WorkerService {
             worker: Arc::clone(worker),
             scans: Semaphore::new(1),
             alert_searches: Semaphore::new(1),
-            queries: ScanScheduler::new(&worker.host.runtime),
+            queries: ScanScheduler::new(&worker.host.runtime, worker.config.memory_limit),
         }
     }
 

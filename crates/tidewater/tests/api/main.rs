@@ -25,6 +25,7 @@ mod identity;
 mod imports;
 mod indexes;
 mod inquiries;
+mod large_queries;
 mod leaps;
 mod mark_notes;
 mod memory;

@@ -12,6 +12,8 @@ use super::{Pinned, ensure_whole};
 const VALUES_PER_ITEM: usize = 4;
 /// The same for groups or the first rows of an order. Each page starts those anew, so a larger one saves traffic.
 const REDUCED_VALUES_PER_ITEM: usize = 32;
+/// A wider pipeline reads fewer rows in a step, since its memory is counted only between steps.
+const FULL_BATCH_WIDTH_MAX: usize = 6;
 
 /// A row of any table that is kept with the graph's vertices, followed by zeros.
 type GraphRow = [u64; 6];
@@ -47,7 +49,8 @@ impl Scanner {
     /// Reads one batch. Returns whether there are more rows, and the page has room for them.
     pub fn step(&mut self, pinned: &Pinned) -> bool {
         let Ok(Some(cursor)) = self.next else { return false };
-        let size = Batch::ROWS.min(pinned.page_items_max());
+        let size =
+            (Batch::ROWS / self.scan.pipeline.width().div_ceil(FULL_BATCH_WIDTH_MAX)).min(pinned.page_items_max());
         let (batch, next) = match self.scan.table {
             ScannedTable::Subscribers => self.read_results(pinned, cursor, size),
             _ => self.read_graph(pinned, cursor, size),
@@ -65,6 +68,16 @@ impl Scanner {
     /// False in the middle of a vertex whose groups are to be finished here.
     pub fn can_end_page(&self) -> bool {
         !(self.has_local_groups && matches!(self.next, Ok(Some(Cursor(_, 1..)))))
+    }
+
+    /// The memory that the page holds.
+    pub fn heap_bytes(&self) -> usize {
+        self.execution.heap_bytes()
+    }
+
+    /// Has the page, and so its query, fail for lack of memory.
+    pub fn give_up(&mut self) {
+        self.next = Err(OverBudget::Memory);
     }
 
     /// What has been made of the rows so far.

@@ -1,0 +1,13 @@
+# A reader's queries take a worker past its memory limit
+
+**Found by** two independent testers (models), reading the code of scans.
+
+**How it showed.** Four queries with sixty distinct counts over a caller of 90,000 numbers took a worker from 70 to over 600 MiB, with a limit of 256, and ended two epochs.
+
+**Cause.** Pages were bounded in values and not in bytes, and not at all within one vertex's groups.
+
+**Fix.** After each step a scan charges its tables' real bytes to one budget for the worker, a tenth of its limit. When that is spent, a page with over an even share ends early, or fails with 422 if it is within a vertex. Wide queries take shorter steps. The tester's scene now peaks at 92 MiB. A gateway's merge is still bounded only in rows.
+
+**Test.** `groups_by_a_number_are_not_counted_and_no_query_takes_a_worker_past_its_limit`, which on the old build lost its pin.
+
+**Cost.** One uncontended lock for each batch of a scan.
