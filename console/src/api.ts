@@ -20,8 +20,9 @@ const SILENCE_LIMIT_MS = 15_000;
 export const access = new Signal<"granted" | "wanted" | "refused">("granted");
 /** The position of this page's last write. */
 export const written = new Signal(0);
+/** How many requests the gateway has granted. */
+export const answers = new Signal(0);
 
-let hasRead = false;
 let latestSeen = 0;
 /** In a cluster that has gone back to a copy, a greater superstep can have a lower cutoff. */
 let cutoffSeen = 0;
@@ -41,12 +42,16 @@ export class Refusal extends Error {
 
 export const isMissing = (error: unknown): error is Refusal => error instanceof Refusal && error.status === 404;
 
+/** Whether the request itself is at fault, so that it would be refused again. */
+export const isLasting = (error: unknown): error is Refusal =>
+  error instanceof Refusal && error.status >= 400 && error.status < 500 && error.status !== 429;
+
 export const subscriberPath = (id: Id, part: string) => `subscribers/${exactly(id)}/${part}`;
 
 /** The token is kept for this tab alone. A page that has read under another is loaded again, as by `signOut`. */
 export function signIn(token: string) {
   sessionStorage.setItem(TOKEN_KEY, token);
-  if (hasRead) location.reload();
+  if (answers.value > 0) location.reload();
   else access.set("granted");
 }
 
@@ -100,8 +105,10 @@ async function send(
     latestSeen = Math.max(latestSeen, Number(response.headers.get("tidewater-superstep")));
     cutoffSeen = Math.max(cutoffSeen, Number(response.headers.get("tidewater-cutoff")));
   }
-  hasRead ||= response.ok;
-  if (response.ok) return response;
+  if (response.ok) {
+    answers.set(answers.value + 1);
+    return response;
+  }
   if (response.status === 401 && token === sessionStorage.getItem(TOKEN_KEY)) access.set(token ? "refused" : "wanted");
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
   throw new Refusal(response.status, problem.detail, problem);
@@ -133,11 +140,6 @@ export async function query(sql: string, moment: Query = wanted()): Promise<Rows
   return decode(await (await send("query", moment, { sql }, patiently())).text());
 }
 
-export async function queryAsCsv(sql: string) {
-  const response = await send("query", { ...wanted(), format: "csv" }, { sql }, patiently());
-  return { superstep: response.headers.get("tidewater-superstep"), text: await response.text() };
-}
-
 /** Holds one superstep still, so that the queries of `work` agree. */
 export async function withPin<T>(work: (moment: Query) => Promise<T>): Promise<T> {
   const { pin } = await (await send("pins", wanted(), undefined, undefined, "POST")).json();
@@ -155,9 +157,10 @@ export async function historyOf(id: Id, skip: number, limit: number): Promise<Hi
   return decode<{ history: HistoryEntry[] }>(await response.text()).history;
 }
 
-/** Saves a member's ring as a case, and gives the case's id. */
-export async function openCase(member: Id, note: string): Promise<string> {
-  return (await (await send("cases/open", wanted(), { id: BigInt(member), note }, patiently())).json()).case;
+/** Saves a member's ring as a case, and gives the case's id. Tries with the same `key` open one case. */
+export async function openCase(member: Id, note: string, key: string): Promise<string> {
+  const body = { id: BigInt(member), note, idempotency_key: key };
+  return (await (await send("cases/open", wanted(), body, patiently())).json()).case;
 }
 
 /** The id that someone means by a number. The gateway alone reads numbers, so a search cannot disagree with an import. */

@@ -18,11 +18,14 @@ export function moment(ms: number): string {
 }
 
 const dated = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
+const daily = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
 
 /** Unix seconds as a day and a minute. */
 export const dayAndMinute = (seconds: number) => dated.format(1000 * seconds);
-export const day = (seconds: number) =>
-  new Date(1000 * seconds).toLocaleDateString("en-GB", { day: "numeric", month: "short" });
+/** The days into which some seconds fall. */
+export function days(from: number, seconds: number): string {
+  return daily.formatRange(1000 * from, 1000 * (from + Math.max(0, seconds - 1)));
+}
 export const minutesAndSeconds = (seconds: number) =>
   `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
 

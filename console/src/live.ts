@@ -1,7 +1,7 @@
 // Keeping what is on the screen up to date.
 
 import { useEffect, useState } from "preact/hooks";
-import { isMissing, written } from "./api";
+import { answers, isLasting, isMissing, written } from "./api";
 import { useSignal } from "./signal";
 
 const REFRESH_MS = 1000;
@@ -10,6 +10,8 @@ const REST_PER_WORK = 10;
 const REFRESH_MS_MAX = 10_000;
 /** A gateway holds a read for two seconds at most, so a cheap one that takes longer than this has stalled. */
 const OVERDUE_MS = 3000;
+/** Long enough to be read, though other requests are being answered. */
+const FAILURE_SHOWN_MS_MIN = 4000;
 
 export interface Live<T> {
   /** The last answer. It stays through an outage, and goes only if the thing itself has gone. */
@@ -70,4 +72,18 @@ export function useOnce<T>(subject: string, ask: () => Promise<T>): Live<T> & { 
     return () => void (isWanted = false);
   }, [key]);
   return { ...(state.key === key && state), again: () => setTries(tries + 1) };
+}
+
+/** The error of something that the analyst asked for. One that an outage caused ends when the gateway answers again. */
+export function useFailure(): [Error | undefined, (error?: unknown) => void] {
+  const [failure, setFailure] = useState<{ error: Error; shownUntil: number }>();
+  useEffect(() => {
+    if (failure && !isLasting(failure.error))
+      return answers.subscribe(() => performance.now() > failure.shownUntil && setFailure(undefined));
+  }, [failure]);
+  return [
+    failure?.error,
+    (error) =>
+      setFailure(error instanceof Error ? { error, shownUntil: performance.now() + FAILURE_SHOWN_MS_MIN } : undefined),
+  ];
 }

@@ -2,7 +2,7 @@
 
 import { render } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { access, findNumber, isSignedIn, read, signIn, signOut } from "./api";
+import { access, findNumber, isLasting, isSignedIn, read, signIn, signOut } from "./api";
 import { PathPage } from "./ask/path";
 import { QueryPage } from "./ask/query";
 import { CasesPage } from "./cases/page";
@@ -10,12 +10,13 @@ import { Cluster } from "./cluster/page";
 import { count } from "./format";
 import { OutcomesElsewhere } from "./investigate/marks";
 import { Investigate } from "./investigate/page";
-import { type Live, useLive } from "./live";
+import { type Live, useFailure, useLive } from "./live";
 import { setRegion } from "./region";
 import { go, linkTo, type Route, route } from "./route";
 import type { Stamp, Status } from "./shapes";
 import { useSignal } from "./signal";
 import { warningsOf } from "./warnings";
+import { setWindow } from "./window";
 
 /** The pages beside the investigation, each under the kind of its addresses. */
 const PAGES = { query: "Query", path: "Path", cases: "Cases", cluster: "Cluster" };
@@ -47,6 +48,7 @@ function Pages() {
   if (live.value ?? live.error) latest.current = { value: live.value ?? latest.current.value, error: live.error };
   const status = latest.current;
   useEffect(() => status.value && setRegion(status.value.region), [status.value]);
+  useEffect(() => status.value && setWindow(status.value.window_s), [status.value]);
   const warnings = warningsOf(status);
   return (
     <>
@@ -107,13 +109,14 @@ function Brand() {
 
 function Search() {
   const field = useRef<HTMLInputElement>(null);
-  const [trouble, setTrouble] = useState<string>();
+  const [failure, setFailure] = useFailure();
   const submit = async (event: Event) => {
     event.preventDefault();
+    setFailure();
     try {
       go(linkTo(await findNumber(field.current!.value)));
     } catch (error) {
-      setTrouble((error as Error).message);
+      setFailure(error);
     }
   };
   return (
@@ -124,9 +127,13 @@ function Search() {
         required
         placeholder="Find a subscriber by number"
         aria-label="Find a subscriber by number"
-        onInput={() => setTrouble(undefined)}
+        onInput={() => setFailure()}
       />
-      {trouble && <p class="notice">Not found: {trouble}.</p>}
+      {failure && (
+        <p class="notice">
+          {isLasting(failure) ? "Not found" : "Not searched"}: {failure.message}.
+        </p>
+      )}
     </form>
   );
 }

@@ -10,7 +10,8 @@ export type Address =
   | { kind: "subscriber"; id: Id; beside?: Id }
   /** A number as anyone may have written it. */
   | { kind: "number"; text: string }
-  | { kind: "ring"; label: Id }
+  /** Some of its `members` find a ring again once it has another label. */
+  | { kind: "ring"; label: Id; members: Id[] }
   | { kind: "query"; sql: string }
   | { kind: "path"; from?: Id; to?: Id }
   | { kind: "cases"; id?: string };
@@ -21,8 +22,8 @@ export type Route = Address & { hash: string; arrival: number };
 function parse(hash: string): Address {
   if (["", "#", "#/"].includes(hash)) return { kind: "start" };
   if (hash === "#/cluster") return { kind: "cluster" };
-  const [, label] = hash.match(/^#\/ring\/(\d+)$/) ?? [];
-  if (label) return { kind: "ring", label };
+  const [, label, members] = hash.match(/^#\/ring\/(\d+)(?:\/with\/(\d+(?:,\d+)*))?$/) ?? [];
+  if (label) return { kind: "ring", label, members: members?.split(",") ?? [] };
   const [, id, beside] = hash.match(/^#\/subscriber\/id:(\d+)(?:\/beside\/(\d+))?$/) ?? [];
   if (id) return { kind: "subscriber", id, beside };
   const [, text] = hash.match(/^#\/subscriber\/(.+)$/) ?? [];
@@ -51,7 +52,8 @@ export function go(link: string) {
 }
 
 export const linkTo = (id: Id, beside?: Id) => `#/subscriber/${exactly(id)}${beside ? `/beside/${beside}` : ""}`;
-export const linkToRing = (label: Id) => `#/ring/${label}`;
+export const linkToRing = (label: Id, members: Id[] = []) =>
+  `#/ring/${label}${members.length > 0 ? `/with/${members.join()}` : ""}`;
 export const linkToQuery = (sql: string) => `#/query/${encodeURIComponent(sql)}`;
 export const linkToPath = (...ends: Id[]) => ["#/path", ...ends.map(exactly)].join("/");
 export const linkToCase = (id: string) => `#/cases/${id}`;

@@ -208,6 +208,8 @@ export interface Program {
 export interface Status extends ReplicaFigures {
   programs: Program[];
   region: string | null;
+  window_s: number | null;
+  stream_time: number;
   replicas: Replica[];
   replicas_warning: string | null;
   health: Health;
@@ -250,4 +252,6 @@ export interface Epoch {
 export interface Timeline {
   samples: Sample[];
   epochs: Epoch[];
+  /** Repairs and changes of workers that took no new epoch. */
+  amendments: Epoch[];
 }

@@ -48,7 +48,7 @@ export class Cluster {
     private supervisor: ChildProcess,
   ) {}
 
-  static async start(size = ["--workers", "3", "--repairs", "false"], programs = "fraud"): Promise<Cluster> {
+  static async start(size = ["--workers", "3"], programs = "fraud"): Promise<Cluster> {
     const folder = mkdtempSync(join(tmpdir(), "tidewater-console-"));
     const [file, settings, port] = [join(folder, "tokens"), join(folder, "settings"), await freePort()];
     const issue = (role: string) =>

@@ -1,7 +1,7 @@
 // The console that the binary serves, in a real browser, on a real cluster.
 
 import assert from "node:assert/strict";
-import { after, afterEach, before, test } from "node:test";
+import { after, afterEach, before, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { launch } from "./browser";
 import { Cluster, until } from "./cluster";
@@ -202,7 +202,16 @@ test("a case stays with its members when the one who gave it its label leaves", 
   );
 });
 
-test("the cluster page shows freshness, workers and a failure, and the alerts own up to their gap", async () => {
+/** A cluster in which every loss takes a new epoch, and a way to open its pages. */
+async function withoutRepairs(context: TestContext) {
+  const cluster = await Cluster.start(["--workers", "3", "--repairs", "false"]);
+  context.after(() => cluster.stop());
+  await cluster.apply([...clique(GANG), flag(GANG[0])]);
+  return { cluster, visit: (fragment: string) => visit(fragment, cluster.tokens.analyst, cluster.url) };
+}
+
+test("the cluster page shows freshness, workers and a failure, and the alerts own up to their gap", async (context) => {
+  const { cluster, visit } = await withoutRepairs(context);
   const [page, watcher] = [await visit("#/cluster"), await visit("")];
   await shows(card(page, "Workers"), "worker-2");
   await until("a measured freshness", async () => {
@@ -217,7 +226,8 @@ test("the cluster page shows freshness, workers and a failure, and the alerts ow
   await shows(card(watcher, "Alerts"), "Gap");
 });
 
-test("a cluster that keeps failing does not look well", async () => {
+test("a cluster that keeps failing does not look well", async (context) => {
+  const { cluster, visit } = await withoutRepairs(context);
   const page = await visit("");
   for (const worker of ["worker-0", "worker-2", "worker-1", "worker-0"]) {
     cluster.kill(worker);

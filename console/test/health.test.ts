@@ -89,7 +89,7 @@ describe("clusters that are harmed", { concurrency: true }, () => {
       const rows = () => history.locator("tbody tr").allInnerTexts();
       const before = await until("every time to be known", async () => {
         const texts = await rows();
-        return texts.some((text) => /^by |recovering/.test(text)) ? null : texts;
+        return texts.some((text) => /^by |under way/.test(text)) ? null : texts;
       });
       cluster.kill("gateway-0");
       await cluster.apply([]);

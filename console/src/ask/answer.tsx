@@ -1,31 +1,31 @@
 // A query's rows. A column's name says whether it holds subscribers, rings, scores or times.
 
-import { useState } from "preact/hooks";
-import { queryAsCsv } from "../api";
 import { download } from "../download";
 import { count, counted, moment } from "../format";
 import { Card, Empty, Score, Subscriber, Written } from "../parts";
 import { useRemembered } from "../remembered";
 import { linkToRing } from "../route";
 import type { Cell, Rows } from "../shapes";
+import { useStep } from "../window";
 
 const PAGE = 100;
 const SUBSCRIBER_COLUMNS = ["id", "src", "dst", "subscriber"];
 const TIME_COLUMNS = ["time", "first_time"];
+const ROUNDED_TIMES = [/\b(edges|links)\b/i, /\b(first_)?time\b/i];
+
+/** The rows as a gateway writes them. Only the columns' names are free text. */
+function csvOf(columns: string[], rows: Cell[][]): string {
+  const header = columns.map((name) => (/[",\r\n]/.test(name) ? `"${name.replaceAll('"', '""')}"` : name));
+  const lines = rows.map((row) => row.map((cell) => (typeof cell === "boolean" ? Number(cell) : cell)));
+  // Readers of CSV skip an empty line.
+  return [header, ...lines].map((cells) => `${cells.join() || '""'}\n`).join("");
+}
 
 export function Answer({ sql, answer: { columns, rows, superstep } }: { sql: string; answer: Rows }) {
   const [first, setFirst] = useRemembered(`rows ${superstep} ${sql}`, 0);
-  const [saving, setSaving] = useState("");
-  const save = async () => {
-    setSaving("Asking again, for the file…");
-    try {
-      const { superstep, text } = await queryAsCsv(sql);
-      download(`query-superstep-${superstep}.csv`, text);
-      setSaving("");
-    } catch (error) {
-      setSaving(`Nothing was saved: ${(error as Error).message}`);
-    }
-  };
+  const save = () => download(`query-superstep-${superstep}.csv`, csvOf(columns, rows));
+  const step = useStep();
+  const mayBeRounded = step > 1 && ROUNDED_TIMES.every((word) => word.test(`${sql} ${columns.join()}`));
   const alignment = columns.map((name) => ([...SUBSCRIBER_COLUMNS, "community"].includes(name) ? "" : "number"));
   const aside = (
     <span class="actions">
@@ -37,7 +37,7 @@ export function Answer({ sql, answer: { columns, rows, superstep } }: { sql: str
   );
   return (
     <Card name="Answer" title={counted(rows.length, "row")} aside={aside}>
-      {saving && <p class="notice">{saving}</p>}
+      {mayBeRounded && <p class="remark">The times of edges and links are rounded down, by up to {count(step)} s.</p>}
       <div class="scroll answer" key={first}>
         <table>
           <thead>

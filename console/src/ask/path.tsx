@@ -1,7 +1,7 @@
 // How two numbers are linked: the shortest chain of calls between them, drawn.
 
 import { useState } from "preact/hooks";
-import { findNumber, query, withPin } from "../api";
+import { findNumber, query, Refusal, withPin } from "../api";
 import { count, counted } from "../format";
 import { useOnce } from "../live";
 import { Card, Empty, MarkBadge, Pending, SCORE_HIGH, SCORE_RAISED, toneOf, Written } from "../parts";
@@ -22,24 +22,42 @@ interface Path {
   calls: Map<string, number>;
   /** The ends that the graph lacks. */
   unknown: Id[];
+  /** Whether numbers with over `CONTACTS_MAX` contacts were left out of the search. */
+  avoidsBusy: boolean;
 }
 
 function findPath(from: Id, to: Id): Promise<Path> {
   return withPin(async (pin) => {
-    const walk = `path(${from}, ${to}, max_hops => ${HOPS_MAX}, max_degree => ${CONTACTS_MAX})`;
-    const { superstep, columns, rows } = await query(`SELECT * FROM ${walk} ORDER BY hops`, pin);
+    const walk = (contacts: number) =>
+      query(
+        `SELECT * FROM path(${from}, ${to}, max_hops => ${HOPS_MAX}, max_degree => ${contacts}) ORDER BY hops`,
+        pin,
+      );
+    // A call centre links everyone, so a path through a busy number is the last resort, and may be too large to find.
+    const quiet = await walk(CONTACTS_MAX);
+    const orQuiet = (error: unknown) =>
+      error instanceof Refusal && error.status === 422 ? quiet : Promise.reject(error);
+    const found = quiet.rows.length > 0 ? quiet : await walk(2 ** 32).catch(orQuiet);
+    const { superstep, columns, rows } = found;
+    const avoidsBusy = found === quiet;
     const stops = rows.map((row) => {
       const { id, score, flagged, cleared } = Object.fromEntries(columns.map((name, at) => [name, row[at]]));
       return { id: id as Id, score: Number(score), flagged: flagged === true, cleared: cleared === true };
     });
     if (stops.length === 0) {
       const known = (await query(`SELECT id FROM subscribers WHERE id IN (${from}, ${to})`, pin)).rows.flat();
-      return { superstep, stops, calls: new Map(), unknown: [from, to].filter((id) => !known.includes(id)) };
+      return {
+        superstep,
+        stops,
+        avoidsBusy,
+        calls: new Map(),
+        unknown: [from, to].filter((id) => !known.includes(id)),
+      };
     }
     const ids = stops.map(({ id }) => id).join();
     const edges = await query(`SELECT src, dst, weight FROM edges WHERE src IN (${ids}) AND dst IN (${ids})`, pin);
     const calls = new Map(edges.rows.map(([src, dst, weight]) => [`${src} ${dst}`, Number(weight)]));
-    return { superstep, stops, calls, unknown: [] };
+    return { superstep, stops, avoidsBusy, calls, unknown: [] };
   });
 }
 
@@ -54,14 +72,16 @@ export function PathPage({ from, to }: { from?: Id; to?: Id }) {
     event.preventDefault();
     setTrouble("");
     try {
-      const link = linkToPath(...(await Promise.all([texts.From, texts.To].map(findNumber))));
+      const find = (end: "From" | "To") =>
+        findNumber(texts[end]).catch((error) => Promise.reject(new Error(`${end}: ${error.message}`)));
+      const link = linkToPath(await find("From"), await find("To"));
       if (link === location.hash) once.again();
       else go(link);
     } catch (error) {
       setTrouble((error as Error).message);
     }
   };
-  const path = once.value;
+  const path = trouble ? undefined : once.value;
   return (
     <main class="column">
       <form class="card ends" onSubmit={submit}>
@@ -87,7 +107,7 @@ export function PathPage({ from, to }: { from?: Id; to?: Id }) {
         title={path?.stops.length ? `Linked in ${counted(path.stops.length - 1, "hop")}` : "Path"}
         aside={path && `as of superstep ${count(path.superstep)}`}
       >
-        {to ? (
+        {to && !trouble ? (
           <Pending once={once} />
         ) : (
           <Empty>Give two numbers, to see the shortest chain of calls between them.</Empty>
@@ -99,7 +119,9 @@ export function PathPage({ from, to }: { from?: Id; to?: Id }) {
             <Empty>
               {path.unknown.length > 0
                 ? `The graph has no calls of ${path.unknown.map(write).join(" or ")}.`
-                : `These numbers are not linked within ${HOPS_MAX} hops.`}
+                : path.avoidsBusy
+                  ? `No link within ${HOPS_MAX} hops was found, but there may be one through a busy number.`
+                  : `These numbers are not linked within ${HOPS_MAX} hops.`}
             </Empty>
           ))}
         <footer class="legend">
@@ -108,7 +130,8 @@ export function PathPage({ from, to }: { from?: Id; to?: Id }) {
           <span class="key raised">{SCORE_RAISED}+</span>
           <span class="key low">lower</span>
           <span class="faint">
-            Other paths may be as short. None passes through a number with over {count(CONTACTS_MAX)} contacts.
+            {!!path?.stops.length &&
+              `Other paths may be as short. ${path.avoidsBusy ? "This avoids any" : "Each passes through a"} number with over ${count(CONTACTS_MAX)} contacts.`}
           </span>
         </footer>
       </Card>

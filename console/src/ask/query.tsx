@@ -12,12 +12,16 @@ import { Answer } from "./answer";
 import { examplesFor, lastViewed, tablesOf } from "./examples";
 
 /** Back from a subscriber finds the rows that led there, without another scan, and whatever was typed since. */
-let latest: { sql: string; answer: Rows } | undefined;
+let latest: { visit: number; answer: Rows } | undefined;
 let draft = { sql: "", text: "" };
 
+/** An answer belongs to its entry in the browser's history, so a link to the same question asks it again. */
 async function answerTo(sql: string): Promise<Rows> {
-  const answer = latest?.sql === sql ? latest.answer : await query(sql);
-  latest = { sql, answer };
+  if (latest && latest.visit === history.state) return latest.answer;
+  const visit = Math.random();
+  history.replaceState(visit, "");
+  const answer = await query(sql);
+  latest = { visit, answer };
   return answer;
 }
 

@@ -11,12 +11,13 @@ export function CaseForm({ member, close }: { member: Id; close(): void }) {
   const field = useRef<HTMLInputElement>(null);
   const [isSaving, setSaving] = useState(false);
   const [trouble, setTrouble] = useState("");
+  const [key] = useState(() => crypto.getRandomValues(new Uint32Array(4)).join("-"));
   useEffect(() => field.current!.focus(), []);
   const submit = async (event: Event) => {
     event.preventDefault();
     setSaving(true);
     try {
-      go(linkToCase(await openCase(member, field.current!.value.trim())));
+      go(linkToCase(await openCase(member, field.current!.value.trim(), key)));
       close();
     } catch (error) {
       setTrouble((error as Error).message);

@@ -10,12 +10,15 @@ import { useTitle } from "../title";
 
 export function CasesPage({ id }: { id?: string }) {
   useTitle(id ? `Case ${id}` : "Cases");
-  const once = useOnce("cases", () => get<{ cases: CaseSummary[] }>("cases"));
+  const once = useOnce("cases", () => get<{ cases: CaseSummary[]; unreadable: string[] }>("cases"));
   const cases = once.value?.cases;
   return (
     <main class="sided">
       <Card name="Cases" aside="newest first">
         <Pending once={once} />
+        {once.value?.unreadable.map((why) => (
+          <p class="notice sentence">{why}</p>
+        ))}
         {cases?.length === 0 && <Empty>No cases yet. Find a ring, and press “Open a case”.</Empty>}
         {!!cases?.length && (
           <div class="scroll choices">

@@ -1,4 +1,4 @@
-// Figures over time, with a mark wherever an epoch began.
+// Figures over time, with a mark wherever an epoch, a repair or a change of workers began.
 
 import { useEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
@@ -109,8 +109,8 @@ export function Chart(props: Props) {
     };
   }, []);
   useEffect(() => {
-    const { samples, epochs } = timeline;
-    marks.current = epochs.filter(({ dated }) => dated).map(({ claimed_ms }) => claimed_ms);
+    const { samples, epochs, amendments } = timeline;
+    marks.current = [...epochs, ...amendments].filter(({ dated }) => dated).map(({ claimed_ms }) => claimed_ms);
     const values = lines.map((line) => samples.map((sample, at) => line.of(sample, samples[at - 1])));
     plot.current?.setData([samples.map(({ time_ms }) => time_ms), ...values]);
   }, [timeline]);

@@ -5,7 +5,7 @@ import { get } from "../api";
 import { compact, duration, moment, percent } from "../format";
 import { type Live, useLive } from "../live";
 import { Card, Trouble } from "../parts";
-import type { Epoch, Sample, Status, Timeline } from "../shapes";
+import type { Sample, Status, Timeline } from "../shapes";
 import { useTitle } from "../title";
 import { Chart, type Line } from "./chart";
 import { hashCut, Headlines } from "./headlines";
@@ -48,11 +48,11 @@ const MOVES: Line[] = [
 
 async function extend(last?: Timeline): Promise<Timeline> {
   const known = last?.samples ?? [];
-  const { samples, epochs } = await get<Timeline>("timeline", {
+  const { samples, ...history } = await get<Timeline>("timeline", {
     after_ms: known.at(-1)?.time_ms ?? 0,
     arrivals: "true",
   });
-  return { samples: [...known, ...samples].slice(-SAMPLES_SHOWN), epochs };
+  return { samples: [...known, ...samples].slice(-SAMPLES_SHOWN), ...history };
 }
 
 export function Cluster({ status }: { status: Live<Status> }) {
@@ -72,7 +72,7 @@ export function Cluster({ status }: { status: Live<Status> }) {
       {timeline && (
         <div class="panels">
           {status.value && <Workers status={status.value} isKnown={!status.error} />}
-          <Epochs epochs={timeline.epochs} hasReplicas={hasSeveral} />
+          <Changes timeline={timeline} hasReplicas={hasSeveral} />
           <Chart
             name="Freshness"
             note="from write to readable result, measured at this gateway"
@@ -110,9 +110,11 @@ export function Cluster({ status }: { status: Live<Status> }) {
   );
 }
 
-function Epochs({ epochs, hasReplicas }: { epochs: Epoch[]; hasReplicas: boolean }) {
+function Changes({ timeline, hasReplicas }: { timeline: Timeline; hasReplicas: boolean }) {
+  // An undated time may be much too late, so the order is that of the epochs.
+  const changes = [...timeline.epochs, ...timeline.amendments].sort((one, other) => one.epoch - other.epoch).reverse();
   return (
-    <Card name="Failures and changes" aside="each begins an epoch, marked in red on the charts">
+    <Card name="Failures and changes" aside="each is marked in red on the charts">
       <div class="scroll">
         <table>
           <thead>
@@ -126,8 +128,8 @@ function Epochs({ epochs, hasReplicas }: { epochs: Epoch[]; hasReplicas: boolean
             </tr>
           </thead>
           <tbody>
-            {epochs.toReversed().map(({ epoch, replica, reason, worker_count, claimed_ms, ready_ms, dated }) => (
-              <tr key={epoch}>
+            {changes.map(({ epoch, replica, reason, worker_count, claimed_ms, ready_ms, dated }, at) => (
+              <tr>
                 <td class="faint">{dated ? moment(claimed_ms) : `by ${moment(claimed_ms)}`}</td>
                 <td class="number">{epoch}</td>
                 {hasReplicas && <td class="number">{replica}</td>}
@@ -140,10 +142,10 @@ function Epochs({ epochs, hasReplicas }: { epochs: Epoch[]; hasReplicas: boolean
                     ) : (
                       "–"
                     )
-                  ) : epochs.some((later) => later.replica === replica && later.epoch > epoch) ? (
+                  ) : changes.slice(0, at).some((later) => later.replica === replica) ? (
                     <span class="faint">superseded</span>
                   ) : (
-                    <b class="toned raised">recovering…</b>
+                    <b class="toned raised">under way…</b>
                   )}
                 </td>
               </tr>

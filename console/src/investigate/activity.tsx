@@ -1,11 +1,17 @@
 // A number's handsets and cells, and its calls of the last hour. Only calls that come with fields give these.
 
-import { query } from "../api";
-import { clock, counted, day, dayAndMinute, minutesAndSeconds, moment } from "../format";
+import { query, read } from "../api";
+import { clock, count, counted, dayAndMinute, days, minutesAndSeconds, moment } from "../format";
 import { useOnce } from "../live";
 import { Empty, Pending, Subscriber } from "../parts";
 import { linkToQuery } from "../route";
-import type { Cell, Id } from "../shapes";
+import type { Cell, Id, Status } from "../shapes";
+import { useStep } from "../window";
+
+/** The most that the cluster keeps of each caller. */
+const KEPT = { handsets: 16, cells: 8, calls: 1024 };
+/** No IMEI or cell's number has more digits, and all but one hash in two thousand do. */
+const NUMBER_DIGITS_MAX = 16;
 
 /** Opens the query for everyone else who has used a handset or a cell. */
 const linkToUsers = (id: Id, kind: Cell, value: Cell) =>
@@ -26,6 +32,7 @@ export function Handsets({ id }: { id: Id }) {
     query(`SELECT kind, value, time FROM links WHERE subscriber = ${id} ORDER BY time DESC`),
   );
   const [handsets, cells] = ["imei", "cell"].map((wanted) => own.value?.rows.filter(([kind]) => kind === wanted) ?? []);
+  const step = useStep();
   const values = handsets!.map(([, value]) => value).join();
   const others = useOnce(values, () => countOthers(id, values));
   const users = ([kind, value]: Cell[]) => {
@@ -42,14 +49,19 @@ export function Handsets({ id }: { id: Id }) {
       <tbody>
         <tr>
           <th>{name}</th>
-          <th title="Times are rounded down, so it may have been somewhat later">Last used</th>
+          <th>Last used</th>
           <th class="number">Also by</th>
         </tr>
         {rows.map((row) => (
           <tr>
-            <td>{row[1]}</td>
-            <td class="faint" title={dayAndMinute(Number(row[2]))}>
-              {day(Number(row[2]))}
+            <td>
+              <LinkValue value={String(row[1])} />
+            </td>
+            <td
+              class="faint"
+              title={`Between ${dayAndMinute(Number(row[2]))} and ${dayAndMinute(Number(row[2]) + step)}`}
+            >
+              {days(Number(row[2]), step)}
             </td>
             <td class="number">{users(row)}</td>
           </tr>
@@ -64,25 +76,40 @@ export function Handsets({ id }: { id: Id }) {
         {section("Handset", handsets!)}
         {section("Cell", cells!)}
       </table>
+      {handsets!.length >= KEPT.handsets && <p class="remark">Only its latest {KEPT.handsets} handsets are kept.</p>}
+      {cells!.length >= KEPT.cells && <p class="remark">Only its latest {KEPT.cells} cells are kept.</p>}
+      {!!own.value?.rows.length && <p class="remark">Numbers are shown without leading zeros.</p>}
     </div>
+  );
+}
+
+function LinkValue({ value }: { value: string }) {
+  if (value.length <= NUMBER_DIGITS_MAX) return <>{value}</>;
+  return (
+    <span title={`Only a name's hash is kept, which is ${value}. In a query, key('NAME') gives it`}>
+      hash {value.slice(0, 8)}…
+    </span>
   );
 }
 
 export function RecentCalls({ id }: { id: Id }) {
   const sql = `SELECT time, dst, kind, duration, answered FROM calls WHERE src = ${id} ORDER BY time DESC`;
-  const once = useOnce(id, async () => ({ ...(await query(sql)), askedAt: Date.now() }));
+  const once = useOnce(id, async () => {
+    const [{ rows }, { stream_time }] = await Promise.all([query(sql), read<Status>("status")]);
+    return { rows, until: dayAndMinute(stream_time) };
+  });
   if (!once.value)
     return (
       <div class="scroll contained">
         <Pending once={once} />
       </div>
     );
-  const { rows, askedAt } = once.value;
+  const { rows, until } = once.value;
   return (
     <>
       <div class="scroll contained">
         {rows.length === 0 ? (
-          <Empty>It has made no call in the last hour whose record has a duration or another field.</Empty>
+          <Empty>It has made no call in that hour whose record has a duration or another field.</Empty>
         ) : (
           <table>
             <thead>
@@ -111,7 +138,8 @@ export function RecentCalls({ id }: { id: Id }) {
         )}
       </div>
       <p class="remark">
-        {counted(rows.length, "record")} in the last hour, read at {clock(askedAt)}.{" "}
+        {counted(rows.length, "record")} in the hour up to {until}, which is the cluster's stream time.{" "}
+        {rows.length >= KEPT.calls && `Only its latest ${count(KEPT.calls)} are kept. `}
         <button class="link" onClick={once.again}>
           Refresh
         </button>

@@ -63,6 +63,12 @@ export function Alerts() {
     event.preventDefault();
     setRule(field.current!.value.trim());
   };
+  const [isRefused, setRefused] = useState(false);
+  const choose = (input: HTMLInputElement) => {
+    setRefused(!input.validity.valid);
+    if (input.validity.valid) setThreshold(input.valueAsNumber);
+    else input.valueAsNumber = threshold;
+  };
   const control = (
     <span class="actions">
       <select aria-label="Alert when" onChange={({ currentTarget }) => setByRule(currentTarget.selectedIndex === 1)}>
@@ -77,7 +83,7 @@ export function Alerts() {
           max={1000}
           required
           defaultValue={threshold}
-          onChange={({ currentTarget: input }) => input.reportValidity() && setThreshold(input.valueAsNumber)}
+          onChange={({ currentTarget }) => choose(currentTarget)}
         />
       )}
     </span>
@@ -96,6 +102,9 @@ export function Alerts() {
           />
           <button class="plain">Watch</button>
         </form>
+      )}
+      {!isByRule && isRefused && (
+        <p class="notice">A threshold is a whole number from 1 to 1000, so it stays {threshold}.</p>
       )}
       {isByRule && !rule && <p class="remark">A rule is a condition in SQL on one program's columns.</p>}
       {isByRule ? (

@@ -42,10 +42,15 @@ async function open(subscriber: Id, shown?: Case): Promise<Case> {
 
 /** A case ends once no community has most of its members, and the subscriber's own takes its place. */
 async function follow({ opened }: Case, subscriber: Id): Promise<Case> {
-  const ids = opened.members.map(({ id }) => BigInt(id));
-  const { subscribers } = await read<{ subscribers: Profile[] }>("lookup", {}, { ids });
+  const [typical, size] = await largestPart(opened.members.map(({ id }) => id));
+  return typical && size > opened.members.length / 2 ? { opened, now: await ringOf(typical.id) } : open(subscriber);
+}
+
+/** One of these numbers from the community that has most of them, and how many that has. */
+export async function largestPart(ids: Id[]): Promise<[Profile | undefined, number]> {
+  const { subscribers } = await read<{ subscribers: Profile[] }>("lookup", {}, { ids: ids.map(BigInt) });
   const sizes = new Map<Id, number>();
   for (const { community } of subscribers) sizes.set(community, (sizes.get(community) ?? 0) + 1);
-  const typical = subscribers.find(({ community }) => sizes.get(community)! > ids.length / 2);
-  return typical ? { opened, now: await ringOf(typical.id) } : open(subscriber);
+  const most = Math.max(0, ...sizes.values());
+  return [subscribers.find(({ community }) => sizes.get(community) === most), most];
 }

@@ -1,9 +1,9 @@
 // Marks on their way to the cluster. They live outside any component, so an outcome is told wherever the analyst has gone.
 
-import { isMissing, read, Refusal, reserveUpdateId, sendMark, subscriberPath, type UpdateId } from "../api";
+import { read, Refusal, reserveUpdateId, sendMark, subscriberPath, type UpdateId } from "../api";
 import { duration } from "../format";
 import { pause } from "../live";
-import type { Id, Profile } from "../shapes";
+import type { Id, MarkDetails, Profile } from "../shapes";
 import { Signal } from "../signal";
 
 const RECHECK_MS = 1000;
@@ -75,20 +75,23 @@ export async function decide(id: Id, choice: Choice, reason: string, updateId?: 
     );
   }
   tell("saved", "Saved. Waiting for the results to show it…");
-  const state = await stateAfterWrites(id);
-  if (state instanceof Refusal) return tell("doubtful", `Saved, but its effect cannot be shown: ${state.message}.`);
+  const mark = await markAfterWrites(id);
+  if (mark instanceof Refusal) return tell("doubtful", `Saved, but its effect cannot be shown: ${mark.message}.`);
+  const state = mark?.state ?? "unmarked";
   if (state !== choice.to) return tell("doubtful", `Not in effect: ${describeChange(state)} meanwhile.`);
+  if (mark && mark.reason !== reason.trim()) {
+    return tell("doubtful", `Your reason was not kept: ${describeChange(state)} meanwhile.`);
+  }
   tell("done", `Saved. In every score ${duration(performance.now() - began)} later.`);
   setTimeout(() => dismiss(decision), SUCCESS_SHOWN_MS);
 }
 
 /** It waits through any outage, and gives up only on a refusal that would be repeated. */
-async function stateAfterWrites(id: Id): Promise<MarkState | Refusal> {
+async function markAfterWrites(id: Id): Promise<MarkDetails | null | Refusal> {
   for (;;) {
     try {
-      return stateOf(await read<Profile>(subscriberPath(id, "explanation"), { limit: 1 }));
+      return (await read<{ mark: MarkDetails | null }>(subscriberPath(id, "mark"))).mark;
     } catch (error) {
-      if (isMissing(error)) return stateOf(error.problem);
       if (error instanceof Refusal && [409, 422].includes(error.status)) return error;
       await pause(RECHECK_MS);
     }

@@ -2,7 +2,7 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { read } from "../api";
-import { useLive } from "../live";
+import { useFailure, useLive } from "../live";
 import { Card, Empty, Profiles, Score, Tabs, Trouble, Written } from "../parts";
 import { go, isUndecided } from "../route";
 import type { Id, Profile, Ring } from "../shapes";
@@ -25,16 +25,13 @@ export function Rankings({ label, subscriber, isIdle }: { label?: Id; subscriber
 
 function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
   const live = useLive("rings", () => read<{ rings: Ring[] }>("rings", { limit: LISTED }));
-  const [refusal, setRefusal] = useState<string>();
+  const [failure, setFailure] = useFailure();
   const rings = live.value?.rings;
   const open = (label: Id) =>
-    wayInto(label).then(
-      (link) => {
-        setRefusal(undefined);
-        go(link);
-      },
-      (error) => setRefusal(error.message),
-    );
+    wayInto(label).then((link) => {
+      setFailure();
+      go(link);
+    }, setFailure);
 
   // With nothing chosen, show the top ring. If that fails, the next list brings another try.
   useEffect(() => {
@@ -48,7 +45,7 @@ function Rings({ shown, isIdle }: { shown?: Id; isIdle: boolean }) {
   return (
     <div class="scroll">
       <Trouble live={live} />
-      {refusal && <p class="notice">{refusal}</p>}
+      {failure && <p class="notice">{failure.message}</p>}
       {rings?.length === 0 && (
         <Empty>
           No rings yet. Flags help to find them: search for a number that you know to be fraud, and flag it.

@@ -11,6 +11,8 @@ import { type Case, hasMember } from "./case";
 import { Graph } from "./drawing/graph";
 import { ExportEvidence } from "./evidence";
 
+const MEMBERS_IN_LINK = 7;
+
 interface Props {
   live: Live<Case | undefined>;
   selected: Id;
@@ -35,7 +37,10 @@ export function RingCard({ live, selected, ...size }: Props) {
   const member = isMember ? selected : members[0]!.id;
   const select = (id: Id) => go(hasMember(now, id) ? linkTo(id) : linkTo(id, member));
   const title = (
-    <a href={linkToRing(label)} title="Copy this link for the address of this community">
+    <a
+      href={linkToRing(label, [...present].slice(0, MEMBERS_IN_LINK))}
+      title="Copy this link for the address of this community"
+    >
       {ring ? "Ring" : "Community"} <Written id={label} />
     </a>
   );

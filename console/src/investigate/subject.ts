@@ -1,10 +1,13 @@
 // Whom an address names. The gateway reads a number in an address by the same rule as one in a search.
 
 import { useEffect } from "preact/hooks";
-import { findNumber, read, Refusal } from "../api";
+import { findNumber, isMissing, read, Refusal } from "../api";
 import { useLive } from "../live";
 import { linkTo, type Route } from "../route";
 import type { Community, Id } from "../shapes";
+import { largestPart } from "./case";
+
+const LABEL_IS_GONE = "no ring has this label now. Labels change, so search for one of its members";
 
 export interface Subject {
   subscriber?: Id;
@@ -16,7 +19,9 @@ type Resolution = Subject & { redirect?: string };
 
 /** A link to the member who most deserves a look: the unflagged one with the highest score. */
 export async function wayInto(label: Id): Promise<string> {
-  const { members } = await read<Community>(`rings/${label}`);
+  const { members } = await read<Community>(`rings/${label}`).catch((error) => {
+    throw isMissing(error) ? new Refusal(error.status, LABEL_IS_GONE) : error;
+  });
   return linkTo((members.find(({ flagged }) => !flagged) ?? members[0]!).id);
 }
 
@@ -25,7 +30,10 @@ const readings = new Map<string, Id>();
 
 async function resolve(at: Route): Promise<Resolution> {
   try {
-    if (at.kind === "ring") return { message: "Loading…", redirect: await wayInto(at.label) };
+    if (at.kind === "ring") {
+      const [member] = at.members.length > 0 ? await largestPart(at.members) : [];
+      return { message: "Loading…", redirect: await wayInto(member?.community ?? at.label) };
+    }
     if (at.kind === "number" && !readings.has(at.text)) readings.set(at.text, await findNumber(at.text));
     return {};
   } catch (error) {

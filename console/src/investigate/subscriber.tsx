@@ -51,6 +51,11 @@ export function SubscriberView({ id, isHidden }: { id: Id; isHidden: boolean }) 
         {state && <Marks id={id} state={state} isHidden={isHidden} />}
       </Card>
       {parts && <Details parts={parts} />}
+      {marked && !parts && (
+        <Card name="Past">
+          <Past id={id} />
+        </Card>
+      )}
     </div>
   );
 }
