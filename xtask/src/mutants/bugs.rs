@@ -715,8 +715,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A repair does not fence the old term at once",
         file: "crates/protocol/src/control/terms.rs",
-        find: "Transition { amendment, former_members, is_declared: is_repair }",
-        replace: "Transition { amendment, former_members, is_declared: false }",
+        find: "former_members, is_declared: is_repair }",
+        replace: "former_members, is_declared: false }",
     },
     Bug {
         name: "An undone superstep's updates are no news",
