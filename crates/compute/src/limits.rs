@@ -33,8 +33,10 @@ pub(crate) mod migrate_rebuild {
 }
 
 pub(crate) mod publish_history {
-    /// A search ends its run after about this many operations, so that a long rule does not hold up other feeds.
+    /// A search ends its run after about this many operations, so that a long rule is answered in time.
     pub(crate) const SEARCH_WORK_MAX: usize = 1 << 24;
+    /// It gives way to other searches after about this many.
+    pub(crate) const TURN_WORK_MAX: usize = 1 << 18;
     /// A history of counters has this many times the usual room. With several replicas any may grow so far, in order to
     /// reach back over the last meetings.
     pub(crate) const GROWTH_MAX: usize = 8;

@@ -214,6 +214,8 @@ pub(crate) mod scrubber {
 pub(crate) mod service {
     use super::Duration;
 
+    /// By now the gateway has given up a search for alerts, and asked again.
+    pub(crate) const SEARCH_LIMIT: Duration = Duration::from_secs(10);
     /// How long a watch is held before the reader is told that there is nothing new.
     pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(500);
     /// A longer ranking is too much work for the network's thread, which supersteps need.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use tidewater_cluster::log::is_free_of;
 use tidewater_compute::publish::Scanner;
 use tidewater_host::{Semaphore, SemaphorePermit, Service, StoreError};
@@ -15,7 +16,7 @@ use tidewater_protocol::rpc::serve;
 
 use crate::WorkerState;
 use crate::checks::call_back;
-use crate::limits::service::{INLINE_RANKING_MAX, WATCH_HOLD};
+use crate::limits::service::{INLINE_RANKING_MAX, SEARCH_LIMIT, WATCH_HOLD};
 use crate::scans::ScanScheduler;
 
 pub(crate) struct WorkerService {
@@ -109,10 +110,10 @@ impl WorkerService {
                 }
             }
             ToWorker::Crossings { proof, trigger, after, reply } => {
-                let permit = self.alert_searches.acquire().await;
                 let history = versions.at_least(proof).map(|published| published.table.history().clone());
-                let search = move || reply.with(history.and_then(|it| it.crossings(&trigger, after, proof.superstep)));
-                self.in_background(permit, search).await
+                let search = async move { history?.crossings(&trigger, after, proof.superstep).await };
+                let found = host.runtime.within(SEARCH_LIMIT, self.in_turns(search.boxed())).await;
+                reply.with(found.flatten())
             }
             ToWorker::Judge { position, intent, budgets, reply } => {
                 let verdict = leader_requests.consult(position, |sources| sources.judge(&intent, budgets));
@@ -179,6 +180,21 @@ impl WorkerService {
             work()
         };
         self.worker.host.runtime.offload(work).await
+    }
+
+    /// Polls a search in the background, each time after all the others that wait, so that a long one holds up none.
+    async fn in_turns<T: Send + 'static>(&self, mut search: BoxFuture<'static, T>) -> T {
+        loop {
+            let permit = self.alert_searches.acquire().await;
+            let turn = move || {
+                let _permit = permit;
+                search.as_mut().now_or_never().ok_or(search)
+            };
+            match self.worker.host.runtime.offload(turn).await {
+                Ok(found) => return found,
+                Err(rest) => search = rest,
+            }
+        }
     }
 
     async fn watch(&self, after: Superstep, proof: Option<Proof>) -> Option<News> {

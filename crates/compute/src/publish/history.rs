@@ -23,7 +23,7 @@ use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
 
 use self::changes::ProgramHistory;
-use crate::limits::publish_history::{GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX};
+use crate::limits::publish_history::{GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX, TURN_WORK_MAX};
 
 #[derive(Clone)]
 pub struct History {
@@ -103,7 +103,9 @@ impl History {
     }
 
     /// As much of the wanted run as is known, and as fits in about a page. `None` if there is no such column.
-    pub fn crossings(&self, trigger: &Trigger, after: Superstep, through: Superstep) -> Option<Crossings> {
+    ///
+    /// It waits for nothing. Each poll does one short turn of the work, so that searches can take turns on one thread.
+    pub async fn crossings(&self, trigger: &Trigger, after: Superstep, through: Superstep) -> Option<Crossings> {
         let (program, watched, sets, level) = match trigger {
             &Trigger::Threshold(Threshold { program, column, value }) => {
                 (program, &Expr::Column(column), &[][..], value)
@@ -118,9 +120,14 @@ impl History {
         let row_starts = [size_of::<VertexId>(), size_of::<VertexId>() + schema.row_bytes()];
         let (after, through) = self.without_leaps(after.max(self.programs[program].complete_after()?), through);
         let mut found = Crossings { after, through, crossings: Vec::new() };
-        let mut work = 0;
+        let (mut work, mut work_before_turn, terms) = (0, 0, watched.terms());
+        let rows = (TURN_WORK_MAX / terms).clamp(Batch::ROWS / 16, Batch::ROWS);
         for changes in self.programs[program].between(after, through) {
-            for items in changes.items.chunks(Batch::ROWS * item_bytes(schema)) {
+            for items in changes.items.chunks(rows * item_bytes(schema)) {
+                if work - work_before_turn >= TURN_WORK_MAX {
+                    work_before_turn = work;
+                    futures::pending!();
+                }
                 let items = items.chunks(item_bytes(schema));
                 let batches = row_starts.map(|start| {
                     Batch::of_columns(items.len(), &columns, |column| {
@@ -129,7 +136,7 @@ impl History {
                     })
                 });
                 let [old, new] = batches.each_ref().map(|batch| watched.evaluate(batch, sets));
-                work += items.len().max(Batch::ROWS / 16) * watched.terms();
+                work += items.len().max(Batch::ROWS / 16) * terms;
                 for (item, (&old, &new)) in items.zip(old.iter().zip(&*new)) {
                     if (old >= Value::from(level)) != (new >= Value::from(level)) {
                         found.crossings.push(Crossing {
@@ -187,6 +194,7 @@ fn changes_level(schema: &Schema, before: &[u8], after: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use tidewater_programs::Column;
     use tidewater_protocol::epoch::Epoch;
     use tidewater_protocol::results::{Rule, Stamp};
@@ -220,7 +228,25 @@ mod tests {
     }
 
     fn ask(history: &History, after: Superstep) -> Crossings {
-        history.crossings(&Threshold { program: 0, column: 0, value: 5 }.into(), after, 5).unwrap()
+        search(history, &Threshold { program: 0, column: 0, value: 5 }.into(), after).0
+    }
+
+    /// What a search finds, and in how many turns.
+    fn search(history: &History, trigger: &Trigger, after: Superstep) -> (Crossings, usize) {
+        let mut search = std::pin::pin!(history.crossings(trigger, after, 5));
+        (1..).find_map(|turns| Some((search.as_mut().now_or_never()?.unwrap(), turns))).unwrap()
+    }
+
+    #[test]
+    fn a_long_rule_gives_way_within_one_superstep_and_finds_the_same() {
+        let history = history(&[0, 0, 0, 10_000], Limits::default());
+        let term = Expr::Binary(Operator::Equal, Box::new([Expr::Column(0), Expr::Constant(5)]));
+        let rule = |terms| {
+            Trigger::Rule(Rule { program: 0, condition: Expr::Any(vec![term.clone(); terms]), sets: Vec::new() }.into())
+        };
+        let [(short, few), (long, many)] = [1, 1000].map(|terms| search(&history, &rule(terms), 4));
+        assert_eq!([outline(&short), outline(&long)], [(4, 5, 10_001); 2]);
+        assert!(few == 1 && many >= 50, "{few} and {many} turns");
     }
 
     fn outline(found: &Crossings) -> (Superstep, Superstep, usize) {
@@ -259,7 +285,7 @@ mod tests {
         assert_eq!(outline(&ask(&history, 0)), (1, 5, 4));
         let condition = Expr::binary(Operator::Greater, Expr::Column(0), Expr::Column(1));
         let rule = Trigger::Rule(Arc::new(Rule { program: 1, condition, sets: Vec::new() }));
-        assert_eq!(outline(&history.crossings(&rule, 0, 5).unwrap()), (3, 5, 12));
+        assert_eq!(outline(&search(&history, &rule, 0).0), (3, 5, 12));
     }
 
     #[test]
