@@ -1,5 +1,6 @@
 //! Exports as they arrive. A gateway breaks the connection if it cannot finish, so a clean end means a whole export.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use reqwest::Response;
 use tidewater_api::{CUTOFF_HEADER, SUPERSTEP_HEADER, Stamp, TIME_RESOLUTION_HEADER, UNSCORED_HEADER};
 
 use crate::Error;
+use crate::gateways::Gateway;
 
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 
@@ -14,11 +16,20 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 pub struct Download {
     gateway: String,
     response: Response,
+    silence_limit: Duration,
+    /// The gateway, if it may be at work for any time without a byte to send.
+    searching: Option<Arc<Gateway>>,
 }
 
 impl Download {
     pub(crate) fn new(gateway: &str, response: Response) -> Self {
-        Self { gateway: gateway.into(), response }
+        Self { gateway: gateway.into(), response, silence_limit: SILENCE_LIMIT, searching: None }
+    }
+
+    /// A query may scan for long without a match, so it is waited for as long as its gateway answers probes.
+    pub(crate) fn of_query(gateway: Arc<Gateway>, response: Response) -> Self {
+        let download = Self::new(gateway.url(), response);
+        Self { searching: Some(gateway), ..download }
     }
 
     /// The superstep that a table comes from.
@@ -44,9 +55,14 @@ impl Download {
 
     /// The next bytes, or `None` at the end.
     pub async fn next_bytes(&mut self) -> Result<Option<Bytes>, Error> {
-        match tokio::time::timeout(SILENCE_LIMIT, self.response.chunk()).await {
-            Ok(bytes) => bytes.map_err(|error| Error::unreachable(&self.gateway, &error)),
-            Err(_) => Err(Error::Unreachable { url: self.gateway.clone(), reason: "the export stalled".into() }),
+        loop {
+            if let Ok(bytes) = tokio::time::timeout(self.silence_limit, self.response.chunk()).await {
+                return bytes.map_err(|error| Error::unreachable(&self.gateway, &error));
+            }
+            match &self.searching {
+                Some(gateway) if !gateway.is_silent().await => {}
+                _ => return Err(Error::Unreachable { url: self.gateway.clone(), reason: "the export stalled".into() }),
+            }
         }
     }
 
@@ -86,5 +102,40 @@ impl Download {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use reqwest::Method;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_query_is_waited_for_while_its_gateway_answers() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        // It sends a row only once it has been probed, and then stops listening with the stream still open.
+        let server = std::thread::spawn(move || {
+            let answer = || {
+                let mut stream = listener.accept().unwrap().0;
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                write!(stream, "HTTP/1.1 200 \r\n\r\n").unwrap();
+                stream
+            };
+            let (mut query, _probe) = (answer(), answer());
+            query.write_all(b"1").unwrap();
+            query
+        });
+        let gateway = Arc::new(Gateway::new(url, reqwest::Client::new(), Default::default(), Arc::default()));
+        let response = gateway.request(Method::GET, "/").send().await.unwrap();
+        let mut download = Download::of_query(gateway, response);
+        download.silence_limit = Duration::from_millis(10);
+        assert_eq!(download.next_bytes().await.unwrap().unwrap(), "1");
+        assert!(download.next_bytes().await.unwrap_err().to_string().contains("stalled"));
+        server.join().unwrap();
     }
 }

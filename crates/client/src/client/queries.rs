@@ -66,7 +66,8 @@ impl Client {
     ) -> Result<Download, Error> {
         let download = self.session.persist(answer_limit(wanted) + QUERY_LIMIT, |gateway| async move {
             let request = self.query_request(&gateway, statement, options, wanted);
-            Ok(Download::new(gateway.url(), gateway.send(request).await?))
+            let response = gateway.send(request).await?;
+            Ok(Download::of_query(gateway, response))
         });
         self.noted(download.await?)
     }

@@ -222,6 +222,11 @@ impl Gateway {
         self.probe().await.condition
     }
 
+    /// Whether it fails to answer a probe.
+    pub async fn is_silent(&self) -> bool {
+        self.condition().await == Condition::Silent
+    }
+
     async fn probe(&self) -> ProbeResult {
         let mut latest = self.probe.latest.lock().await;
         if let Some(result) = latest.filter(|result| result.ended.elapsed() < OVERDUE) {
