@@ -22,6 +22,6 @@
 | A lost reply made two cases | The id covers the superstep | The form sends an idempotency key |
 | Scores were cut off in large text | Three columns at any width | As many columns as fit |
 
-**Test.** `console/test/truth.test.ts`. Its first five tests were seen to fail on the old build. The other console tests now have repairs on, but for two that are about new epochs.
+**Test.** `console/test/truth.test.ts`. All nine of its tests were seen to fail on the old build. The other console tests now have repairs on, but for two that are about new epochs.
 
 **Cost.** Two small control records for each repair or resize, and one more field in the control log's snapshots.

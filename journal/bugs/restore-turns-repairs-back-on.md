@@ -14,7 +14,7 @@ The answer to a hold says whether repairs are off, and the backup's settings the
 
 ## Test
 
-`ways_back::unusual_settings_orders_and_cases_outlast_each_way_back`
+`ways_back::unusual_settings_orders_and_cases_outlast_each_way_back`. The first fix read the setting from the epoch, which has it only with one replica. It is now read from what the coordinators have logged: `a_backup_of_several_replicas_keeps_repairs_off`.
 
 ## Cost
 

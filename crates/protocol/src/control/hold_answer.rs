@@ -38,7 +38,9 @@ pub struct BackupsBegun {
 impl ControlState {
     /// Whether an operator has set `repairs = false`.
     pub fn are_repairs_off(&self) -> bool {
-        self.newest_epoch().is_some_and(|epoch| epoch.replicas == 1 && !epoch.is_repairable)
+        // Coordinators of earlier releases have not logged it. Then it shows only in the epochs of a lone replica.
+        let by_epoch = || self.newest_epoch().is_some_and(|epoch| epoch.replicas == 1 && !epoch.is_repairable);
+        self.supervision().map_or_else(by_epoch, |supervision| !supervision.repairs)
     }
 }
 

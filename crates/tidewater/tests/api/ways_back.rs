@@ -62,6 +62,15 @@ async fn unusual_settings_orders_and_cases_outlast_each_way_back() {
 }
 
 #[tokio::test]
+async fn a_backup_of_several_replicas_keeps_repairs_off() {
+    let cluster = start(&["--workers=1", "--replicas=2", "--repairs=false"]).await;
+    apply(&cluster, "a", &test_vector()).await;
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    let restored = start_restored(&cluster, "backup", &ONE_WORKER).await;
+    assert!(fs::read_to_string(restored.dir().join("tidewater.toml")).unwrap().contains("repairs = false"));
+}
+
+#[tokio::test]
 async fn a_restored_cluster_is_started_as_before_after_a_rebuild_and_another_backup_changes_nothing() {
     let old = start(&ONE_WORKER).await;
     apply(&old, "a", &test_vector()).await;
