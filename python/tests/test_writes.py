@@ -96,6 +96,15 @@ def test_columns_match_in_either_case_and_a_number_that_lost_its_zero_is_refused
         client.write_calls(pa.table({"src": [7400123456], "dst": [447400123457]}))
 
 
+def test_a_doubted_id_can_be_flagged_as_its_refusal_advises(start: Callable[..., Cluster]) -> None:
+    client = start("--region", "DE").client()
+    forged = client.number("+1 512 123 4567")
+    with pytest.raises(Refused, match="id:"):
+        client.flag(forged)
+    client.flag(f"id:{forged}")
+    assert client.mark_of(forged).mark is not None
+
+
 def test_a_guarded_cluster_wants_its_authority_and_a_token(start: Callable[..., Cluster], tmp_path: Path) -> None:
     def make(*arguments: str) -> str:
         return subprocess.check_output([BINARY, *arguments], cwd=tmp_path, text=True)

@@ -151,15 +151,15 @@ class Client:
 
         return self._write(batch, "text/csv", checked.num_rows, source, first_seq)
 
-    def flag(self, *ids: int, reason: str | None = None, only_if: MarkState | None = None) -> Written:
+    def flag(self, *ids: int | str, reason: str | None = None, only_if: MarkState | None = None) -> Written:
         """Marks subscribers as known fraud. With `only_if`, only those in that state when the mark is applied."""
         return self._mark(map(Flag, ids), reason, only_if)
 
-    def clear(self, *ids: int, reason: str | None = None, only_if: MarkState | None = None) -> Written:
+    def clear(self, *ids: int | str, reason: str | None = None, only_if: MarkState | None = None) -> Written:
         """Marks subscribers as known to be honest, in place of any flag."""
         return self._mark(map(Clear, ids), reason, only_if)
 
-    def unflag(self, *ids: int, reason: str | None = None, only_if: MarkState | None = None) -> Written:
+    def unflag(self, *ids: int | str, reason: str | None = None, only_if: MarkState | None = None) -> Written:
         """Takes either mark away. With `only_if="cleared"`, for example, a flag stays."""
         return self._mark(map(Unflag, ids), reason, only_if)
 

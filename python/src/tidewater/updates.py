@@ -1,4 +1,7 @@
-"""Changes to the graph. The client gives each one its id as it sends it."""
+"""Changes to the graph. The client gives each one its id as it sends it.
+
+A subscriber is its id. One that a gateway would doubt, since it looks like a national number, is written `"id:N"`.
+"""
 
 import math
 from typing import Any, Literal
@@ -14,8 +17,8 @@ class Insert(Struct, frozen=True, omit_defaults=True, tag_field="op", tag="inser
     The last five describe one call, and need a cluster with a window. `duration` is in seconds.
     """
 
-    src: int
-    dst: int
+    src: int | str
+    dst: int | str
     weight: int = 1
     time: int | None = None
     duration: int | None = None
@@ -28,26 +31,26 @@ class Insert(Struct, frozen=True, omit_defaults=True, tag_field="op", tag="inser
 class Expire(Struct, frozen=True, tag_field="op", tag="expire"):
     """Removes an edge whole."""
 
-    src: int
-    dst: int
+    src: int | str
+    dst: int | str
 
 
 class Flag(Struct, frozen=True, tag_field="op", tag="flag", rename={"id": "src"}):
     """Marks a subscriber as known fraud."""
 
-    id: int
+    id: int | str
 
 
 class Clear(Struct, frozen=True, tag_field="op", tag="clear", rename={"id": "src"}):
     """Marks a subscriber as known to be honest, in place of any flag."""
 
-    id: int
+    id: int | str
 
 
 class Unflag(Struct, frozen=True, tag_field="op", tag="unflag", rename={"id": "src"}):
     """Takes either mark away."""
 
-    id: int
+    id: int | str
 
 
 class OnlyIf(Struct, frozen=True):
