@@ -39,11 +39,7 @@ pub(crate) fn subscriber(planner: &Planner, tree: &ast::Expr, comparison: Compar
     {
         return invalid(format!("{left}-{right} is a subtraction; write a phone number in quotes"));
     }
-    let (written, is_integer) = match literal(tree) {
-        Some(ast::Value::Number(digits, _)) => (digits.as_str(), !digits.starts_with('0')),
-        Some(ast::Value::SingleQuotedString(text)) => (text.trim(), false),
-        _ => return Ok(None),
-    };
+    let Some((written, is_integer)) = as_written(tree) else { return Ok(None) };
     match planner.catalog.numbering.read(written.as_bytes(), None) {
         Reading { by_rule: Ok(_), as_printed: Some(id) } if planner.takes_as_id(id) => Ok(Some(id)),
         // The end of a range need be nobody's number, so its absence from the graph says nothing.
@@ -53,6 +49,19 @@ pub(crate) fn subscriber(planner: &Planner, tree: &ast::Expr, comparison: Compar
         Reading { by_rule: Ok(id), .. } | Reading { as_printed: Some(id), .. } => Ok(Some(id)),
         _ if is_integer => Ok(None),
         Reading { by_rule: Err(flaw), .. } => invalid(format!("{written} is not {}", flaw.cause())),
+    }
+}
+
+/// A literal's text with any plus before it, and whether that may also be an ordinary integer.
+fn as_written(tree: &ast::Expr) -> Option<(String, bool)> {
+    match (tree, literal(tree)) {
+        (_, Some(ast::Value::Number(digits, _))) => Some((digits.clone(), !digits.starts_with('0'))),
+        (_, Some(ast::Value::SingleQuotedString(text))) => Some((text.trim().into(), false)),
+        (ast::Expr::Nested(inner), _) => as_written(inner),
+        (ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, expr }, _) => {
+            as_written(expr).map(|(digits, is_integer)| (format!("+{digits}"), is_integer))
+        }
+        _ => None,
     }
 }
 

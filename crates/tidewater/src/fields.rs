@@ -78,7 +78,7 @@ pub struct Region {
     #[arg(long, env = "TIDEWATER_REGION", value_name = "COUNTRY", help_heading = "Fields")]
     region: Option<Numbering>,
     /// How to read digits that are as good a national number as an international one without its + [default: as
-    /// the file's other numbers show, or else refuse them. In a feed, national]
+    /// the file's other numbers show, or else refuse them, as a feed does]
     #[arg(long, env = "TIDEWATER_IF_AMBIGUOUS", value_name = "national|international", help_heading = "Fields")]
     if_ambiguous: Option<Preference>,
 }

@@ -15,6 +15,9 @@ fn a_subscriber_is_read_as_a_route_reads_it() {
         (&us, "2025550124", 2_025_550_124),
         (&us, "('(202) 555-0124')", 12_025_550_124),
         (&catalog(), "'+44 7400 123456'", 447_400_123_456),
+        (&catalog(), "(+4407400123456)", 447_400_123_456),
+        (&catalog(), "+5215512345678", 525_512_345_678),
+        (&catalog(), "+7", 7),
     ] {
         for sql in [
             "SELECT id FROM subscribers WHERE id = # OR # <> community",
