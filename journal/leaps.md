@@ -80,5 +80,13 @@ A changed rule would replay a stored log to another graph. So gateways log new k
 
 - Wrong dates can cost any graph two or three tenths of its window, and by a file a third.
 - Wrong dates that come together, and are a tenth of the graph, or a hundredth if they climb in order. That is just what a stream looks like that has moved on. The graph is kept from where a third had ended.
-- A graph of 0.1.0 has no counts, and the guess can be wrong. If the build in between has written to it, one wrong date can still end most of it. After hundreds of thin windows, a replay waits. Each has a test that is expected to fail.
+- A graph of 0.1.0 has no counts, so for one window it is guarded by [an estimate](bugs/long-replay-stalls-after-an-upgrade.md).
 - A wrong date in a graph of a few calls. Up to 1,000 right calls are then `late` at each gateway, and [the rest are refused](bugs/trial-call-voids-a-replay.md).
+
+Three of these limits were weighed again, by argument and not by trial. Each stays, since a sound stream gives the very same log.
+
+| Limit | The sound stream that looks alike | What a narrower rule would do to it |
+|---|---|---|
+| Wrong dates end up to a third of the window | The first call after a night, or a small file after a weekend, which is two sevenths of a week | Every quiet morning would wait, and such a file would be rejected |
+| 30,000 waiting calls force a leap | A thin partition that has run ahead of the others, or live calls beside a replay | The leader has no memory to hold more. Refusing them would make dead letters of right calls. The graph from before is kept |
+| A gateway takes 1,000 late calls | A new cluster whose first senders empty their old buffers | Its first batches would get 422, and a feed would stop. The acknowledgement counts them as `late` |

@@ -122,6 +122,11 @@ pub enum Sender {
     Importer,
     /// An operator who has confirmed the time. No call that is dated up to `time_max` waits any longer.
     Operator,
+    /// A gateway that has seen how many edges the graph has, which bounds the [`Estimate`].
+    Census {
+        /// As of a superstep that had every record without a dating.
+        edges: u32,
+    },
 }
 
 impl Sender {
@@ -173,4 +178,15 @@ pub struct Support {
     pub kept_since: Option<Time>,
     /// The kept leap or a later one, whichever an operator would go back to: its record, and the calls before it.
     pub named_leap: Option<(Position, u64)>,
+    /// Until a [census](Sender::Census) has corrected it.
+    pub estimate: Option<Estimate>,
+}
+
+/// The calls from before the log's first dated record, which nothing counted. They are taken to be spread over a window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    /// The slice of time with which that window ends.
+    pub newest: Time,
+    /// One for each id that had been seen, up to as many as can hold a leap back.
+    pub calls: u64,
 }

@@ -131,9 +131,8 @@ impl Graph {
     fn apply_dated(&mut self, record: &Record, dating: Option<Dating>, chunk_rows: &Inserts) {
         self.position += 1;
         if let Some((window, Dating { sender, .. })) = self.window.seconds.zip(dating) {
-            self.leaps
-                .get_or_insert_with(|| Leaps::new(window, self.window.stream_time, sender, self.ids.count()))
-                .begin(sender);
+            let now = self.window.stream_time;
+            self.leaps.get_or_insert_with(|| Leaps::new(window, now)).begin(sender, now, || self.ids.count());
         }
         match record {
             Record::Batch(batch) => {

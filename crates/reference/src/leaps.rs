@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewater_model::leap::{Count, LeapState};
+use tidewater_model::leap::{Count, Estimate, LeapState};
 use tidewater_model::{Dating, Edge, Fields, Sender, Time, TimeBasis, VertexId, clock_lead_max};
 
 const WAITING_MAX: usize = 30_000;
+const UNDATED_MAX: u64 = 300_000;
 
 /// The calls that wait, and what decides whether they must.
 #[derive(Clone, Debug)]
@@ -28,17 +29,15 @@ struct Order {
     doubt: u64,
     /// By seventieth of the window.
     in_order: BTreeMap<Time, u64>,
+    estimate: Option<Estimate>,
 }
 
 impl Leaps {
-    /// Calls from before the first dated record count as one for each id, spread over the window. Earlier builds put
-    /// the greatest number at its end.
-    pub(crate) fn new(window: Time, now: Time, first: Sender, ids: u64) -> Self {
+    /// Earlier builds took the calls from before the first dated record for the greatest number, all made at stream time.
+    pub(crate) fn new(window: Time, now: Time) -> Self {
         let mut leaps = Self::resume(window, LeapState::default());
-        if now > 0 && first.is_released() {
-            leaps.count(now, 10 * WAITING_MAX as u64);
-        } else if now > 0 {
-            leaps.spread(now, ids.min(10 * WAITING_MAX as u64));
+        if now > 0 {
+            leaps.count(now, UNDATED_MAX);
         }
         leaps
     }
@@ -49,15 +48,31 @@ impl Leaps {
             previous: it.previous,
             evidence: it.evidence,
             doubt: it.doubt,
+            estimate: it.estimate,
             in_order: it.in_order_by_slice.into_iter().collect(),
         });
         Self { window, is_live: state.is_live, applied, waiting: state.waiting, order }
     }
 
-    /// To be called before each dated record.
-    pub(crate) fn begin(&mut self, sender: Sender) {
-        if !sender.is_released() {
-            self.order.get_or_insert_with(|| Order { in_order: self.applied.clone(), ..Order::default() });
+    /// To be called before each dated record. From this build's first on, the undated calls count as one for each of
+    /// the `ids`, spread over a window, and after a census as at most four for each edge, or 140.
+    pub(crate) fn begin(&mut self, sender: Sender, now: Time, ids: impl FnOnce() -> u64) {
+        if self.order.is_none() && !sender.is_released() {
+            let mut recent = self.applied.range((now / self.slice()).saturating_sub(127)..);
+            let newest = recent.find(|(_, calls)| **calls >= UNDATED_MAX).map(|(slice, _)| *slice);
+            let estimate = newest.map(|newest| Estimate { newest, calls: ids().min(UNDATED_MAX) });
+            if let Some(Estimate { newest, calls }) = estimate {
+                *self.applied.entry(newest).or_default() -= UNDATED_MAX;
+                respread(&mut self.applied, newest, 0, calls);
+            }
+            self.order = Some(Order { in_order: self.applied.clone(), estimate, ..Order::default() });
+        }
+        if let (Sender::Census { edges }, Some(order)) = (sender, &mut self.order)
+            && let Some(Estimate { newest, calls }) = order.estimate.take()
+        {
+            for counts in [&mut self.applied, &mut order.in_order] {
+                respread(counts, newest, calls, calls.min((4 * u64::from(edges)).max(140)));
+            }
         }
     }
 
@@ -96,7 +111,8 @@ impl Leaps {
     /// Counts a chunk's rows as its record dates them, if it does and any of them are new.
     pub(crate) fn count_chunk(&mut self, now: Time, new_rows: u64, slices: &BTreeMap<Time, Count>) {
         if slices.is_empty() || new_rows == 0 {
-            return self.spread(now, new_rows);
+            let newest = now / self.slice();
+            return respread(&mut self.applied, newest, 0, new_rows);
         }
         for (&slice, count) in slices.range(..=now / self.slice()) {
             *self.applied.entry(slice).or_default() += count.calls;
@@ -104,15 +120,6 @@ impl Leaps {
                 *order.in_order.entry(slice).or_default() += count.in_order;
             }
         }
-    }
-
-    /// Counts rows as spread over the last seventy slices, with what is left over in the last.
-    fn spread(&mut self, now: Time, rows: u64) {
-        let newest = now / self.slice();
-        for slice in (0..70).filter_map(|age| newest.checked_sub(age)) {
-            *self.applied.entry(slice).or_default() += rows / 70;
-        }
-        self.count(now, rows % 70);
     }
 
     /// The calls that stop waiting at the end of a record.
@@ -192,6 +199,15 @@ impl Leaps {
 
     fn slice(&self) -> Time {
         self.window.div_ceil(70)
+    }
+}
+
+/// Spreads `new` calls in place of `old` ones over seventy slices, with what is left over in the newest.
+fn respread(counts: &mut BTreeMap<Time, u64>, newest: Time, old: u64, new: u64) {
+    for slice in (0..70).filter_map(|age| newest.checked_sub(age)) {
+        let share = |calls: u64| calls / 70 + if slice == newest { calls % 70 } else { 0 };
+        let count = counts.entry(slice).or_default();
+        *count = count.saturating_sub(share(old)) + share(new);
     }
 }
 

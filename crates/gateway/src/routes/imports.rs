@@ -66,7 +66,11 @@ pub async fn end(
 #[utoipa::path(get, path = "/v1/imports/times", tag = "Writes",
     responses((status = OK, description = "As of all that was logged", body = ImportTimes)),
 )]
-pub async fn times(State(cluster): State<Arc<Cluster>>) -> Result<Json<ImportTimes>, Refusal> {
+pub async fn times(
+    State(cluster): State<Arc<Cluster>>,
+    State(writes): State<Arc<Writes>>,
+) -> Result<Json<ImportTimes>, Refusal> {
+    writes.take_census().await?;
     Ok(Json(ImportTimes { counts: stream_counts(&cluster).await? }))
 }
 

@@ -94,6 +94,7 @@ pub async fn updates(
     let demand = write.demand();
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
     ensure_in_graph(&cluster, &pins, &caller.account, &doubts).await?;
+    writes.take_census().await?;
     dates.admit(&cluster).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let admitted = writes.admit(&caller, kind, write).await?;
@@ -180,6 +181,7 @@ pub async fn log_chunk(
     let (chunk, ends, call_records, times) =
         offload(move || describe(chunk, &object, clock, sketch_key, window)).await??;
     let dating = dating(&cluster, clock, true);
+    writes.take_census().await?;
     if let Some((times, dating)) = times.zip(dating).filter(|_| !trust_times) {
         ensure_timely(&cluster, &chunk, times, dating).await?;
     }

@@ -151,7 +151,7 @@ pub async fn stream_counts(cluster: &Cluster) -> Result<StreamCounts, Refusal> {
     Ok(cluster.reader(LEADER_LIMIT).await?.stream_counts(end, LEADER_LIMIT).await?)
 }
 
-fn stream_time(cluster: &Cluster) -> StreamTime {
+pub(super) fn stream_time(cluster: &Cluster) -> StreamTime {
     cluster.latest().map(|latest| latest.value.stream_time).unwrap_or_default()
 }
 

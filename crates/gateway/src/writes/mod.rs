@@ -5,6 +5,7 @@
 //! An [order](Writes::admit_order) is spared the backlog, and pays more of the allowance.
 
 mod admission;
+mod census;
 mod dating;
 mod declared;
 mod grants;
@@ -17,6 +18,7 @@ mod open_bug;
 mod reserved;
 mod unlogged;
 
+use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -58,6 +60,9 @@ use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::status::metrics::Metrics;
 use crate::status::timeline::Timeline;
+
+/// How often a gateway looks whether calls wait for a [census].
+const CENSUS_POLL: Duration = Duration::from_secs(1);
 
 /// A record that a caller wants logged, with all that the budgets need to know of it.
 pub struct Write {
@@ -318,6 +323,23 @@ impl Writes {
         let time_max = present.saturating_add(clock_lead_max(window));
         let dating = Dating { time_max, basis: TimeBasis::Present, sender: Sender::Operator };
         self.append_unbudgeted(Record::Advance(0).encode_dated(None, Some(dating))).await.map(Some)
+    }
+
+    /// Logs a [census] if one is due. It is to come before anything whose dates are judged.
+    pub async fn take_census(&self) -> Result<(), Refusal> {
+        let Some(census) = census::due(&self.cluster).await else { return Ok(()) };
+        self.cluster.ensure_running()?;
+        self.append_unbudgeted(Record::Advance(0).encode_dated(None, Some(census))).await.map(drop)
+    }
+
+    /// The same for calls that came before a census could be taken.
+    pub async fn keep_taking_census(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(CENSUS_POLL).await;
+            if census::is_awaited(&self.cluster) {
+                drop(self.take_census().await);
+            }
+        }
     }
 
     async fn append_unbudgeted(&self, record: Bytes) -> Result<Position, Refusal> {

@@ -38,6 +38,8 @@ pub struct StreamTime {
     pub reach: Time,
     /// On how many calls it rests.
     pub counted: u64,
+    /// Whether a gateway is to log a [census](tidewater_model::Sender::Census).
+    pub needs_census: bool,
     /// The calls that are too far ahead of it to count yet.
     pub waiting: Option<Waiting>,
     /// The record at which it leapt and ended much of the graph, while the graph from before is to be kept.

@@ -17,14 +17,15 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewater_graph::Checked;
 use tidewater_model::leap::{
-    Count, ENDED_CALLS_PER_CALL, Leap, LeapState, Rule, Support, WAITING_CALLS_MAX, slice_length, stride,
+    Count, ENDED_CALLS_PER_CALL, Estimate, Leap, LeapState, Rule, SLICES_PER_WINDOW, Support, WAITING_CALLS_MAX,
+    slice_length, stride,
 };
 use tidewater_model::{Change, Dating, Edge, Fields, Position, Sender, Time, TimeBasis, VertexId, clock_lead_max};
 use tidewater_protocol::results::Waiting;
 use tidewater_protocol::sources::Sources;
 
 use self::arrivals::Arrivals;
-use self::recent_calls::RecentCalls;
+use self::recent_calls::{RING_SLICES, RecentCalls, shares};
 use self::waiting_calls::WaitingCalls;
 
 /// However short the window, the graph from before a leap is kept for so many seconds of real time.
@@ -35,6 +36,15 @@ const BELIEVED_SLICES_MIN: usize = 20;
 
 /// However short the window, a stream that is this many seconds behind is at the present.
 const LIVE_LAG_MIN: Time = 60;
+
+/// More calls than this could hold no leap back.
+const UNDATED_CALLS_MAX: u64 = WAITING_CALLS_MAX * ENDED_CALLS_PER_CALL;
+
+/// A census takes an edge for at most so many calls. A steady stream can pay for a hundred times its own.
+const CALLS_PER_EDGE: u64 = 4;
+
+/// A few edges may hold many calls, so a census leaves enough in each slice to hold a lone wrong date back.
+const CENSUS_CALLS_MIN: u64 = 2 * SLICES_PER_WINDOW as u64;
 
 /// What the rule remembers of the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,7 +57,8 @@ pub(super) struct LeapGuard {
     kept_leap: Option<Leap>,
     /// `None` while the [`released`] rule holds.
     arrivals: Option<Arrivals>,
-    /// See [`Support`] for these three.
+    /// See [`Support`] for these four.
+    estimate: Option<Estimate>,
     counted: u64,
     kept_since: Option<Time>,
     named_leap: Option<(Position, u64)>,
@@ -69,26 +80,62 @@ pub(super) struct Judge<'a> {
 }
 
 impl LeapGuard {
-    /// Begins at the log's first dated record. Earlier calls were not counted, so each id that has been seen is taken for
-    /// one, up to as many as can hold a leap back.
-    pub(super) fn new(window: Time, stream_time: Time, first: Sender, sources: &Sources) -> Self {
-        let (mut guard, slice) = (Self::default(), stream_time / slice_length(window));
-        let calls_max = WAITING_CALLS_MAX * ENDED_CALLS_PER_CALL;
-        if stream_time > 0 && first.is_released() {
-            guard.recent.add(slice, calls_max);
-        } else if stream_time > 0 {
-            let ids: u64 = sources.seen().map(|(_, run)| (run.end() - run.start()).min(calls_max) + 1).sum();
-            guard.recent.spread(slice, ids.min(calls_max));
+    /// Begins at the log's first dated record. The released rule takes all earlier calls to have been made at stream time.
+    pub(super) fn new(window: Time, stream_time: Time) -> Self {
+        let mut guard = Self::default();
+        if stream_time > 0 {
+            guard.recent.add(stream_time / slice_length(window), UNDATED_CALLS_MAX);
         }
         guard
     }
 
-    /// Leaves the released rule for good, unless this sender is released too. The calls so far count as in order.
-    pub(super) fn hear_from(&mut self, sender: Sender) {
-        if self.arrivals.is_none() && !sender.is_released() {
-            let support = Support { in_order_by_slice: self.recent.iter().collect(), ..Support::default() };
-            (self.arrivals, self.counted) = (Some(Arrivals::resume(&support)), self.recent.sum(..));
+    /// Leaves the released rule for good, and replaces its count of undated calls by an [`Estimate`]. The calls so far
+    /// count as in order.
+    pub(super) fn leave_released_rule(&mut self, window: Time, now: Time, sources: &Sources) {
+        if !self.has_released_rule() {
+            return;
         }
+        if let Some(newest) = self.slice_of_undated_calls(window, now) {
+            let ids: u64 = sources.seen().map(|(_, run)| (run.end() - run.start()).min(UNDATED_CALLS_MAX) + 1).sum();
+            let calls = ids.min(UNDATED_CALLS_MAX);
+            self.recent.remove(newest, UNDATED_CALLS_MAX);
+            self.recent.spread(newest, calls);
+            self.estimate = Some(Estimate { newest, calls });
+        }
+        let support = Support { in_order_by_slice: self.recent.iter().collect(), ..Support::default() };
+        (self.arrivals, self.counted) = (Some(Arrivals::resume(&support)), self.recent.sum(..));
+    }
+
+    /// A released checkpoint does not say where they were counted, so it is the oldest slice that has so many.
+    fn slice_of_undated_calls(&self, window: Time, now: Time) -> Option<Time> {
+        let oldest = (now / slice_length(window)).saturating_sub(RING_SLICES as Time - 1);
+        let full = self.recent.iter().filter(|&(slice, calls)| slice >= oldest && calls >= UNDATED_CALLS_MAX);
+        full.map(|(slice, _)| slice).min()
+    }
+
+    /// Whether calls may wait on account of an estimate that the graph's size has yet to bound.
+    pub(super) fn needs_census(&self, window: Time, now: Time) -> bool {
+        let will_estimate = || self.has_released_rule() && self.slice_of_undated_calls(window, now).is_some();
+        !self.is_live() && (self.estimate.is_some() || will_estimate())
+    }
+
+    /// Lowers the estimate to what a graph of so many edges is likely to hold.
+    pub(super) fn take_census(&mut self, edges: u32) {
+        let Some((Estimate { newest, calls }, arrivals)) = self.estimate.take().zip(self.arrivals.as_mut()) else {
+            return;
+        };
+        let bounded = calls.min((CALLS_PER_EDGE * u64::from(edges)).max(CENSUS_CALLS_MIN));
+        for ((slice, old), (_, new)) in shares(newest, calls).zip(shares(newest, bounded)) {
+            self.recent.remove(slice, old);
+            self.recent.add(slice, new);
+            arrivals.remove_in_order(slice, old);
+            arrivals.add_in_order(slice, new);
+        }
+        self.counted = self.counted.saturating_sub(calls - bounded);
+    }
+
+    pub(super) fn has_released_rule(&self) -> bool {
+        self.arrivals.is_none()
     }
 
     pub(super) fn is_live(&self) -> bool {
@@ -280,9 +327,10 @@ impl Judge<'_> {
 impl From<LeapState> for LeapGuard {
     fn from(state: LeapState) -> Self {
         let arrivals = state.support.as_ref().map(Arrivals::resume);
-        let Support { counted, kept_since, named_leap, .. } = state.support.unwrap_or_default();
+        let Support { estimate, counted, kept_since, named_leap, .. } = state.support.unwrap_or_default();
         let (is_live, kept_leap) = (Checked::new(state.is_live.into()), state.kept_leap);
-        let mut guard = Self { is_live, kept_leap, arrivals, counted, kept_since, named_leap, ..Self::default() };
+        let mut guard =
+            Self { is_live, kept_leap, arrivals, estimate, counted, kept_since, named_leap, ..Self::default() };
         state.calls_by_slice.into_iter().for_each(|(slice, calls)| guard.recent.add(slice, calls));
         state.waiting.into_iter().for_each(|(call, fields)| guard.waiting.push(call, fields));
         guard
@@ -291,13 +339,19 @@ impl From<LeapState> for LeapGuard {
 
 impl From<LeapGuard> for LeapState {
     fn from(guard: LeapGuard) -> Self {
-        let LeapGuard { counted, kept_since, named_leap, .. } = guard;
+        let LeapGuard { estimate, counted, kept_since, named_leap, .. } = guard;
         Self {
             is_live: guard.is_live(),
             calls_by_slice: guard.recent.iter().collect(),
             waiting: guard.waiting.iter().collect(),
             kept_leap: guard.kept_leap,
-            support: guard.arrivals.map(|arrivals| Support { counted, kept_since, named_leap, ..arrivals.save() }),
+            support: guard.arrivals.map(|arrivals| Support {
+                estimate,
+                counted,
+                kept_since,
+                named_leap,
+                ..arrivals.save()
+            }),
         }
     }
 }

@@ -163,6 +163,9 @@ impl Sequencer {
                 .zip(window)
                 .map_or(self.stream_time(), |(guard, window)| guard.reach(window, self.stream_time())),
             counted: guard.zip(window).map_or(0, |(guard, window)| guard.counted(window, self.stream_time())),
+            needs_census: window.is_some_and(|window| {
+                guard.map_or(self.stream_time() > 0, |guard| guard.needs_census(window, self.stream_time()))
+            }),
             named_leap: guard.and_then(LeapGuard::named_leap),
             waiting: guard.and_then(LeapGuard::waiting),
             kept_leap: guard.and_then(LeapGuard::kept_leap).map(|leap| leap.position),
@@ -179,10 +182,13 @@ impl Sequencer {
             counted: guard.counted(window, time),
             slices: guard.slices(),
         };
-        match &self.leap_guard {
-            Some(guard) => describe(guard),
-            None => describe(&LeapGuard::new(window, time, Sender::Importer, &self.sources)),
+        if let Some(guard) = self.leap_guard.as_ref().filter(|guard| !guard.has_released_rule()) {
+            return describe(guard);
         }
+        // The counts are those by which this build's first record will be judged.
+        let mut guard = self.leap_guard.clone().unwrap_or_else(|| LeapGuard::new(window, time));
+        guard.leave_released_rule(window, time, &self.sources);
+        describe(&guard)
     }
 
     pub(crate) fn advance(&mut self, time: Time) {
@@ -266,9 +272,13 @@ impl Sequencer {
         }
         let time_before = self.stream_time();
         if let Some((window, Dating { sender, .. })) = settings.window.zip(dating) {
-            self.leap_guard
-                .get_or_insert_with(|| LeapGuard::new(window, time_before, sender, &self.sources))
-                .hear_from(sender);
+            let guard = self.leap_guard.get_or_insert_with(|| LeapGuard::new(window, time_before));
+            if !sender.is_released() {
+                guard.leave_released_rule(window, time_before, &self.sources);
+            }
+            if let Sender::Census { edges } = sender {
+                guard.take_census(edges);
+            }
         }
         let mut admitted = None;
         match record {

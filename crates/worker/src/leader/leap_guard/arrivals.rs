@@ -83,6 +83,11 @@ impl Arrivals {
         *count = CrossChecked::new(count.get() + calls);
     }
 
+    pub(super) fn remove_in_order(&mut self, slice: Time, calls: u64) {
+        let left = self.in_order(slice).saturating_sub(calls);
+        self.in_order.insert(CrossChecked::new(slice.into()), CrossChecked::new(left));
+    }
+
     /// Drops the slices that the rule no longer reads, now that stream time is in `newest`.
     pub(super) fn forget_old(&mut self, newest: Time) {
         while self

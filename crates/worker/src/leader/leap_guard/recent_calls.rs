@@ -32,10 +32,14 @@ impl RecentCalls {
 
     /// Counts calls as if they were spread evenly over the window that ends in `newest`.
     pub(super) fn spread(&mut self, newest: Time, calls: u64) {
-        for slice in newest.saturating_sub(SLICES_PER_WINDOW - 1)..=newest {
-            self.add(slice, calls / u64::from(SLICES_PER_WINDOW));
+        shares(newest, calls).for_each(|(slice, share)| self.add(slice, share));
+    }
+
+    pub(super) fn remove(&mut self, slice: Time, calls: u64) {
+        let count = self.get(slice);
+        if count > 0 {
+            self.0[slice as usize % RING_SLICES] = Checked::new([slice.into(), count.saturating_sub(calls)]);
         }
-        self.add(newest, calls % u64::from(SLICES_PER_WINDOW));
     }
 
     pub(super) fn get(&self, slice: Time) -> u64 {
@@ -54,4 +58,11 @@ impl RecentCalls {
             .filter(|[_, calls]| *calls > 0)
             .map(|[slice, calls]| (slice as Time, calls))
     }
+}
+
+/// Each slice of the window that ends in `newest`, and its even share of so many calls. The newest has what is left over.
+pub(super) fn shares(newest: Time, calls: u64) -> impl Iterator<Item = (Time, u64)> {
+    let (share, rest) = (calls / u64::from(SLICES_PER_WINDOW), calls % u64::from(SLICES_PER_WINDOW));
+    let slices = newest.saturating_sub(SLICES_PER_WINDOW - 1)..=newest;
+    slices.map(move |slice| (slice, if slice == newest { share + rest } else { share }))
 }

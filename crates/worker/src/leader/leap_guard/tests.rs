@@ -189,23 +189,28 @@ fn a_thin_replay_goes_on_from_records_that_were_not_dated() {
 }
 
 #[test]
-#[should_panic = "the wrong date counts"]
-fn expected_failure_a_wrong_date_counts_where_an_earlier_build_put_all_undated_calls_at_stream_time() {
-    let mut log = Log::default();
-    log.send(None, (0..1000).flat_map(|step| calls(0..1, LAST_MONTH - step * 600)));
-    log.send(Some(Dating { sender: Sender::ReleasedWriter, ..WRITER }), calls(0..1, LAST_MONTH));
-    log.send(Some(WRITER), calls(0..1, LAST_MONTH + 6 * DAY));
-    assert_eq!(log.state().2, 1, "the wrong date counts");
-}
-
-#[test]
-#[should_panic = "punctual calls wait"]
-fn expected_failure_a_replay_stalls_after_hundreds_of_windows_of_undated_records() {
-    let hourly = |hours: Range<Time>| hours.flat_map(|hour| calls(0..1, PRESENT / 2 + hour * 3600));
-    let mut log = Log::default();
-    (0..5).for_each(|batch| log.send(None, hourly(batch * 10_000..(batch + 1) * 10_000)));
-    log.send(Some(WRITER), hourly(50_000..50_100));
-    assert_eq!(log.state().2, 0, "punctual calls wait");
+fn undated_calls_hold_back_a_wrong_date_and_no_punctual_call_whichever_builds_have_written_since() {
+    let released = Some(Dating { sender: Sender::ReleasedWriter, ..WRITER });
+    for (pause, undated, between, is_census_late) in
+        itertools::iproduct!([600, 3600, 6 * 3600], [1000, 30_000], [0, 1, 20], [false, true])
+    {
+        let scene = format!("{undated} and {between} calls, {pause} s apart, late census: {is_census_late}");
+        let time = |step: Time| PRESENT / 2 + step * pause;
+        let steady = |steps: Range<Time>| steps.flat_map(move |step| calls(0..1, time(step)));
+        let census = Some(Dating { sender: Sender::Census { edges: undated.min(WEEK / pause) }, ..WRITER });
+        let (mut log, upgrade) = (Log::default(), undated + between);
+        (0..undated).step_by(1000).for_each(|first| log.send(None, steady(first..first + 1000)));
+        (undated..upgrade).for_each(|step| log.send(released, steady(step..step + 1)));
+        if !is_census_late {
+            log.log(census, Record::Advance(0));
+        }
+        log.send(Some(WRITER), calls(0..1, time(upgrade) + 6 * DAY));
+        assert_eq!(log.state().2, 1, "the wrong date counts after {scene}");
+        log.send(Some(WRITER), steady(upgrade..upgrade + 2000));
+        log.log(census, Record::Advance(0));
+        assert_eq!(log.state().2, 0, "punctual calls wait after {scene}");
+        assert!(is_census_late || log.kept_leap().is_none(), "a leap is noted after {scene}");
+    }
 }
 
 #[test]
