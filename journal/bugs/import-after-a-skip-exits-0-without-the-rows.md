@@ -10,7 +10,7 @@ Finishing the import closed its ids, and a closed id passes for applied.
 
 ## Fix
 
-[Finishing closes no id now](import-after-a-skip-is-refused-for-ever.md). The fault remains where another file's importer has taken a silent one's turn, or an earlier release finished the import. Mending that needs a skip to record which ids it lost.
+[Finishing closes no id now](import-after-a-skip-is-refused-for-ever.md). Ids that others close were [mended later](import-after-a-skip-lacks-rows-under-closed-ids.md).
 
 ## Test
 

@@ -12,7 +12,7 @@ Reserved ids follow from the epoch and the position, and lost positions were use
 
 ## Fix
 
-The source's name also depends on the count of accepted losses, and a reservation during which that count rose gets 503. A gateway that has yet to read the skip when it answers can still give an id twice.
+The source's name also depends on the count of accepted losses, and a reservation during which that count rose gets 503. The count after the append is that of the witnesses who anchored it, so it holds for a gateway that has yet to read the skip too. That case was found by reading, and was not reproduced.
 
 ## Test
 

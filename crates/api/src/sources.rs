@@ -98,4 +98,12 @@ pub struct SourceStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub file: Option<tidewater_model::KnownFile>,
+    /// The first of that file's rows that a `skip` has lost under closed ids. Importing it again brings them back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub lost_rows: Option<std::ops::Range<u64>>,
+    /// What the feed of this partition has yet to read again after a `skip`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub read_again: Option<tidewater_model::ReadAgain>,
 }

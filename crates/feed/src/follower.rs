@@ -14,6 +14,7 @@ use rdkafka::consumer::{CommitMode, Consumer, StreamConsumer};
 use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
+use tidewater_model::ReadAgain;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
@@ -25,11 +26,12 @@ use crate::fingerprint::{Change, Fingerprint, find_change};
 use crate::group::{Group, Places};
 use crate::holes::{Finding, Holes};
 use crate::inserts::{Insert, write};
-use crate::kafka::{Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
+use crate::kafka::{RETRY_PAUSE, Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing, Standings};
 use crate::mapping::Flaw;
 use crate::probe::Probe;
 use crate::progress::Progress;
+use crate::rereading::first_calls;
 use crate::succession::Succession;
 use crate::topic::{Topic, TopicId};
 use crate::{CallFeed, Error, Figures};
@@ -197,6 +199,7 @@ impl<'a> Follower<'a> {
         self.ensure_none_replaced(&standings).await?;
         let mut places = TopicPartitionList::new();
         for (&partition, standing) in &standings {
+            self.read_again(partition, *standing).await?;
             places.add_partition_offset(topic, partition, Offset::Offset(standing.read_below.cast_signed()))?;
         }
         // Without partitions it may be waiting for some, and the library would take this for the answer.
@@ -210,6 +213,35 @@ impl<'a> Follower<'a> {
         }
         let start = |(partition, standing): (i32, Standing)| (partition, Progress::resuming(standing.into()));
         Ok(standings.into_iter().map(start).collect())
+    }
+
+    /// Sends the calls again that a skipped position may have held, as far as Kafka still has them.
+    async fn read_again(&self, partition: i32, standing: Standing) -> Result<(), Error> {
+        let Some(ReadAgain { skipped, mut from }) = standing.read_again else { return Ok(()) };
+        tracing::warn!(
+            "the cluster has skipped position {skipped}, so partition {partition} is read again from {from}"
+        );
+        let source = self.ledger.calls(partition);
+        while from < standing.read_below {
+            let (probe, offsets) = (Probe::new(&self.feed.kafka, &self.feed.topic)?, from..standing.read_below);
+            let (calls, next) =
+                first_calls(&probe, &self.topic, &self.feed.mapping, (partition, &source), offsets).await?;
+            if calls.is_empty() || self.is_of_this_topic(&probe.servers())? {
+                write(self.client, calls).await?;
+                from = next;
+            } else {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        }
+        self.ledger.note_read_again(partition, skipped).await
+    }
+
+    /// Whether what these brokers have served is known to be this very topic's. It fails if that is another's.
+    fn is_of_this_topic(&self, servers: &BTreeSet<i32>) -> Result<bool, Error> {
+        match self.topic.was_served_as(self.topic_id, servers) {
+            Some(false) => Err(made_anew(self.feed)),
+            answer => Ok(answer.is_some()),
+        }
     }
 
     /// Gives the partitions back, unless they must be read again: the cluster has lost calls, a gap is in doubt, or
@@ -235,7 +267,7 @@ impl<'a> Follower<'a> {
         });
         closed.await?;
         self.commit(partitions.iter());
-        Ok((!standings.values().any(Standing::has_skip_to_note)).then_some(partitions))
+        Ok((!standings.values().any(|it| it.has_skip_to_note() || it.read_again.is_some())).then_some(partitions))
     }
 
     async fn close(&self, partition: i32, progress: &mut Progress, standing: Standing) -> Result<(), Error> {
@@ -304,11 +336,9 @@ impl<'a> Follower<'a> {
         let noted = self.ledger.note_last_records(marks.collect());
         let servers = &BTreeSet::from_iter(served.iter().map(|it| it.broker));
         // The library goes on in a topic that was made anew, whose calls would be applied again under its new source.
-        let checked = async { Ok(self.topic.was_served_as(self.topic_id, servers)) };
-        match try_join(noted, checked).await?.1 {
-            Some(true) => {}
-            Some(false) => return Err(made_anew(self.feed)),
-            None => return Ok(false),
+        let checked = async { Ok(self.is_of_this_topic(servers)) };
+        if !try_join(noted, checked).await?.1? {
+            return Ok(false);
         }
         let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
         flawed.extend(write(self.client, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));

@@ -10,6 +10,7 @@
 //! | `kafka:NAME:PARTITION:void` | Between that record and here there was no other |
 //! | `kafka:NAME:PARTITION:term` | The highest is the epoch of the leader that wrote that record |
 //! | `kafka:NAME:PARTITION:skip` | An operator had the feed skip records up to here, and their ids are closed |
+//! | `kafka:NAME:PARTITION:redo` | The records that this skipped position of the log may have held have been read again |
 //! | `kafka:NAME:CLUSTER:fed` | It exists if a feed ran while the cluster had an identity that begins so |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
 //!
@@ -20,7 +21,7 @@ use std::ops::{Range, RangeInclusive};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, ClusterId, SourceStatus};
-use tidewater_model::{BATCH_UPDATES_MAX, Position, Source};
+use tidewater_model::{BATCH_UPDATES_MAX, Position, ReadAgain, Source};
 
 use crate::fingerprint::Fingerprint;
 use crate::topic::{Topic, TopicId};
@@ -56,6 +57,7 @@ pub(crate) struct Standing {
     pub leader_epoch: Option<u32>,
     /// `None` while a feed that kept no such mark may have left dead letters after the last record.
     pub skipped_below: Option<u64>,
+    pub read_again: Option<ReadAgain>,
 }
 
 pub(crate) type Standings = BTreeMap<i32, Standing>;
@@ -288,6 +290,7 @@ impl<'a> Ledger<'a> {
             seen_below: calls.and_then(|status| status.highest).map_or(0, |highest| highest.saturating_add(1)),
             leader_epoch: listed.get(&self.term_mark(partition)).and_then(|status| status.highest?.try_into().ok()),
             skipped_below: closed_below(self.skip_mark(partition)),
+            read_again: calls.and_then(|status| status.read_again),
         }
     }
 
@@ -346,6 +349,12 @@ impl<'a> Ledger<'a> {
         Ok(persist(|| self.client.close_runs(mark.clone(), &runs)).await.map(drop)?)
     }
 
+    /// Notes that a partition's calls have been sent again since this position was skipped.
+    pub async fn note_read_again(&self, partition: i32, skipped: Position) -> Result<(), Error> {
+        let mark = ReadAgain::mark_of(&self.calls(partition)).expect("it is as long as the longest name");
+        self.advance(mark, skipped..skipped + 1).await
+    }
+
     /// Notes that no record follows the last one below this offset. It must come before those ids are closed.
     pub async fn note_void(&self, partition: i32, below: u64) -> Result<(), Error> {
         self.close_below(self.void_mark(partition), below).await
@@ -400,7 +409,7 @@ impl<'a> Ledger<'a> {
 /// A topic of such a name would keep its own id among the ids of that partition, or of its mark.
 fn ends_like_a_partition(name: &str) -> bool {
     let unmarked =
-        [":read", ":lost", ":last", ":void", ":term", ":skip"].iter().find_map(|mark| name.strip_suffix(mark));
+        [":read", ":lost", ":last", ":void", ":term", ":skip", ":redo"].iter().find_map(|mark| name.strip_suffix(mark));
     unmarked.unwrap_or(name).rsplit_once(':').is_some_and(|(_, partition)| partition.parse::<u32>().is_ok())
 }
 

@@ -20,6 +20,7 @@ mod matches;
 mod probe;
 mod progress;
 mod recovery;
+mod rereading;
 mod succession;
 mod topic;
 mod walker;

@@ -198,6 +198,12 @@ impl RowSample {
 impl KnownFile {
     /// What the names of the sources that stand for files begin with.
     pub const SOURCE_PREFIX: &str = "import:";
+
+    /// The source under which a file's rows are sent again, by their numbers, if they were lost and their ids are closed.
+    pub fn source_of_lost_rows(file: &Source) -> Option<Source> {
+        Source::new(format!("lost:{file}")).ok()
+    }
+
     /// The longest name.
     pub const NAME_BYTES_MAX: usize = 100;
     /// The most versions that are kept of one file.

@@ -90,6 +90,12 @@ impl Writer {
         self.0.updates.log.witnessed_ends().await
     }
 
+    /// How many losses of the update log had been accepted by the time of the last acknowledged append, or later.
+    pub fn losses_accepted(&self) -> usize {
+        let witnessed = self.0.updates.log.last_write().map_or(0, |anchors| anchors.losses_accepted);
+        witnessed.max(self.0.control.read(|state| state.lost_writes().accepted_count()))
+    }
+
     /// Fails if the witnesses have said that this gateway's logs are not the cluster's.
     pub fn ensure_not_foreign(&self) -> Result<(), UnverifiedLogs> {
         if self.0.updates.log.is_foreign() { Err(UnverifiedLogs::Foreign) } else { Ok(()) }

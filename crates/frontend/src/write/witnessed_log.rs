@@ -207,7 +207,7 @@ impl WitnessedLog {
         }
     }
 
-    fn last_write(&self) -> Option<Anchors> {
+    pub(super) fn last_write(&self) -> Option<Anchors> {
         self.control.read(|state| self.known.with(|known| known.last_write.anchors(state)))
     }
 

@@ -38,15 +38,20 @@ pub async fn list(
     let (position, reports) =
         cluster.reader(LEADER_LIMIT).await?.sources(page, min_cutoff.max(end), LEADER_LIMIT).await?;
     let next = reports.get(PAGE_SOURCES - 1).map(|last| last.source.clone());
-    let describe = |SourceReport { source, owner, lowest_open, highest, gaps, repeats, file, .. }| SourceStatus {
-        source,
-        owner: owner.as_deref().map(Into::into),
-        lowest_open,
-        highest,
-        gaps,
-        repeats,
-        file: file.map(Arc::unwrap_or_clone),
-    };
+    let describe =
+        |SourceReport { source, owner, lowest_open, highest, gaps, repeats, file, lost_rows, read_again, .. }| {
+            SourceStatus {
+                source,
+                owner: owner.as_deref().map(Into::into),
+                lowest_open,
+                highest,
+                gaps,
+                repeats,
+                file: file.map(Arc::unwrap_or_clone),
+                lost_rows,
+                read_again,
+            }
+        };
     Ok(Json(SourceList { position, sources: reports.into_iter().map(describe).collect(), next }))
 }
 
@@ -105,7 +110,8 @@ pub async fn reserve(
     let intent = Intent::new(caller.name.as_deref(), [(&source, u64::MAX..=u64::MAX)]);
     let logged =
         change_source(&writes, &caller, intent, SourceChange::Reserve { source: source.clone(), count }).await?;
-    if cluster.losses_accepted() != losses {
+    // The witnesses that anchored it may know of a loss that this gateway has yet to read of.
+    if cluster.writer(LEADER_LIMIT).await?.losses_accepted() != losses {
         return Err(Refusal::unavailable("the update log has lost writes meanwhile"));
     }
     Ok(Json(ReservedIds { source, first_seq: reserved_ids(logged.position, count).start }))

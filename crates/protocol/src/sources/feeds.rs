@@ -11,7 +11,7 @@ use tidewater_model::{Record, Source};
 
 const MARKS: [&str; 4] = [":read", ":last", ":void", ":lost"];
 /// Only gateways keep other writers off these, since a stored log may have records that use such names.
-const ADMITTED_MARKS: [&str; 3] = [":term", ":skip", ":fed"];
+const ADMITTED_MARKS: [&str; 4] = [":term", ":skip", ":fed", ":redo"];
 /// A feed closes the first before it looks for used ids, and the second when it has found none.
 const SIGNS: [&str; 2] = [":0:lost", ":0:read"];
 
@@ -39,6 +39,11 @@ impl AnnouncedFeeds {
 /// The `kafka:NAME` of the topic whose sign this is, if it is one.
 pub(super) fn topic_of_sign(source: &Source) -> Option<&str> {
     SIGNS.iter().find_map(|sign| source.as_str().strip_suffix(sign)).filter(|topic| topic.starts_with("kafka:"))
+}
+
+/// The source of a partition's calls, if this is the mark that says how far that has been read.
+pub(super) fn partition_of_read_mark(mark: &Source) -> Option<Source> {
+    Source::new(mark.as_str().strip_suffix(":read").filter(|name| name.starts_with("kafka:"))?).ok()
 }
 
 /// The sources of which one exists if this one is a feed's. They can be of two topics, since a topic's name may itself

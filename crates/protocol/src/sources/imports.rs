@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Import, KnownFile, Position, Source, Time};
+use tidewater_model::{Import, KnownFile, Position, RowClaim, Source, Time};
 
 use crate::limits::sources_imports::OPEN_MAX;
 
@@ -79,7 +79,7 @@ impl Imports {
 
     /// Does nothing if any file has changed since `based_on`, because the importer has not compared its own with that.
     pub(super) fn note_files(&mut self, position: Position, based_on: Position, files: Vec<(Source, KnownFile)>) {
-        if based_on < self.files_changed_at {
+        if !self.is_unchanged_since(based_on) {
             return;
         }
         self.files_changed_at = position;
@@ -95,14 +95,20 @@ impl Imports {
         }
     }
 
-    /// Takes note that a source's ids are about to be closed below `below`. Its file's rows must not pass for applied.
-    pub(super) fn note_closing(&mut self, position: Position, source: &Source, lowest_open: Option<u64>, below: u64) {
-        if let Some(lowest_open) = lowest_open.filter(|&lowest_open| lowest_open < below)
-            && let Some(claim) = self.files.get_mut(source).and_then(|file| Arc::make_mut(file).claim.as_mut())
-        {
-            claim.revoke(lowest_open, below);
+    /// Gives up the claim to the rows that have these ids, which are about to be closed.
+    pub(super) fn revoke(&mut self, position: Position, source: &Source, first: u64, below: u64) {
+        if let Some(claim) = self.files.get_mut(source).and_then(|file| Arc::make_mut(file).claim.as_mut()) {
+            claim.revoke(first, below);
             self.files_changed_at = position;
         }
+    }
+
+    pub(super) fn is_unchanged_since(&self, position: Position) -> bool {
+        position >= self.files_changed_at
+    }
+
+    pub(super) fn claim(&self, source: &Source) -> Option<&RowClaim> {
+        self.files.get(source)?.claim.as_ref()
     }
 
     pub(super) fn file(&self, source: &Source) -> Option<Arc<KnownFile>> {
@@ -112,9 +118,10 @@ impl Imports {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_model::{FileSamples, RowClaim};
+    use tidewater_model::{FileSamples, SourceChange};
 
     use super::*;
+    use crate::sources::Sources;
 
     fn source(number: u64) -> Source {
         Source::new(number.to_string()).unwrap()
@@ -170,18 +177,18 @@ mod tests {
 
     #[test]
     fn closing_a_files_ids_revokes_its_claim_to_the_rows_that_are_not_applied() {
-        let mut imports = Imports::default();
-        let claim = |imports: &Imports| {
-            imports.file(&source(1)).unwrap().claim.as_ref().map(|claim| (claim.rows, claim.seq_offset)).unwrap()
-        };
-        imports.note_files(5, 4, file(1));
-        imports.note_closing(6, &source(1), Some(30), 1_000);
-        assert_eq!(claim(&imports), (30, 970));
+        let mut sources = Sources::default();
+        let claim = |sources: &Sources| sources.imports().claim(&source(1)).map(|it| (it.rows, it.seq_offset)).unwrap();
+        let closing = || SourceChange::Close { source: source(1), below: 1_000 };
+        sources.apply(5, SourceChange::Files { based_on: 4, files: file(1) });
+        sources.admit(&source(1), 0..=29);
+        sources.apply(6, closing());
+        assert_eq!(claim(&sources), (30, 970));
         // An importer that has not seen the closing cannot claim more, and the closing may come twice.
-        imports.note_files(7, 5, file(1));
-        imports.note_closing(8, &source(1), Some(1_000), 1_000);
-        assert_eq!(claim(&imports), (30, 970));
-        imports.note_files(9, 6, file(2));
-        assert!(imports.file(&source(2)).is_some());
+        sources.apply(7, SourceChange::Files { based_on: 5, files: file(1) });
+        sources.apply(8, closing());
+        assert_eq!(claim(&sources), (30, 970));
+        sources.apply(9, SourceChange::Files { based_on: 6, files: file(2) });
+        assert!(sources.imports().file(&source(2)).is_some());
     }
 }

@@ -5,6 +5,7 @@
 
 mod feeds;
 mod imports;
+mod losses;
 mod name;
 mod owner_history;
 mod seen;
@@ -14,14 +15,15 @@ mod tests;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, Record, Source, SourceChange, reserved_ids};
+use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, ReadAgain, Record, Source, SourceChange, reserved_ids};
 
-use self::feeds::{AnnouncedFeeds, signs_of_a_feed, topic_of_sign};
+use self::feeds::{AnnouncedFeeds, partition_of_read_mark, signs_of_a_feed, topic_of_sign};
 pub use self::imports::{Imports, OpenImport};
+pub use self::losses::Losses;
 use self::name::Name;
 use self::owner_history::OwnerHistory;
 use self::seen::Seen;
@@ -91,6 +93,10 @@ pub struct SourceReport {
     pub repeats: u64,
     /// The file that it stands for, if an importer has said so.
     pub file: Option<Arc<KnownFile>>,
+    /// The first of that file's rows that were lost under ids which are closed.
+    pub lost_rows: Option<Range<u64>>,
+    /// What the feed of this partition has yet to read again.
+    pub read_again: Option<ReadAgain>,
 }
 
 /// A page of the list of sources, which is in the order of their names.
@@ -121,6 +127,9 @@ pub struct Sources {
     imports: Imports,
     owner_history: OwnerHistory,
     feeds: AnnouncedFeeds,
+    /// A checkpoint has these at its end, where an earlier build's has nothing.
+    #[serde(skip)]
+    losses: Losses,
 }
 
 /// What one token has.
@@ -197,8 +206,7 @@ impl Sources {
     pub fn apply(&mut self, position: Position, change: SourceChange) {
         match change {
             SourceChange::Close { source, below } => {
-                let lowest_open = self.entries.get(&source).and_then(|entry| entry.seen.lowest_open());
-                self.imports.note_closing(position, &source, lowest_open, below);
+                self.revoke_claim(position, &source, below);
                 self.edit(&source, |entry| below.checked_sub(1).map(|last| entry.seen.insert(0..=last)));
                 self.feeds.note_closing(&source);
             }
@@ -233,9 +241,47 @@ impl Sources {
             SourceChange::EndImport { began } => self.imports.end(began),
             SourceChange::Files { based_on, files } => {
                 files.iter().for_each(|(source, _)| self.give(source, None));
+                for (source, file) in files.iter().filter(|_| self.imports.is_unchanged_since(based_on)) {
+                    if let Some((old, new)) = self.imports.claim(source).zip(file.claim.as_ref()) {
+                        self.losses.note_claim(source, old, new);
+                    }
+                }
                 self.imports.note_files(position, based_on, files);
             }
         }
+    }
+
+    /// Keeps a file's rows from passing for applied, now that its ids are about to be closed.
+    fn revoke_claim(&mut self, position: Position, source: &Source, below: u64) {
+        if let Some((claim, Entry { seen, .. })) = self.imports.claim(source).zip(self.entries.get(source))
+            && let Some(lowest_open) = seen.lowest_open().filter(|&lowest_open| lowest_open < below)
+        {
+            let applied_below = self.losses.note_closing(source, claim, seen, lowest_open..below);
+            self.imports.revoke(position, source, applied_below, below);
+        }
+    }
+
+    /// Takes note that this position was skipped, and may have held a feed's calls.
+    pub fn note_skipped_updates(&mut self, position: Position) {
+        for (mark, Entry { seen, .. }) in &self.entries {
+            if let Some(partition) = partition_of_read_mark(mark.get()) {
+                self.losses.note_skip(partition, position, seen.lowest_open().unwrap_or(u64::MAX));
+            }
+        }
+    }
+
+    /// What a checkpoint must store besides the sources themselves.
+    pub fn losses(&self) -> &Losses {
+        &self.losses
+    }
+
+    /// Takes that in again.
+    pub fn restore_losses(&mut self, losses: Losses) {
+        self.losses = losses;
+    }
+
+    fn seen_of(&self, source: Option<Source>) -> &Seen {
+        source.and_then(|source| self.entries.get(&source)).map_or(&Seen::Nothing, |entry| &entry.seen)
     }
 
     /// The open imports, and the files that have been imported.
@@ -288,6 +334,8 @@ impl Sources {
                 gaps: seen.gaps(),
                 repeats,
                 file,
+                lost_rows: self.losses.rows(source, || self.seen_of(KnownFile::source_of_lost_rows(source))),
+                read_again: self.losses.reading(source, || self.seen_of(ReadAgain::mark_of(source))),
             }
         });
         reports.take(*limit).collect()

@@ -1,6 +1,7 @@
 //! `tidewater feed`, between a real cluster and a real Kafka.
 
 mod histories;
+mod losses;
 mod neighbours;
 mod odd_records;
 mod remedies;

@@ -21,7 +21,7 @@ fn call(source: &str, src: u64) -> Record {
     Record::Batch(Batch::numbered(Source::new(source).unwrap(), 0, [insert(src, src + 1, 1, 50)]))
 }
 
-async fn await_halt(cluster: &Cluster, position: Position) {
+pub async fn await_halt(cluster: &Cluster, position: Position) {
     let (began, words) = (Instant::now(), format!("position {position} of the update log cannot be read"));
     while !get(cluster, "/readyz").await.text().contains(&words) {
         assert!(began.elapsed() < PATIENCE, "it does not halt");

@@ -191,10 +191,9 @@ async fn a_file_that_left_rows_out_brings_back_what_a_skip_has_lost() {
     import_again_after_a_skip(false).await;
 }
 
-/// Another importer closes the ids of one that is silent, and a closed id passes for applied.
+/// Another importer closes the ids of one that is silent.
 #[tokio::test]
-#[should_panic(expected = "the lost call is back")]
-async fn open_bug_a_file_whose_ids_were_closed_brings_back_what_a_skip_has_lost() {
+async fn a_file_whose_ids_were_closed_brings_back_what_a_skip_has_lost() {
     import_again_after_a_skip(true).await;
 }
 

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::leap::{LeapState, StreamCounts};
@@ -15,7 +15,7 @@ use tidewater_protocol::log_mismatch::running_checksum;
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::settings::Settings;
-use tidewater_protocol::sources::{OpenImport, Sources};
+use tidewater_protocol::sources::{Losses, OpenImport, Sources};
 
 use super::leap_guard::LeapGuard;
 use super::read_ahead::Logged;
@@ -79,6 +79,7 @@ fn is_among(runs: &[RangeInclusive<u64>], seq: u64) -> bool {
 
 /// How far the log has been applied, and what must be remembered of it. It is part of every checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Sequencer {
     position: CrossChecked,
     /// Of the record at `position`, and of all records up to it.
@@ -97,12 +98,30 @@ pub struct Sequencer {
     leap_guard: Option<LeapGuard>,
 }
 
+/// The layout of a checkpoint's object. What was added after a release comes last.
+#[derive(Serialize, Deserialize)]
+struct Stored(#[serde(with = "Sequencer")] Sequencer, Option<Losses>);
+
+impl Serialize for Sequencer {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Stored(self.clone(), Some(self.sources.losses().clone())).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Sequencer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Stored(mut sequencer, losses) = Stored::deserialize(deserializer)?;
+        Arc::make_mut(&mut sequencer.sources).restore_losses(losses.unwrap_or_default());
+        Ok(sequencer)
+    }
+}
+
 impl Sequencer {
     /// Reads the contents of a checkpoint's object.
     pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
-        // Version 7 ends before the leap guard, and version 8 before that guard's last field. This byte says `None` for
-        // either, and is otherwise left unread.
-        bytes.push(0);
+        // Version 7 ends before the leap guard, and version 8 before that guard's last field. These bytes say `None` for
+        // either, and for the losses, and are otherwise left unread.
+        bytes.extend([0, 0]);
         take(&mut &*bytes)
     }
 
@@ -286,6 +305,9 @@ impl Sequencer {
             Record::Bulk(mut chunk) => admitted = Some(std::mem::take(&mut chunk.slices)).zip(self.admit_chunk(chunk)),
             Record::Source(change) => self.change_source(change),
             Record::Advance(time) => self.advance(time),
+            Record::Omitted(omission) if omission.may_lose_updates => {
+                Arc::make_mut(&mut self.sources).note_skipped_updates(self.position.get());
+            }
             Record::Omitted(_) | Record::Meeting | Record::Restored => {}
         }
         let (time, position) = (self.stream_time(), self.position());

@@ -4,6 +4,7 @@
 //! of the latest one. Any other is a new file, whose rows are compared with those of the rest.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
@@ -27,6 +28,8 @@ pub struct Entry {
     pub applied: u64,
     /// Whether later ones are too, which happens only if an operator has skipped a record or closed some ids.
     pub has_gaps: bool,
+    /// If the rows from `applied` on were lost under ids that are closed, where those end.
+    pub lost_below: Option<u64>,
 }
 
 /// A file of this import, with its source.
@@ -86,6 +89,19 @@ impl Target {
         self.file.summary().rows
     }
 
+    /// The claimed rows that are to be sent next.
+    pub fn unsent_rows(&self) -> Range<u64> {
+        self.entry.applied..self.entry.lost_below.unwrap_or(self.entry.claimed()).min(self.rows())
+    }
+
+    /// The id under which the first of those is sent.
+    pub fn first_unsent_id(&self) -> (Source, u64) {
+        match self.entry.lost_below.and(KnownFile::source_of_lost_rows(&self.source)) {
+            Some(source) => (source, self.entry.applied),
+            None => (self.source.clone(), self.entry.applied + self.entry.seq_offset()),
+        }
+    }
+
     pub fn has_unclaimed_rows(&self) -> bool {
         self.entry.claimed() < self.rows()
     }
@@ -107,11 +123,15 @@ impl KnownFiles {
     /// Those whose sources begin with `prefix`.
     pub async fn read_under(client: &Client, prefix: Source, min_cutoff: Position) -> Result<Self> {
         let (position, sources) = client.sources_as_of(Some(prefix), min_cutoff).await?;
-        let entries = sources.into_iter().filter_map(|SourceStatus { source, file, lowest_open, gaps, .. }| {
-            let mut entry = Entry { file: file?, applied: 0, has_gaps: gaps > 0 };
-            entry.applied = lowest_open.unwrap_or(u64::MAX).saturating_sub(entry.seq_offset()).min(entry.claimed());
-            Some((source, entry))
-        });
+        let entries =
+            sources.into_iter().filter_map(|SourceStatus { source, file, lowest_open, gaps, lost_rows, .. }| {
+                let mut entry = Entry { file: file?, applied: 0, has_gaps: gaps > 0, lost_below: None };
+                entry.applied = lowest_open.unwrap_or(u64::MAX).saturating_sub(entry.seq_offset()).min(entry.claimed());
+                if let Some(lost) = lost_rows.filter(|lost| lost.start < entry.applied) {
+                    entry = Entry { applied: lost.start, has_gaps: true, lost_below: Some(lost.end), ..entry };
+                }
+                Some((source, entry))
+            });
         Ok(Self { position, entries: entries.collect() })
     }
 
@@ -201,7 +221,7 @@ fn add_version(
             "{}: its source, {source}, stands for another file",
             file.path().display()
         );
-        entries.insert(source.clone(), Entry { file: described, applied: 0, has_gaps: false });
+        entries.insert(source.clone(), Entry { file: described, applied: 0, has_gaps: false, lost_below: None });
         return Ok(source);
     };
     let entry = entries.get_mut(source).expect("every version is of an entry");

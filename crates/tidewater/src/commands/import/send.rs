@@ -112,17 +112,18 @@ pub async fn resend(
     outbox: &mut Outbox,
 ) -> Result<()> {
     let (client, Target { file, source, entry }) = (client.clone(), target.clone());
+    let (unsent, (sent_as, first_seq)) = (target.unsent_rows(), target.first_unsent_id());
     let (sender, mut blocks) = mpsc::channel(1);
     let reading = spawn_blocking(move || {
-        let block_from = |first_seq| Block { source: source.clone(), first_seq, calls: Inserts::default() };
-        let (mut block, mut sent) = (block_from(entry.applied + entry.seq_offset()), 0);
+        let block_from = |first_seq| Block { source: sent_as.clone(), first_seq, calls: Inserts::default() };
+        let (mut block, mut sent) = (block_from(first_seq), 0);
         let deliver = |block: &mut Block, sent: &mut u64| {
             let next = block_from(block.first_seq + block.calls.edges.len() as u64);
             sender.blocking_send((std::mem::replace(block, next), std::mem::take(sent))).ok().context(STOPPED)
         };
         let mut sent_rows = SentRows::default();
         file.read_batches(|batch| {
-            for row in batch.iter().filter(|row| (entry.applied..entry.claimed()).contains(&row.number)) {
+            for row in batch.iter().filter(|row| unsent.contains(&row.number)) {
                 if (row.number == entry.applied || row.number.is_multiple_of(IndexRun::ROWS))
                     && let Some(&run) = entry.file.runs().get((row.number / IndexRun::ROWS) as usize)
                 {

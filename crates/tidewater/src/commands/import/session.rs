@@ -122,7 +122,7 @@ impl Session {
         // A shorter version of another file would pass for a new one, once the cluster had forgotten it.
         self.files = targets.iter().map(|target| target.file.clone()).collect();
 
-        let is_unfinished = |target: &&Target| target.entry.applied < target.entry.claimed().min(target.rows());
+        let is_unfinished = |target: &&Target| !target.unsent_rows().is_empty();
         let unfinished = Vec::from_iter(targets.iter().filter(is_unfinished).cloned());
         if !unfinished.is_empty() {
             return self.finish_claimed(&unfinished).await.map(|()| false);
@@ -179,7 +179,7 @@ impl Session {
                 return Ok(());
             }
         }
-        let rows = targets.iter().map(|target| target.entry.claimed().min(target.rows()) - target.entry.applied).sum();
+        let rows = targets.iter().map(Target::unsent_rows).map(|rows| rows.end - rows.start).sum();
         let Self { client, counts, .. } = self;
         let resend = async |mut outbox| {
             for target in targets {

@@ -47,7 +47,7 @@ fn import(known: &mut KnownFiles, text: &str) -> u64 {
     let new_rows = target.rows().saturating_sub(target.entry.claimed());
     let mut file = target.entry.file;
     file.claim.as_mut().unwrap().rows += new_rows;
-    known.entries.insert(target.source, Entry { applied: file.rows(), file, has_gaps: false });
+    known.entries.insert(target.source, Entry { applied: file.rows(), file, has_gaps: false, lost_below: None });
     new_rows
 }
 

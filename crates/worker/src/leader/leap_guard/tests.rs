@@ -173,7 +173,7 @@ fn a_graph_from_before_records_were_dated_is_guarded_too() {
     log.send(None, calls(0..1000, LAST_MONTH));
     let mut released_layout = Vec::new();
     append(&mut released_layout, &log.sequencer);
-    assert_eq!(released_layout.pop(), Some(0));
+    assert_eq!(released_layout.split_off(released_layout.len() - 4), [0, 1, 0, 0]);
     log.sequencer = Sequencer::decode(released_layout).unwrap();
     log.send(Some(WRITER), calls(0..1, PRESENT).chain(calls(0..1, LAST_MONTH + 6 * DAY)));
     assert_eq!(log.state(), (LAST_MONTH, 1000, 2));
@@ -222,7 +222,7 @@ fn an_earlier_builds_log_and_checkpoint_keep_their_rule_until_this_build_writes(
     log.send(released, week(start));
     let mut released_layout = Vec::new();
     append(&mut released_layout, &log.sequencer);
-    assert_eq!(released_layout.pop(), Some(0));
+    assert_eq!(released_layout.split_off(released_layout.len() - 4), [0, 1, 0, 0]);
     log.sequencer = Sequencer::decode(released_layout).unwrap();
     log.send(released, scattered(start).chain(scattered(start)));
     assert_eq!((log.state(), log.kept_leap()), ((start + 11 * DAY, 7200, 0), None));
