@@ -22,4 +22,4 @@ At first a feed renewed its own notes only after it had got its partitions. The 
 
 ## Cost
 
-A trial in production's group stops once in the same way. Nothing guards a skip that an earlier release made, or whose group Kafka has forgotten or another cluster's feed holds.
+A trial in production's group stops once in the same way. Nothing guards a skip that an earlier release made, or whose group Kafka has forgotten or another cluster's feed holds. An earlier release kept the skipped offset only in the log that the restore replaces, so nothing is left that tells skipped records from those that the backup lacks.

@@ -25,12 +25,13 @@ use crate::figures::unix_time;
 use crate::fingerprint::{Change, Fingerprint, find_change};
 use crate::group::{Group, Places};
 use crate::holes::{Finding, Holes};
-use crate::inserts::{Insert, write};
+use crate::inserts::write;
 use crate::kafka::{RETRY_PAUSE, Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing, Standings};
 use crate::mapping::Flaw;
 use crate::probe::Probe;
 use crate::progress::Progress;
+use crate::record_ids::RecordIds;
 use crate::rereading::first_calls;
 use crate::succession::Succession;
 use crate::topic::{Topic, TopicId};
@@ -58,6 +59,7 @@ pub(crate) struct Follower<'a> {
     topic: Topic,
     topic_id: TopicId,
     holes: Holes<'a>,
+    ids: RecordIds<'a>,
     /// How many partitions the topic had when the feed started. More may be added.
     claimed: i32,
     group: Group<'a>,
@@ -88,6 +90,7 @@ impl<'a> Follower<'a> {
             return Err(made_anew(feed));
         }
         let joined = group.choose(&places(&ledger, &topic, claimed).await?).await?;
+        let ids = RecordIds::find(feed, &ledger, topic_id, claimed).await?;
         let (notifier, rebalances) = watch::channel(());
         let consumer = feed.kafka.consumer(&joined, Rebalances(notifier))?;
         Ok(Self {
@@ -99,6 +102,7 @@ impl<'a> Follower<'a> {
             topic,
             topic_id,
             holes,
+            ids,
             claimed,
             group,
             joined,
@@ -187,11 +191,12 @@ impl<'a> Follower<'a> {
         // The topic may have been made anew while those were asked for.
         self.ensure_same_topic().await?;
         let mut losses = Vec::new();
-        for ((&partition, &Standing { read_below, .. }), offsets) in standings.iter().zip(kept) {
+        for ((&partition, &standing @ Standing { read_below, .. }), offsets) in standings.iter().zip(kept) {
             if read_below > offsets.end {
                 return Err(self.cut_short(partition, offsets.end, read_below).await?);
             }
             if read_below < offsets.start {
+                self.ledger.note_deleted(partition, standing, offsets.start).await?;
                 losses.push((partition, read_below, offsets.start));
             }
         }
@@ -224,8 +229,7 @@ impl<'a> Follower<'a> {
         let source = self.ledger.calls(partition);
         while from < standing.read_below {
             let (probe, offsets) = (Probe::new(&self.feed.kafka, &self.feed.topic)?, from..standing.read_below);
-            let (calls, next) =
-                first_calls(&probe, &self.topic, &self.feed.mapping, (partition, &source), offsets).await?;
+            let (calls, next) = first_calls(&probe, &self.topic, &self.ids, (partition, &source), offsets).await?;
             if calls.is_empty() || self.is_of_this_topic(&probe.servers())? {
                 write(self.client, calls).await?;
                 from = next;
@@ -322,10 +326,8 @@ impl<'a> Follower<'a> {
                 return Err(self.cut_short(partition, offset, progress.read_below()).await?);
             }
             progress.note_record(offset);
-            match self.feed.mapping.call(record.payload().unwrap_or_default(), record.timestamp().to_millis()) {
-                Ok((call, fields)) => {
-                    inserts.push(Insert { source: sources[&partition].clone(), offset, call, fields, origin: record })
-                }
+            match self.ids.insert(record, &sources[&partition], record) {
+                Ok(insert) => inserts.push(insert),
                 Err(flaw) => flawed.push((record, flaw)),
             }
         }
@@ -456,7 +458,8 @@ impl<'a> Follower<'a> {
             format!("\n  tidewater sources close {mark} --below {oldest}    # offsets {needed} to {}", oldest - 1)
         });
         Err(Error::Stuck(format!(
-            "Kafka has deleted records of {} that the cluster lacks. To go on without their calls, run:{}",
+            "Kafka has deleted records of {} that the cluster lacks. Use --recover first on any dead letters of theirs. \
+             To go on without their calls, run:{}",
             self.feed.topic,
             String::from_iter(remedies)
         )))

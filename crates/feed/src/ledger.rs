@@ -10,6 +10,7 @@
 //! | `kafka:NAME:PARTITION:void` | Between that record and here there was no other |
 //! | `kafka:NAME:PARTITION:term` | The highest is the epoch of the leader that wrote that record |
 //! | `kafka:NAME:PARTITION:skip` | An operator had the feed skip records up to here, and their ids are closed |
+//! | `kafka:NAME:PARTITION:from` | The same, for all that was skipped before the first record |
 //! | `kafka:NAME:PARTITION:redo` | The records that this skipped position of the log may have held have been read again |
 //! | `kafka:NAME:CLUSTER:fed` | It exists if a feed ran while the cluster had an identity that begins so |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
@@ -57,6 +58,8 @@ pub(crate) struct Standing {
     pub leader_epoch: Option<u32>,
     /// `None` while a feed that kept no such mark may have left dead letters after the last record.
     pub skipped_below: Option<u64>,
+    /// Where an operator has had the source begin. It has applied no record below this.
+    pub beginning: u64,
     pub read_again: Option<ReadAgain>,
 }
 
@@ -80,6 +83,13 @@ impl Standing {
     /// The offsets that an operator has marked as read, and whose ids no feed has dealt with.
     pub fn newly_skipped(&self) -> Range<u64> {
         self.after_last_record().max(self.void_below).max(self.skipped_below.unwrap_or(0))..self.marked_below
+    }
+
+    /// The offsets at which this source may have applied letters ahead of its feed, as after a restore, and which a
+    /// source that succeeds it reads too. Only under this one's ids do those calls count once.
+    pub fn ahead_of(&self, successor: &Self) -> Range<u64> {
+        let is_succeeded = self.applied_below() <= successor.skipped_below.unwrap_or(0);
+        self.applied_below()..if is_succeeded { self.seen_below } else { 0 }
     }
 
     /// Whether [`Ledger::close_skipped`] has anything to do.
@@ -142,6 +152,10 @@ impl<'a> Ledger<'a> {
 
     fn skip_mark(&self, partition: i32) -> Source {
         self.source(partition, ":skip")
+    }
+
+    fn beginning_mark(&self, partition: i32) -> Source {
+        self.source(partition, ":from")
     }
 
     fn fed_mark(&self, cluster: ClusterId) -> Source {
@@ -290,6 +304,7 @@ impl<'a> Ledger<'a> {
             seen_below: calls.and_then(|status| status.highest).map_or(0, |highest| highest.saturating_add(1)),
             leader_epoch: listed.get(&self.term_mark(partition)).and_then(|status| status.highest?.try_into().ok()),
             skipped_below: closed_below(self.skip_mark(partition)),
+            beginning: lowest_open(self.beginning_mark(partition)),
             read_again: calls.and_then(|status| status.read_again),
         }
     }
@@ -320,11 +335,23 @@ impl<'a> Ledger<'a> {
                 if is_history {
                     self.close_gaps(partition, &[skipped.start..=skipped.end - 1]).await?;
                 }
+                if marks.last_record.is_none() && skipped.start == marks.beginning {
+                    self.close_below(self.beginning_mark(partition), skipped.end).await?;
+                }
                 self.close_below(self.skip_mark(partition), skipped.end).await?;
                 standing.skipped_below = Some(skipped.end);
             }
         }
         Ok(standings)
+    }
+
+    /// Notes that Kafka has deleted the records below `oldest`, before the operator is asked to accept that. Before a
+    /// partition's first record, that closing would otherwise pass for a skip of history, and void their letters.
+    pub async fn note_deleted(&self, partition: i32, standing: Standing, oldest: u64) -> Result<(), Error> {
+        if standing.last_record.is_some() || standing.skipped_below.is_none() {
+            return Ok(());
+        }
+        self.close_below(self.skip_mark(partition), oldest).await
     }
 
     /// Notes each partition's last record. It must come before the use of any id up to that record's, so that whenever a
@@ -408,8 +435,9 @@ impl<'a> Ledger<'a> {
 
 /// A topic of such a name would keep its own id among the ids of that partition, or of its mark.
 fn ends_like_a_partition(name: &str) -> bool {
-    let unmarked =
-        [":read", ":lost", ":last", ":void", ":term", ":skip", ":redo"].iter().find_map(|mark| name.strip_suffix(mark));
+    let unmarked = [":read", ":lost", ":last", ":void", ":term", ":skip", ":from", ":redo"]
+        .iter()
+        .find_map(|mark| name.strip_suffix(mark));
     unmarked.unwrap_or(name).rsplit_once(':').is_some_and(|(_, partition)| partition.parse::<u32>().is_ok())
 }
 

@@ -19,6 +19,7 @@ mod mapping;
 mod matches;
 mod probe;
 mod progress;
+mod record_ids;
 mod recovery;
 mod rereading;
 mod succession;

@@ -14,6 +14,7 @@ use rdkafka::message::OwnedMessage;
 use rdkafka::{Offset, TopicPartitionList};
 use tokio::task::block_in_place;
 
+use crate::dead_letters::Origin;
 use crate::kafka::{Reports, is_lost_place, is_unreadable_batch, leader_epoch_of, server_of, wait_out};
 use crate::{Error, Kafka};
 
@@ -22,6 +23,7 @@ pub(crate) struct Probe {
     topic: String,
     servers: RefCell<BTreeSet<i32>>,
     leader_epoch: Cell<Option<u32>>,
+    origin: Cell<Option<Origin>>,
 }
 
 /// What comes next in a partition.
@@ -40,6 +42,7 @@ impl Probe {
             topic: topic.into(),
             servers: RefCell::default(),
             leader_epoch: Cell::default(),
+            origin: Cell::default(),
         })
     }
 
@@ -58,6 +61,7 @@ impl Probe {
                 Ok(record) => {
                     self.servers.borrow_mut().insert(server_of(&record));
                     self.leader_epoch.set(leader_epoch_of(&record));
+                    self.origin.set(Origin::of(&record));
                     return Ok(Found::Record(record.detach()));
                 }
                 Err(KafkaError::PartitionEOF(_)) => return Ok(Found::Nothing),
@@ -71,6 +75,20 @@ impl Probe {
         }
     }
 
+    /// The record that was found, or else the first after the batches that cannot be unpacked.
+    pub async fn readable(&self, partition: i32, mut found: Found) -> Result<Option<OwnedMessage>, Error> {
+        loop {
+            let first = match found {
+                Found::Record(record) => return Ok(Some(record)),
+                Found::Nothing => return Ok(None),
+                Found::Unreadable(first) => first,
+            };
+            let batch = self.unreadable_batch(partition, Offset::Offset(first.cast_signed())).await?;
+            let next = batch.map_or(first, |batch| batch.end() + 1);
+            found = self.at(partition, Offset::Offset(next.cast_signed())).await?;
+        }
+    }
+
     /// Whether it has come upon a record or a marker at this offset or beyond, in the partition where it is.
     pub fn has_reached(&self, offset: u64) -> Result<bool, Error> {
         let is_past = |place| matches!(place, Offset::Offset(next) if next.cast_unsigned() > offset);
@@ -80,6 +98,11 @@ impl Probe {
     /// The epoch of the leader that wrote the last record that it found.
     pub fn leader_epoch(&self) -> Option<u32> {
         self.leader_epoch.get()
+    }
+
+    /// Where the last record that it found comes from, if that is a dead letter.
+    pub fn take_origin(&self) -> Option<Origin> {
+        self.origin.take()
     }
 
     /// The brokers that have served the records that it found.

@@ -79,14 +79,18 @@ struct Partition {
 }
 
 impl Partition {
-    /// An earlier source that may have applied this offset's letter ahead of its feed, as after a restore. Only under
-    /// that one's id does the letter count once.
+    /// An earlier source that may have applied this offset's letter [ahead](Standing::ahead_of) of its feed.
     fn forerunner(&self, offset: u64) -> Option<&Source> {
-        let is_ahead = |other: &Standing| {
-            other.applied_below() <= self.standing.skipped_below.unwrap_or(0)
-                && (other.applied_below()..other.seen_below).contains(&offset)
+        self.others.iter().find(|(_, other)| other.ahead_of(&self.standing).contains(&offset)).map(|(source, _)| source)
+    }
+
+    /// Whether the feed of another source, `heir`, may try this offset's letter. It may not if any source but the letter's
+    /// own has read that record, or if it will itself: two feeds with different mappings set each other's calls aside.
+    fn is_left_to(&self, heir: &Source, offset: u64) -> bool {
+        let is_unread = |(source, other): &(Source, Standing)| {
+            offset < other.beginning || (source != heir && offset >= other.applied_below())
         };
-        self.others.iter().find(|(_, other)| is_ahead(other)).map(|(source, _)| source)
+        self.others.iter().all(is_unread)
     }
 
     fn needs(&self, offset: u64, is_own: bool) -> bool {
@@ -255,11 +259,16 @@ impl<'a> Recovery<'a> {
         } else {
             vec![(origin.offset, self.mapping.call(letter.payload().unwrap_or_default(), origin.timestamp_ms))]
         };
+        let heir = self.only.filter(|feed| feed.source != origin.name).map(|feed| ledger.of_source(&feed.source));
+        let heir = heir.transpose()?.map(|ledger| ledger.calls(origin.partition));
         let mut inserts = Vec::new();
         for (offset, reading) in readings {
             match reading {
                 Ok((call, fields)) => match self.partition(origin, ledger).await? {
-                    partition if partition.needs(offset, is_own) => {
+                    partition
+                        if partition.needs(offset, is_own)
+                            && heir.iter().all(|it| partition.is_left_to(it, offset)) =>
+                    {
                         let source =
                             partition.forerunner(offset).cloned().unwrap_or_else(|| ledger.calls(origin.partition));
                         let is_doubtful = offset < partition.lost_below;

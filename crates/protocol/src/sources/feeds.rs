@@ -11,7 +11,7 @@ use tidewater_model::{Record, Source};
 
 const MARKS: [&str; 4] = [":read", ":last", ":void", ":lost"];
 /// Only gateways keep other writers off these, since a stored log may have records that use such names.
-const ADMITTED_MARKS: [&str; 4] = [":term", ":skip", ":fed", ":redo"];
+const ADMITTED_MARKS: [&str; 5] = [":term", ":skip", ":fed", ":from", ":redo"];
 /// A feed closes the first before it looks for used ids, and the second when it has found none.
 const SIGNS: [&str; 2] = [":0:lost", ":0:read"];
 

@@ -2,15 +2,20 @@
 
 use tidewater_model::{BulkChunk, Record};
 
-use super::remedies::{assert_each_once, closed_below};
-use super::stops::MAPPING;
+use super::remedies::{assert_each_once, closed_below, run_printed};
+use super::stops::{MAPPING, assert_stops};
 use super::*;
 use crate::halts::{await_halt, log};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_that_the_cluster_has_lost_come_back_once() {
     let kafka = Kafka::start();
-    after_a_skip(&kafka).await;
+    in_parallel(0..4, async |scene| match scene {
+        0 => after_a_skip(&kafka).await,
+        1 => from_the_letters_of_records_that_were_deleted_before_the_first(&kafka).await,
+        2 => though_a_new_source_reads_the_records_of_recovered_letters(&kafka).await,
+        _ => though_two_feeds_set_each_others_calls_aside(&kafka).await,
+    });
 }
 
 /// The test itself logs a record that cannot be read in the place of five calls, and then the feed's mark of them.
@@ -33,4 +38,71 @@ async fn after_a_skip(kafka: &Kafka) {
     }
     let _second = feed();
     assert_each_once(&cluster, 9).await;
+}
+
+/// Records that are calls by the default mapping, and letters by [`MAPPING`].
+fn other_calls(callers: Range<u64>) -> impl Iterator<Item = String> {
+    callers.map(|src| json!({"src": src, "dst": 0}).to_string())
+}
+
+fn recover(kafka: &Kafka, cluster: &Cluster, topic: &str) {
+    let mut recovery = kafka.feed(cluster, &format!("calls --topic {topic}-dead-letters --recover"));
+    assert!(recovery.wait().success(), "{}", recovery.output());
+}
+
+/// A cluster that has read so many calls, has been backed up, and has then read a call, five letters and a call.
+async fn backed_up_after(kafka: &Kafka, topic: &str, first: u64) -> Cluster {
+    kafka.create(topic, 1).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let mut feed = kafka.feed(&cluster, &format!("calls --topic {topic} {MAPPING}"));
+    wait_for("the feed to begin", || feed.output().contains("following").then_some(()));
+    kafka.send_to(topic, 0, calls(0..first)).await;
+    await_calls(&cluster, first).await;
+    run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    kafka.send_to(topic, 0, calls(10..11).chain(other_calls(1..6)).chain(calls(11..12))).await;
+    let mark = format!("kafka:{topic}:0:read");
+    eventually("a round", async || closed_below(&cluster, &mark).await == Some(first + 7)).await;
+    assert!(feed.stop().success());
+    cluster
+}
+
+async fn from_the_letters_of_records_that_were_deleted_before_the_first(kafka: &Kafka) {
+    let mut cluster = backed_up_after(kafka, "early", 0).await;
+    let feed = |cluster: &Cluster| kafka.feed(cluster, &format!("calls --topic early {MAPPING}"));
+    let mut offsets = TopicPartitionList::new();
+    offsets.add_partition_offset("early", 0, Offset::Offset(6)).unwrap();
+    kafka.admin().delete_records(&offsets, &AdminOptions::new()).await.unwrap();
+    restore_under(&[], &mut cluster, "backup");
+    let mut stopped = feed(&cluster);
+    assert_stops(&mut stopped, "has deleted");
+    run_printed(&cluster, &stopped);
+    let _resigned = feed(&cluster);
+    await_calls(&cluster, 1).await;
+    recover(kafka, &cluster, "early");
+    assert_eq!(edges(&cluster).await.len(), 6);
+}
+
+async fn though_a_new_source_reads_the_records_of_recovered_letters(kafka: &Kafka) {
+    let mut cluster = backed_up_after(kafka, "ahead", 1).await;
+    restore_under(&[], &mut cluster, "backup");
+    recover(kafka, &cluster, "ahead");
+    run(&cluster, &["sources", "close", "kafka:heir:0:read", "--below", "1"]).unwrap();
+    let _mended = kafka.feed(&cluster, "calls --topic ahead --source heir");
+    kafka.send_to("ahead", 0, other_calls(6..7)).await;
+    assert_each_once(&cluster, 7).await;
+}
+
+async fn though_two_feeds_set_each_others_calls_aside(kafka: &Kafka) {
+    kafka.create("mixed", 1).await;
+    kafka.send_to("mixed", 0, calls(0..3).chain(other_calls(1..4))).await;
+    let cluster = start(&["--workers", "1"]).await;
+    let feed = |options: &str| kafka.feed(&cluster, &format!("calls --topic mixed {options}"));
+    for (source, options) in [("mixed", MAPPING), ("texts", "--source texts --group texts --count-again")] {
+        let (mut feed, mark) = (feed(options), format!("kafka:{source}:0:read"));
+        eventually("a round", async || closed_below(&cluster, &mark).await == Some(6)).await;
+        assert!(feed.stop().success());
+    }
+    let restarted = feed(MAPPING);
+    wait_for("the letters to be tried", || restarted.output().contains(" other records").then_some(()));
+    assert_each_once(&cluster, 6).await;
 }
