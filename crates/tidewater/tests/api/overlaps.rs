@@ -153,11 +153,15 @@ async fn a_record_with_an_id_counts_once_though_it_is_corrected_and_equal_calls_
     // The same calls under other ids are not the same file.
     write("tuesday", "3,a,1,2,10\n4,b,1,2,10\n5,c,1,2,10\n");
     write("wednesday", "x-2,a,1,2,99999\n5,a,7,8,10\n6,a,3,4,20\n");
-    assert!(assert_imported(&cluster, &["tuesday", "wednesday", "--id", "ref"]).contains("2 rows were left out"));
+    assert_refused(&cluster, &["tuesday", "wednesday", "--id", "ref"], "1 row has the id of another call in tuesday");
+    assert!(
+        assert_imported(&cluster, &["tuesday", "wednesday", "--id", "ref", "--corrected-numbers"])
+            .contains("2 rows were left out")
+    );
     write("wednesday", "x-2,a,1,2,99999\n5,a,7,8,10\n6,a,3,4,20\n6,a,3,4,21\n7,a,3,4,20\n");
     assert_imported(&cluster, &["wednesday", "--id", "ref", "--anyway"]);
     write("another", "x-2,a,7,8,99999\n");
-    assert_refused(&cluster, &["another", "--id", "ref"], "the id of another call in monday");
+    assert_refused(&cluster, &["another", "--id", "ref", "--corrected-numbers"], "the id of another call in monday");
     assert_eq!(edges(&cluster).await, [[1, 2, 5, 0], [3, 4, 2, 0]]);
 
     // Where either file has no ids, only the calls can be compared.

@@ -27,7 +27,10 @@ async fn a_field_that_different_calls_share_is_refused_as_an_id() {
     write(&cluster, "other-switch", "1,5,6,10\n2,7,8,11\n");
     assert_refused(&cluster, &["other-switch", "--id=id"], "2 rows have the ids of other calls in monday");
     write(&cluster, "monday", "1,1,2,10\n2,3,4,11\n1,1,9,10\n3,3,4,12\n");
-    assert_imported(&cluster, &["monday", "--id=id"]);
+    for option in ["--finished", "--same-calls", "--anyway"] {
+        assert_refused(&cluster, &["monday", "--id=id", option], "give --corrected-numbers");
+    }
+    assert_imported(&cluster, &["monday", "--id=id", "--corrected-numbers"]);
     assert_eq!(total_weight(&cluster).await, 5);
 }
 

@@ -76,6 +76,9 @@ pub struct Arguments {
     /// The field that holds each record's own id. A record whose id was imported before is left out
     #[arg(long, value_name = "FIELD")]
     id: Option<String>,
+    /// A record with a known id and time, but other numbers, is the same call. Leave it out, and import the rest
+    #[arg(long, requires = "id")]
+    corrected_numbers: bool,
     /// Rows that another file has too are the same calls. Leave them out, and import the rest
     #[arg(long, conflicts_with = "anyway")]
     same_calls: bool,
@@ -116,6 +119,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         finished,
         bulk,
         id,
+        corrected_numbers,
         same_calls,
         anyway,
         reindex,
@@ -174,7 +178,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let rows: u64 = files.iter().map(|file| file.summary().rows).sum();
     let bulk = bulk || (status.edges == 0 && rows >= BULK_ROWS_MIN);
-    let options = Options { equal_rows, bulk, reindex };
+    let options = Options { equal_rows, corrected_numbers, bulk, reindex };
     let (counts, position) = Session::new(client, options, known, files.clone()).run().await?;
 
     let seconds = began.elapsed().as_secs_f64();

@@ -15,9 +15,6 @@ use super::search::Findings;
 /// How many other files a message names.
 const HOLDERS_NAMED: usize = 5;
 
-/// If more records than one in so many come again with other numbers, they are other calls and no corrections.
-const ROWS_PER_CORRECTION: u64 = 100;
-
 const SAME_CALLS_REMEDY: &str = "Give --same-calls to leave those rows out and import the rest, or --anyway if they are \
     different calls that happen to be equal";
 
@@ -96,15 +93,24 @@ pub fn ensure_no_same_calls(known: &KnownFiles, targets: &[Target], tallies: &Ta
     bail!("{place}: {shares}, and would count twice. {SAME_CALLS_REMEDY}")
 }
 
-pub fn ensure_no_reused_ids(known: &KnownFiles, targets: &[Target], comparison: &Comparison) -> Result<()> {
-    let mut too_many = comparison.renumbered.clone();
-    too_many.retain(|(target, _), tally| tally.rows > (targets[*target].rows() / ROWS_PER_CORRECTION).max(1));
-    let tallies = if comparison.reused_ids.is_empty() { &too_many } else { &comparison.reused_ids };
+/// A record with a known id and time, and other numbers, looks just like another switch's call of that second. So only the
+/// user can say that such records `are_corrections`.
+pub fn ensure_no_reused_ids(
+    known: &KnownFiles,
+    targets: &[Target],
+    comparison: &Comparison,
+    are_corrections: bool,
+) -> Result<()> {
+    let (tallies, otherwise) = if comparison.reused_ids.is_empty() && !are_corrections {
+        (&comparison.renumbered, ". If they are the same calls, give --corrected-numbers to leave them out")
+    } else {
+        (&comparison.reused_ids, "")
+    };
     let verbs = ["has the id of another call", "have the ids of other calls"];
     let Some((place, shares)) = describe(known, targets, tallies, verbs)? else { return Ok(()) };
     bail!(
         "{place}: {shares}, and would be lost. The ids may have been rounded, or be counted anew by each switch or each \
-         day. Give --id a field that no two calls share, or import without it"
+         day. Give --id a field that no two calls share, or import without it{otherwise}"
     )
 }
 

@@ -47,6 +47,8 @@ impl EqualRows {
 #[derive(Clone, Copy)]
 pub struct Options {
     pub equal_rows: EqualRows,
+    /// Whether a record may come again with other numbers.
+    pub corrected_numbers: bool,
     pub bulk: bool,
     /// Whether the index of each known file is to be made again.
     pub reindex: bool,
@@ -264,7 +266,9 @@ impl Session {
             refusals::ensure_read_alike(&self.known, targets)?;
         }
         let comparison = compare(&self.client, &self.known, targets, only_ids, self.expired).await?;
-        block_in_place(|| refusals::ensure_no_reused_ids(&self.known, targets, &comparison))?;
+        block_in_place(|| {
+            refusals::ensure_no_reused_ids(&self.known, targets, &comparison, self.options.corrected_numbers)
+        })?;
         block_in_place(|| refusals::ensure_none_released(&self.known, targets, &comparison.maybe_released))?;
         if self.options.equal_rows == EqualRows::Refuse {
             block_in_place(|| refusals::ensure_no_same_calls(&self.known, targets, &comparison.same_calls))?;
