@@ -55,5 +55,5 @@ pub use lines::Charset;
 pub use list::{List, Listed, read_numbers};
 pub use mapping::{Mapping, Weight};
 pub use numbering::{NumberFlaw, Numbering, Preference, Reading, UnknownRegion};
-pub use search_source::{UnreadableSource, with_source_as_id};
+pub use search_source::{UnreadableSource, with_source_as_id, with_source_marked_as_id};
 pub use time::{TimeFormat, TimePattern, TimeUnit, Zone};

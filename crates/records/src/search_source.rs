@@ -17,13 +17,22 @@ pub fn with_source_as_id(
     program: &str,
     read: impl Fn(&str) -> Result<VertexId, NumberFlaw>,
 ) -> Result<String, UnreadableSource> {
+    let Some([before, number, after]) = split_at_source(program) else { return Ok(program.into()) };
+    let id = read(number).map_err(|flaw| UnreadableSource { program: program.into(), flaw })?;
+    Ok(format!("{before}:source={id}{after}"))
+}
+
+/// A program whose source is an id, written so that no region reads that as a number of its own.
+pub fn with_source_marked_as_id(program: &str) -> String {
+    split_at_source(program).map_or(program.into(), |[before, id, after]| format!("{before}:source=id:{id}{after}"))
+}
+
+/// A search's source, with what comes before and after that parameter.
+fn split_at_source(program: &str) -> Option<[&str; 3]> {
     let is_search = matches!(program.split_once(':'), Some(("bfs" | "sssp", _)));
-    let part = |part: &str| match part.strip_prefix("source=").filter(|_| is_search) {
-        Some(number) => read(number).map(|id| format!("source={id}")),
-        None => Ok(part.into()),
-    };
-    let parts: Result<Vec<_>, _> = program.split(':').map(part).collect();
-    parts.map(|parts| parts.join(":")).map_err(|flaw| UnreadableSource { program: program.into(), flaw })
+    let (before, rest) = program.split_once(":source=").filter(|_| is_search)?;
+    let after = rest.strip_prefix("id:").unwrap_or(rest).trim_start_matches(|it| it != ':');
+    Some([before, &rest[..rest.len() - after.len()], after])
 }
 
 impl Numbering {

@@ -7,12 +7,14 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_protocol::control::{ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote};
 use tidewater_protocol::store::checkpoint_keys;
+use tidewater_records::with_source_marked_as_id;
 use tidewater_storage::StoreSpec;
 use tidewater_worker::checkpoint::portable;
 
@@ -47,9 +49,9 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     let earlier_epoch = control.read(ControlState::epoch_number);
     let cluster = restore(&control, &backup, settings.gateway.past.as_ref()).await?;
 
-    let old_settings = backup.get(SETTINGS).await?;
+    let old_settings = settings_to_reuse(&backup.get(SETTINGS).await?);
     println!("The backup is in the store, as cluster {cluster}. The old cluster had these settings:\n");
-    println!("{}", String::from_utf8_lossy(&old_settings));
+    println!("{old_settings}");
     if backup.manifest.objects.contains_key(MODEL) {
         println!("Its model is {}/{MODEL} in {place}.", backup.manifest.run);
     }
@@ -82,6 +84,11 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     }
     println!("Restored cluster {cluster} to position {}.", backup.manifest.cutoff);
     Ok(())
+}
+
+/// A backup's settings. Each search there has the id of its source, which must not be read by a region again.
+pub fn settings_to_reuse(stored: &[u8]) -> String {
+    String::from_utf8_lossy(stored).split('"').map(with_source_marked_as_id).join("\"")
 }
 
 /// Refuses a window that was given and is not the backup's.

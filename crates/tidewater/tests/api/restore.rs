@@ -304,3 +304,16 @@ async fn a_trimmed_cluster_is_backed_up_to_s3_under_load_and_restored_onto_eithe
         assert_eq!(edges(&new).await, expected);
     }
 }
+
+/// Without their `+`, the first number is one of the region's, and the second fits two readings.
+#[tokio::test]
+async fn a_search_keeps_its_source_through_a_restore_whatever_the_region_makes_of_its_digits() {
+    for (region, source) in [("DE", 15_101_234_567), ("US", 6_598_765_432)] {
+        let old = start(&["--workers=1", "--region", region, &format!("--programs=bfs:source=+{source}")]).await;
+        apply(&old, "a", &[insert(source, 2, 1, 60)]).await;
+        run(&old, &["backup", "--out", "backup"]).unwrap();
+        let new = start_restored(&old, "backup", &["--workers=1"]).await;
+        assert_eq!(edges(&new).await.len(), 1);
+        assert_eq!(get(&new, "/v1/subscribers/id:2?wait_ms=30000").await.json()["depth"], 1);
+    }
+}

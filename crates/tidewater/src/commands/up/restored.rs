@@ -7,7 +7,7 @@ use tidewater_compute::Catalog;
 
 use super::folder::Folder;
 use crate::commands::backup::archive::{Backup, MODEL, SETTINGS};
-use crate::commands::restore::{ensure_unused, restore};
+use crate::commands::restore::{ensure_unused, restore, settings_to_reuse};
 use crate::settings::{Settings, Written};
 
 const SETTINGS_FILE: &str = "data/restored-settings.toml";
@@ -18,7 +18,7 @@ pub async fn restore_into(folder: &Folder, control: &Control, backup: &Backup, s
     for (name, file) in [(SETTINGS, SETTINGS_FILE), (MODEL, MODEL_FILE)] {
         folder.remove(file)?;
         if let Some(text) = backup.get_if_listed(name).await? {
-            folder.replace_durably(file, text)?;
+            folder.replace_durably(file, if name == SETTINGS { settings_to_reuse(&text).into() } else { text })?;
         }
     }
     let past = settings.gateway.past.clone().map_or_else(|| Written::of(folder.past().display()), Ok)?;
@@ -43,9 +43,9 @@ pub fn over_restored(given: Settings, folder: &Folder, catalog: &Catalog, contro
     if settings.engine.model.is_none() && model.exists() {
         settings.engine.model = Some(model);
         // The programs that were given may be ones that take no model.
-        let without = crate::settings::Engine { model: None, ..settings.engine.clone() };
+        let without = crate::settings::Engine { model: None, ..settings.engine_with_ids()? };
         if without.programs(catalog)?.iter().all(|program| program.model.is_none()) {
-            settings.engine = without;
+            settings.engine.model = None;
         }
     }
     Ok(settings)
