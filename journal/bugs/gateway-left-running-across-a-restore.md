@@ -12,10 +12,12 @@ A running gateway only asked whether its control log lacked the others' mileston
 
 A milestone of another cluster shows that the gateway's logs are foreign, once that cluster has a superstep. A coordinator that was started on blank logs and a blank store has none, so it stops no gateway.
 
+An old gateway can acknowledge a write only while most old coordinators run, and it never hears of a restored cluster then. So `restore` refuses to begin while any coordinator of its settings answers.
+
 ## Test
 
-`logs_are_foreign_once_another_cluster_computes_in_their_clusters_place`.
+`logs_are_foreign_once_another_cluster_computes_in_their_clusters_place`, and `restore::a_restore_onto_new_logs_is_refused_until_the_old_coordinators_are_stopped`.
 
 ## Cost
 
-None. The gateway still takes writes until it hears from the restored cluster, so a restore must begin by stopping every gateway.
+A restore waits up to 10 s for machines that are gone. A whole old cluster at other addresses goes on running, as it must beside a trial restore.

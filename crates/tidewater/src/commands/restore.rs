@@ -4,6 +4,8 @@
 //! into the store under the new identity, and a second record adopts it. The update log gets one record, which
 //! says that it is not a whole history.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,6 +15,8 @@ use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_protocol::control::{ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote};
+use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::rpc::ask_all;
 use tidewater_protocol::store::checkpoint_keys;
 use tidewater_records::with_source_marked_as_id;
 use tidewater_storage::StoreSpec;
@@ -27,6 +31,9 @@ use crate::settings::{self, Settings, Written};
 
 const USED: &str = "this cluster has been used, and a restore never replaces data; \
                     give it empty logs (a new --dir, or new topics), or start the cluster as it is";
+
+/// How long a coordinator that has not been stopped may take to show it.
+const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -46,6 +53,8 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
     let log = settings::required(&settings.cluster.log, "cluster", "log")?;
     node::prepare(log, node::KAFKA_PATIENCE)?;
     let control = Control::connect(&node::host(&settings, None)?).await?;
+    ensure_unused(&control, &backup).await?;
+    ensure_old_cluster_is_stopped(&control, &settings).await?;
     let earlier_epoch = control.read(ControlState::epoch_number);
     let cluster = restore(&control, &backup, settings.gateway.past.as_ref()).await?;
 
@@ -83,6 +92,23 @@ pub async fn run(Arguments { backup: place, no_wait, common }: Arguments) -> Res
         );
     }
     println!("Restored cluster {cluster} to position {}.", backup.manifest.cutoff);
+    Ok(())
+}
+
+/// An old gateway goes on acknowledging writes into the old logs for as long as the old coordinators anchor them. Before a
+/// restore has begun on unused logs, no coordinator can be the new cluster's.
+async fn ensure_old_cluster_is_stopped(control: &Control, settings: &Settings) -> Result<()> {
+    if control.read(|state| state.restoration().is_some()) {
+        return Ok(());
+    }
+    let addresses = Vec::from_iter(settings.cluster.coordinators.iter().flatten().map(|it| it.0.clone()));
+    let answers = ask_all(control.host(), &addresses, &to_coordinator::LookUp { position: 1 }, ANSWER_LIMIT).await;
+    let running = addresses.iter().zip(answers).filter_map(|(address, answer)| answer.map(|_| address)).join(", ");
+    ensure!(
+        running.is_empty(),
+        "coordinators still answer at {running}, so their gateways may acknowledge writes that the restored cluster \
+         would lack. Stop every old node, and run this again"
+    );
     Ok(())
 }
 

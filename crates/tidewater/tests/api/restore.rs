@@ -317,3 +317,13 @@ async fn a_search_keeps_its_source_through_a_restore_whatever_the_region_makes_o
         assert_eq!(get(&new, "/v1/subscribers/id:2?wait_ms=30000").await.json()["depth"], 1);
     }
 }
+
+#[tokio::test]
+async fn a_restore_onto_new_logs_is_refused_until_the_old_coordinators_are_stopped() {
+    let mut old = backed_up().await;
+    let restore = ["restore", "backup", "--no-wait", "--config=tidewater.toml", "--log=new-log", "--store=new-store"];
+    let said = run(&old, &restore).unwrap_err();
+    assert!(said.contains("Stop every old node"), "{said}");
+    old.supervisor().stop();
+    run(&old, &restore).unwrap();
+}
