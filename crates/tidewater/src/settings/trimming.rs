@@ -36,6 +36,19 @@ impl Settings {
         self.engine.trim_after.as_ref().map_or(default, |given| given.0)
     }
 
+    /// Whether bulk imports get no copy in the log. That leaves acknowledged rows in the store alone, so it holds only
+    /// where trimming may do the same.
+    pub fn are_imports_in_store_only(&self) -> bool {
+        let (is_asked, is_trusted) = (self.gateway.imports_in_store_only == Some(true), self.trim_after().is_some());
+        if is_asked && !is_trusted {
+            tracing::warn!(
+                "imports_in_store_only has no effect while the log is not trimmed. If the store may have the only copy \
+                 of acknowledged updates, set `trim_after`"
+            );
+        }
+        is_asked && is_trusted
+    }
+
     /// Tells the operator whether the log is trimmed, and why.
     pub fn announce_trimming(&self) {
         match (self.trim_after().map(humantime::format_duration), self.doubt_about_store()) {
@@ -83,6 +96,17 @@ mod tests {
         assert!(!trims("kafka://k:9092", "/store", "") && !trims("kafka://k:9092", own_server, ""));
         assert!(trims("kafka://k:9092", "/store", "trim_after = '2d'"));
         assert!(!trims("/log", "/store", "trim_after = 'never'"));
+    }
+
+    #[test]
+    fn imports_lack_a_copy_in_the_log_only_where_the_store_is_trusted_with_the_only_one() {
+        let lack_it = |log: &str, engine: &str| {
+            let gateway = "[gateway]\nimports_in_store_only = true";
+            let text = format!("[cluster]\nlog = '{log}'\nstore = '/store'\n{gateway}\n[engine]\n{engine}");
+            Settings::parse(&text).unwrap().are_imports_in_store_only()
+        };
+        assert!(lack_it("/log", "") && lack_it("kafka://k:9092", "trim_after = '2d'"));
+        assert!(!lack_it("kafka://k:9092", "") && !lack_it("/log", "trim_after = 'never'"));
     }
 
     #[test]
