@@ -12,10 +12,14 @@ The client had left its first attempt in a frozen gateway, and a handover had no
 
 Both clients send `as_of`, a position from before the order. A gateway refuses it if the source has gone to another token since.
 
+A gateway can freeze after that check too, so the record, `HandOverAfter`, names the handover that the gateway saw last, and does nothing after another.
+
+Other orders bring the revision of the orders that their client has just read. A gateway logs one only from a state with that revision, and the record names that state. Otherwise it answers 412, and a client that is still waiting reads the revision again. A deadline would not do: a client moves to another gateway within a second or two.
+
 ## Test
 
-`a_handover_that_was_held_up_undoes_no_later_one`, and its like in Python.
+`a_handover_that_was_held_up_undoes_no_later_one`, and its like in Python. `a_handover_that_is_logged_after_one_that_it_did_not_know_of_does_nothing`, and `orders::every_order_that_another_has_overtaken_is_refused`.
 
 ## Cost
 
-A handover takes two more listings. A gateway that freezes between its check and its append can still undo a later handover, which only a new kind of record could prevent. Other orders have no such condition.
+A handover takes three more listings, and the update log has a new kind of record. Any other order takes one more request. An order without its condition, as from an earlier client, is carried out whenever it arrives. `trust` does not raise the revision, so a copy of it is refused only after some other order.

@@ -77,6 +77,9 @@ pub const WRITE_HEADER: &str = "tidewater-write";
 
 /// By which a request says that it comes from a feed of calls. No other may use the sources that a feed has claimed.
 pub const FEED_HEADER: &str = "tidewater-feed";
+/// By which an operator's order says that it is to be refused, with 412, unless this is still the
+/// [revision](Serving::orders_revision).
+pub const ORDERS_REVISION_HEADER: &str = "tidewater-orders-revision";
 
 /// The media type of Tidewater's own encodings: a batch of updates, a chunk of a bulk import, or the log.
 pub const BINARY: &str = "application/vnd.tidewater";

@@ -30,6 +30,9 @@ pub struct Serving {
     pub boundary: u64,
     /// The replica that is on trial.
     pub shadow: Option<Shadow>,
+    /// It rises with each order. One that brings it in the header `Tidewater-Orders-Revision` cannot undo a later one.
+    #[serde(default)]
+    pub orders_revision: u64,
 }
 
 /// A replica that follows the log, and that no reader is answered from.

@@ -186,19 +186,35 @@ impl Client {
             .await
     }
 
+    /// An attempt that was given up may lie in a frozen gateway, and be carried out much later. So each holds only if no
+    /// other order has come since it was made, and only a client that still waits makes it again.
+    async fn order<T: serde::de::DeserializeOwned>(
+        &self,
+        path: &str,
+        order: &impl serde::Serialize,
+    ) -> Result<T, Error> {
+        loop {
+            let session = self.session.at_orders_revision(self.serving().await?.orders_revision);
+            match session.post_json(path, order, ANSWER_LIMIT).await {
+                Err(Error::Refused(problem)) if problem.status == 412 => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// Leaves a worker out of the cluster, or with `retired` false lets it back in.
     pub async fn retire(&self, worker: &str, retired: bool) -> Result<Orders, Error> {
-        self.session.post_json("/v1/admin/retire", &Retirement { worker: worker.into(), retired }, ANSWER_LIMIT).await
+        self.order("/v1/admin/retire", &Retirement { worker: worker.into(), retired }).await
     }
 
     /// Switches a program off, or has it tried again. The status says when it is on.
     pub async fn switch_program(&self, program: &str, on: bool) -> Result<ProgramSwitch, Error> {
-        self.session.post_json("/v1/admin/program", &ProgramSwitch { program: program.into(), on }, ANSWER_LIMIT).await
+        self.order("/v1/admin/program", &ProgramSwitch { program: program.into(), on }).await
     }
 
     /// Caps what each worker spends on migration. 0 pauses it, and `None` lifts the cap.
     pub async fn cap_migration(&self, bytes_per_s: Option<u64>) -> Result<Orders, Error> {
-        self.session.post_json("/v1/admin/migration", &MigrationCap { bytes_per_s }, ANSWER_LIMIT).await
+        self.order("/v1/admin/migration", &MigrationCap { bytes_per_s }).await
     }
 
     /// Has a halted cluster go on, for ever, without the position that it cannot read. Returns all that was skipped.
@@ -216,17 +232,17 @@ impl Client {
 
     /// Makes a replica a shadow. It returns before that has caught up.
     pub async fn start_shadow(&self, order: &ShadowOrder) -> Result<Serving, Error> {
-        self.session.post_json("/v1/admin/shadow/start", order, ANSWER_LIMIT).await
+        self.order("/v1/admin/shadow/start", order).await
     }
 
     /// Has the shadow serve the present programs again.
     pub async fn stop_shadow(&self) -> Result<Serving, Error> {
-        self.session.post_json("/v1/admin/shadow/stop", &(), ANSWER_LIMIT).await
+        self.order("/v1/admin/shadow/stop", &()).await
     }
 
     /// Has readers answered from the shadow, once it is in step.
     pub async fn promote_shadow(&self) -> Result<Serving, Error> {
-        self.session.post_json("/v1/admin/shadow/promote", &(), ANSWER_LIMIT).await
+        self.order("/v1/admin/shadow/promote", &()).await
     }
 
     /// How the shadow's results differ from the served ones, among at most so many subscribers.
@@ -241,12 +257,12 @@ impl Client {
 
     /// Has a replica served again although its results have differed from another's.
     pub async fn trust(&self, replica: usize) -> Result<Trust, Error> {
-        self.session.post_json("/v1/admin/trust", &Trust { replica }, ANSWER_LIMIT).await
+        self.order("/v1/admin/trust", &Trust { replica }).await
     }
 
     /// Says that the cluster's clocks are right, however far they are from the last time that it knew.
     pub async fn confirm_time(&self) -> Result<ConfirmedTime, Error> {
-        self.session.post_json("/v1/admin/confirm-time", &(), ANSWER_LIMIT).await
+        self.order("/v1/admin/confirm-time", &()).await
     }
 
     /// Has the cluster compute everything from scratch, and returns digests of its results before and after.

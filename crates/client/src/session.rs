@@ -12,7 +12,7 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_api::{FEED_HEADER, Lookup, Stamped, Wanted};
+use tidewater_api::{FEED_HEADER, Lookup, ORDERS_REVISION_HEADER, Stamped, Wanted};
 use tidewater_model::{ClusterId, Position, Superstep, VertexId};
 
 use crate::gateways::{Condition, Failure, Gateway, Gateways};
@@ -31,6 +31,7 @@ pub struct Session {
     latest_seen: Arc<AtomicU64>,
     cutoff_seen: Arc<AtomicU64>,
     is_feed: bool,
+    orders_revision: Option<u64>,
 }
 
 impl Session {
@@ -41,6 +42,7 @@ impl Session {
             latest_seen: Arc::default(),
             cutoff_seen: Arc::default(),
             is_feed: false,
+            orders_revision: None,
         }
     }
 
@@ -50,6 +52,11 @@ impl Session {
 
     pub fn for_feed(&self) -> Self {
         Self { is_feed: true, ..self.clone() }
+    }
+
+    /// A clone whose orders are refused at any other revision.
+    pub fn at_orders_revision(&self, revision: u64) -> Self {
+        Self { orders_revision: Some(revision), ..self.clone() }
     }
 
     /// A session that has seen no superstep, and is held to this cluster, or to whichever answers first.
@@ -133,7 +140,10 @@ impl Session {
     ) -> Result<T, Error> {
         let body = &body;
         self.persist(limit, |gateway| async move {
-            let request = gateway.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body.clone());
+            let mut request = gateway.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body.clone());
+            if let Some(revision) = self.orders_revision {
+                request = request.header(ORDERS_REVISION_HEADER, revision);
+            }
             gateway.fetch(if self.is_feed { request.header(FEED_HEADER, "1") } else { request }).await
         })
         .await

@@ -40,6 +40,8 @@ pub struct Control {
     view: Arc<Watched<View>>,
     /// The state's revision, apart, so that a thousand waiting heartbeats are not woken by every superstep.
     revision: Arc<Watched<u64>>,
+    /// The [`ControlState::orders_revision`] at which alone this handle gives an order.
+    orders_revision: Option<u64>,
     _follower: Arc<Task>,
 }
 
@@ -99,7 +101,7 @@ impl Control {
             };
             shared.update(|view| view.failure = Some(failure));
         });
-        Self { host: host.clone(), view, revision, _follower: Arc::new(follower) }
+        Self { host: host.clone(), view, revision, orders_revision: None, _follower: Arc::new(follower) }
     }
 
     /// The host that it connected with, whose update log now has the cluster's positions. After a restore those are
@@ -192,6 +194,24 @@ impl Control {
         Err(self.view.update(|view| view.failure.insert(error.into()).clone()))
     }
 
+    /// A handle whose order fails if another has come since this [revision](ControlState::orders_revision). Each order's
+    /// record names the state that it was made from, so none can come between the check and the record either.
+    pub async fn unless_overtaken(&self, orders_revision: u64) -> Result<Self, ControlError> {
+        self.catch_up().await?;
+        let conditional = Self { orders_revision: Some(orders_revision), ..self.clone() };
+        conditional.ensure_not_overtaken().map(|()| conditional)
+    }
+
+    fn ensure_not_overtaken(&self) -> Result<(), ControlError> {
+        let is_current = self.orders_revision.is_none_or(|given| given == self.read(ControlState::orders_revision));
+        if is_current { Ok(()) } else { Err(ControlError::Overtaken) }
+    }
+
+    async fn propose_order(&self, record: &ControlRecord) -> Result<(), ControlError> {
+        self.ensure_not_overtaken()?;
+        self.propose(record).await
+    }
+
     /// Changes the operators' orders, and returns them as they then are. Making `change` twice must do no harm.
     pub async fn change_orders(&self, change: impl Fn(&mut Orders)) -> Result<Orders, ControlError> {
         let change = |_: &ControlState, orders: &mut Orders| {
@@ -213,7 +233,7 @@ impl Control {
                 change(state, &mut orders).map(|()| orders)
             });
             let Ok(orders) = changed else { return Ok(changed) };
-            self.propose(&ControlRecord::Orders(orders.clone())).await?;
+            self.propose_order(&ControlRecord::Orders(orders.clone())).await?;
             if self.read(|state| *state.orders() == orders) {
                 return Ok(Ok(orders));
             }
@@ -239,7 +259,7 @@ impl Control {
             if let Err(refusal) = self.read(|state| state.may_order(trial.as_ref())) {
                 return Ok(Err(refusal));
             }
-            self.propose(&ControlRecord::Try { revision: revision + 1, trial: trial.clone() }).await?;
+            self.propose_order(&ControlRecord::Try { revision: revision + 1, trial: trial.clone() }).await?;
         }
         Ok(Ok(()))
     }
@@ -252,7 +272,7 @@ impl Control {
                 (Ok(true), revision) => revision,
                 (outcome, _) => return Ok(outcome.map(drop)),
             };
-            self.propose(&ControlRecord::Switch { revision, program: program.into(), is_on }).await?;
+            self.propose_order(&ControlRecord::Switch { revision, program: program.into(), is_on }).await?;
             // A program that fails at once may be off again by now, and to try it for ever would be a crash loop.
             if is_on && self.read(|state| state.served().switched_on_at >= revision) {
                 return Ok(Ok(()));
@@ -268,7 +288,7 @@ impl Control {
                 Ok(epoch) => epoch,
                 Err(refusal) => return Ok(Err(refusal)),
             };
-            self.propose(&ControlRecord::Promote { epoch }).await?;
+            self.propose_order(&ControlRecord::Promote { epoch }).await?;
             let promotions = self.read(|state| Vec::from_iter(state.replicas().iter().filter_map(|it| it.promotion)));
             if let Some(promotion) = promotions.into_iter().find(|promotion| promotion.epoch == epoch) {
                 return Ok(Ok(promotion));
@@ -281,7 +301,7 @@ impl Control {
         self.catch_up().await?;
         loop {
             match self.read(|state| state.may_trust(replica)) {
-                Ok(epoch) => self.propose(&ControlRecord::Trust { epoch }).await?,
+                Ok(epoch) => self.propose_order(&ControlRecord::Trust { epoch }).await?,
                 Err(refusal) => return Ok(Err(refusal)),
             }
             if self.read(|state| state.replica(replica).dispute.is_none()) {

@@ -15,7 +15,7 @@ use crate::dead_letters::Origin;
 use crate::inserts::Insert;
 use crate::ledger::Ledger;
 use crate::mapping::Flaw;
-use crate::probe::{Found, Probe};
+use crate::probe::Probe;
 use crate::topic::TopicId;
 use crate::{CallFeed, Error};
 
@@ -72,7 +72,7 @@ async fn for_each_letter(feed: &CallFeed, mut visit: impl FnMut(Origin, &OwnedMe
     for partition in (0..).take(feed.kafka.existing_partitions(&feed.dead_letters).await?) {
         let mut found = probe.at(partition, Offset::Beginning).await?;
         while let Some(letter) = probe.readable(partition, found).await? {
-            Origin::of(&letter).into_iter().for_each(|origin| visit(origin, &letter));
+            probe.take_origin().into_iter().for_each(|origin| visit(origin, &letter));
             found = probe.next().await?;
         }
     }

@@ -126,6 +126,8 @@ pub enum ControlError {
     Log(#[from] LogError),
     #[error("control log: {0}")]
     Format(#[from] FormatError),
+    #[error("another order has come in between, so this one was not carried out")]
+    Overtaken,
 }
 
 /// Why a list of programs cannot be run.

@@ -91,6 +91,12 @@ impl Ids {
             SourceChange::HandOver { source, token } => {
                 self.sources.entry(source.clone()).or_default().heirs.insert(position, token.clone());
             }
+            SourceChange::HandOverAfter { source, token, previous } => {
+                let heirs = &mut self.sources.entry(source.clone()).or_default().heirs;
+                if heirs.keys().next_back() == previous.as_ref() {
+                    heirs.insert(position, token.clone());
+                }
+            }
             SourceChange::ShutOut { source, handed_over } => {
                 let numbers = self.sources.entry(source.clone()).or_default();
                 if numbers.heirs.contains_key(handed_over) {

@@ -6,8 +6,9 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use tidewater_api::{WRITE_HEADER, Wanted};
+use tidewater_api::{ORDERS_REVISION_HEADER, WRITE_HEADER, Wanted};
 use tidewater_host::LogError;
+use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
 use super::Cluster;
@@ -48,11 +49,20 @@ pub async fn ensure_logged(cluster: &Cluster, write: RecordId, wanted: Wanted) -
 }
 
 /// Holds the answer to an operator's order back until a majority of the witnesses has anchored the order.
+///
+/// The handler is given the [`Control`](tidewater_cluster::control::Control) to order through, which heeds the request's condition.
 pub async fn await_order(
     State(cluster): State<Arc<Cluster>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
+    let mut control = cluster.reader(ORDER_LIMIT).await?.control().clone();
+    if let Some(value) = request.headers().get(ORDERS_REVISION_HEADER) {
+        let revision = value.to_str().ok().and_then(|text| text.parse().ok());
+        let revision = revision.ok_or_else(|| Refusal::malformed("Tidewater-Orders-Revision must be a number"))?;
+        control = in_time(control.unless_overtaken(revision)).await?;
+    }
+    request.extensions_mut().insert(control);
     let response = next.run(request).await;
     if response.status().is_success() {
         let anchoring = cluster.writer(ORDER_LIMIT).await?.await_anchored_orders();
@@ -61,4 +71,14 @@ pub async fn await_order(
         }
     }
     Ok(response)
+}
+
+/// The control log's clients wait through any outage, and a request should not.
+pub async fn in_time<T>(work: impl Future<Output = Result<T, ControlError>>) -> Result<T, Refusal> {
+    let outcome = tokio::time::timeout(ORDER_LIMIT, work).await;
+    let outcome = outcome.map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?;
+    outcome.map_err(|error| match error {
+        ControlError::Overtaken => Refusal::new(StatusCode::PRECONDITION_FAILED, error),
+        _ => Refusal::unavailable(error),
+    })
 }

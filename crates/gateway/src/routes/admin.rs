@@ -11,9 +11,9 @@ use tidewater_cluster::control::Control;
 use tidewater_frontend::ReadError;
 use tidewater_model::Omission;
 use tidewater_protocol::control::ControlState;
-use tidewater_protocol::error::ControlError;
 
 use crate::cluster::Cluster;
+use crate::cluster::anchored::in_time;
 use crate::http::Upload;
 use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
@@ -37,21 +37,20 @@ pub fn describe(orders: &tidewater_protocol::control::Orders) -> Orders {
     responses((status = OK, description = "The orders now in force", body = Orders)),
 )]
 pub async fn retire(
-    State(cluster): State<Arc<Cluster>>,
+    Extension(control): Extension<Control>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Orders>, Refusal> {
     let Retirement { worker, retired } = body.json(&headers).await?;
-    let control = cluster.reader(ORDER_LIMIT).await?.control();
     if retired {
         control.read(|state| may_retire(&worker, state))?;
     }
     security.audit().record(&caller, vec![Action::Retire { worker: &worker, retired }]).await?;
     match retired {
-        true => Ok(Json(describe(&order_retirement(control, &worker).await?))),
-        false => change_orders(&cluster, |orders| orders.reinstate(&worker)).await,
+        true => Ok(Json(describe(&order_retirement(&control, &worker).await?))),
+        false => change_orders(&control, |orders| orders.reinstate(&worker)).await,
     }
 }
 
@@ -85,7 +84,7 @@ fn may_retire(worker: &str, state: &ControlState) -> Result<bool, Refusal> {
     responses((status = OK, description = "The orders now in force", body = Orders)),
 )]
 pub async fn migration(
-    State(cluster): State<Arc<Cluster>>,
+    Extension(control): Extension<Control>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
@@ -93,7 +92,7 @@ pub async fn migration(
 ) -> Result<Json<Orders>, Refusal> {
     let MigrationCap { bytes_per_s } = body.json(&headers).await?;
     security.audit().record(&caller, vec![Action::CapMigration { bytes_per_s }]).await?;
-    change_orders(&cluster, |orders| orders.migration_bytes_per_s = bytes_per_s).await
+    change_orders(&control, |orders| orders.migration_bytes_per_s = bytes_per_s).await
 }
 
 /// Confirm that the clocks are right
@@ -105,11 +104,14 @@ pub async fn migration(
     responses((status = OK, description = "The time that is now believed", body = ConfirmedTime)),
 )]
 pub async fn confirm_time(
+    Extension(control): Extension<Control>,
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
 ) -> Result<Json<ConfirmedTime>, Refusal> {
     let why = "the machines' clocks differ, or too few can be read, so there is no one time to confirm; mend the clocks, \
                and start the workers";
+    // It counts as an order, so that a copy of it which was held up cannot release calls that have come since.
+    in_time(control.change_orders(|_| ())).await?;
     let present = in_time(cluster.reader(ORDER_LIMIT).await?.confirm_time()).await?;
     let present = present.ok_or_else(|| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(ConfirmedTime { present, position: writes.confirm_time(present).await? }))
@@ -123,14 +125,13 @@ pub async fn confirm_time(
     responses((status = OK, description = "The order, now logged", body = ProgramSwitch)),
 )]
 pub async fn program(
-    State(cluster): State<Arc<Cluster>>,
+    Extension(control): Extension<Control>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<ProgramSwitch>, Refusal> {
     let order: ProgramSwitch = body.json(&headers).await?;
-    let control = cluster.reader(ORDER_LIMIT).await?.control();
     security.audit().record(&caller, vec![Action::SwitchProgram { program: &order.program, on: order.on }]).await?;
     let outcome = in_time(control.switch(&order.program, order.on)).await?;
     outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
@@ -144,14 +145,13 @@ pub async fn program(
     responses((status = OK, description = "All that has been skipped", body = Vec<Skipped>)),
 )]
 pub async fn skip(
-    State(cluster): State<Arc<Cluster>>,
+    Extension(control): Extension<Control>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Vec<Skipped>>, Refusal> {
     let Skip { position, accept_loss } = body.json(&headers).await?;
-    let control = cluster.reader(ORDER_LIMIT).await?.control();
     security.audit().record(&caller, vec![Action::Skip { position, accept_loss }]).await?;
     let outcome = in_time(control.skip(position, accept_loss)).await?;
     outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
@@ -205,18 +205,10 @@ pub async fn recompute(State(cluster): State<Arc<Cluster>>) -> Result<Json<Recom
 }
 
 async fn change_orders(
-    cluster: &Cluster,
+    control: &Control,
     change: impl Fn(&mut tidewater_protocol::control::Orders),
 ) -> Result<Json<Orders>, Refusal> {
-    Ok(Json(describe(&in_time(cluster.reader(ORDER_LIMIT).await?.control().change_orders(change)).await?)))
-}
-
-/// The control log's clients wait through any outage, and a request should not.
-pub async fn in_time<T>(work: impl Future<Output = Result<T, ControlError>>) -> Result<T, Refusal> {
-    let outcome = tokio::time::timeout(ORDER_LIMIT, work).await;
-    outcome
-        .map_err(|_| Refusal::unavailable("the control log does not answer; try again"))?
-        .map_err(Refusal::unavailable)
+    Ok(Json(describe(&in_time(control.change_orders(change)).await?)))
 }
 
 #[cfg(test)]

@@ -20,8 +20,8 @@ use tidewater_protocol::store::checkpoint_keys;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
-use super::admin::in_time;
 use super::log::caught_up;
+use crate::cluster::anchored::in_time;
 use crate::cluster::{Cluster, START_WAIT, backups_begun};
 use crate::http::{Query, Upload};
 use crate::limits::ORDER_LIMIT;

@@ -17,9 +17,9 @@ use tidewater_model::Position;
 use tidewater_model::export::frame_length;
 use utoipa::IntoParams;
 
-use super::admin::in_time;
 use crate::budget::Account;
 use crate::cluster::Cluster;
+use crate::cluster::anchored::in_time;
 use crate::cluster::entries::next_entry;
 use crate::cluster::exported_log::ExportedLog;
 use crate::http::Query;

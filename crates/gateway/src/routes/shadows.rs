@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use futures::TryStreamExt;
 use tidewater_api::{
     BUILT_IN_MODEL, Comparison, ComparisonWanted, LOOKUP_IDS_MAX, OUTCOMES_MAX, Serving, Shadow, ShadowOrder, Trust,
@@ -14,8 +14,8 @@ use tidewater_programs::{ModelFile, ProgramSpec};
 use tidewater_protocol::control::{ControlState, Trial, TrialError};
 use tidewater_records::Numbering;
 
-use super::admin::in_time;
 use crate::cluster::Cluster;
+use crate::cluster::anchored::in_time;
 use crate::http::{Upload, offload};
 use crate::limits::{BATCH_BODY, ORDER_LIMIT};
 use crate::programs::ResolvePrograms;
@@ -32,7 +32,7 @@ const DIGEST_DIGITS: usize = 12;
     responses((status = OK, description = "How things stand", body = Serving)),
 )]
 pub async fn show(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, Refusal> {
-    let control = control(&cluster).await?;
+    let control = cluster.reader(ORDER_LIMIT).await?.control();
     in_time(control.catch_up()).await?;
     Ok(Json(control.read(describe)))
 }
@@ -45,7 +45,7 @@ pub async fn show(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, 
     responses((status = OK, description = "How things now stand", body = Serving)),
 )]
 pub async fn start(
-    State(cluster): State<Arc<Cluster>>,
+    Extension(control): Extension<Control>,
     State(resolve_programs): State<Arc<ResolvePrograms>>,
     State(numbering): State<Arc<Numbering>>,
     headers: HeaderMap,
@@ -55,7 +55,6 @@ pub async fn start(
     numbering
         .resolve_sources(&mut order.programs)
         .map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
-    let control = control(&cluster).await?;
     in_time(control.catch_up()).await?;
     let served = control.read(|state| state.served().programs.clone());
     let replica = order.replica.unwrap_or_else(|| control.read(|state| state.replica_numbers().end - 1));
@@ -101,8 +100,7 @@ fn programs_to_try(
 #[utoipa::path(post, path = "/v1/admin/shadow/stop", tag = "Administration",
     responses((status = OK, description = "How things now stand", body = Serving)),
 )]
-pub async fn stop(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, Refusal> {
-    let control = control(&cluster).await?;
+pub async fn stop(Extension(control): Extension<Control>) -> Result<Json<Serving>, Refusal> {
     in_time(control.order_trial(None)).await??;
     Ok(Json(control.read(describe)))
 }
@@ -114,8 +112,7 @@ pub async fn stop(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, 
 #[utoipa::path(post, path = "/v1/admin/shadow/promote", tag = "Administration",
     responses((status = OK, description = "How things now stand", body = Serving)),
 )]
-pub async fn promote(State(cluster): State<Arc<Cluster>>) -> Result<Json<Serving>, Refusal> {
-    let control = control(&cluster).await?;
+pub async fn promote(Extension(control): Extension<Control>) -> Result<Json<Serving>, Refusal> {
     in_time(control.promote()).await??;
     Ok(Json(control.read(describe)))
 }
@@ -199,18 +196,14 @@ pub async fn compare(
     responses((status = OK, description = "The order, now in force", body = Trust)),
 )]
 pub async fn trust(
-    State(cluster): State<Arc<Cluster>>,
+    Extension(control): Extension<Control>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Trust>, Refusal> {
     let order: Trust = body.json(&headers).await?;
-    let outcome = in_time(control(&cluster).await?.trust(order.replica)).await?;
+    let outcome = in_time(control.trust(order.replica)).await?;
     outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(order))
-}
-
-async fn control(cluster: &Cluster) -> Result<&Control, Refusal> {
-    Ok(cluster.reader(ORDER_LIMIT).await?.control())
 }
 
 fn describe(state: &ControlState) -> Serving {
@@ -225,7 +218,12 @@ fn describe(state: &ControlState) -> Serving {
         halted: state.halt_of(trial.replica).map(|halt| halt.reason.clone()),
         agrees: state.does_shadow_agree(),
     });
-    Serving { programs: state.served().programs.iter().map(name).collect(), boundary: state.served().boundary, shadow }
+    Serving {
+        orders_revision: state.orders_revision(),
+        programs: state.served().programs.iter().map(name).collect(),
+        boundary: state.served().boundary,
+        shadow,
+    }
 }
 
 impl From<TrialError> for Refusal {

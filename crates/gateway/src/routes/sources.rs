@@ -8,7 +8,7 @@ use axum::{Extension, Json};
 use tidewater_api::{
     Acknowledgement, Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus,
 };
-use tidewater_model::{BATCH_UPDATES_MAX, RESERVED_IDS_MAX, Record, Source, SourceChange, reserved_ids};
+use tidewater_model::{BATCH_UPDATES_MAX, Position, RESERVED_IDS_MAX, Record, Source, SourceChange, reserved_ids};
 use tidewater_protocol::sources::{Intent, SourcePage, SourceReport};
 
 use crate::cluster::Cluster;
@@ -153,20 +153,34 @@ pub async fn hand_over(
     }
     cluster.ensure_running()?;
     ensure_forges_no_mark(&cluster, &source).await?;
-    if as_of.is_some()
-        && let Some(report) = report_of(&cluster, &source).await?
-        && report.handed_over > as_of
-        && report.owner.as_deref() != Some(&token)
-    {
-        return Err(Refusal::new(StatusCode::CONFLICT, format!("{source} has been handed to another token since")));
-    }
-    let record = Record::Source(SourceChange::HandOver { source: source.clone(), token: token.clone() });
+    let record = Record::Source(handover(&cluster, source.clone(), token.clone(), as_of).await?);
     let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
     let handed_over = admitted.append().await?;
+    if as_of.is_some() && report_of(&cluster, &source).await?.and_then(|it| it.handed_over) != Some(handed_over) {
+        return Err(Refusal::unavailable(format!("another handover of {source} has come in between")));
+    }
     announce_handover(cluster.reader(LEADER_LIMIT).await?.control(), cluster.update_log().await?, handed_over).await?;
     let position = writes.complete_order(&Record::Source(SourceChange::ShutOut { source, handed_over })).await?;
     Ok(Json(Acknowledgement { position }))
+}
+
+/// With `as_of`, it is refused if the source has gone to another token since. Any time may pass between that check and
+/// the append, so the record has a condition too.
+async fn handover(
+    cluster: &Cluster,
+    source: Source,
+    token: String,
+    as_of: Option<Position>,
+) -> Result<SourceChange, Refusal> {
+    if as_of.is_none() {
+        return Ok(SourceChange::HandOver { source, token });
+    }
+    let (previous, owner) = report_of(cluster, &source).await?.map_or((None, None), |it| (it.handed_over, it.owner));
+    if previous > as_of && owner.as_deref() != Some(&token) {
+        return Err(Refusal::new(StatusCode::CONFLICT, format!("{source} has been handed to another token since")));
+    }
+    Ok(SourceChange::HandOverAfter { source, token, previous })
 }
 
 /// A handover makes its source if need be. But a feed that finds these marks takes a partition's used ids for its own,

@@ -25,8 +25,8 @@ use tidewater_protocol::sources::Intent;
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
-use super::admin::in_time;
 use crate::cluster::anchored;
+use crate::cluster::anchored::in_time;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::{Query, Upload, media_type, offload};
 use crate::limits::{BATCH_BODY, CHUNK_BODY, INLINE_PARSE_BYTES_MAX};

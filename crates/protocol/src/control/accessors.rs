@@ -24,6 +24,11 @@ use crate::record_id::RecordId;
 use crate::site::Site;
 
 impl ControlState {
+    /// A number that rises with every change of the orders, or of the programs that are served or on trial.
+    pub fn orders_revision(&self) -> u64 {
+        self.orders().revision + self.served().revision
+    }
+
     /// The last record of the update log that a gateway has noted as acknowledged.
     pub fn acknowledged_record(&self) -> Option<RecordId> {
         self.acknowledged

@@ -226,7 +226,9 @@ impl Sources {
                     sources.iter().for_each(|source| self.give(source, token.as_deref()));
                 }
             }
-            SourceChange::HandOver { source, token } => {
+            SourceChange::HandOverAfter { source, previous, .. }
+                if previous != self.owner_history.last_handover(&source) => {}
+            SourceChange::HandOver { source, token } | SourceChange::HandOverAfter { source, token, .. } => {
                 self.give(&source, Some(&token));
                 self.handovers += 1;
                 self.owner_history.hand_over(source, position, token);

@@ -159,3 +159,13 @@ fn no_token_makes_a_feeds_sign_over_another_tokens_source() {
         assert_eq!(claim(&mut sources, "feed", &["kafka:calls:0:lost"]), Verdict::Granted { handovers: 1 });
     }
 }
+
+#[test]
+fn a_handover_that_is_logged_after_one_that_it_did_not_know_of_does_nothing() {
+    let mut sources = Sources::default();
+    for (position, token, previous) in [(1, "first", None), (2, "second", Some(1)), (3, "thawed", Some(1))] {
+        sources.apply(position, SourceChange::HandOverAfter { source: source("a"), token: token.into(), previous });
+        sources.apply(position, SourceChange::ShutOut { source: source("a"), handed_over: position });
+    }
+    assert_eq!(Vec::from_iter(sources.handovers()), [(&source("a"), 2, "second", true)]);
+}

@@ -124,7 +124,7 @@ async fn caught_up(client: &Client) -> Result<Serving> {
     }
 }
 
-fn describe(Serving { programs, boundary, shadow }: &Serving) -> String {
+fn describe(Serving { programs, boundary, shadow, .. }: &Serving) -> String {
     let served = format!("Every superstep after {boundary} is served with {}.", programs.join(", "));
     let Some(shadow) = shadow else { return format!("{served} There is no shadow.") };
     let state = match (&shadow.halted, shadow.in_step, shadow.agrees) {

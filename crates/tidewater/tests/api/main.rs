@@ -32,6 +32,7 @@ mod memory;
 mod models;
 mod monitoring;
 mod numbers;
+mod orders;
 mod overlaps;
 mod overwrites;
 mod past;

@@ -1,0 +1,43 @@
+//! An order that was held up, as in a frozen gateway, undoes no later one.
+
+use serde_json::json;
+
+use super::*;
+
+#[tokio::test]
+async fn every_order_that_another_has_overtaken_is_refused() {
+    let cluster = start(&["--workers=2", "--window=7d", "--programs=fraud,wcc"]).await;
+    let client = cluster.client();
+    let revision = async || client.serving().await.unwrap().orders_revision;
+    for (path, order) in [
+        ("migration", json!({"bytes_per_s": 0})),
+        ("retire", json!({"worker": "worker-1", "retired": true})),
+        ("program", json!({"program": "wcc", "on": false})),
+        ("confirm-time", Value::Null),
+        ("shadow/start", json!({})),
+        ("shadow/stop", Value::Null),
+        ("shadow/promote", Value::Null),
+        ("trust", json!({"replica": 0})),
+    ] {
+        let earlier = revision().await;
+        client.cap_migration(Some(1_000_000)).await.unwrap();
+        let later = revision().await;
+        eventually("a final answer", async || {
+            let held_up = request(&cluster, Method::POST, &format!("/v1/admin/{path}")).body(order.to_string());
+            let held_up =
+                held_up.header("content-type", "application/json").header("tidewater-orders-revision", earlier);
+            let status = Reply::to(held_up).await.status;
+            assert!(matches!(status, 412 | 503), "{path} got {status}");
+            status == 412
+        })
+        .await;
+        assert_eq!(revision().await, later, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn clients_that_give_orders_at_once_all_succeed() {
+    let cluster = start(&["--workers=1"]).await;
+    let client = cluster.client();
+    futures::future::try_join_all((1..=4).map(|cap| client.cap_migration(Some(cap)))).await.unwrap();
+}
