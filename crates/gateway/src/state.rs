@@ -112,6 +112,7 @@ impl GatewayState {
             failure = reader.control().failure() => failure,
             never = self.0.timeline.follow(&self.0.cluster, &frontend) => match never {},
             never = self.0.security.audit().keep_writing_outcomes(reader) => match never {},
+            never = self.0.security.audit().keep_seeking_marks(frontend.writer.log()) => match never {},
             never = keep_collecting(&self.0.cluster) => match never {},
             never = self.0.writes.keep_taking_census() => match never {},
             never = self.clean_up(reader) => match never {},

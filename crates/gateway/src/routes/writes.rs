@@ -98,13 +98,15 @@ pub async fn updates(
     dates.admit(&cluster).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let admitted = writes.admit(&caller, kind, write).await?;
-    if let Some(marks) = &marks {
-        security.audit().record_marks(&caller, marks).await?;
+    let mut awaited = None;
+    if let Some(marks) = marks {
+        let after = cluster.reader(START_WAIT).await?.control().read(|state| state.declared().cutoff);
+        awaited = Some(security.audit().record_marks(&caller, marks, admitted.record(), after).await?);
     }
     security.audit().count_expiries(&caller, demand.expiries);
     let record @ RecordId { position, .. } = admitted.append_named().await?;
-    if let Some(marks) = marks {
-        security.audit().await_outcome(caller, position, marks);
+    if let Some(marks) = awaited {
+        marks.logged_at(position);
     }
     writes.note_late(dates.late);
     let (late, early) = (dates.late, dates.count_early(&cluster, position).await);

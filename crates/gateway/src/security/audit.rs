@@ -8,6 +8,8 @@
 mod counts;
 mod file;
 mod marks;
+mod outcomes;
+mod pending;
 
 use std::convert::Infallible;
 use std::net::IpAddr;
@@ -22,23 +24,29 @@ use axum::response::Response;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_frontend::Reader;
+use tidewater_host::Log;
 use tidewater_model::{Position, Source, Superstep, Time, VertexId};
-use tidewater_protocol::sources::SkippedMarks;
-use tokio::sync::Notify;
+use tidewater_protocol::record_id::RecordId;
 
 use self::counts::{Activity, Count, Counts, Subject};
 use self::file::{AuditFile, Durability};
 pub use self::marks::SentMarks;
-use self::marks::{LoggedMarks, MarkLine};
+use self::marks::{MarkLine, PendingMarks};
+use self::outcomes::{Queue, search, skipped_among};
+use self::pending::PendingNotes;
 use super::Caller;
 use super::file_error::FileError;
 use super::tokens::Role;
-use crate::limits::{AUDIT_COUNT_PERIOD, AUDIT_MARKS_AWAITED_MAX, Allowance};
+use crate::limits::{AUDIT_COUNT_PERIOD, Allowance};
 use crate::refusal::Refusal;
 use crate::wall_clock::unix_time;
 
 /// How often counts are looked at, to see which are due.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// An append that was given up may still reach the log, so its record is looked for so often, with such pauses.
+const SEARCHES_MAX: u32 = 60;
+const SEARCH_PAUSE: Duration = Duration::from_secs(1);
 
 /// What a request asked for, without anything that names a subscriber.
 pub type Route<'a> = (&'a Method, &'a str);
@@ -53,6 +61,7 @@ pub enum Action<'a> {
     Skipped(MarkLine<'a>),
     Applied { request: &'a str, position: Position, marks: usize },
     Withdrawn { request: &'a str },
+    Unknown { request: &'a str, position: Option<Position> },
     Expire { edges: u64 },
     Request { route: &'a str, requests: u64, answer_bytes: u64 },
     Refused { route: &'a str, status: u16, requests: u64 },
@@ -109,23 +118,51 @@ struct Line<'a> {
 pub struct AuditLog {
     file: AuditFile,
     counts: Mutex<Counts>,
-    /// With the number of marks in them.
-    awaiting_outcome: Mutex<(Vec<LoggedMarks>, usize)>,
-    marks_logged: Notify,
+    notes: Option<PendingNotes>,
+    /// The marks whose records are yet to be found in the log,
+    sought: Queue,
+    /// and those about which the leader is yet to be asked.
+    logged: Queue,
     /// Knows the cluster's time, once the gateway has joined.
     reader: OnceLock<Reader>,
+}
+
+/// Marks whose lines are in the file. Once this is dropped their outcome follows, however their request has ended.
+pub struct AwaitedMarks<'a> {
+    audit: &'a AuditLog,
+    marks: Option<PendingMarks>,
+}
+
+impl AwaitedMarks<'_> {
+    /// Spares the search for their record.
+    pub fn logged_at(mut self, position: Position) {
+        if let Some(marks) = self.marks.take() {
+            self.audit.logged.push(PendingMarks { position: Some(position), ..marks });
+        }
+    }
+}
+
+impl Drop for AwaitedMarks<'_> {
+    fn drop(&mut self) {
+        if let Some(marks) = self.marks.take() {
+            self.audit.sought.push(marks);
+        }
+    }
 }
 
 impl AuditLog {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let file = AuditFile::open(path).map_err(|why| FileError::new(path, why))?;
-        Ok(Self {
-            file,
-            counts: Mutex::default(),
-            awaiting_outcome: Mutex::default(),
-            marks_logged: Notify::new(),
-            reader: OnceLock::new(),
-        })
+        // The file may be writable in a folder that is not.
+        let notes = PendingNotes::open(path).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot make a folder beside the audit file, so a crash may leave outcomes out of it");
+            None
+        });
+        let sought = Queue::default();
+        if let Some(notes) = &notes {
+            notes.inherit().map_err(|why| FileError::new(path, why))?.into_iter().for_each(|marks| sought.push(marks));
+        }
+        Ok(Self { file, counts: Mutex::default(), notes, sought, logged: Queue::default(), reader: OnceLock::new() })
     }
 
     /// The date of all that is accounted for. Only if the cluster's clocks agree on none is this gateway's believed.
@@ -197,9 +234,23 @@ impl AuditLog {
         self.write(caller, actions, None, Durability::Synced).await
     }
 
-    /// The same for marks that are about to be logged. If the file takes their lines too late, it says that they were not.
-    pub async fn record_marks(&self, caller: &Caller, marks: &SentMarks) -> Result<(), Refusal> {
-        self.write(caller, marks.actions(), Some(marks.withdrawal()), Durability::Synced).await
+    /// The same for marks that are about to be logged, in a `record` that comes `after` some position. If the file takes
+    /// their lines too late, it says that they were not.
+    pub async fn record_marks(
+        &self,
+        caller: &Caller,
+        sent: SentMarks,
+        record: &[u8],
+        after: Position,
+    ) -> Result<AwaitedMarks<'_>, Refusal> {
+        self.write(caller, sent.actions(), Some(sent.withdrawal()), Durability::Synced).await?;
+        let (who, checksum) = (caller.name.as_deref().map(String::from), RecordId::new(after, record).checksum);
+        let marks = PendingMarks { who, from: caller.address, sent, checksum, after, position: None, searches: 0 };
+        let awaited = AwaitedMarks { audit: self, marks: Some(marks) };
+        if let Some((notes, marks)) = self.notes.as_ref().zip(awaited.marks.as_ref()) {
+            notes.add(marks).await.map_err(unwritable)?;
+        }
+        Ok(awaited)
     }
 
     async fn write(
@@ -217,48 +268,45 @@ impl AuditLog {
         caller.account.spend(Allowance::AuditLog, bytes)?;
         self.file.append_in_time(lines, withdrawal, durability).await.map_err(|why| {
             caller.account.refund(Allowance::AuditLog, bytes);
-            Refusal::unavailable(format!("this gateway cannot write its audit log: {why}"))
+            unwritable(why)
         })
-    }
-
-    /// Has the outcome of marks that are now durable written, as soon as it is known.
-    pub fn await_outcome(&self, caller: Caller, position: Position, sent: SentMarks) {
-        let (awaiting, count) = &mut *self.awaiting_outcome.lock();
-        if *count < AUDIT_MARKS_AWAITED_MAX {
-            *count += sent.count();
-            awaiting.push(LoggedMarks { caller, position, sent });
-            self.marks_logged.notify_one();
-        }
     }
 
     /// Asks the leader what became of marks, and writes that, through any outage of the workers or the file.
     pub async fn keep_writing_outcomes(&self, reader: &Reader) -> Infallible {
         self.reader.get_or_init(|| reader.clone());
         loop {
-            self.marks_logged.notified().await;
-            let (mut logged, _) = std::mem::take(&mut *self.awaiting_outcome.lock());
-            logged.sort_by_key(|marks| marks.position);
-            let Some((first, last)) = logged.first().zip(logged.last()) else { continue };
-            let (positions, wait) = (|| first.position..=last.position, AUDIT_COUNT_PERIOD);
-            let has_conditions = logged.iter().any(|marks| marks.sent.has_conditions());
-            let (repeats, unmet) = loop {
-                let repeats = reader.skipped_marks(positions(), wait).await;
-                let unmet = if has_conditions {
-                    reader.unmet_conditions(positions(), wait).await
-                } else {
-                    Ok(SkippedMarks::default())
-                };
-                if let (Ok(repeats), Ok(unmet)) = (repeats, unmet) {
-                    break (repeats, unmet);
-                }
-            };
-            let lines =
-                Vec::from_iter(logged.iter().flat_map(|marks| {
-                    self.encode_for(&marks.caller, marks.outcome(&repeats, &unmet).unwrap_or_default())
-                }));
+            let mut logged = self.logged.take().await;
+            let [repeats, unmet] = skipped_among(reader, &logged).await;
+            let mut lines = Vec::new();
+            for marks in &mut logged {
+                marks
+                    .position
+                    .take_if(|position| reader.control().read(|state| state.skipped().contains_key(position)));
+                let actions = marks.outcome(&repeats, &unmet).into_iter();
+                lines.extend(self.encode(actions.map(|action| (marks.who.as_deref(), marks.from, action))));
+            }
             while self.file.append(lines.clone()).await.is_err() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
+            if let Some(notes) = &self.notes {
+                notes.remove(&logged).await;
+            }
+        }
+    }
+
+    /// Looks in the log for the marks whose appends nobody saw end.
+    pub async fn keep_seeking_marks(&self, log: &dyn Log) -> Infallible {
+        loop {
+            let mut sought = self.sought.take().await;
+            if let Err(error) = search(log, &mut sought).await {
+                tracing::debug!(%error, "cannot look for marks in the log");
+            }
+            for marks in sought {
+                let is_settled = marks.position.is_some() || marks.searches >= SEARCHES_MAX;
+                if is_settled { &self.logged } else { &self.sought }.push(marks);
+            }
+            tokio::time::sleep(SEARCH_PAUSE).await;
         }
     }
 
@@ -300,6 +348,10 @@ impl AuditLog {
         }
         lines
     }
+}
+
+fn unwritable(why: std::io::Error) -> Refusal {
+    Refusal::unavailable(format!("this gateway cannot write its audit log: {why}"))
 }
 
 #[cfg(test)]

@@ -129,6 +129,11 @@ impl Admitted<'_> {
         Self { record: piece.encode_after(record), ..self }
     }
 
+    /// What will be logged.
+    pub fn record(&self) -> &[u8] {
+        &self.record
+    }
+
     /// The same as [`append`](Self::append), for a writer that is told what its record is known by.
     pub async fn append_named(self) -> Result<RecordId, Refusal> {
         let record = self.record.clone();

@@ -11,9 +11,12 @@ fn lines(cluster: &Cluster) -> Vec<Value> {
 
 /// Sends a batch, and returns the lines of its request once they include its outcome.
 async fn audited(cluster: &Cluster, rows: &str) -> Vec<Value> {
-    let position = post_rows(cluster, rows).await.json()["position"].clone();
+    lines_about(cluster, &post_rows(cluster, rows).await.json()["position"]).await
+}
+
+async fn lines_about(cluster: &Cluster, position: &Value) -> Vec<Value> {
     let outcome =
-        || lines(cluster).into_iter().find(|line| line["action"] == "applied" && line["position"] == position);
+        || lines(cluster).into_iter().find(|line| line["action"] == "applied" && line["position"] == *position);
     eventually("the outcome", async || outcome().is_some()).await;
     let request = outcome().unwrap()["request"].clone();
     lines(cluster).into_iter().filter(|line| line["request"] == request).collect()
@@ -49,14 +52,17 @@ async fn the_marks_that_took_effect_by_the_manuals_rule_are_those_with_a_new_id_
 }
 
 #[tokio::test]
-#[should_panic = "a mark has no outcome"]
-async fn expected_failure_a_gateway_that_is_killed_before_it_hears_a_marks_outcome_never_writes_it() {
-    let mut cluster = start(&["--workers=1"]).await;
+async fn the_successor_of_a_gateway_that_was_killed_writes_the_outcomes_that_it_had_not_heard() {
+    let options = ["--workers=1", "--checkpoint-interval=1h"];
+    let mut cluster = start(&options).await;
     audited(&cluster, "desk,1,flag,100,,,").await;
     cluster.node("worker-0").freeze();
-    assert_eq!(post_rows(&cluster, "desk,2,flag,101,,,").await.status, 200);
+    let rows = "desk,1,flag,100,,,\ndesk,2,flag,101,,,\ndesk,3,clear_if_unmarked,100,,,";
+    let position = post_rows(&cluster, rows).await.json()["position"].clone();
     cluster.crash();
-    cluster.resume(&["--workers=1"]);
-    audited(&cluster, "desk,3,flag,102,,,").await;
-    assert_eq!(lines(&cluster).iter().filter(|line| line["action"] == "applied").count(), 3, "a mark has no outcome");
+    cluster.resume(&options);
+    let actions = Vec::from_iter(lines_about(&cluster, &position).await.iter().map(|line| line["action"].clone()));
+    assert_eq!(actions[..6], ["flag", "flag", "clear", "skipped", "skipped", "applied"]);
+    let notes = cluster.dir().join("data/gateway-0.audit.pending/0");
+    eventually("the notes to go", async || notes.read_dir().unwrap().next().is_none()).await;
 }

@@ -321,7 +321,7 @@ impl LogApplier {
             if logged.position > self.taken.until {
                 self.taken = self.taken.and(RecordId { position: logged.position, checksum: logged.checksum });
             }
-            self.sequencer.enter(&mut logged);
+            self.sequencer.enter(&mut logged, &self.epoch.settings);
             if logged.position == self.inherited.until && self.sequencer.log_checksum() != self.inherited.checksum {
                 let how = format!("the records up to position {} differ", logged.position);
                 return Err(EpochError::LogChanged(how, LogMismatch::Lacks(self.inherited)));

@@ -124,7 +124,7 @@ impl Preview {
             return wave(Purpose::EndPreview { is_worth_placing }, chunks, Vec::new());
         }
         while let Some(mut logged) = self.backlog.pop_front_if(|_| chunks.len() < homes.worker_count()) {
-            self.sequencer.enter(&mut logged);
+            self.sequencer.enter(&mut logged, settings);
             if let Some(import) = self.sequencer.import_of(&logged.record) {
                 let rows = self.sequencer.count_effective(&logged.record, settings.window);
                 self.wait.note(Some(import.began), rows, self.host.runtime.now());

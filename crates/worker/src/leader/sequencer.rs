@@ -224,11 +224,19 @@ impl Sequencer {
 
     /// Moves on to the next record, and empties it if its writer has been shut out of one of its sources, by a handover
     /// or by a feed.
-    pub(super) fn enter(&mut self, logged: &mut Logged) {
+    pub(super) fn enter(&mut self, logged: &mut Logged, settings: &Settings) {
         self.reach(logged.position, logged.checksum);
         if logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record))
             || (logged.yields_to_feeds && self.sources.meets_a_feed(&logged.record))
         {
+            if let Record::Batch(batch) = &logged.record {
+                let marks = (0..).zip(&batch.updates).filter(|(_, it)| it.change.is_mark()).map(|(index, _)| index);
+                Arc::make_mut(&mut self.sources).note_skipped_marks(
+                    logged.position,
+                    marks.collect(),
+                    settings.limits.skipped_marks_max,
+                );
+            }
             (logged.record, logged.dating) = (Record::Advance(0), None);
         }
     }

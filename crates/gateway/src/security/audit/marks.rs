@@ -4,16 +4,18 @@
 //! its condition held. So the outcome follows in lines of its own, and no write waits for them.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 
+use serde::{Deserialize, Serialize};
 use tidewater_api::MarkReason;
 use tidewater_model::{Batch, Change, Mark, MarkNote, Position, Source, Time, VertexId};
 use tidewater_protocol::sources::SkippedMarks;
 
 use super::Action;
 use crate::refusal::Refusal;
-use crate::security::Caller;
 
 /// The marks of one request.
+#[derive(Serialize, Deserialize)]
 pub struct SentMarks {
     /// Tells this request's lines from those of others, which may have the same ids.
     request: String,
@@ -21,6 +23,7 @@ pub struct SentMarks {
     marks: Vec<SentMark>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct SentMark {
     /// Its place in its batch.
     index: u32,
@@ -35,11 +38,22 @@ impl SentMark {
     }
 }
 
-/// Marks that are durable, and whose outcome is not in the file yet.
-pub(super) struct LoggedMarks {
-    pub caller: Caller,
-    pub position: Position,
+/// Marks that may have been logged, and whose outcome is not in the file yet.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PendingMarks {
+    pub who: Option<String>,
+    pub from: IpAddr,
     pub sent: SentMarks,
+    /// Of their record,
+    pub checksum: u64,
+    /// which comes after this position, if the log has it at all.
+    pub after: Position,
+    /// Where it is, once that is known.
+    #[serde(skip)]
+    pub position: Option<Position>,
+    /// How often it has been looked for.
+    #[serde(skip)]
+    pub searches: u32,
 }
 
 impl SentMarks {
@@ -72,6 +86,10 @@ impl SentMarks {
     /// What the marks themselves keep of this request.
     pub fn note(&self, token: Option<&str>, time: Time) -> MarkNote {
         MarkNote { token: token.map(String::from), time, reason: self.reason.clone() }
+    }
+
+    pub(super) fn request(&self) -> &str {
+        &self.request
     }
 
     pub(super) fn count(&self) -> usize {
@@ -116,24 +134,31 @@ impl SentMarks {
     }
 }
 
-impl LoggedMarks {
+impl PendingMarks {
+    /// The lines that say what became of them, or the one which says that nobody knows.
+    pub(super) fn outcome(&self, repeats: &SkippedMarks, unmet: &SkippedMarks) -> Vec<Action<'_>> {
+        let unknown = || vec![Action::Unknown { request: &self.sent.request, position: self.position }];
+        self.known_outcome(repeats, unmet).unwrap_or_else(unknown)
+    }
+
     /// A line for each mark that was skipped, and one that counts the rest. `None` if the leader has forgotten.
-    pub(super) fn outcome(&self, repeats: &SkippedMarks, unmet: &SkippedMarks) -> Option<Vec<Action<'_>>> {
+    fn known_outcome(&self, repeats: &SkippedMarks, unmet: &SkippedMarks) -> Option<Vec<Action<'_>>> {
         let SentMarks { request, marks, .. } = &self.sent;
-        let repeats = repeats.of(self.position)?;
-        let unmet = if self.sent.has_conditions() { unmet.of(self.position)? } else { Vec::new() };
+        let position = self.position?;
+        let repeats = repeats.of(position)?;
+        let unmet = if self.sent.has_conditions() { unmet.of(position)? } else { Vec::new() };
         let mut conditions = (0..).map(|number| unmet.binary_search(&number).is_err());
         let skipped = marks.iter().filter(|mark| {
             repeats.binary_search(&mark.index).is_ok() || (mark.is_conditional() && conditions.next() == Some(false))
         });
         let mut actions = Vec::from_iter(skipped.map(|mark| Action::Skipped(self.sent.line(mark))));
-        actions.push(Action::Applied { request, position: self.position, marks: marks.len() - actions.len() });
+        actions.push(Action::Applied { request, position, marks: marks.len() - actions.len() });
         Some(actions)
     }
 }
 
 /// The particulars of one mark.
-#[derive(serde::Serialize)]
+#[derive(Serialize)]
 pub struct MarkLine<'a> {
     subscriber: VertexId,
     source: &'a Source,
