@@ -21,7 +21,7 @@ Refusing every name that begins with `kafka:` would have needed no question to t
 
 ## What was tried
 
-Whoever has the feed's token can send the header, and no cluster could tell that from the feed. [A write on its way as a topic's first feed starts](write-on-its-way-takes-a-new-feeds-ids.md) was mended later.
+Whoever has the feed's token can send the header, and no cluster could tell that from the feed. Nor could the feed by checking its marks, since that writer can forge those too, and closing `:read` is how an operator skips history. A secret of the feed's own would be a second token. [A write on its way as a topic's first feed starts](write-on-its-way-takes-a-new-feeds-ids.md) was mended later.
 
 The fix brought a bug of its own, which was [mended too](false-feed-shuts-out-a-writer.md).
 
