@@ -293,8 +293,7 @@ impl Client {
 
     /// Gives a source to the token of this name.
     pub async fn hand_over(&self, source: Source, token: &str) -> Result<Position, Error> {
-        let (position, _) = self.sources_as_of(Some(source.clone()), 0).await?;
-        let order = HandOver { source, token: token.into(), as_of: Some(position) };
+        let order = HandOver { source, token: token.into(), as_of: Some(self.log_end().await?.position) };
         let answer: Acknowledgement = self.session.post_json("/v1/admin/hand-over", &order, ANSWER_LIMIT).await?;
         Ok(answer.position)
     }

@@ -42,8 +42,8 @@ pub enum SourceChange {
     /// Completes the source's handover at this position. From here on, a record that is [attributed](crate::Attributed)
     /// to a token has no effect if it uses the source, unless that handover or a later one was to that token.
     ShutOut { source: Source, handed_over: Position },
-    /// A [handover](Self::HandOver) that does nothing unless the source's last one is still at `previous`.
-    HandOverAfter { source: Source, token: String, previous: Option<Position> },
+    /// A [handover](Self::HandOver) that does nothing if the source's last one came after `as_of`, and was to another token.
+    HandOverAsOf { source: Source, token: String, as_of: Position },
 }
 
 /// The ids that a [`SourceChange::Reserve`] at this position sets aside. They follow from the position alone, so a

@@ -91,9 +91,9 @@ impl Ids {
             SourceChange::HandOver { source, token } => {
                 self.sources.entry(source.clone()).or_default().heirs.insert(position, token.clone());
             }
-            SourceChange::HandOverAfter { source, token, previous } => {
+            SourceChange::HandOverAsOf { source, token, as_of } => {
                 let heirs = &mut self.sources.entry(source.clone()).or_default().heirs;
-                if heirs.keys().next_back() == previous.as_ref() {
+                if heirs.last_key_value().is_none_or(|(last, heir)| last <= as_of || heir == token) {
                     heirs.insert(position, token.clone());
                 }
             }

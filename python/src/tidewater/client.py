@@ -62,7 +62,6 @@ class _Number(msgspec.Struct):
 
 
 class _Sources(msgspec.Struct):
-    position: int
     sources: list[Source]
     next: str | None
 
@@ -173,8 +172,8 @@ class Client:
     def hand_over(self, source: str, *, to: str) -> int:
         """Gives a source to the token of this name, and returns the position. It needs an admin's token."""
         # An attempt that is left in a frozen gateway must not undo a later handover.
-        listed = self._gateways.request("/v1/sources", {"prefix": source, "min_cutoff": self._floor.cutoff})
-        order = {"source": source, "token": to, "as_of": msgspec.json.decode(listed.data, type=_Sources).position}
+        end = msgspec.json.decode(self._gateways.request("/v1/log/end", {}).data, type=_Acknowledgement)
+        order = {"source": source, "token": to, "as_of": end.position}
         return self._log("/v1/admin/hand-over", msgspec.json.encode(order))
 
     def sources(self, prefix: str | None = None) -> Iterator[Source]:

@@ -8,8 +8,10 @@ use axum::{Extension, Json};
 use tidewater_api::{
     Acknowledgement, Closing, HandOver, IdsWanted, ReservedIds, SourceList, SourceQuery, SourceStatus,
 };
+use tidewater_host::Log;
 use tidewater_model::{BATCH_UPDATES_MAX, Position, RESERVED_IDS_MAX, Record, Source, SourceChange, reserved_ids};
 use tidewater_protocol::sources::{Intent, SourcePage, SourceReport};
+use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 use crate::http::{Query, Upload};
@@ -20,6 +22,8 @@ use crate::security::{Caller, Security};
 use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, announce_handover, reserved_source};
 
 const PAGE_SOURCES: usize = 1_000;
+/// How much of the log a handover reads, before it asks the leader instead.
+const RIVAL_SEARCH_RECORDS_MAX: u64 = 20_000;
 
 /// The sources, with their owners, gaps and repeats
 ///
@@ -153,34 +157,57 @@ pub async fn hand_over(
     }
     cluster.ensure_running()?;
     ensure_forges_no_mark(&cluster, &source).await?;
-    let record = Record::Source(handover(&cluster, source.clone(), token.clone(), as_of).await?);
+    let record = Record::Source(match as_of {
+        None => SourceChange::HandOver { source: source.clone(), token: token.clone() },
+        Some(as_of) => SourceChange::HandOverAsOf { source: source.clone(), token: token.clone(), as_of },
+    });
     let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
     let handed_over = admitted.append().await?;
-    if as_of.is_some() && report_of(&cluster, &source).await?.and_then(|it| it.handed_over) != Some(handed_over) {
-        return Err(Refusal::unavailable(format!("another handover of {source} has come in between")));
+    // Only now, since any time may pass between a check and the append.
+    if let Some(as_of) = as_of {
+        ensure_not_overtaken(&cluster, &source, &token, as_of, handed_over - 1).await?;
     }
     announce_handover(cluster.reader(LEADER_LIMIT).await?.control(), cluster.update_log().await?, handed_over).await?;
     let position = writes.complete_order(&Record::Source(SourceChange::ShutOut { source, handed_over })).await?;
     Ok(Json(Acknowledgement { position }))
 }
 
-/// With `as_of`, it is refused if the source has gone to another token since. Any time may pass between that check and
-/// the append, so the record has a condition too.
-async fn handover(
+/// Refuses a handover if the source has gone to another token since `as_of`. Handovers must work while no worker does,
+/// so the leader is asked only if the log has a rival, or has gone on too far to be read.
+async fn ensure_not_overtaken(
     cluster: &Cluster,
-    source: Source,
-    token: String,
-    as_of: Option<Position>,
-) -> Result<SourceChange, Refusal> {
-    if as_of.is_none() {
-        return Ok(SourceChange::HandOver { source, token });
-    }
-    let (previous, owner) = report_of(cluster, &source).await?.map_or((None, None), |it| (it.handed_over, it.owner));
-    if previous > as_of && owner.as_deref() != Some(&token) {
+    source: &Source,
+    token: &str,
+    as_of: Position,
+    end: Position,
+) -> Result<(), Refusal> {
+    let search = timeout(LEADER_LIMIT, may_have_rival(cluster.update_log().await?, source, token, as_of, end));
+    if search.await.unwrap_or(true)
+        && let Some(report) = report_of(cluster, source).await?
+        && report.handed_over > Some(as_of)
+        && report.owner.as_deref() != Some(token)
+    {
         return Err(Refusal::new(StatusCode::CONFLICT, format!("{source} has been handed to another token since")));
     }
-    Ok(SourceChange::HandOverAfter { source, token, previous })
+    Ok(())
+}
+
+/// Whether a record after `as_of`, and up to `end`, may hand this source to another token.
+async fn may_have_rival(log: &dyn Log, wanted: &Source, heir: &str, as_of: Position, end: Position) -> bool {
+    let mut reader = log.read_after(as_of);
+    for position in as_of..end {
+        let Ok(entry) = reader.next().await else { return true };
+        let is_rival = matches!(
+            Record::decode(&entry.payload),
+            Ok(Record::Source(SourceChange::HandOver { source, token } | SourceChange::HandOverAsOf { source, token, .. }))
+                if source == *wanted && token != heir
+        );
+        if is_rival || position - as_of >= RIVAL_SEARCH_RECORDS_MAX {
+            return true;
+        }
+    }
+    false
 }
 
 /// A handover makes its source if need be. But a feed that finds these marks takes a partition's used ids for its own,

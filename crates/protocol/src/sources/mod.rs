@@ -226,9 +226,8 @@ impl Sources {
                     sources.iter().for_each(|source| self.give(source, token.as_deref()));
                 }
             }
-            SourceChange::HandOverAfter { source, previous, .. }
-                if previous != self.owner_history.last_handover(&source) => {}
-            SourceChange::HandOver { source, token } | SourceChange::HandOverAfter { source, token, .. } => {
+            SourceChange::HandOverAsOf { source, token, as_of } if self.is_overtaken(&source, &token, as_of) => {}
+            SourceChange::HandOver { source, token } | SourceChange::HandOverAsOf { source, token, .. } => {
                 self.give(&source, Some(&token));
                 self.handovers += 1;
                 self.owner_history.hand_over(source, position, token);
@@ -251,6 +250,11 @@ impl Sources {
                 self.imports.note_files(position, based_on, files);
             }
         }
+    }
+
+    /// Whether a source has been handed to another token after this position.
+    fn is_overtaken(&self, source: &Source, token: &str, as_of: Position) -> bool {
+        self.owner_history.last_handover(source) > Some(as_of) && self.entries[source].owner.as_deref() != Some(token)
     }
 
     /// Keeps a file's rows from passing for applied, now that its ids are about to be closed.

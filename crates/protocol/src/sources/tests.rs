@@ -163,8 +163,8 @@ fn no_token_makes_a_feeds_sign_over_another_tokens_source() {
 #[test]
 fn a_handover_that_is_logged_after_one_that_it_did_not_know_of_does_nothing() {
     let mut sources = Sources::default();
-    for (position, token, previous) in [(1, "first", None), (2, "second", Some(1)), (3, "thawed", Some(1))] {
-        sources.apply(position, SourceChange::HandOverAfter { source: source("a"), token: token.into(), previous });
+    for (position, token, as_of) in [(1, "first", 0), (2, "second", 1), (3, "thawed", 1)] {
+        sources.apply(position, SourceChange::HandOverAsOf { source: source("a"), token: token.into(), as_of });
         sources.apply(position, SourceChange::ShutOut { source: source("a"), handed_over: position });
     }
     assert_eq!(Vec::from_iter(sources.handovers()), [(&source("a"), 2, "second", true)]);
