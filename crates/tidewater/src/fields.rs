@@ -84,6 +84,12 @@ pub struct Region {
 }
 
 impl Fields {
+    /// The same, but with times that name no zone read as UTC. `None` if no zone was given for those.
+    pub fn in_utc(&self) -> Option<Self> {
+        self.time_zone.as_ref().or(self.utc_offset.as_ref())?;
+        Some(Self { time_zone: None, utc_offset: Zone::at_offset("+00:00").ok(), ..self.clone() })
+    }
+
     pub fn open(&self, path: &Path) -> Result<CallFile> {
         Ok(CallFile::open(path, &self.mapping(), &self.layout())?)
     }

@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use fastrand::Rng;
+use parquet::data_type::Int64Type;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 
 use super::imports::import;
 use super::overlaps::{OPTIONS, assert_imported, assert_refused, total_weight};
@@ -236,4 +239,32 @@ async fn import_again_after_a_skip(closes_ids: bool) {
     assert_eq!(total_weight(&cluster).await, 3);
     assert_imported(&cluster, &["tuesday"]);
     assert_eq!(Vec::from_iter(edges(&cluster).await.iter().map(|edge| edge[2])), [1; 4], "the lost call is back");
+}
+
+#[tokio::test]
+async fn a_parquet_file_that_was_read_as_utc_and_has_grown_is_refused_in_another_zone() {
+    let cluster = start(&OPTIONS).await;
+    let export = |rows: i64| {
+        let schema =
+            "message calls { required int64 src; required int64 dst; required int64 time (TIMESTAMP(MILLIS,false)); }";
+        let (file, schema) =
+            (fs::File::create(cluster.dir().join("july")).unwrap(), parse_message_type(schema).unwrap());
+        let mut writer = SerializedFileWriter::new(file, schema.into(), std::sync::Arc::default()).unwrap();
+        let mut group = writer.next_row_group().unwrap();
+        for first in [1, 1_000, 1_782_900_000_000] {
+            let mut column = group.next_column().unwrap().unwrap();
+            column.typed::<Int64Type>().write_batch(&Vec::from_iter(first..first + rows), None, None).unwrap();
+            column.close().unwrap();
+        }
+        group.close().unwrap();
+        writer.close().unwrap();
+    };
+    export(10);
+    assert_imported(&cluster, &["july", "--utc-offset=+00:00"]);
+    export(15);
+    for option in ["--finished", "--same-calls", "--anyway"] {
+        assert_refused(&cluster, &["july", "--time-zone=Europe/London", option], "read as UTC");
+    }
+    assert_imported(&cluster, &["july", "--utc-offset=+00:00"]);
+    assert_eq!(total_weight(&cluster).await, 15);
 }

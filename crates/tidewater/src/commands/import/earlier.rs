@@ -4,6 +4,7 @@
 
 use anyhow::{Result, ensure};
 use tidewater_client::Client;
+use tidewater_model::{FileIndex, Time};
 use tokio::runtime::Handle;
 
 use super::compare::compare;
@@ -11,6 +12,9 @@ use super::file::CheckedFile;
 use super::known::KnownFiles;
 use super::search::Probes;
 use super::session::EqualRows;
+
+/// No zone is more seconds from UTC.
+const OFFSET_MAX: Time = 14 * 3600;
 
 /// Replaces each file that the cluster has had whole by its earlier reading, of which nothing is left to send.
 /// `--same-calls` compares today's reading instead, which adds just the rows that the cluster lacks.
@@ -54,6 +58,29 @@ pub fn recognise(
                  twice. Import it once with --same-calls in place of that"
             );
         }
+    }
+    files.iter().filter(|file| known.lacks(file)).try_for_each(|file| ensure_same_zone(file, known, &probes))
+}
+
+/// Earlier releases read Parquet's local times as UTC. A file that has grown shares no sampled line with what it was, so
+/// only that reading shows that the cluster has its first rows, at other times.
+fn ensure_same_zone(file: &CheckedFile, known: &KnownFiles, probes: &Probes) -> Result<()> {
+    let Some(own) = file.index().filter(|_| file.summary().is_parquet && !file.has_ids()) else { return Ok(()) };
+    let may_be_part = |other: FileIndex| {
+        own.earliest <= other.earliest.saturating_add(OFFSET_MAX)
+            && other.latest <= own.latest.saturating_add(OFFSET_MAX)
+    };
+    let beginnings = &file.findings().versions;
+    if beginnings.is_empty()
+        && known.files().filter_map(|other| other.index).any(may_be_part)
+        && let Some(in_utc) = file.in_utc(probes)?.filter(|it| it.version() != file.version())
+    {
+        ensure!(
+            in_utc.findings().versions.is_empty() && in_utc.by_earlier_rules(probes)?.findings().versions.is_empty(),
+            "{}: the cluster has its first rows with their times read as UTC, so in this zone they would count twice. Give \
+             --utc-offset +00:00 for this file, or make the new rows a file of their own",
+            file.path().display()
+        );
     }
     Ok(())
 }

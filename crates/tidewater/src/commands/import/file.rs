@@ -51,6 +51,7 @@ pub struct CheckedFile {
 pub struct Summary {
     pub rows: u64,
     pub self_calls: u64,
+    pub is_parquet: bool,
     pub rows_with_fields: u64,
     /// Those that are no rows at all, such as titles.
     pub lines_skipped: u64,
@@ -127,6 +128,7 @@ impl CheckedFile {
                     sampler.add(&row);
                     search.look(&hash, &row);
                     summary.add(call);
+                    summary.is_parquet = matches!(place, Place::Row(_));
                     summary.rows_with_fields += u64::from(fields.is_some());
                     call_times.iter_mut().filter(|_| call.src != call.dst).for_each(|times| times.add(call.time));
                     if summary.rows.is_multiple_of(BATCH_UPDATES_MAX as u64) {
@@ -157,6 +159,13 @@ impl CheckedFile {
         let mut rules = Rules { keeps_rejects: true, ..self.rules.clone() };
         rules.fields.edition = Edition::Earlier;
         Self::check(self.path.clone(), &rules, probes, &ProgressBar::hidden())
+    }
+
+    /// Reads it again as if its local times were UTC, if they were given a zone.
+    pub fn in_utc(&self, probes: &Probes) -> Result<Option<Self>> {
+        let Some(fields) = self.rules.fields.in_utc() else { return Ok(None) };
+        let rules = Rules { fields, keeps_rejects: true, ..self.rules.clone() };
+        Self::check(self.path.clone(), &rules, probes, &ProgressBar::hidden()).map(Some)
     }
 
     /// Reads the file again, to look for more than was known at first.
