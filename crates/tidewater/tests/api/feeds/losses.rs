@@ -32,7 +32,7 @@ async fn after_a_skip(kafka: &Kafka) {
     let (missing, _) = BulkChunk::pack(Source::new("gone").unwrap(), 0, &[Edge { src: 1, dst: 2, weight: 1, time: 1 }]);
     let lost = log(&cluster, "updates").append(Record::Bulk(missing).encode()).await.unwrap();
     await_halt(&cluster, lost).await;
-    run(&cluster, &["skip", &lost.to_string(), "--accept-loss"]).unwrap();
+    eventually("the skip", async || run(&cluster, &["skip", &lost.to_string(), "--accept-loss"]).is_ok()).await;
     for mark in ["kafka:skipped:0:skip", mark] {
         cluster.client().for_feed().close(Source::new(mark).unwrap(), 8).await.unwrap();
     }
