@@ -20,7 +20,7 @@ use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{ControlState, REPLICAS_MAX};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::log_fault::{LogFault, probe};
-use tidewater_protocol::messages::to_worker;
+use tidewater_protocol::messages::{to_coordinator, to_worker};
 use tidewater_protocol::rpc::ask_all;
 
 use self::probe_results::{Known, ProbeResults, Reach, WorkerProbe};
@@ -35,7 +35,8 @@ use crate::read::Reader;
 pub enum Health {
     /// It has stopped until an operator acts.
     Halted(String),
-    /// This gateway reaches no worker, or cannot reach or append to a log that workers can.
+    /// This gateway reaches no worker, or cannot reach or append to a log that workers can. Or it is cut off from the
+    /// logs and the witnesses together with one of several replicas.
     CutOff(Dependency),
     /// Its results have differed from another replica's, so nobody is answered from them.
     Disputed,
@@ -106,6 +107,9 @@ impl fmt::Display for Health {
         match self {
             Self::Halted(reason) => write!(out, "the cluster has halted: {reason}"),
             Self::CutOff(Dependency::Workers) => write!(out, "this gateway can reach no worker"),
+            Self::CutOff(Dependency::Witnesses) => {
+                write!(out, "this gateway is cut off from the logs, the coordinators and another replica")
+            }
             Self::CutOff(log) => write!(out, "this gateway cannot reach {log} or write to it, though workers can"),
             Self::Disputed => write!(out, "replicas' results have differed, and are withheld until two agree again"),
             Self::Starting => write!(out, "this gateway has no superstep to answer from yet"),
@@ -235,32 +239,51 @@ impl Prober {
     }
 
     async fn probe_log(&self, which: Dependency, log: LogName) {
-        let (runtime, mut do_workers_reach_it) = (&self.host.runtime, false);
+        let (runtime, mut last_failure) = (&self.host.runtime, Reach::Down);
         loop {
             let outcome = probe(self.reader.control().host(), log).await;
             let reach = match outcome {
                 _ if self.reader.has_foreign_logs() => Reach::CutOff,
                 Ok(end) => Reach::EndsAt(end),
                 // Failing both before and after a worker's success is what tells this from an outage that just ended.
-                _ if do_workers_reach_it => Reach::CutOff,
-                _ => Reach::Down,
+                Err(_) => last_failure,
             };
             let known = self.known_of_all();
             for (results, known) in self.results.lock().iter_mut().zip(&known) {
                 results.note_log(which, reach, known, runtime.now());
             }
             let second_opinion = async {
-                let Err(fault) = outcome else { return false };
+                let Err(fault) = outcome else { return Reach::Down };
                 let epochs = Vec::from_iter(known.iter().filter_map(|known| known.claimed.as_deref()));
-                self.is_any_worker_free_of(fault, epochs).await
+                self.explain(fault, &epochs).await
             };
-            (do_workers_reach_it, ()) = join(second_opinion, runtime.sleep(PROBE_PAUSE)).await;
+            (last_failure, ()) = join(second_opinion, runtime.sleep(PROBE_PAUSE)).await;
         }
     }
 
-    async fn is_any_worker_free_of(&self, fault: LogFault, epochs: Vec<&Epoch>) -> bool {
-        let sample = Vec::from_iter(epochs.into_iter().flat_map(|epoch| epoch.addresses(epoch.sample(&[]))));
-        ask_all(&self.host, &sample, &to_worker::IsFreeOf { fault }, PROBE_LIMIT).await.contains(&Some(true))
+    /// Whether a log that has failed this gateway is down for all, as far as workers and coordinators can tell.
+    async fn explain(&self, fault: LogFault, epochs: &[&Epoch]) -> Reach {
+        let ask_workers = async |epoch: &Epoch| {
+            ask_all(&self.host, &epoch.addresses(epoch.sample(&[])), &to_worker::IsFreeOf { fault }, PROBE_LIMIT).await
+        };
+        // With one replica, no gateway that this one is cut off from could have newer results.
+        let is_in_minority = async { epochs.len() > 1 && !self.reaches_most_coordinators().await };
+        let (replicas, is_in_minority) =
+            join(join_all(epochs.iter().map(|epoch| ask_workers(epoch))), is_in_minority).await;
+        let unheard = replicas.iter().filter(|answers| answers.iter().all(Option::is_none)).count();
+        if replicas.iter().any(|answers| answers.contains(&Some(true))) {
+            Reach::CutOff
+        } else if is_in_minority && (1..epochs.len()).contains(&unheard) {
+            Reach::Isolated
+        } else {
+            Reach::Down
+        }
+    }
+
+    async fn reaches_most_coordinators(&self) -> bool {
+        let coordinators = self.reader.control().read(ControlState::witnesses);
+        let answers = ask_all(&self.host, &coordinators, &to_coordinator::UnixTime {}, PROBE_LIMIT).await;
+        answers.iter().flatten().count() * 2 > coordinators.len()
     }
 
     async fn probe_workers(&self, replica: usize) {

@@ -38,6 +38,8 @@ pub(super) enum Reach {
     Down,
     /// It serves workers, but not this gateway.
     CutOff,
+    /// It serves neither, and this gateway seems to be cut off together with the workers that it reaches.
+    Isolated,
 }
 
 /// What came of asking every worker of an epoch whether it is at work.
@@ -100,6 +102,9 @@ impl ProbeResults {
         }
         let logs = [(Dependency::UpdateLog, self.updates.last), (Dependency::ControlLog, self.control.last)];
         let log_that_is = |reach| logs.iter().find(|(_, last)| *last == Some(reach)).map(|&(log, _)| log);
+        if log_that_is(Reach::Isolated).is_some() {
+            return Health::CutOff(Dependency::Witnesses);
+        }
         // A log may answer questions, and yet not send its records.
         let is_control_log_unread =
             log_that_is(Reach::Down).is_none() && self.control.lag(known.control_position, now) > LAG_MAX;
