@@ -21,3 +21,4 @@ The control log keeps a checksum of each coordinator's last start. Since a stand
 
 A coordinator that leaves the witnesses' list is forgotten, so that its settings count if it is listed again. Until then it asks for nothing. That alone would make a move of all coordinators impossible to undo.
 So former witnesses take the list back once most of them are running and every listed one has been gone for 10 s, when the cluster could do nothing anyway.
+A change that only the new coordinator knew of is [undone when that one goes](bugs/abandoned-coordinator-keeps-its-list.md).

@@ -60,7 +60,9 @@ impl Diagnoses {
             let peers = if report.is_member && is_lone { &everyone } else { &members };
             // A lone member has no peer to time, so there is nothing to compare a link with unless it fails.
             let network = report.checks.network.filter(|&time| !is_lone || time == FAILED);
-            let is_store_excused = excuses.is_store_suspect && report.checks.store == Some(THROUGH_PEER);
+            // A member that saves its checkpoints through a peer has its store. To keep a newcomer out costs no reload.
+            let is_store_excused =
+                (report.is_member || excuses.is_store_suspect) && report.checks.store == Some(THROUGH_PEER);
             let store = report.checks.store.filter(|_| !is_store_excused);
             let symptom = peers.symptom(&CheckResults { network, store, ..report.checks }, report.is_member);
             let diagnosis = self.0.entry(report.name.into()).or_default();

@@ -20,11 +20,13 @@ mod outages;
 mod prober;
 mod provenance;
 mod quarantine;
+mod recall;
 mod repairing;
 mod resizing;
 mod roster;
 mod service;
 mod settings;
+mod stuck_trials;
 mod witness;
 mod worker_pool;
 
@@ -60,6 +62,7 @@ use crate::membership::{Decision, Membership};
 use crate::roster::Target;
 use crate::service::CoordinatorState;
 use crate::settings::Policy;
+use crate::stuck_trials::StuckTrials;
 use crate::witness::Witness;
 use crate::worker_pool::WorkerPool;
 
@@ -200,6 +203,7 @@ impl Coordinator {
     /// The same coordinator, with the list of coordinators and the store that its settings name.
     pub fn at_site(mut self, site: Site) -> Self {
         self.start.site = Some(site);
+        self.state.set_listed(self.start.listed());
         self
     }
 
@@ -243,13 +247,7 @@ impl Coordinator {
         }
         self.adopt_policy(control);
         let store = &self.state.connect(control);
-        let returning = async {
-            if is_replaced {
-                settings::await_recall(control, &self.start).await;
-                settings::ask_for(control, &self.start).await?;
-            }
-            std::future::pending().await
-        };
+        let returning = recall::keep_watching(control, &self.start, is_replaced);
         let deciding = race(Box::pin(self.decide_by_logged_policy(control)), Box::pin(returning));
         let deciding = race(deciding, race(self.notice_own_pauses(), self.try_failed_logs()));
         let is_probing = || self.state.policy().supervision.repairs && self.is_active(control);
@@ -443,6 +441,7 @@ impl Coordinator {
         meetings: &Mutex<MeetingScheduler>,
     ) -> Result<Infallible, CoordinatorError> {
         let mut refused = control.read(|state| state.refused_epochs().clone());
+        let mut stuck_trials = StuckTrials::default();
         loop {
             self.host.runtime.sleep(MEETING_TICK).await;
             if self.state.policy().replicas == 1 || !self.is_active(control) {
@@ -456,6 +455,7 @@ impl Coordinator {
                 if state.served().trial.as_ref().is_some_and(|trial| trial.is_automatic) {
                     records.extend(state.may_promote().map(|epoch| ControlRecord::Promote { epoch }));
                 }
+                records.extend(stuck_trials.way_on(state, &self.state.stopped(state), self.host.runtime.now()));
                 records
             });
             for record in records {

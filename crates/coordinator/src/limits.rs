@@ -65,13 +65,20 @@ pub(crate) mod node {
     pub(crate) const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 }
 
-pub(crate) mod settings {
+pub(crate) mod recall {
     use super::Duration;
 
-    /// How long a coordinator that was replaced waits for the others' answers, and between its questions.
+    /// How long a coordinator waits for the others to name their lists, and between its questions.
     pub(crate) const ROLL_CALL_LIMIT: Duration = Duration::from_secs(1);
-    /// Its successors must all be gone for this long, which is more than a restart of them takes.
+    /// Those that have the logged list must all be gone for this long, which is more than a restart of them takes.
     pub(crate) const DESERTION: Duration = Duration::from_secs(10);
+}
+
+pub(crate) mod stuck_trials {
+    use super::Duration;
+
+    /// A replica that has been stopped for this long is not about to get a new epoch.
+    pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 }
 
 pub(crate) mod meeting_scheduler {
@@ -94,8 +101,10 @@ pub(crate) mod membership {
     pub(crate) const STRAGGLERS_WAIT: Duration = Duration::from_secs(30);
     /// A recovery that is younger than this has done little, so it is started again if all the missing workers return.
     pub(crate) const RECOVERY_YOUTH: Duration = Duration::from_secs(4);
-    /// A recovery that takes longer than this may need the workers that are being left out.
-    pub(crate) const RECOVERY_MAX: Duration = Duration::from_secs(300);
+    /// A recovery that has been held up for this long may need the workers that are being left out.
+    pub(crate) const HOLD_UP_MAX: Duration = Duration::from_secs(300);
+    /// So may one that takes this long with nothing known to hold it up. The largest graphs load in minutes.
+    pub(crate) const RECOVERY_MAX: Duration = Duration::from_secs(3600);
     /// A recovery without the store may replay the whole log. One that took longer than this is not repeated for a worker.
     pub(crate) const REPEATED_RECOVERY_MAX: Duration = Duration::from_secs(120);
     /// After a repair the survivors work off a backlog and copy their pieces again, and resizing waits this long for that.
@@ -137,6 +146,15 @@ pub(crate) mod resizing {
     /// About how many vertices' results, directory entries and groups one worker hands over or takes over as a term begins.
     /// Updates wait meanwhile.
     pub(crate) const TERM_VERTICES_MAX: u64 = 20_000;
+}
+
+pub(crate) mod roster {
+    use super::Duration;
+
+    /// Fewer workers need no pieces and fewer mirrors, and load a compact graph. That may divide its need by this much.
+    pub(crate) const OVERESTIMATE_MAX: usize = 2;
+    /// Workers that would do only in that case wait this long for the missing ones.
+    pub(crate) const DOUBTFUL_WAIT: Duration = Duration::from_secs(90);
 }
 
 pub(crate) mod service {

@@ -7,7 +7,7 @@
 //! `repairing.rs` is asked whether it can go on without them.
 
 use crate::limits::membership::{
-    CATCHING_UP, FIRST_GATHERING, RECOVERY_MAX, RECOVERY_YOUTH, REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT,
+    CATCHING_UP, FIRST_GATHERING, HOLD_UP_MAX, RECOVERY_MAX, RECOVERY_YOUTH, REPEATED_RECOVERY_MAX, STRAGGLERS_WAIT,
 };
 #[cfg(test)]
 mod tests;
@@ -53,6 +53,8 @@ pub(crate) struct Membership {
     best_offer: Option<(Merit, Duration)>,
     /// Whether, in the present wait, there have been too few workers to hold the graph.
     was_short: bool,
+    /// Whether a retired member is being kept, since the others could not do without it.
+    is_retirement_waiting: bool,
     /// Whether lost workers are to be repaired in place, in an epoch that has prepared for that.
     repairs: bool,
     /// No resize begins or goes on before this time.
@@ -64,6 +66,8 @@ pub(crate) struct Membership {
 struct Progress {
     epoch: u64,
     claimed_at: Duration,
+    /// When the epoch's recovery was last going on with nothing to hold it up.
+    unhindered_at: Duration,
     /// How long the epoch took to recover. The most there is, if that was over before this coordinator looked.
     recovery_time: Duration,
     declarations: u64,
@@ -73,20 +77,29 @@ struct Progress {
 }
 
 impl Progress {
-    fn note(&mut self, replica: &ReplicaState, now: Duration) {
+    fn note(&mut self, pool: &WorkerPool, replica: &ReplicaState, now: Duration) {
         if replica.epoch_number() != self.epoch {
             self.recovery_time = if self.epoch == 0 { Duration::MAX } else { Duration::ZERO };
             self.epoch = replica.epoch_number();
-            self.claimed_at = now;
+            (self.claimed_at, self.unhindered_at) = (now, now);
         }
         if !replica.has_recovered() {
             self.recovery_time = now - self.claimed_at;
+            if pool.can_all_load(replica) {
+                self.unhindered_at = now;
+            }
         }
         if replica.declarations != self.declarations {
             self.declarations = replica.declarations;
             self.declared_at = now;
         }
         self.most_members = self.most_members.max(replica.members().len());
+    }
+
+    /// Whether a recovery is under way that can be expected to end.
+    fn is_recovering(&self, replica: &ReplicaState, now: Duration) -> bool {
+        let deadline = (self.unhindered_at + HOLD_UP_MAX).min(self.claimed_at + RECOVERY_MAX);
+        replica.epoch.is_some() && !replica.has_recovered() && now < deadline
     }
 }
 
@@ -100,6 +113,7 @@ impl Membership {
             progress: Progress::default(),
             best_offer: None,
             was_short: false,
+            is_retirement_waiting: false,
             repairs: false,
             resize_from: now,
         }
@@ -130,9 +144,8 @@ impl Membership {
         if was_paused && !self.has_wait_gone_on(pool, state, elapsed, now) {
             self.waiting_since = now;
         }
-        self.progress.note(replica, now);
-        let is_recovering =
-            replica.epoch.is_some() && !replica.has_recovered() && now < self.progress.claimed_at + RECOVERY_MAX;
+        self.progress.note(pool, replica, now);
+        let is_recovering = self.progress.is_recovering(replica, now);
         // A large cluster's recovery can outlast a quarantine, and then no epoch would live to complete a superstep.
         if is_recovering {
             pool.extend_quarantines(elapsed);
@@ -169,6 +182,9 @@ impl Membership {
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
         let is_needed = fault.is_some() || replica.epoch.is_none();
         let members = roster.choose(is_needed);
+        if pool.is_at_work(replica, now) {
+            self.report_waiting_retirement(state, &members);
+        }
         let reason = if is_halted {
             reason_to_retry(pool, state, &members, now)
         } else if is_needed {
@@ -209,6 +225,17 @@ impl Membership {
         Decision::Claim { members: with_leader_first(pool, replica, members), reason }
     }
 
+    fn report_waiting_retirement(&mut self, state: &ControlState, chosen: &[Member]) {
+        let kept = chosen.iter().find(|member| state.orders().retired.contains(&member.name));
+        let was_waiting = std::mem::replace(&mut self.is_retirement_waiting, kept.is_some());
+        if let Some(Member { name, .. }) = kept.filter(|_| !was_waiting) {
+            tracing::warn!(
+                replica = self.replica,
+                "too few workers are left to hold the graph, so {name} cannot retire yet"
+            );
+        }
+    }
+
     /// Whether the time for which another coordinator was active counts as waiting. Two that cannot reach each other
     /// take turns every few seconds. It counts if the other has missed the same workers, and so not across a partition.
     fn has_wait_gone_on(&self, pool: &WorkerPool, state: &ControlState, standing_by: Duration, now: Duration) -> bool {
@@ -220,7 +247,8 @@ impl Membership {
             && silent.iter().all(|member| state.worker_statuses().get(&member.name) == Some(&WorkerStatus::Silent))
     }
 
-    /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick worker, or be better.
+    /// Why the present epoch should make way for one of `chosen`, if that would be rid of a sick or retired worker, or
+    /// be better.
     ///
     /// An epoch that is completing supersteps is not given up for one that could not load or hold the graph.
     fn improvement(
@@ -256,9 +284,18 @@ impl Membership {
         // Workers that have run out of memory twice rest for a minute, so this recovery may not be under way at all.
         let epoch = state.replica(self.replica).epoch.as_ref();
         let is_hopeless = epoch.is_some_and(|epoch| epoch.reason.contains(OUT_OF_MEMORY));
-        let is_due = self.have_gathered(pool, roster, chosen, is_recovering && !is_hopeless, now);
+        let is_recovering = is_recovering && !is_hopeless;
+        // Terms load nothing, so they need no store.
+        let is_live =
+            |resizer: Resizer| resizer.begin(chosen, "").is_some_and(|first| resizer.obstacle(&first).is_none());
+        let can_change = can_load || Resizer::new(pool, state, now).is_some_and(is_live);
+        let mut retired = roster.members().iter().filter(|member| state.orders().retired.contains(&member.name));
+        if let Some(member) = retired.find(|member| !chosen.contains(member) && !is_leaving(replica, member)) {
+            return (can_change && !is_recovering).then(|| format!("{} is retired", member.name));
+        }
+        let is_due = self.have_gathered(pool, roster, chosen, is_recovering, now);
         let what = if chosen.len() > roster.members().len() { "are ready" } else { "can do with fewer stand-ins" };
-        (is_due && is_safe).then(|| format!("{} workers {what}", chosen.len()))
+        (is_due && can_change && roster.has_room(chosen.len())).then(|| format!("{} workers {what}", chosen.len()))
     }
 
     /// Whether `chosen` are better than the present workers, and no more are worth waiting for.
@@ -312,12 +349,6 @@ impl Membership {
             pool.blame(state.replica(self.replica), name, Failure::Absence, now);
             return Some(format!("{name} {what}"));
         }
-        let mut retired = members.iter().filter(|member| state.orders().retired.contains(&member.name));
-        if let Some(member) =
-            retired.find(|member| !is_last_in_step && !is_leaving(state.replica(self.replica), member))
-        {
-            return Some(format!("{} is retired", member.name));
-        }
         let impasse = || impasse(state, self.replica).filter(|_| !is_last_in_step);
         if let Some(reason) = state.required_change(self.replica).or_else(impasse) {
             return Some(reason);
@@ -343,7 +374,7 @@ impl Membership {
     /// Whether `chosen` are too few to hold the graph. Once they have been, the rest are likely to be on their way back
     /// too, and are waited for if another replica serves meanwhile.
     fn is_short(&mut self, roster: &Roster, chosen: &[Member], now: Duration) -> bool {
-        if roster.can_hold(chosen.len()) {
+        if roster.may_try(chosen.len()) {
             let may_gather = self.was_short && roster.is_covered() && chosen.len() < roster.wanted();
             return may_gather && now < self.offered_since(roster.merit(chosen), now) + STRAGGLERS_WAIT;
         }

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use tidewater_model::hash::Map;
-use tidewater_protocol::control::ControlState;
+use tidewater_protocol::control::{ControlState, Need};
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::memory::FULL_PERCENT;
 use tidewater_protocol::messages::Heartbeat;
 
 use crate::failure_detector::Verdict;
+use crate::limits::roster::{DOUBTFUL_WAIT, OVERESTIMATE_MAX};
 use crate::worker_pool::{Fitness, WorkerPool};
 
 /// How many replicas there should be, and how many workers in each.
@@ -63,10 +64,22 @@ impl<'a> Roster<'a> {
     }
 
     /// The well workers. Slow ones too if those could not carry the graph, and even unfit ones rather than no results.
+    /// Retired members stay for as long as the rest could not do without them.
     pub(crate) fn choose(&self, takes_unexamined: bool) -> Vec<Member> {
+        let mut retired = BTreeSet::from_iter(self.state.orders().retired.iter().map(String::as_str));
+        let mut last_resort = self.members().iter().map(|member| &*member.name);
+        loop {
+            let chosen = self.choose_without(&retired, takes_unexamined);
+            if (!chosen.is_empty() && self.can_hold(chosen.len())) || !last_resort.any(|name| retired.remove(name)) {
+                return chosen;
+            }
+        }
+    }
+
+    fn choose_without(&self, retired: &BTreeSet<&str>, takes_unexamined: bool) -> Vec<Member> {
         let at_work = names(self.members());
         let is_willing = |member: &Member| {
-            !self.state.orders().retired.contains(&member.name)
+            !retired.contains(&*member.name)
                 && self.pool.detector().verdict(&member.name) != Some(Verdict::Lost)
                 && (takes_unexamined || at_work.contains(&*member.name) || self.pool.is_examined(member))
         };
@@ -91,15 +104,34 @@ impl<'a> Roster<'a> {
         self.pool.has_memory(self.members(), count, FULL_PERCENT)
     }
 
-    /// Whether an epoch of so many workers may begin. Workers that would be full at once are better than no results,
+    /// Whether so many workers are sure to hold the graph. Workers that would be full at once are better than no results,
     /// but they are not better than another replica's.
     pub(crate) fn can_hold(&self, count: usize) -> bool {
-        // After a restart of every node only the control log knows. An operator who wants fewer workers may try them.
-        let is_forgotten = count < self.members().len().min(self.wanted()) && self.pool.need(self.members()).is_none();
-        if is_forgotten && !self.pool.can_meet(self.state.need(), count, self.now) {
+        if self.logged_need(count).is_some_and(|need| !self.pool.can_meet(need, count, self.now)) {
             return false;
         }
         if self.is_covered() { self.has_room(count) } else { self.pool.has_memory(self.members(), count, 100) }
+    }
+
+    /// Whether an epoch of so many workers may begin.
+    ///
+    /// After a restart of every node nothing is being served, and workers stop by themselves if the graph does not fit.
+    /// So an attempt costs little, and the logged need, which errs on the high side, prevents only a hopeless one.
+    pub(crate) fn may_try(&self, count: usize) -> bool {
+        let Some(need) = self.logged_need(count).filter(|_| !self.is_covered()) else { return self.can_hold(count) };
+        let has_waited = self.pool.detector().listened_for(self.now) >= DOUBTFUL_WAIT;
+        let room = if has_waited { count * OVERESTIMATE_MAX } else { count };
+        self.pool.can_meet(need.without(self.members().len() - count), room, self.now)
+    }
+
+    /// What the control log says that the graph needs, if no worker remembers and `count` are fewer than held it. An
+    /// operator who wants so few may try them.
+    fn logged_need(&self, count: usize) -> Option<Need> {
+        let is_fewer = count < self.members().len().min(self.target.workers);
+        let is_forgotten = self.members().iter().all(|member| {
+            self.pool.detector().latest(&member.name).is_none_or(|heartbeat| heartbeat.checks.graph_percent == 0)
+        });
+        (is_fewer && is_forgotten).then(|| self.state.need())
     }
 
     /// Whether another replica is in step, so that readers lose nothing while this one waits.

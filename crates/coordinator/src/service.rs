@@ -1,6 +1,6 @@
 //! What a coordinator answers, whether or not it is the active one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub(crate) struct CoordinatorState {
     appends: Appends,
     machine: String,
     zone: Option<String>,
+    /// The coordinators in its own settings.
+    listed: Mutex<BTreeSet<Address>>,
     policy: Mutex<Policy>,
     /// More than are wanted, while the cluster still has some that are to be dropped.
     replicas: AtomicUsize,
@@ -66,6 +68,7 @@ impl CoordinatorState {
             appends,
             machine: config.machine.clone(),
             zone: config.zone.clone(),
+            listed: Mutex::default(),
             policy: Mutex::new(policy),
             replicas: policy.replicas.into(),
             pools: (0..REPLICAS_MAX).map(pool).collect(),
@@ -99,6 +102,10 @@ impl CoordinatorState {
                 }
             });
         }
+    }
+
+    pub(crate) fn set_listed(&self, coordinators: BTreeSet<Address>) {
+        *self.listed.lock() = coordinators;
     }
 
     pub(crate) fn policy(&self) -> Policy {
@@ -309,6 +316,7 @@ impl Service for CoordinatorState {
                     reply.with(self.standing())
                 }
                 ToCoordinator::IsFreeOf { fault, reply } => reply.with(is_free_of(&self.host, fault).await),
+                ToCoordinator::Listed { reply } => reply.with(self.listed.lock().clone()),
                 ToCoordinator::Zone { reply } => reply.with(self.zone.clone()),
                 ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
                 ToCoordinator::WorkersWanted { reply } => {

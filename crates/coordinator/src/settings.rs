@@ -1,18 +1,10 @@
 //! Asking for a coordinator's own settings, and working by the cluster's. `protocol/control/starts.rs` has the rule.
 
-use std::time::Duration;
-
-use futures::future::join_all;
 use itertools::Itertools;
 use tidewater_cluster::control::Control;
-use tidewater_host::Address;
 use tidewater_protocol::control::{ControlState, Start, Supervision};
-use tidewater_protocol::messages::to_coordinator;
-use tidewater_protocol::rpc::ask;
-use tidewater_protocol::site::Site;
 
 use crate::CoordinatorError;
-use crate::limits::settings::{DESERTION, ROLL_CALL_LIMIT};
 
 /// The settings by which a coordinator decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,27 +66,4 @@ pub(crate) fn explain(state: &ControlState, own: &Start) {
             "another coordinator has been started with other settings since this one was given its own, so it works by those"
         );
     }
-}
-
-/// Waits until a coordinator that was replaced is wanted again. Either another has listed it, or a move of all of them
-/// is being undone: those that took their places have all gone, and most of its own list are running.
-pub(crate) async fn await_recall(control: &Control, own: &Start) {
-    let runtime = &control.host().runtime;
-    let listed = Vec::from_iter(own.site.iter().flat_map(Site::coordinator_addresses));
-    let mut deserted_since: Option<Duration> = None;
-    while control.read(|state| state.has_replaced(own)) {
-        let is_deserted = count_running(control, &control.read(ControlState::witnesses)).await == 0
-            && count_running(control, &listed).await * 2 > listed.len();
-        deserted_since = deserted_since.or(Some(runtime.now())).filter(|_| is_deserted);
-        if deserted_since.is_some_and(|since| runtime.now() >= since + DESERTION) {
-            return;
-        }
-        runtime.sleep(ROLL_CALL_LIMIT).await;
-    }
-}
-
-async fn count_running(control: &Control, coordinators: &[Address]) -> usize {
-    let question = to_coordinator::UnixTime {};
-    let answers = join_all(coordinators.iter().map(|it| ask(control.host(), it, &question, ROLL_CALL_LIMIT))).await;
-    answers.into_iter().flatten().count()
 }

@@ -156,6 +156,15 @@ impl WorkerPool {
         self.detector.latest(&member.name).is_some_and(|heartbeat| heartbeat.checks.store == Some(FAILED))
     }
 
+    /// Whether every member has taken up the present epoch, and has the store and the logs to recover from.
+    pub(crate) fn can_all_load(&self, replica: &ReplicaState) -> bool {
+        replica.members().iter().all(|member| {
+            self.detector.latest(&member.name).is_some_and(|Heartbeat { epoch, checks, .. }| {
+                *epoch == replica.epoch_number() && checks.results().all(|result| result != Some(FAILED))
+            })
+        })
+    }
+
     /// Whether `count` workers could hold what `members` do, and stay under this share of their memory limits.
     pub(crate) fn has_memory(&self, members: &[Member], count: usize, percent: u64) -> bool {
         let heartbeats = members.iter().filter_map(|member| self.detector.latest(&member.name));

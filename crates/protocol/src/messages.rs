@@ -66,6 +66,8 @@ requests! {
         Recall -> Option<(u64, Anchors)>;
         /// The record that it has read at a position of the update log, if it remembers one and that log is sound.
         LookUp { position: Position } -> Option<RecordId>;
+        /// The coordinators that its own settings list.
+        Listed -> std::collections::BTreeSet<tidewater_host::Address>;
     }
 }
 

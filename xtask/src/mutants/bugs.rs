@@ -493,8 +493,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "A coordinator's every start imposes its settings",
         file: "crates/protocol/src/control/starts.rs",
-        find: "starts.forget(|other| *other == coordinator);",
-        replace: "starts.forget(|_| true);",
+        find: "self.forget(|other| *other == coordinator);",
+        replace: "self.forget(|_| true);",
     },
     Bug {
         name: "A replaced coordinator brings its list back",

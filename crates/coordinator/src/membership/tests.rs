@@ -1,5 +1,6 @@
 //! Who is in the next epoch, in scenes played on a made-up clock.
 
+mod reloads;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -84,6 +85,12 @@ impl Scene {
         orders.revision += 1;
         orders.retire(name, is_at_work);
         self.state.apply(self.state.position(), ControlRecord::Orders(orders));
+    }
+
+    /// Makes every change of the present epoch's workers take a new one.
+    fn forbid_resizing(&mut self) {
+        self.worker('a').epoch = self.state.epoch_number();
+        self.worker('a').term.is_memory_full = true;
     }
 
     /// Puts the epoch where a resize that begins so would leave it, but for its buckets.
@@ -426,10 +433,10 @@ fn a_slow_worker_is_kept_while_the_others_lack_the_memory_for_its_share() {
 fn after_a_restart_of_every_node_too_few_workers_wait_unless_they_have_grown_or_fewer_are_wanted() {
     for (wanted, limit, epochs) in [(4, Some(100), 0), (4, Some(400), 1), (4, None, 1), (1, Some(100), 1)] {
         let mut scene = Scene { state: Scene::running(4, "abcd").state, ..Scene::new(wanted) };
-        let record = scene.state.due_need(tidewater_protocol::control::Need { percent: 300, limit_bytes: 100 });
+        let record = scene.state.due_need(tidewater_protocol::control::Need { percent: 300, limit_bytes: 100 << 30 });
         scene.state.apply(0, record.unwrap());
         scene.worker('a').member.incarnation = 1;
-        scene.worker('a').memory_limit = limit;
+        scene.worker('a').memory_limit = limit.map(|gibibytes: u64| gibibytes << 30);
         assert_eq!(scene.run("a", 60).len(), epochs, "{wanted} wanted, of {limit:?}");
     }
 }
@@ -474,6 +481,7 @@ fn an_epoch_that_works_is_not_given_up_while_the_next_could_not_reach_the_store(
         scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
         names.chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
         slow.chars().for_each(|name| scene.worker(name).checks.network = SLOW);
+        scene.forbid_resizing();
         assert!(scene.run(names, 60).is_empty());
         names.chars().for_each(|name| scene.worker(name).checks.store = QUICK);
         assert_eq!(scene.run(names, 5), [next]);
@@ -569,6 +577,7 @@ fn a_worker_that_was_only_silent_is_taken_back_while_the_store_is_down() {
         scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
         "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
         assert_eq!(scene.run("ab", 10), ["ab"]);
+        scene.forbid_resizing();
         scene.worker('c').member.incarnation += restarts;
         assert_eq!(scene.run("abc", 60).len(), epochs);
     }
@@ -588,6 +597,7 @@ fn a_quick_recovery_that_needed_no_store_is_repeated_for_a_wiped_worker() {
             let worker = scene.worker(name);
             (worker.epoch, worker.has_read_store) = (2, has_read_store && name == 'b');
         }
+        scene.forbid_resizing();
         scene.worker('c').member.incarnation += 1;
         assert_eq!(scene.run("abc", 60).len(), epochs);
     }
@@ -600,9 +610,7 @@ fn without_the_store_the_leader_of_the_newest_checkpoint_leads_again() {
     assert_eq!(scene.run("abc", 10), ["abc"]);
     assert_eq!(scene.run("ab", 10), ["ab"]);
     "abc".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
-    // So it takes a new epoch to bring the third back.
-    scene.worker('a').epoch = scene.state.epoch_number();
-    scene.worker('a').term.is_memory_full = true;
+    scene.forbid_resizing();
     assert_eq!(scene.run("abc", 60), ["bac"]);
 }
 

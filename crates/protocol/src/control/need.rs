@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::state::{ControlRecord, ControlState};
+use crate::memory::EMPTY_BYTES_MAX;
 
 /// A change of less than one part in this many is not logged.
 const PRECISION: u64 = 16;
@@ -20,6 +21,13 @@ impl Need {
     /// In percent of the room of a worker with another limit.
     pub fn percent_of(self, limit_bytes: u64) -> u64 {
         (self.percent.saturating_mul(self.limit_bytes)).checked_div(limit_bytes).unwrap_or(0)
+    }
+
+    /// The least that it may come to with so many workers fewer. It was measured as resident memory, which includes
+    /// buffers that each worker has whatever its share, and that nobody takes over.
+    pub fn without(self, workers: usize) -> Self {
+        let buffers_percent = (workers as u64 * EMPTY_BYTES_MAX * 100).checked_div(self.limit_bytes).unwrap_or(0);
+        Self { percent: self.percent.saturating_sub(buffers_percent), ..self }
     }
 }
 

@@ -4,6 +4,7 @@
 //! changes them: neither a takeover, nor the restart of one whose own are out of date. Every coordinator works by the
 //! logged ones. See `journal/who-decides-settings.md`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,11 @@ pub struct Start {
 }
 
 impl Start {
+    /// The coordinators that its settings list.
+    pub fn listed(&self) -> BTreeSet<Address> {
+        self.site.iter().flat_map(Site::coordinator_addresses).collect()
+    }
+
     fn checksum(&self) -> u64 {
         let mut bytes = Vec::new();
         append(&mut bytes, self);
@@ -62,6 +68,13 @@ impl Starts {
     pub(super) fn forget(&mut self, is_forgotten: impl Fn(&Address) -> bool) {
         self.checksums.retain(|(coordinator, _)| !is_forgotten(coordinator));
     }
+
+    fn remember(&mut self, coordinator: Address, checksum: u64) {
+        self.forget(|other| *other == coordinator);
+        self.checksums.push((coordinator, checksum));
+        self.checksums.drain(..self.checksums.len().saturating_sub(REMEMBERED_MAX));
+        self.revision += 1;
+    }
 }
 
 impl ControlState {
@@ -74,6 +87,11 @@ impl ControlState {
     pub fn due_start(&self, start: &Start) -> Option<ControlRecord> {
         let is_new = !self.starts.checksums.contains(&(start.coordinator.clone(), start.checksum()));
         is_new.then(|| ControlRecord::Start { revision: self.starts.revision + 1, start: Box::new(start.clone()) })
+    }
+
+    /// The record that makes a coordinator's list the witnesses' again.
+    pub fn relisting(&self, start: &Start) -> ControlRecord {
+        ControlRecord::Relist { revision: self.starts.revision + 1, start: Box::new(start.clone()) }
     }
 
     /// Whether the cluster's settings are those of this start. Machines may name one store differently.
@@ -102,11 +120,17 @@ impl ControlState {
         if site.is_some() {
             self.change_witnesses(|state| state.site = site);
         }
-        let starts = &mut self.starts;
-        starts.forget(|other| *other == coordinator);
-        starts.checksums.push((coordinator, checksum));
-        starts.checksums.drain(..starts.checksums.len().saturating_sub(REMEMBERED_MAX));
-        (starts.revision, starts.supervision) = (revision, Some(supervision));
+        self.starts.remember(coordinator, checksum);
+        self.starts.supervision = Some(supervision);
+    }
+
+    pub(super) fn relist(&mut self, revision: u64, start: &Start) {
+        if revision == self.starts.revision + 1
+            && let Some((own, logged)) = start.site.clone().zip(self.site.clone())
+        {
+            self.change_witnesses(|state| state.site = Some(Site { coordinators: own.coordinators, ..logged }));
+            self.starts.remember(start.coordinator.clone(), start.checksum());
+        }
     }
 }
 
@@ -146,6 +170,18 @@ mod tests {
             let record = state.due_start(&start(coordinator, own, listed));
             assert_eq!(log(&mut state, record), logged, "{coordinator} with {own}");
         }
+    }
+
+    #[test]
+    fn going_back_to_a_former_list_brings_no_other_setting_back_even_at_the_next_start() {
+        let (mut state, old) = (ControlState::default(), start("c", 1, "abc"));
+        for start in [&old, &start("a", 2, "abc"), &start("d", 2, "abd")] {
+            let record = state.due_start(start);
+            log(&mut state, record);
+        }
+        let relisting = state.relisting(&old);
+        assert_eq!(log(&mut state, Some(relisting)), 2);
+        assert_eq!((BTreeSet::from_iter(state.witnesses()), state.due_start(&old).is_none()), (old.listed(), true));
     }
 
     #[test]

@@ -152,6 +152,10 @@ pub enum ControlRecord {
     BaseParts { epoch: u64, base: u64, parts: u64 },
     /// How much memory the active coordinator has heard that the graph needs.
     Need { term: u64, need: Need },
+    /// A change of the witnesses has been given up, so this start's list holds again, and none of its other settings.
+    Relist { revision: u64, start: Box<Start> },
+    /// The programs of the automatic trial of this revision are served at once, since no replica can be their shadow.
+    ServeUntried { revision: u64 },
 }
 
 /// Why a position may not be skipped.
@@ -514,6 +518,8 @@ impl ControlState {
             }
             ControlRecord::Need { term, need } if term == self.term => self.need = need,
             ControlRecord::Start { revision, start } => self.note_start(revision, *start),
+            ControlRecord::Relist { revision, start } => self.relist(revision, &start),
+            ControlRecord::ServeUntried { revision } => self.serve_untried(revision),
             ControlRecord::BaseParts { epoch, base, parts } => self.note_base_parts(epoch, base, parts),
             _ => {}
         }

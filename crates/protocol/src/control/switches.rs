@@ -125,6 +125,19 @@ impl ControlState {
         }
     }
 
+    /// The trial that is under way, if it is to switch a program on.
+    pub fn trial_of_switch(&self) -> Option<&Trial> {
+        let is_off = |name: &str| self.served.programs.iter().any(|served| served.is_off && served.name == name);
+        let switches_on = |trial: &Trial| trial.programs.iter().any(|spec| !spec.is_off && is_off(&spec.name));
+        self.served.trial.as_ref().filter(|trial| trial.is_automatic && switches_on(trial))
+    }
+
+    pub(super) fn serve_untried(&mut self, revision: u64) {
+        if let Some(trial) = self.trial_of_switch().filter(|_| revision == self.served.revision) {
+            self.serve(trial.programs.clone());
+        }
+    }
+
     /// A program has failed in this epoch, which therefore ends in any case.
     pub(super) fn note_failure(&mut self, epoch: u64, failure: SwitchOff) {
         let Some(number) = self.replicas.iter().position(|replica| replica.is_running(epoch)) else { return };

@@ -1,0 +1,74 @@
+//! Troubles that are not worth a reload, and doubts that are not worth an outage.
+
+use tidewater_protocol::control::Need;
+use tidewater_protocol::sickness::THROUGH_PEER;
+
+use super::*;
+
+#[test]
+fn after_a_restart_of_every_node_only_a_hopeless_attempt_is_never_made() {
+    // Who held the graph, what it needed of their limit in MiB, and who is back. They try within so many minutes.
+    for (held_by, percent, limit, back, minutes) in [
+        ("ab", 125, 128, "a", Some(1)),
+        ("abcdefgh", 240, 128, "ab", Some(1)),
+        ("ab", 125, 4096, "a", Some(2)),
+        ("abcd", 310, 4096, "abc", Some(2)),
+        ("abcd", 310, 4096, "a", None),
+    ] {
+        let mut scene = Scene { state: Scene::running(held_by.len(), held_by).state, ..Scene::new(held_by.len()) };
+        let record = scene.state.due_need(Need { percent, limit_bytes: limit << 20 });
+        scene.state.apply(0, record.unwrap());
+        for name in back.chars() {
+            let worker = scene.worker(name);
+            (worker.member.incarnation, worker.memory_limit) = (1, Some(limit << 20));
+        }
+        assert_eq!((1..10).find(|_| !scene.run(back, 60).is_empty()), minutes, "{back} of {held_by}, with {limit} MiB");
+    }
+}
+
+#[test]
+fn a_member_that_saves_its_checkpoints_through_a_peer_stays() {
+    let mut scene = Scene::running(3, "abcS");
+    scene.worker('c').checks.store = Some(THROUGH_PEER);
+    assert!(scene.run("abcS", 600).is_empty());
+}
+
+#[test]
+fn a_long_recovery_is_begun_again_for_a_returning_worker_only_if_something_holds_it_up() {
+    for (store, epochs) in [(QUICK, 0), (Some(FAILED), 1)] {
+        let mut scene = Scene::running(3, "abc");
+        scene.is_serving = false;
+        assert_eq!(scene.run("ab", 10), ["ab"]);
+        "ab".chars().for_each(|name| scene.worker(name).epoch = 2);
+        "abc".chars().for_each(|name| scene.worker(name).checks.store = store);
+        assert_eq!(scene.run("abc", 1800).len(), epochs);
+    }
+}
+
+#[test]
+fn without_the_store_workers_join_and_retire_by_terms_and_never_by_a_reload() {
+    for (can_resize, changes) in [(true, 1), (false, 0)] {
+        let mut scene = Scene::running(3, "abc");
+        scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
+        "abcd".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+        if !can_resize {
+            scene.forbid_resizing();
+        }
+        assert_eq!(scene.run("abcd", 60).len(), changes);
+        scene.retire("b", true);
+        assert_eq!(scene.run("abcd", 60).len(), changes);
+    }
+}
+
+#[test]
+fn retired_workers_stay_through_restarts_for_as_long_as_they_are_needed_and_no_longer() {
+    for restarted in "ab".chars() {
+        let mut scene = Scene::running(3, "abc");
+        "abc".chars().for_each(|name| scene.worker(name).checks.graph_percent = 150);
+        ["b", "c"].into_iter().for_each(|name| scene.retire(name, true));
+        assert_eq!(scene.run("abc", 60), ["ab"]);
+        scene.worker(restarted).member.incarnation += 1;
+        assert_eq!(scene.run("abc", 60), ["ab"]);
+        assert_eq!(scene.run("abcd", 60), ["ad"]);
+    }
+}

@@ -1,0 +1,125 @@
+//! Going back to the former witnesses when a change of them has been given up.
+//!
+//! A new coordinator's start changes the list. If that one is then switched off, the others have the settings that they
+//! always had, and ask for nothing. So a list is *abandoned* once no running witness has it in its own settings. A wrong
+//! decision here costs one more handover, and never an anchor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use tidewater_cluster::control::Control;
+use tidewater_host::Address;
+use tidewater_protocol::control::Start;
+use tidewater_protocol::messages::to_coordinator;
+use tidewater_protocol::rpc::ask;
+
+use crate::limits::recall::{DESERTION, ROLL_CALL_LIMIT};
+use crate::{CoordinatorError, settings};
+
+type List = BTreeSet<Address>;
+
+/// What has become of the logged list, as a coordinator with another sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Finding {
+    /// A witness that runs has it, or some third list.
+    Upheld,
+    /// Too few answer to tell.
+    Unknown,
+    /// Most of its own coordinators have the asker's list, and all that it has dropped are running again.
+    Abandoned,
+    /// All of its coordinators have gone, and most of the asker's are running, as when a move is undone.
+    Deserted,
+}
+
+/// `answers` has the own list of each coordinator that runs.
+fn judge(own: &List, logged: &List, answers: &BTreeMap<Address, List>) -> Finding {
+    let agrees = |coordinator: &Address| answers.get(coordinator) == Some(own);
+    let do_most_agree = |list: &List| list.iter().filter(|it| agrees(it)).count() * 2 > list.len();
+    let running = Vec::from_iter(logged.iter().filter(|witness| answers.contains_key(*witness)));
+    if !running.iter().all(|witness| agrees(witness)) {
+        Finding::Upheld
+    } else if do_most_agree(logged) && own.difference(logged).all(agrees) {
+        Finding::Abandoned
+    } else if running.is_empty() && do_most_agree(own) {
+        Finding::Deserted
+    } else {
+        Finding::Unknown
+    }
+}
+
+/// Brings this coordinator's list back if the logged one is given up. One that `is_replaced` has yet to ask for its
+/// settings, and does so once another lists it, or its successors have all gone.
+pub(crate) async fn keep_watching(
+    control: &Control,
+    own: &Start,
+    mut is_replaced: bool,
+) -> Result<Infallible, CoordinatorError> {
+    let (runtime, listed) = (&control.host().runtime, own.listed());
+    let (mut upheld_at, mut attended_at) = (None, runtime.now());
+    loop {
+        // The record is void if anyone starts with new settings during the roll call.
+        let (logged, relisting) = control.read(|state| (List::from_iter(state.witnesses()), state.relisting(own)));
+        let finding = match logged != listed && listed.contains(&own.coordinator) {
+            true => judge(&listed, &logged, &call_roll(control, &(&listed | &logged)).await),
+            false => Finding::Upheld,
+        };
+        let now = runtime.now();
+        if finding == Finding::Upheld {
+            upheld_at = Some(now);
+        }
+        if finding != Finding::Deserted {
+            attended_at = now;
+        }
+        if finding == Finding::Abandoned && upheld_at.is_none_or(|time| now >= time + DESERTION) {
+            let list = listed.iter().format(", ").to_string();
+            tracing::info!("no running coordinator has the logged list of them any more, so they are again {list}");
+            control.propose(&relisting).await?;
+        }
+        if is_replaced && (now >= attended_at + DESERTION || !control.read(|state| state.has_replaced(own))) {
+            settings::ask_for(control, own).await?;
+            is_replaced = false;
+        }
+        runtime.sleep(ROLL_CALL_LIMIT).await;
+    }
+}
+
+async fn call_roll(control: &Control, coordinators: &List) -> BTreeMap<Address, List> {
+    let answers = coordinators.iter().map(|coordinator| async {
+        let list = ask(control.host(), coordinator, &to_coordinator::Listed {}, ROLL_CALL_LIMIT).await?;
+        Some((coordinator.clone(), list))
+    });
+    join_all(answers).await.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list(names: &str) -> List {
+        names.chars().map(|name| name.to_string().into()).collect()
+    }
+
+    #[test]
+    fn a_list_is_given_up_only_if_no_running_witness_has_it_and_the_former_ones_are_there() {
+        // The logged list, who runs with the former one, and who runs with the logged one.
+        for (logged, former, changed, finding) in [
+            ("abd", "abc", "", Finding::Abandoned),
+            ("abcde", "abc", "", Finding::Abandoned),
+            ("abd", "abc", "d", Finding::Upheld),
+            ("abd", "bc", "a", Finding::Upheld),
+            ("abd", "c", "ab", Finding::Upheld),
+            ("abd", "ab", "", Finding::Unknown),
+            ("abd", "bc", "", Finding::Unknown),
+            ("ab", "bc", "", Finding::Unknown),
+            ("def", "ab", "", Finding::Deserted),
+            ("def", "a", "", Finding::Unknown),
+            ("def", "abc", "f", Finding::Upheld),
+        ] {
+            let running = |names, with| list(names).into_iter().map(move |name| (name, list(with)));
+            let answers = running(former, "abc").chain(running(changed, logged)).collect();
+            assert_eq!(judge(&list("abc"), &list(logged), &answers), finding, "{logged}, with {former} and {changed}");
+        }
+    }
+}
