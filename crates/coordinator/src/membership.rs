@@ -59,6 +59,8 @@ pub(crate) struct Membership {
     repairs: bool,
     /// No resize begins or goes on before this time.
     resize_from: Duration,
+    /// Until when the recovery that this coordinator began is young. One that it has taken over may be of any age.
+    young_until: Duration,
 }
 
 /// When this coordinator saw the replica's steps in the control log, which has no clock.
@@ -116,6 +118,7 @@ impl Membership {
             is_retirement_waiting: false,
             repairs: false,
             resize_from: now,
+            young_until: Duration::ZERO,
         }
     }
 
@@ -222,6 +225,7 @@ impl Membership {
             }
         }
         self.best_offer = None;
+        self.young_until = now + RECOVERY_YOUTH;
         Decision::Claim { members: with_leader_first(pool, replica, members), reason }
     }
 
@@ -328,7 +332,7 @@ impl Membership {
         } else {
             Duration::ZERO
         };
-        let may_interrupt = !is_recovering || (is_growth && now < self.progress.claimed_at + RECOVERY_YOUTH);
+        let may_interrupt = !is_recovering || (is_growth && now < self.young_until);
         may_interrupt && now >= since + wait
     }
 

@@ -46,6 +46,15 @@ fn a_long_recovery_is_begun_again_for_a_returning_worker_only_if_something_holds
 }
 
 #[test]
+fn a_coordinator_that_takes_over_does_not_take_the_recovery_for_a_young_one() {
+    let mut first = Scene::running(3, "abc");
+    first.is_serving = false;
+    assert_eq!(first.run("ab", 60), ["ab"]);
+    let mut second = Scene { state: first.state, is_serving: false, ..Scene::new(3) };
+    assert!(second.run("abc", 60).is_empty());
+}
+
+#[test]
 fn without_the_store_workers_join_and_retire_by_terms_and_never_by_a_reload() {
     for (can_resize, changes) in [(true, 1), (false, 0)] {
         let mut scene = Scene::running(3, "abc");
