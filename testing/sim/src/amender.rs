@@ -14,15 +14,25 @@ use crate::cluster::Cluster;
 
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(20));
 
-/// The active coordinator evens the buckets out again after each, in further terms.
+/// Moves buckets, and orders needless repairs. One of those that meets a full run ends the epoch.
 pub(crate) async fn keep_amending(cluster: &Cluster) -> Infallible {
+    amend_at_random(cluster, true).await
+}
+
+/// The active coordinator evens the buckets out again after each move, in further terms.
+pub(crate) async fn keep_moving_buckets(cluster: &Cluster) -> Infallible {
+    amend_at_random(cluster, false).await
+}
+
+async fn amend_at_random(cluster: &Cluster, orders_repairs: bool) -> Infallible {
     let mut rng = cluster.world.rng();
     let host = operator_host(cluster);
     loop {
         cluster.world.sleep_between(PAUSES.0, PAUSES.1).await;
         let epochs = Vec::from_iter(cluster.control().epochs().cloned());
         if let Some(epoch) = rng.choice(epochs) {
-            let repair = epoch.keeps_pieces().then(|| needless_repair(&epoch)).filter(|_| rng.bool());
+            let repair =
+                (orders_repairs && epoch.keeps_pieces()).then(|| needless_repair(&epoch)).filter(|_| rng.bool());
             let amendment = repair.unwrap_or_else(|| draw(&epoch, &mut rng));
             // The control log refuses it if the epoch has ended, is recovering, or is between two terms.
             drop(host.control.append(ControlRecord::Amend(Box::new(amendment)).encode()).await);

@@ -254,6 +254,7 @@ fn a_sick_worker_or_machine_is_replaced_once_and_is_back_when_it_is_well() {
         "sick leaders",
         "sick machines",
         "sick workers replaced by spares",
+        "workers that saved through a peer",
         "import reads retried",
         "checkpoint writes retried",
     ];
@@ -702,6 +703,33 @@ fn lost_workers_are_repaired_with_no_new_epoch_and_no_failed_read() {
     passes(Scenario::RepairedLosses, 120, &reached);
     passes(Scenario::LossDuringRepair, 60, &["losses during a repair"]);
     passes(Scenario::NeedlessRepairs, 120, &["repairs", "partitions rebuilt from pieces"]);
+}
+
+#[test]
+fn a_repair_takes_back_what_only_some_homes_had_staged() {
+    passes(Scenario::UndoneResults, 10, &["repairs"]);
+}
+
+#[test]
+fn a_change_of_coordinators_that_is_given_up_does_not_stay_in_force() {
+    passes(Scenario::AbandonedCoordinator, 20, &[]);
+}
+
+#[test]
+fn no_epoch_is_ended_or_withheld_for_a_trouble_that_costs_less_than_a_reload() {
+    passes(Scenario::ChangeDuringRecovery, 20, &[]);
+    passes(Scenario::ReturnInAnOutage, 10, &["repairs"]);
+    passes(Scenario::WaitingRetirement, 20, &["replicas that waited for workers"]);
+}
+
+#[test]
+fn a_program_is_switched_on_whichever_replicas_are_lost() {
+    passes(Scenario::SwitchWithoutAReplica, 20, &[]);
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_with_a_replica_is_not_ready_and_shared_outages_leave_all_ready() {
+    passes(Scenario::CutOffZone, 10, &[]);
 }
 
 #[test]

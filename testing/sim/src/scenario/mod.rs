@@ -16,8 +16,8 @@ use tidewater_model::hash::mix_all;
 use tidewater_protocol::settings::Limits;
 
 use self::scripted::{
-    authority, feeds, floors, healing, health, late_losses, leaps, logs, mended_logs, misleading_stores, nodes,
-    programs, readers, repairs, replicas, sickness, stops, storage, terms, time, turns, witnesses,
+    authority, feeds, floors, healing, health, late_losses, leaps, logs, lost_replicas, mended_logs, misleading_stores,
+    nodes, programs, readers, reloads, repairs, replicas, sickness, stops, storage, terms, time, turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -327,6 +327,20 @@ pub enum Scenario {
     StormRepairs,
     /// A program fails, is switched on, and gives way to others, and no worker loads a checkpoint
     KeptGraph,
+    /// A change of the coordinators that is given up does not stay in force
+    AbandonedCoordinator,
+    /// A long recovery is not begun again for a worker that returns, is added or is retired
+    ChangeDuringRecovery,
+    /// While the store is down, a worker whose loss was repaired joins again
+    ReturnInAnOutage,
+    /// A retirement that waits for room does not make a restart an outage
+    WaitingRetirement,
+    /// A program is switched on though replicas are lost
+    SwitchWithoutAReplica,
+    /// A gateway that is cut off together with a replica is not ready
+    CutOffZone,
+    /// A repair takes back the results that some homes had staged
+    UndoneResults,
 }
 
 impl Scenario {
@@ -484,6 +498,13 @@ impl Scenario {
             Self::NeedlessRepairs => repairs::needless_repairs(load).await,
             Self::FailedRepair => repairs::failed_repair(load).await,
             Self::KeptGraph => Box::pin(programs::kept_graph(load)).await,
+            Self::AbandonedCoordinator => Box::pin(authority::abandoned_coordinator(load)).await,
+            Self::ChangeDuringRecovery => Box::pin(reloads::change_during_recovery(load)).await,
+            Self::ReturnInAnOutage => Box::pin(reloads::return_in_an_outage(load)).await,
+            Self::WaitingRetirement => Box::pin(reloads::waiting_retirement(load)).await,
+            Self::SwitchWithoutAReplica => Box::pin(lost_replicas::switch_without_a_replica(load)).await,
+            Self::CutOffZone => Box::pin(lost_replicas::cut_off_zone(load)).await,
+            Self::UndoneResults => Box::pin(repairs::undone_results(load)).await,
         };
         count_work(&cluster);
         // A broken promise says more than the complaint or the stall that came with it.
@@ -511,6 +532,14 @@ impl Scenario {
             | Self::NeedlessRepairs
             | Self::FailedRepair => {
                 return repairs::setup_without_fallbacks(rng);
+            }
+            Self::ChangeDuringRecovery => return reloads::setup(rng.usize(1..=2), rng),
+            Self::WaitingRetirement => return Setup { workers: 2, ..reloads::setup(rng.usize(1..=2), rng) },
+            Self::ReturnInAnOutage => return Setup { repairs: true, ..reloads::setup(1, rng) },
+            Self::UndoneResults => {
+                let mut setup = repairs::setup_without_fallbacks(rng);
+                (setup.settings.programs, setup.settings.window) = (vec!["fraud".into()], None);
+                return Setup { has_fields: false, ..setup };
             }
             Self::WaitingFields => return fields::setup(Self::WrongDates.setup(rng), rng),
             _ => {}
@@ -668,7 +697,12 @@ impl Scenario {
                 (settings.programs, settings.limits, setup.replicas) = (vec![Echo::NAME.into()], Limits::default(), 3)
             }
             Self::StaleSettings => setup.replicas = 2,
-            Self::ReturningCoordinator => setup.coordinators = 3,
+            Self::ReturningCoordinator | Self::AbandonedCoordinator => setup.coordinators = 3,
+            Self::SwitchWithoutAReplica | Self::CutOffZone => {
+                settings.programs = vec!["fraud".into(), "pagerank:rounds=2".into()];
+                (setup.replicas, setup.workers) = (pick(rng, [2, 2, 3]), rng.usize(1..=2));
+                (setup.spares, setup.coordinators) = (0, 3);
+            }
             Self::BadLoan => {
                 (settings.trim_after, settings.limits.deltas_max) = (Some(Duration::from_secs(60)), 1);
                 (setup.replicas, setup.spares) = (2, 0);

@@ -6,9 +6,9 @@ use tidewater_protocol::control::ControlState;
 
 use super::turns::{are_all_in_step, until};
 use super::{A_WHILE, warm_up};
-use crate::checks::{Verdict, recovery, require};
-use crate::cluster::{Cluster, Role, address};
-use crate::faults::{Fault, any};
+use crate::checks::{Verdict, progress, recovery, require};
+use crate::cluster::{Cluster, GATEWAYS, Role, address};
+use crate::faults::{Disk, Fault, any};
 use crate::load::Load;
 use crate::setup::{Setup, other_programs};
 
@@ -82,5 +82,35 @@ pub(crate) async fn returning_coordinator(load: &Load) -> Verdict {
     let witnesses = cluster.control().witnesses();
     require!("settings", witnesses == listed, "the witnesses are {witnesses:?}");
     require!("settings", cluster.world.observer.take_warnings("has been replaced") > 0, "nobody was told");
+    recovery(load).await
+}
+
+/// A new coordinator starts with a list that has it beside the others, or in the place of one, and is switched off
+/// again. With a restart of the others or without, their list comes back, and the cluster outlives the loss of one.
+pub(crate) async fn abandoned_coordinator(load: &Load) -> Verdict {
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
+    warm_up(load).await?;
+    let (before, third) = (cluster.control(), cluster.coordinators()[2]);
+    let (is_replacement, newcomer) = (rng.u8(..4) > 0, cluster.add(Role::Coordinator));
+    if is_replacement {
+        cluster.remove(third);
+    }
+    cluster.boot(newcomer);
+    if is_replacement {
+        cluster.swap_roles(third, newcomer);
+    }
+    cluster.remove(newcomer);
+    let is_changed = |it: &ControlState| it.witnesses() != before.witnesses() && it.handover().is_none();
+    load.during(until(cluster, "progress", "the witnesses changed", is_changed)).await?;
+    load.during(cluster.world.sleep(A_WHILE * 3)).await;
+    require!("settings", is_changed(&cluster.control()), "the list went back while the new coordinator ran");
+
+    cluster.crash(newcomer);
+    let restarted = [vec![], vec![third], cluster.nodes_where(|_| true)][rng.usize(..3)].clone();
+    Fault::Crash(restarted, Disk::Intact).during(cluster, async {}).await;
+    let is_back = |it: &ControlState| it.witnesses() == before.witnesses() && it.handover().is_none();
+    load.during(until(cluster, "settings", "the former witnesses came back", is_back)).await?;
+    cluster.world.observer.take_warnings("has been replaced");
+    Fault::Crash(vec![cluster.coordinators()[0]], Disk::Intact).during(cluster, progress(load, GATEWAYS[0])).await?;
     recovery(load).await
 }

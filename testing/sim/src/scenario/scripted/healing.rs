@@ -10,7 +10,8 @@ use futures::future::select;
 use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_protocol::epoch::Member;
 
-use super::{A_WHILE, undisturbed, warm_up};
+use super::turns::until;
+use super::{A_WHILE, stays_in_epoch, undisturbed, warm_up};
 use crate::checks::{Verdict, Violation, progress, recovery, require};
 use crate::cluster::{Cluster, FAILURE_TIMEOUT, GATEWAYS, MEMORY_LIMIT, Role, name};
 use crate::faults::{Disk, Fault, any};
@@ -166,11 +167,15 @@ pub(crate) async fn patchy_store(load: &Load) -> Verdict {
         outage([readers, others].concat()).await;
         return undisturbed(load, epoch).await;
     }
+    let survivors = cluster.workers().len() - others.len();
     let freezing = async {
-        cluster.next_epoch().await;
-        progress(load, GATEWAYS[0]).await?;
+        until(cluster, "noticed", "the machine was left out", |it| it.members().count() == survivors).await?;
+        let before = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
         outage(readers).await;
-        undisturbed(load, epoch + 1).await
+        stays_in_epoch(load, before.number.min(epoch + 1)).await?;
+        let is_steady = cluster.control().epochs().all(|it| it.term.members_since == before.term.members_since);
+        require!("one epoch", is_steady, "epoch {} has changed its workers", before.number);
+        Ok(())
     };
     Fault::Freeze(others).during(cluster, freezing).await?;
     recovery(load).await

@@ -9,11 +9,13 @@ pub(super) mod hidden_floors;
 pub(super) mod late_losses;
 pub(super) mod leaps;
 pub(super) mod logs;
+pub(super) mod lost_replicas;
 pub(super) mod mended_logs;
 pub(super) mod misleading_stores;
 pub(super) mod nodes;
 pub(super) mod programs;
 pub(super) mod readers;
+pub(super) mod reloads;
 pub(super) mod repairs;
 pub(super) mod replicas;
 pub(super) mod sickness;
@@ -52,6 +54,18 @@ async fn undisturbed(load: &Load, epoch: u64) -> Verdict {
     stays_in_epoch(load, epoch).await?;
     let resized = load.cluster.control().epochs().find(|epoch| epoch.term.members_since > 0).map(|epoch| epoch.number);
     require!("one epoch", resized.is_none(), "epoch {resized:?} has changed its workers");
+    Ok(())
+}
+
+/// The same from now on. With repairs, an earlier loss may have changed the workers of the present epoch.
+async fn holds_still(load: &Load) -> Verdict {
+    let members = || Vec::from_iter(load.cluster.control().epochs().map(|it| (it.number, it.term.members_since)));
+    let (before, epoch) = (members(), load.cluster.control().epoch_number());
+    if !load.cluster.setup.lock().repairs {
+        return undisturbed(load, epoch).await;
+    }
+    stays_in_epoch(load, epoch).await?;
+    require!("one epoch", members() == before, "the workers changed, from terms {before:?} to {:?}", members());
     Ok(())
 }
 

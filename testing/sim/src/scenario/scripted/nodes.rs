@@ -9,7 +9,8 @@ use futures::future::{Either, join, select};
 use tidewater_frontend::Wanted;
 use tidewater_protocol::epoch::Epoch;
 
-use super::{A_WHILE, undisturbed, warm_up};
+use super::turns::until;
+use super::{A_WHILE, holds_still, stays_in_epoch, undisturbed, warm_up};
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::client::{self, Question};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Node, Role, address, name};
@@ -34,9 +35,15 @@ pub(crate) async fn lost_machine(load: &Load) -> Verdict {
         _ => Fault::between(side, !side, Effect::Hold),
     };
     let resuming = load.during(async {
-        let members = progress(load, gateway).await?.layout.epoch.members.len();
         let is_survivor = |node: &Node| node.machine != machine && matches!(node.role, Role::Worker | Role::Spare);
         let due = cluster.nodes_where(is_survivor).len().min(cluster.workers().len());
+        let mut members = progress(load, gateway).await?.layout.epoch.members.len();
+        if cluster.control().repairs().completed > 0 {
+            // Spares join once the survivors have caught up.
+            until(cluster, "spares", "the spares joined", |it| it.members().count() >= due).await?;
+            members = cluster.control().members().count();
+            progress(load, gateway).await?;
+        }
         require!("spares", members == due, "{members} workers went on, not {due}");
         Ok(())
     });
@@ -235,7 +242,13 @@ pub(crate) async fn lost_coordinator(load: &Load) -> Verdict {
         Ok(progress(load, GATEWAYS[0]).await?.layout.epoch.number)
     });
     let epoch = epoch.await?;
-    undisturbed(load, epoch).await
+    if !cluster.setup.lock().repairs {
+        return undisturbed(load, epoch).await;
+    }
+    // After a repair the worker has yet to join again, which under hash placement takes an epoch.
+    until(cluster, "rejoins", "the worker was back", |it| it.members().count() == cluster.workers().len()).await?;
+    stays_in_epoch(load, cluster.control().epoch_number().min(epoch + 1)).await?;
+    holds_still(load).await
 }
 
 /// Full memory is reported while it lasts, a pause stops all moves, and a retired worker is left out.

@@ -9,7 +9,7 @@ use tidewater_protocol::control::{Cause, ControlState, SwitchOff};
 
 use super::repairs::{aim, node_of, protected};
 use super::turns::until;
-use super::{A_WHILE, undisturbed, warm_up};
+use super::{A_WHILE, holds_still, undisturbed, warm_up};
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, progress, recovery, require};
 use crate::client::{self, Question};
@@ -184,7 +184,7 @@ async fn prepare(load: &Load) -> Verdict {
 
 async fn is_refused_while_others_go_on(load: &Load, why: &SwitchOff) -> Verdict {
     recovery(load).await?;
-    undisturbed(load, load.cluster.control().epoch_number()).await?;
+    holds_still(load).await?;
     for gateway in GATEWAYS {
         let wanted = Wanted { wait: A_WHILE, ..Wanted::default() };
         let answer = load.cluster.reader(gateway).await.ranking(Brittle::NAME, 1, wanted).await.map(|it| it.value);

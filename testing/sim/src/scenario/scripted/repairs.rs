@@ -9,6 +9,7 @@ use fastrand::Rng;
 use futures::FutureExt;
 use futures::future::select;
 use tidewater_frontend::Wanted;
+use tidewater_model::{Batch, Change, Edge, Record, Source};
 use tidewater_placement::Strategy;
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::epoch::{Epoch, Member};
@@ -20,13 +21,14 @@ use super::terms::{await_amendment, while_answered};
 use super::{A_WHILE, stays_in_epoch, warm_up};
 use crate::amender::{keep_amending, needless_repair};
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
-use crate::client::operator_host;
+use crate::client::{self, Question, operator_host};
 use crate::cluster::{Cluster, FAILURE_TIMEOUT, GATEWAYS, name};
 use crate::faults::{Disk, Fault};
 use crate::fields;
 use crate::load::Load;
 use crate::setup::{Setup, add_suspicion, pick};
-use crate::stream::Shape;
+use crate::stream::{Shape, Write};
+use crate::world::{Condition, Effect, Parties};
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
@@ -149,6 +151,41 @@ pub(crate) async fn needless_repairs(load: &Load) -> Verdict {
     };
     let amending = keep_amending(cluster).map(|never| match never {});
     in_one_epoch(load, async { select(pin!(repairing), pin!(amending)).await.factor_first().0 }).await
+}
+
+/// A number is flagged, and unflagged just as a repair undoes that superstep. The next superstep then changes nothing,
+/// so it would not overwrite results that a home had staged before the repair.
+pub(crate) async fn undone_results(load: &Load) -> Verdict {
+    let (cluster, world, mut rng) = (&load.cluster, &load.cluster.world, load.cluster.world.rng());
+    let (source, mut ids) = (Source::new("analyst").expect("it is a valid name"), 0..);
+    let mut write = async |change| {
+        let batch = Batch::numbered(source.clone(), ids.next().expect("the ids never end"), [change]);
+        client::write(cluster, &GATEWAYS, &Write { record: Record::Batch(batch), object: None }).await
+    };
+    let export = async |min_cutoff| {
+        let wanted = Wanted { min_superstep: 0, min_cutoff, wait: A_WHILE };
+        while client::read(cluster, GATEWAYS[0], Question::Export, wanted).await.is_err() {}
+    };
+    for (src, dst) in (0..6).flat_map(|src| (0..src).map(move |dst| (src, dst))) {
+        export(write(Change::Insert(Edge { src, dst, weight: 1, time: 0 })).await).await;
+    }
+    let epoch = protected(cluster).await?;
+    // One worker ends each exchange later than the others, so at times they have staged what it has not.
+    let late = Parties::node(node_of(cluster, &epoch.members[1]));
+    let delay = Condition { from: Parties::nodes(cluster.workers()), to: late, effect: Effect::Delay(20) };
+    let undoing = async {
+        for _ in 0..40 {
+            write(Change::Flag(0)).await;
+            world.sleep(Duration::from_millis(rng.u64(..300))).await;
+            let repair = needless_repair(cluster.control().newest_epoch().expect("the cluster has started"));
+            let position = write(Change::Unflag(0)).await;
+            world.control.push(world, &ControlRecord::Amend(Box::new(repair)).encode());
+            require!("progress", world.within(PATIENCE, export(position)).await.is_some(), "the repair does not end");
+        }
+        Ok(())
+    };
+    Fault::Network(vec![delay]).during(cluster, undoing).await?;
+    stays_in_epoch(load, epoch.number).await
 }
 
 /// Two workers that hold pieces of each other die together. Either the coordinator sees that, or the survivors do.

@@ -9,7 +9,7 @@ use tidewater_protocol::control::WorkerStatus;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::sickness::Sickness;
 
-use super::{A_WHILE, undisturbed, warm_up};
+use super::{A_WHILE, holds_still, undisturbed, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
 use crate::client;
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
@@ -36,17 +36,14 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
             Fault::Network(vec![Condition { from: side, to: !side, effect: Effect::Delay(200) }]),
             Sickness::SlowNetwork,
         ),
-        _ => (Fault::between(side, Parties::STORE, cut), Sickness::NoStore),
+        _ => {
+            Fault::between(side, Parties::STORE, cut).during(cluster, without_own_store(load, &sick)).await?;
+            return recovery(load).await;
+        }
     };
     let spares = cluster.setup.lock().spares;
     let replacing = async {
-        let mut epoch = before.number + 1;
-        // A recovery needs the store too, and one that waits for it must not be waited for.
-        if sickness == Sickness::NoStore && rng.bool() {
-            Fault::Crash(sick.clone(), Disk::Lost).during(cluster, async {}).await;
-            world.sleep(A_WHILE / 4).await;
-            epoch = cluster.control().epoch_number() + 1;
-        }
+        let epoch = before.number + 1;
         load.during(world.sleep(A_WHILE * 8)).await;
         let after = progress(load, GATEWAYS[0]).await?.layout.epoch.clone();
         let (members, statuses) = (names(&after), cluster.control().worker_statuses().clone());
@@ -64,6 +61,33 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
     world.observer.count("sick machines", sick.len() > 1);
     world.observer.count("sick workers replaced by spares", spares > 0);
     recovery(load).await
+}
+
+/// Workers that have lost only their own way to the store save through their peers, and cost no epoch. If they restart,
+/// a recovery does not wait for the store.
+async fn without_own_store(load: &Load, workers: &[usize]) -> Verdict {
+    let (cluster, world) = (&load.cluster, &load.cluster.world);
+    let (epoch, do_they_restart) = (cluster.control().epoch_number(), world.rng().bool());
+    if do_they_restart {
+        Fault::Crash(workers.into(), Disk::Lost).during(cluster, async {}).await;
+    }
+    load.during(world.sleep(A_WHILE * 8)).await;
+    saves_checkpoints(load).await?;
+    world.observer.count("workers that saved through a peer", !do_they_restart);
+    if !do_they_restart {
+        return undisturbed(load, epoch).await;
+    }
+    let newest = cluster.control().epoch_number();
+    require!("one epoch", newest <= epoch + 2, "epoch {epoch} was followed by epoch {newest}");
+    holds_still(load).await
+}
+
+async fn saves_checkpoints(load: &Load) -> Verdict {
+    let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
+    load.during(load.cluster.world.sleep(A_WHILE * 4)).await;
+    let saved = load.cluster.control().replica(0).saved_cutoff();
+    require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
+    Ok(())
 }
 
 /// A new worker that could do no work costs no epoch, and is taken in once that is mended.
@@ -173,10 +197,7 @@ pub(crate) async fn long_patchy_store(load: &Load) -> Verdict {
     let saving = async {
         cluster.world.sleep(Duration::from_secs(300)).await;
         load.during(cluster.world.sleep(A_WHILE)).await;
-        let cutoff = progress(load, GATEWAYS[0]).await?.stamp.cutoff;
-        load.during(cluster.world.sleep(A_WHILE * 4)).await;
-        let saved = cluster.control().replica(0).saved_cutoff();
-        require!("checkpointed", saved >= Some(cutoff), "{saved:?} is the newest checkpoint, and not {cutoff}");
+        saves_checkpoints(load).await?;
         undisturbed(load, epoch).await
     };
     let cut = pick(&mut rng, [Effect::Hold, Effect::Lose(100)]);

@@ -8,7 +8,7 @@ use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::sickness::Sickness;
 
 use super::health::{NOTICE, monitor};
-use super::{A_WHILE, undisturbed, warm_up};
+use super::{A_WHILE, holds_still, undisturbed, warm_up};
 use crate::checks::{Verdict, progress, recovery, require};
 use crate::cluster::{COORDINATORS, Cluster, GATEWAYS, Role, name};
 use crate::faults::{DAMAGED_CHECKPOINTS, Disk, Fault, any};
@@ -139,7 +139,7 @@ pub(crate) async fn namesakes(load: &Load) -> Verdict {
         cluster.boot(copy);
     }
     load.during(world.sleep(A_WHILE * 8)).await;
-    undisturbed(load, cluster.control().epoch_number()).await?;
+    holds_still(load).await?;
     let statuses = cluster.control().worker_statuses().clone();
     let told = statuses.values().filter(|status| status.name() == "duplicate_name").count();
     require!("status", told == count, "{count} workers have another's name, and it says {statuses:?}");

@@ -39,7 +39,7 @@ pub(crate) async fn dead_store(load: &Load) -> Verdict {
     let returning = async {
         cluster.node(worker).disk.objects.lock().clear();
         cluster.boot(worker);
-        undisturbed(load, epoch).await
+        super::stays_in_epoch(load, epoch).await
     };
     Fault::DeadStore.during(cluster, returning).await?;
     recovery(load).await

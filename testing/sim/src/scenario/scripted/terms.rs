@@ -15,7 +15,7 @@ use tidewater_protocol::settings::Limits;
 
 use super::nodes::answered;
 use super::{A_WHILE, stays_in_epoch, warm_up};
-use crate::amender::keep_amending;
+use crate::amender::keep_moving_buckets;
 use crate::checks::{PATIENCE, Verdict, Violation, progress, recovery, require};
 use crate::cluster::{Cluster, GATEWAYS, Role, name};
 use crate::faults::{Disk, Fault, any};
@@ -72,7 +72,7 @@ pub(crate) async fn live_resize(load: &Load) -> Verdict {
         }
         Ok(())
     };
-    let amending = keep_amending(cluster).map(|never| match never {});
+    let amending = keep_moving_buckets(cluster).map(|never| match never {});
     let changing = async { select(pin!(resizing), pin!(amending)).await.factor_first().0 };
     while_answered(cluster, load.during(changing)).await?;
     stays_in_epoch(load, epoch).await?;
@@ -121,6 +121,9 @@ pub(crate) async fn drained_history(load: &Load) -> Verdict {
     cluster.boot(cluster.add(Role::Worker));
     let epoch = settle(load).await?;
     progress(load, GATEWAYS[0]).await?;
+    // The feed that the load has followed so far has a gap at each full run that its readers asked for.
+    *cluster.history.feed.lock() = None;
+    let gaps = cluster.world.observer.times(follower::GAPS);
     let Some(mut feed) = follower::open(cluster, GATEWAYS[0]).await else { unreachable!("pagerank has a level") };
     for _ in 0..12 {
         progress(load, GATEWAYS[0]).await?;
@@ -137,7 +140,7 @@ pub(crate) async fn drained_history(load: &Load) -> Verdict {
         let outcome = follower::advance(cluster, &mut feed).await;
         require!("feed", outcome.is_ok(), "the feed stopped after {}: {outcome:?}", feed.told());
     }
-    require!("feed", cluster.world.observer.times(follower::GAPS) == 0, "the feed has a gap");
+    require!("feed", cluster.world.observer.times(follower::GAPS) == gaps, "the feed has a gap");
     require!("one epoch", last.layout.epoch.number == epoch, "epoch {epoch} has ended");
     Ok(())
 }
@@ -171,12 +174,6 @@ pub(crate) async fn released_spare(load: &Load) -> Verdict {
 async fn settle(load: &Load) -> Result<u64, Violation> {
     warm_up(load).await?;
     resized(&load.cluster, &[]).await?;
-    // A replica that is still recovering changes its workers by a new epoch, so it would begin no term.
-    let deadline = load.cluster.world.now() + PATIENCE;
-    while !load.cluster.control().replicas().iter().all(|replica| replica.has_recovered()) {
-        require!("live", load.cluster.world.now() < deadline, "a replica does not recover");
-        progress(load, GATEWAYS[0]).await?;
-    }
     Ok(load.cluster.control().epoch_number())
 }
 
