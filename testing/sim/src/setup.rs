@@ -67,6 +67,11 @@ impl Setup {
             repairs: false,
         }
     }
+
+    /// Turns repairs on, as users have them, in three seeds of four. A scenario that is about repairs has them in all.
+    pub(crate) fn with_repairs_drawn(self, rng: &mut Rng) -> Self {
+        Self { repairs: self.repairs || rng.u8(..4) > 0, ..self }
+    }
 }
 
 fn programs(rng: &mut Rng) -> Vec<ProgramSpec> {

@@ -356,7 +356,10 @@ impl Scenario {
     }
 
     async fn play(self, world: &Arc<World>) -> Verdict {
-        let cluster = Cluster::start(world, self.setup(&mut world.rng()));
+        let rng = &mut world.rng();
+        let setup = self.setup(rng);
+        let cluster =
+            Cluster::start(world, if self.needs_new_epochs() { setup } else { setup.with_repairs_drawn(rng) });
         let load = &Load::new(&cluster);
         let outcome = match self {
             Self::Calm | Self::CalmSuspicion | Self::CalmConverging => calm::run(load, Vec::new()).await,
@@ -736,6 +739,15 @@ impl Scenario {
             setup.are_coordinators_told = rng.bool();
         }
         setup
+    }
+
+    /// Whether repairs stay off. These lose a worker in order to test how the next epoch is chosen or loaded, which a
+    /// repair would spare them.
+    fn needs_new_epochs(self) -> bool {
+        use Scenario::*;
+        let choosing = [UnheardWorker, ReturningMachine, CrashLoop, LeaderOnOtherLogs];
+        let loading = [Sleeper, LateFrames, StrandedFollower, DenyingStore, ReturningCache, SilenceInAnOutage];
+        choosing.contains(&self) || loading.contains(&self)
     }
 
     fn has_any_number_of_coordinators(self) -> bool {
