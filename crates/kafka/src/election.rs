@@ -2,8 +2,8 @@
 //!
 //! The longest log is the wrong choice, and so is the newest: a deposed leader can hold many records, or late ones,
 //! that nobody else ever had. Two things are certain of an acknowledged record. It was synced on three replicas, and on
-//! each of those that Kafka still calls eligible. A replica is safe if it has every record of which both may be true,
-//! whichever disk is the bad one.
+//! each *holder*: a replica that has been in sync since a record could last be acknowledged. A replica is safe if it
+//! has every record of which both may be true, whichever disk is the bad one.
 
 use crate::history::History;
 
@@ -11,8 +11,8 @@ use crate::history::History;
 pub(crate) struct Replica {
     pub id: i32,
     pub evidence: Evidence,
-    /// Whether it was in sync when the last record was acknowledged.
-    pub is_eligible: bool,
+    /// Whether it is known to have synced every acknowledged record.
+    pub is_holder: bool,
 }
 
 pub(crate) enum Evidence {
@@ -34,8 +34,8 @@ pub(crate) enum Fitness {
 
 /// Judges the replica `id`, of a partition whose records are acknowledged when they have this many `copies`.
 ///
-/// Some logs allow two readings: that a disk is old, or that the one replica which is still awaited is gone for good.
-/// Once the caller `has_waited` for that replica, it is the second.
+/// Where logs differ and a replica is away, each may lack a record that counts if its own disk is the bad one. Once the
+/// caller `has_waited` for the absent, the last resort is the newest of those that are safe if no disk is bad.
 pub(crate) fn fitness(id: i32, replicas: &[Replica], copies: usize, has_waited: bool) -> Fitness {
     let logs: Vec<(&Replica, &History)> = replicas
         .iter()
@@ -51,9 +51,14 @@ pub(crate) fn fitness(id: i32, replicas: &[Replica], copies: usize, has_waited: 
     sure.retain(|(_, log)| logs.iter().all(|(bad, _)| is_safe_without(log, Some(bad.id))));
 
     let awaited = replicas.iter().filter(|replica| matches!(replica.evidence, Evidence::Awaited)).count();
-    let is_last_resort = sure.is_empty() && has_waited && awaited <= 1;
-    // Of five replicas, two laggards and an old disk can outnumber the two that still have a later, acknowledged record.
-    safe.retain(|(_, log)| logs.iter().filter(|(_, other)| other.reach() > log.reach()).count() < 2);
+    let is_last_resort = sure.is_empty() && has_waited && awaited <= replicas.len().saturating_sub(copies).max(1);
+    // A log has whatever a leader wrote and acknowledged, if it reaches as far as another that has. Despite a bad disk,
+    // such another is among any two holders, and among all replicas but one.
+    safe.retain(|(_, log)| {
+        let matched = || logs.iter().filter(|(_, other)| other.reach() <= log.reach());
+        matched().filter(|(replica, _)| replica.is_holder).count() >= 2
+            || awaited <= 1 && matched().count() == logs.len()
+    });
     let candidates = if is_last_resort { safe } else { sure };
     let furthest = candidates.iter().map(|(_, log)| log.reach()).max();
     match candidates.iter().find(|(replica, _)| replica.id == id) {
@@ -66,15 +71,15 @@ pub(crate) fn fitness(id: i32, replicas: &[Replica], copies: usize, has_waited: 
 
 /// Whether `leader` has every acknowledged record, given that each is in at least `copies` of these `sound` logs.
 fn has_all(leader: &History, sound: &[(&Replica, &History)], copies: usize) -> bool {
-    let eligible = || sound.iter().filter(|(replica, _)| replica.is_eligible);
+    let holders = || sound.iter().filter(|(replica, _)| replica.is_holder);
     let trimmed = sound.iter().map(|(_, log)| log.start).max().unwrap_or(0);
     let erases_nothing_of = |other: &History| {
         // Of the records that the leader would erase from the other, the first has the most copies.
         let erased_from = leader.shared_with(other).max(trimmed);
         let has_it = |(_, third): &(&Replica, &History)| third.shared_with(other) > erased_from;
-        sound.iter().filter(|third| has_it(third)).count() < copies.max(1) || !eligible().all(has_it)
+        sound.iter().filter(|third| has_it(third)).count() < copies.max(1) || !holders().all(has_it)
     };
-    (copies > 0 || eligible().next().is_some())
+    (copies > 0 || holders().next().is_some())
         && (leader.start..=leader.end()).contains(&trimmed)
         && sound.iter().all(|(_, other)| erases_nothing_of(other))
 }
@@ -84,7 +89,7 @@ mod tests {
     use super::*;
 
     /// Each digit is a record, and names the epoch in which it was written. A dot is one that was trimmed.
-    /// `?` is awaited, `-` is lost, and a star marks the eligible.
+    /// `?` is awaited, `-` is lost, and a star marks a holder.
     fn replicas(logs: &[&str]) -> Vec<Replica> {
         let replica = |(id, text): (i32, &&str)| {
             let evidence = match text.trim_end_matches('*') {
@@ -95,14 +100,15 @@ mod tests {
                     start: log.matches('.').count() as i64,
                 }),
             };
-            Replica { id, evidence, is_eligible: text.ends_with('*') }
+            Replica { id, evidence, is_holder: text.ends_with('*') }
         };
         (0..).zip(logs).map(replica).collect()
     }
 
     /// A letter for each replica: `B`est, `s`afe or `.`.
     fn verdict(logs: &[&str], has_waited: bool) -> String {
-        let letter = |id| ['.', 's', 'B'][fitness(id, &replicas(logs), 3, has_waited) as usize];
+        let replicas = replicas(logs);
+        let letter = |id| ['.', 's', 'B'][fitness(id, &replicas, 3, has_waited) as usize];
         (0..logs.len() as i32).map(letter).collect()
     }
 
@@ -130,7 +136,28 @@ mod tests {
     #[test]
     fn passes_over_records_that_nobody_followed() {
         assert_eq!(verdict(&["111111", "1122", "112", "?"], true), ".B..");
-        assert_eq!(verdict(&["1111", "111", "112", "?"], true), "B...");
+        assert_eq!(verdict(&["1111*", "111*", "112", "?*"], true), "B...");
+    }
+
+    #[test]
+    fn an_old_disk_and_laggards_do_not_outvote_the_last_copy_of_a_record() {
+        assert_eq!(verdict(&["111*", "?*", "12*", "111", "111"], true), "..B..");
+        assert_eq!(verdict(&["111", "?", "12", "111", "111"], true), ".....");
+        assert_eq!(verdict(&["111", "?", "12", "111"], true), "....");
+    }
+
+    #[test]
+    fn two_holders_that_differ_elect_without_a_zone() {
+        assert_eq!(verdict(&["?*", "?", "111*", "12*", "1"], true), "...B.");
+        assert_eq!(verdict(&["?*", "?", "111*", "12*", "?"], true), ".....");
+    }
+
+    /// Leader 3 wrote nothing, and acknowledged `111`. Then the third replica's disk went back to before that leader.
+    /// The same logs are left if no disk is bad and nothing past `1` counts, and then somebody has to lead.
+    #[test]
+    #[should_panic = "lacks"]
+    fn open_bug_an_old_disk_and_an_absence_can_hide_what_a_later_leader_acknowledged() {
+        assert!(verdict(&["?*", "111*", "12*", "1"], true) != "..B.", "the leader lacks an acknowledged record");
     }
 
     #[test]
@@ -157,57 +184,51 @@ mod tests {
         assert_eq!(verdict(&["...22", "1122", "1122", "1122"], false), ".BBB");
     }
 
-    /// Three replicas have the acknowledged `12`, with any tails, and the fourth has anything. Then any one of them
-    /// goes back to any earlier state, or is gone.
+    /// Every choice of so many of these logs. The rule takes no notice of their order.
+    fn choices<'a>(logs: &[&'a str], count: usize) -> Vec<Vec<&'a str>> {
+        if count == 0 {
+            return vec![Vec::new()];
+        }
+        let from =
+            |at: usize| choices(&logs[at..], count - 1).into_iter().map(move |rest| [&logs[at..=at], &rest].concat());
+        (0..logs.len()).flat_map(from).collect()
+    }
+
+    /// Three replicas have the acknowledged `12`, with any tails, and the others have anything. Then any one of them goes
+    /// back to any earlier state or is gone, and besides that as many are away as writes can do without.
     #[test]
-    fn with_any_one_fault_somebody_leads_and_has_everything() {
-        let (whole, any) = (["12", "122", "123", "1233"], ["", "1", "11", "111", "12", "122", "123"]);
-        for case in 0..4 * 4 * 4 * 7 * 2 {
-            let star = if case / 448 == 0 { "*" } else { "" };
-            let sound = [whole[case % 4], whole[case / 4 % 4], whole[case / 16 % 4], any[case / 64 % 7]];
-            for (bad, harm) in (0..4).flat_map(|bad| ["?", "-", "", "1", "11", "111"].map(|harm| (bad, harm))) {
-                let text =
-                    |id| format!("{}{}", if id == bad { harm } else { sound[id] }, if id < 3 { star } else { "" });
-                let logs = [0, 1, 2, 3].map(text);
-                let verdict = verdict(&logs.each_ref().map(String::as_str), true);
-                assert!(verdict.contains('B'), "{logs:?}");
-                let mut fit = verdict.chars().zip(&logs).filter(|&(letter, _)| letter != '.');
-                assert!(fit.all(|(_, log)| log.starts_with("12")), "{logs:?}: {verdict}");
+    fn none_leads_without_everything_and_the_loss_of_one_machine_or_zone_leaves_a_leader() {
+        let whole = choices(&["12*", "122*", "123*", "1233*"], 3);
+        for count in [4, 5] {
+            let others = choices(&["", "1", "11", "111", "12", "122", "123", "12*"], count - 3);
+            let harms = (0..count).flat_map(|bad| ["?", "-", "", "1", "11", "111"].map(|harm| Some((bad, harm))));
+            let absences = (0..1_u32 << count).filter(|away| away.count_ones() as usize <= count - 3);
+            let faults =
+                Vec::from_iter(harms.chain([None]).flat_map(|harm| absences.clone().map(move |away| (harm, away))));
+            for sound in whole.iter().flat_map(|whole| others.iter().map(move |others| [&whole[..], others].concat())) {
+                for &(harm, away) in &faults {
+                    [true, false].into_iter().for_each(|knows_holders| judge_state(&sound, harm, away, knows_holders));
+                }
             }
         }
     }
 
-    /// The same with five replicas, of which two have anything. Besides the one fault, any two may be away with their zone.
-    #[test]
-    fn of_five_replicas_none_leads_without_everything_and_one_fault_leaves_a_leader() {
-        let whole = ["12", "122", "123"];
-        let any = ["", "1", "111", "12", "123"];
-        let pairs = (0..5).flat_map(|first| (first..5).map(move |second| vec![first, second]));
-        let absences = Vec::from_iter(pairs.chain([Vec::new()]));
-        for (case, star) in (0..3 * 3 * 3 * 5 * 5).flat_map(|case| [(case, "*"), (case, "")]) {
-            let sound =
-                [whole[case % 3], whole[case / 3 % 3], whole[case / 9 % 3], any[case / 27 % 5], any[case / 135]];
-            // The rule takes no notice of the order of the replicas.
-            if !sound[..3].is_sorted() || !sound[3..].is_sorted() {
-                continue;
-            }
-            let harms = (0..5).flat_map(|bad| ["?", "-", "", "1", "111"].map(|harm| (bad, harm)));
-            for ((bad, harm), away) in harms.flat_map(|harm| absences.iter().map(move |away| (harm, away))) {
-                let present = |id| if id == bad { harm } else { sound[id] };
-                let log = |id| if away.contains(&id) { "?" } else { present(id) };
-                let logs = [0, 1, 2, 3, 4].map(|id| format!("{}{}", log(id), if id < 3 { star } else { "" }));
-                // The last resort takes a lone absent replica to be the one fault, so it cannot allow for a bad disk too.
-                let has_waited = away.is_empty() || logs.iter().filter(|log| log.starts_with('?')).count() > 1;
-                let verdict = verdict(&logs.each_ref().map(String::as_str), has_waited);
-                // Only the eligible can decide between two pairs.
-                let is_paired = |start: &&str| logs.iter().filter(|log| log.starts_with(start)).count() >= 2;
-                let may_tie =
-                    star.is_empty() && [["11", "12"], ["122", "123"]].iter().any(|it| it.iter().all(is_paired));
-                assert!(verdict.contains('B') || !away.is_empty() || may_tie, "{logs:?}");
-                let mut fit = verdict.chars().zip(&logs).filter(|&(letter, _)| letter != '.');
-                assert!(fit.all(|(_, log)| log.starts_with("12")), "{logs:?}: {verdict}");
-            }
-        }
+    /// `away` has a bit for each replica.
+    fn judge_state(sound: &[&str], harm: Option<(usize, &str)>, away: u32, knows_holders: bool) {
+        let logs = Vec::from_iter(sound.iter().enumerate().map(|(id, log)| {
+            let present = harm.filter(|&(bad, _)| bad == id).map_or(log.trim_end_matches('*'), |(_, harm)| harm);
+            let star = if knows_holders && log.ends_with('*') { "*" } else { "" };
+            format!("{}{star}", if away >> id & 1 == 1 { "?" } else { present })
+        }));
+        let verdict = verdict(&Vec::from_iter(logs.iter().map(String::as_str)), true);
+        let mut fit = verdict.chars().zip(&logs).filter(|&(letter, _)| letter != '.');
+        assert!(fit.all(|(_, log)| log.starts_with("12")), "{logs:?}: {verdict}");
+
+        // A lone holder cannot show that its disk is not old.
+        let has_two_holders = logs.iter().filter(|log| log.ends_with('*') && !log.starts_with('?')).count() >= 2;
+        let are_all_four_there = logs.len() == 4 && !logs.iter().any(|log| log.starts_with(['?', '-']));
+        let is_one_fault = harm.is_none() || away == 0;
+        assert!(verdict.contains('B') || !(is_one_fault && (has_two_holders || are_all_four_there)), "{logs:?}");
     }
 
     #[test]

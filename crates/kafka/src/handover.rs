@@ -83,7 +83,7 @@ pub(crate) fn hand_over(
     let outcome = heartbeat(metadata, false).and_then(|()| metadata.catch_up(quorum)).and_then(|()| {
         let image = &metadata.image;
         let led = image.held_by(heir).filter(|it| it.leader == usher && it.in_sync == [usher] && is_fit(image, it));
-        declare_in_sync(quorum, image, &Vec::from_iter(led), usher, heir)
+        declare_in_sync(quorum, image, &Vec::from_iter(led), usher, Some(heir))
     });
     heartbeat(metadata, true)?;
     if was_forgotten {
@@ -113,13 +113,13 @@ pub(crate) fn usher(partition: &PartitionState) -> Option<i32> {
     replicas.max_by_key(|id| partition.last_leader.contains(id))
 }
 
-/// Names the partitions for which Kafka has accepted that.
-fn declare_in_sync(
+/// Declares in a leader's name that only it and any `heir` are in sync. Names the partitions for which Kafka accepts that.
+pub(crate) fn declare_in_sync(
     quorum: &Quorum,
     image: &Image,
     led: &[&PartitionState],
-    usher: i32,
-    heir: i32,
+    leader: i32,
+    heir: Option<i32>,
 ) -> Result<Vec<String>, Error> {
     let member =
         |id: i32| alter::BrokerState::default().with_broker_id(id.into()).with_broker_epoch(image.broker_epoch(id));
@@ -128,11 +128,11 @@ fn declare_in_sync(
             .with_partition_index(partition.index)
             .with_leader_epoch(partition.epoch)
             .with_partition_epoch(partition.version)
-            .with_new_isr_with_epochs(vec![member(usher), member(heir)]);
+            .with_new_isr_with_epochs([leader].into_iter().chain(heir).map(member).collect());
         alter::TopicData::default().with_topic_id(partition.topic_id).with_partitions(vec![change])
     };
     let order =
-        AlterPartitionRequest::default().with_broker_id(usher.into()).with_broker_epoch(image.broker_epoch(usher));
+        AlterPartitionRequest::default().with_broker_id(leader.into()).with_broker_epoch(image.broker_epoch(leader));
     let answer = quorum.order(3, &order.with_topics(led.iter().map(topic).collect()))?;
     accepted([answer.error_code])?;
     let codes = answer.topics.iter().flat_map(|topic| &topic.partitions).map(|partition| partition.error_code);

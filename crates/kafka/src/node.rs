@@ -203,6 +203,11 @@ impl Node {
         self.folder.join("new")
     }
 
+    /// A file that is there from when a broker's copy of this log is discarded until it has caught up again.
+    pub(crate) fn refetch_mark(&self, log: &str) -> PathBuf {
+        self.folder.join(format!("new-{log}"))
+    }
+
     pub(crate) fn is_formatted(&self) -> bool {
         self.data().join("meta.properties").exists()
     }

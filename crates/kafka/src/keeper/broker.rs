@@ -5,7 +5,7 @@
 //! broker of such a partition posts the outline of its log among Kafka's settings, where the controllers keep it for the
 //! others to read. Each judges itself by all the outlines, and one that is safe has itself elected: see [`handover`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -17,7 +17,7 @@ use uuid::Uuid;
 use super::manifest::Manifest;
 use super::scrubber::Scrubber;
 use super::testimony::Testimony;
-use super::{Damage, Duty, Post, Restart, registration};
+use super::{Damage, Duty, Post, Restart, full_stop, registration};
 use crate::admin::Quorum;
 use crate::election::{Evidence, Fitness, Replica, fitness};
 use crate::ending::LogMark;
@@ -45,6 +45,9 @@ struct Outline {
     epoch: i32,
     /// Nothing, if the disk is new or the log has lost files.
     log: Option<History>,
+    /// The partition's holders, for keepers that have only a later snapshot of the controllers' log.
+    #[serde(default)]
+    holders: BTreeSet<i32>,
 }
 
 /// One lull of a partition, from when it has no leader. A leader who comes and goes alone, as an usher does, has nothing
@@ -52,7 +55,7 @@ struct Outline {
 struct Vacancy {
     lull: i32,
     outline: Outline,
-    /// It falls only if the log changes, though Kafka forgets who was eligible as they return.
+    /// It falls only if the log changes.
     fitness: Fitness,
     /// The most replicas that have posted at once, and since when.
     heard: (usize, Instant),
@@ -96,6 +99,9 @@ impl Duty for Broker {
             self.metadata.catch_up(&quorum)?;
         }
         let image = &self.metadata.image;
+        if image.is_alive(self.id) {
+            full_stop::keep_all_eligible(&quorum, image, self.id)?;
+        }
         if image.note(self.id, START_KEY) != Some(&self.token) || image.is_alive(self.id) {
             return Err(Error::NotReady("the controllers have not yet missed the last process with this id".into()));
         }
@@ -175,8 +181,10 @@ impl Duty for Broker {
             self.manifest.settle(&post.node.folder);
         }
         post.mandate.leads_anyway &= !self.vacancies.is_empty();
-        if image.held_by(self.id).all(|partition| partition.in_sync.contains(&self.id)) {
-            let mark = post.node.novice_mark();
+        let is_in_sync = |partition: &&PartitionState| partition.in_sync.contains(&self.id);
+        let novice_mark = image.held_by(self.id).all(|it| is_in_sync(&it)).then(|| post.node.novice_mark());
+        let refetch_marks = image.held_by(self.id).filter(is_in_sync).map(|it| post.node.refetch_mark(&it.name()));
+        for mark in refetch_marks.chain(novice_mark) {
             unless_missing(fs::remove_file(&mark)).map_err(at(&mark))?;
         }
 
@@ -398,6 +406,7 @@ impl Broker {
             if vacancy.outline.log.is_none() && partition.replicas.len() > 1 {
                 vacancy.fitness = Fitness::Unproven;
             }
+            vacancy.outline.holders.extend(holders(image, partition));
             let outline = serde_json::to_string(&vacancy.outline).expect("an outline is plain data");
             if image.note(self.id, &key) == Some(&outline) {
                 vacancy.judge(self.id, image, partition);
@@ -499,22 +508,34 @@ fn outline(post: &Post, image: &Image, partition: &PartitionState) -> Result<Out
         fs::read_to_string(folder.join("partition.metadata")).is_ok_and(|text| !text.is_empty() && !text.contains(&id));
     let log = History::read(&folder, image.is_dense(partition), || !post.shared.is_stopping());
     let log = log.ok_or_else(|| Error::NotReady("it is stopping".into()))?;
+    let is_new = post.node.novice_mark().exists() || post.node.refetch_mark(&partition.name()).exists();
     // No checksum covers an epoch, and one that has not come yet would outrank every true one.
-    let is_true = !post.node.novice_mark().exists() && !is_foreign && log.reach().0 <= partition.epoch;
-    Ok(Outline { epoch: partition.epoch, log: is_true.then_some(log) })
+    let is_true = !is_new && !is_foreign && log.reach().0 <= partition.epoch;
+    Ok(Outline { epoch: partition.epoch, log: is_true.then_some(log), holders: BTreeSet::new() })
+}
+
+/// What a broker has posted since the partition last lost its leader.
+fn posted(image: &Image, partition: &PartitionState, id: i32) -> Option<Outline> {
+    let outline = serde_json::from_str::<Outline>(image.note(id, &outline_key(partition))?).ok()?;
+    (outline.epoch == partition.epoch).then_some(outline)
+}
+
+/// All that any keeper knows to have synced every acknowledged record.
+fn holders(image: &Image, partition: &PartitionState) -> BTreeSet<i32> {
+    let outlines = partition.replicas.iter().filter_map(|&id| posted(image, partition, id));
+    outlines.flat_map(|outline| outline.holders).chain(partition.holders.iter().copied()).collect()
 }
 
 fn replicas(image: &Image, partition: &PartitionState) -> Vec<Replica> {
-    let key = outline_key(partition);
+    let holders = holders(image, partition);
     let replica = |&id: &i32| {
-        let posted = image.note(id, &key).and_then(|text| serde_json::from_str::<Outline>(text).ok());
-        let evidence = match posted.filter(|outline| outline.epoch == partition.epoch) {
+        let evidence = match posted(image, partition, id) {
             Some(outline) => outline.log.map_or(Evidence::Lost, Evidence::Log),
             // One that is merely unregistered may return with all that it had.
             None if image.note(id, repair::LOST_KEY).is_some() => Evidence::Lost,
             None => Evidence::Awaited,
         };
-        Replica { id, evidence, is_eligible: partition.eligible.contains(&id) }
+        Replica { id, evidence, is_holder: holders.contains(&id) }
     };
     partition.replicas.iter().map(replica).collect()
 }
@@ -526,6 +547,9 @@ fn discard(post: &Post, name: &str, keeps_a_copy: bool) -> Result<(), Error> {
     if !log.exists() {
         return Ok(());
     }
+    // The broker may be a holder, and what it lacks from now on must not pass for unacknowledged.
+    let mark = post.node.refetch_mark(name);
+    fs::write(&mark, "").and_then(|()| fs::File::open(&post.node.folder)?.sync_all()).map_err(at(&mark))?;
     let delete = || unless_missing(fs::remove_dir_all(&aside));
     delete().and_then(|()| unless_missing(fs::rename(&log, &aside))).map_err(at(&log))?;
     if keeps_a_copy { Ok(()) } else { delete().map_err(at(&aside)) }

@@ -5,6 +5,7 @@
 
 mod broker;
 mod controller;
+mod full_stop;
 mod manifest;
 mod registration;
 mod scrubber;

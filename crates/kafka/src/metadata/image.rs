@@ -23,6 +23,7 @@ const REMOVE_TOPIC: u32 = 9;
 const BROKER_CHANGE: u32 = 17;
 
 const TOPIC_SETTINGS: i8 = 2;
+const COPIES_KEY: &str = "min.insync.replicas";
 const NO_LEADER_CHANGE: i32 = -2;
 
 #[derive(Clone, Default)]
@@ -97,6 +98,9 @@ pub(crate) struct PartitionState {
     pub in_sync: Vec<i32>,
     /// Those that left `in_sync` after it had become too small to acknowledge anything.
     pub eligible: Vec<i32>,
+    /// Those that have synced every acknowledged record: all that have been in sync or eligible since a record could
+    /// last be acknowledged. Kafka forgets each as it returns from a crash, and so does a snapshot.
+    pub holders: BTreeSet<i32>,
     /// Whom Kafka elects, whatever its log holds, once nobody is in sync or eligible.
     pub last_leader: Vec<i32>,
 }
@@ -111,6 +115,15 @@ impl PartitionState {
     fn disk_of(&self, broker: i32) -> Option<Uuid> {
         let disk = self.disks.get(self.replicas.iter().position(|&id| id == broker)?)?;
         Some(*disk).filter(|disk| disk.as_u128() >= 100)
+    }
+
+    /// Brings `holders` up to date, for records that are acknowledged when they have this many `copies`.
+    fn note_holders(&mut self, copies: usize) {
+        if self.in_sync.len() >= copies {
+            self.holders.clear();
+        }
+        self.holders.extend(self.in_sync.iter().chain(&self.eligible));
+        self.holders.retain(|id| self.replicas.contains(id));
     }
 
     pub fn summary(&self) -> Partition {
@@ -157,6 +170,18 @@ impl Image {
     #[cfg(test)]
     pub fn add(&mut self, partition: PartitionState) {
         self.partitions.insert((partition.topic_id, partition.index), partition);
+    }
+
+    /// Applies the record that changes the partition of [`Self::of`].
+    #[cfg(test)]
+    pub fn change(&mut self, leader: i32, in_sync: &[i32], eligible: &[i32]) {
+        let list = |tag, ids: &[i32]| {
+            let head = [tag, 1 + 4 * ids.len() as u8, 1 + ids.len() as u8];
+            Vec::from_iter(head.into_iter().chain(ids.iter().flat_map(|id| id.to_be_bytes())))
+        };
+        let leader = if self.partitions().all(|it| it.leader == leader) { NO_LEADER_CHANGE } else { leader };
+        let fields = [&[3][..], &list(0, in_sync), &[1, 4], &leader.to_be_bytes(), &list(6, eligible)].concat();
+        self.apply(&[&[1, PARTITION_CHANGE as u8, 2][..], &[0; 20], &fields].concat()).unwrap();
     }
 
     #[cfg(test)]
@@ -265,8 +290,11 @@ impl Image {
 
     /// How many replicas have a record before it is acknowledged.
     pub fn copies(&self, partition: &PartitionState) -> usize {
-        let key = "min.insync.replicas";
-        let chosen = self.setting(TOPIC_SETTINGS, &partition.topic, key).or(self.setting(BROKER_SETTINGS, "", key));
+        let chosen = self.setting(TOPIC_SETTINGS, &partition.topic, COPIES_KEY).or(self.setting(
+            BROKER_SETTINGS,
+            "",
+            COPIES_KEY,
+        ));
         chosen.and_then(|text| text.parse().ok()).unwrap_or(REPLICAS_SYNCED_MIN).min(partition.replicas.len())
     }
 
@@ -305,15 +333,24 @@ impl Image {
             PARTITION_CHANGE => self.change_partition(record)?,
             SETTING => {
                 let key = (record.byte()?, record.text()??, record.text()??);
-                match record.text()? {
-                    Some(value) => self.settings.insert(key, value),
-                    None => self.settings.remove(&key),
-                };
+                self.change_setting(key, record.text()?);
             }
             _ => return Some(()),
         }
         self.revision += 1;
         Some(())
+    }
+
+    fn change_setting(&mut self, key: (i8, String, String), value: Option<String>) {
+        let is_about_copies = key.2 == COPIES_KEY;
+        match value {
+            Some(value) => self.settings.insert(key, value),
+            None => self.settings.remove(&key),
+        };
+        if is_about_copies {
+            let copies = Vec::from_iter(self.partitions().map(|partition| self.copies(partition)));
+            self.partitions.values_mut().zip(copies).for_each(|(partition, copies)| partition.note_holders(copies));
+        }
     }
 
     fn register(&mut self, mut record: Fields, version: u32) -> Option<()> {
@@ -357,7 +394,7 @@ impl Image {
         let mut tagged = record.tagged()?;
         let [eligible, last_leader] = [1, 2].map(|tag| tagged.get_mut(&tag).and_then(Fields::ids).unwrap_or_default());
         let topic = self.topics.get(&topic_id)?.clone();
-        let state = PartitionState {
+        let mut state = PartitionState {
             topic,
             topic_id,
             index,
@@ -369,8 +406,10 @@ impl Image {
             disks,
             in_sync,
             eligible,
+            holders: BTreeSet::new(),
             last_leader,
         };
+        state.note_holders(self.copies(&state));
         self.partitions.insert((topic_id, index), state);
         Some(())
     }
@@ -394,6 +433,7 @@ impl Image {
             }
         }
         state.version += 1;
+        state.note_holders(copies);
         let has_real_leader = self.brokers.get(&state.leader).is_some_and(|it| it.displaced.is_none());
         if state.in_sync.len() > 1 || copies == 1 && has_real_leader {
             state.lull = state.version;

@@ -1,3 +1,5 @@
+mod holders;
+
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
@@ -35,7 +37,10 @@ fn vacant() -> PartitionState {
 }
 
 fn fit(partition: &PartitionState, log: History) -> Vacancy {
-    Vacancy { fitness: Fitness::Best, ..Vacancy::new(partition, Outline { epoch: 1, log: Some(log) }) }
+    Vacancy {
+        fitness: Fitness::Best,
+        ..Vacancy::new(partition, Outline { epoch: 1, log: Some(log), holders: BTreeSet::new() })
+    }
 }
 
 #[test]
