@@ -26,6 +26,7 @@ mod metadata;
 mod node;
 mod relay;
 mod repair;
+mod room;
 mod segments;
 mod status;
 mod supervisor;
@@ -76,6 +77,12 @@ pub enum Error {
     /// Going on could lose acknowledged records.
     #[error("{0}; see docs/kafka.md")]
     Unsafe(String),
+}
+
+impl Error {
+    fn is_for_lack_of_room(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if room::is_for_lack_of_room(cause))
+    }
 }
 
 /// Names the file that an I/O error is about.

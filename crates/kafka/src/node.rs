@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bootstrap_proxy::BootstrapProxy;
 use crate::gate::Gate;
-use crate::{Error, Jars, at, listeners, run, sync_tree, zones};
+use crate::{Error, Jars, at, listeners, room, run, sync_tree, zones};
 
 /// A script that runs the command in its arguments, and kills it when standard input closes. The parent holds the other
 /// end of that pipe, so a node dies with its parent even if the parent is killed.
@@ -131,6 +131,11 @@ impl Node {
         }
         fs::write(self.novice_mark(), "").map_err(at(&self.folder))?;
         run("formatting a Kafka node", &mut tool)?;
+        // On a full disk the tool reports success, and leaves an empty file.
+        if self.disk_id().is_none() {
+            fs::remove_file(self.identity()).map_err(at(&self.identity()))?;
+            return Err(at(&self.identity())(io::ErrorKind::StorageFull.into()));
+        }
         sync_tree(&self.folder).map_err(at(&self.folder))
     }
 
@@ -209,7 +214,16 @@ impl Node {
     }
 
     pub(crate) fn is_formatted(&self) -> bool {
-        self.data().join("meta.properties").exists()
+        self.identity().exists()
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        room::is_full(&self.folder) || room::is_full(&self.data())
+    }
+
+    /// The file that names the cluster, the node and the disk.
+    fn identity(&self) -> PathBuf {
+        self.data().join("meta.properties")
     }
 
     pub(crate) fn data(&self) -> PathBuf {
@@ -218,7 +232,7 @@ impl Node {
 
     /// What Kafka calls this disk, if it has been formatted.
     pub(crate) fn disk_id(&self) -> Option<Uuid> {
-        let meta = fs::read_to_string(self.data().join("meta.properties")).ok()?;
+        let meta = fs::read_to_string(self.identity()).ok()?;
         let text = meta.lines().find_map(|line| line.strip_prefix("directory.id="))?;
         Uuid::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
     }

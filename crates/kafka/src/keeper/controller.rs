@@ -93,9 +93,15 @@ impl Duty for Controller {
                 }
                 match own {
                     Holding::Unformatted => post.node.format(&post.jars, false)?,
-                    Holding::Damaged => post.start_afresh()?,
+                    // After a failure the disk may be empty, so it is looked at again.
+                    Holding::Damaged => post.start_afresh().inspect_err(|_| self.stand_in = None)?,
                     Holding::Log { .. } => {}
                 }
+            }
+            // With no leader to fetch from, the disk gets another try. What ended Kafka may have ended the others too.
+            None if post.damage == Damage::Disk && waited > ABSENCE_LIMIT => {
+                (post.damage, self.stand_in) = (Damage::None, None);
+                return Err(Error::NotReady("its disk is being looked at again".into()));
             }
             None if post.mandate.leads_anyway && own != Holding::Unformatted => {}
             None => {
@@ -117,8 +123,11 @@ impl Duty for Controller {
             let cluster_id = Some(post.node.cluster_id());
             self.watcher = Some(Watcher::start_over(&post.controllers.wire, post.node.clone(), cluster_id));
         }
-        let scrubber = self.scrubber.get_or_insert_with(|| Scrubber::start(post.node.data()));
-        if let Some(damaged) = scrubber.watch(vec![(log_name(), true)]).pop_first() {
+        // A crash or a full disk may have left part of a record, which Kafka has cut off by the time that it answers.
+        if self.scrubber.is_none() && is_answering(post) {
+            self.scrubber = Some(Scrubber::start(post.node.data()));
+        }
+        if let Some(damaged) = self.scrubber.as_ref().and_then(|it| it.watch(vec![(log_name(), true)]).pop_first()) {
             let quorum = post.controllers.quorum()?;
             if self.is_dispensable(&quorum, &post.node) {
                 return Ok(Some(Restart::Damaged(damaged)));
@@ -196,6 +205,10 @@ impl Controller {
         let current = quorum.voters.iter().filter(|voter| voter.id != node.id && voter.end > mark);
         2 * current.count() > quorum.voters.len()
     }
+}
+
+fn is_answering(post: &Post) -> bool {
+    post.node.controllers.iter().any(|voter| voter.id == post.node.id && post.controllers.ask(voter).is_ok())
 }
 
 /// Has a running controller tell those that wait how far its log reaches, if there is no leader to follow.

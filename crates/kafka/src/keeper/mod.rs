@@ -25,7 +25,7 @@ use crate::admin::Controllers;
 use crate::ending::{Ending, LogMark};
 use crate::gate::Gate;
 use crate::wire::Wire;
-use crate::{Error, Jars, Node, Process, Role, at};
+use crate::{Error, Jars, Node, Process, Role, at, room};
 
 const WAITING_TICK: Duration = Duration::from_millis(100);
 const RUNNING_TICK: Duration = Duration::from_millis(250);
@@ -151,6 +151,14 @@ enum Damage {
     Disk,
 }
 
+/// A run of Kafka that has ended by itself.
+struct Run {
+    status: ExitStatus,
+    lasted: Duration,
+    /// Whether the disk was full at about that time, which explains any ending.
+    lacked_room: bool,
+}
+
 /// Why a running node must be started again.
 enum Restart {
     /// The log in the folder of this name is damaged, and the others can replace it.
@@ -188,21 +196,25 @@ impl Post {
         let (mut pause, mut failures) = (PAUSE_MIN, 0);
         while !self.shared.is_stopping() {
             let mark = LogMark::new(&self.node.folder);
-            let outcome = self.run_once()?;
-            let outcome = outcome.map(|(status, lasted)| (status, lasted, mark.ending()));
+            let outcome = self.run_once()?.map(|run| (run, mark.ending()));
             // The next process is made at once, so that the node always has one.
-            self.hold()?;
-            let Some((status, lasted, Ending { reason, is_final, is_impatience })) = outcome else { continue };
+            self.hold_when_there_is_room()?;
+            let Some((run, Ending { reason, is_final, is_impatience })) = outcome else { continue };
+            let Run { status, lasted, lacked_room } = run;
 
+            let reason = if lacked_room { Some("its disk is full".into()) } else { reason };
             let ended = format!("Kafka ended ({status}){}", reason.map(|it| format!(": {it}")).unwrap_or_default());
-            if is_final && !self.mandate.trusts_settings {
+            let has_lost_identity = self.node.is_formatted() && self.node.disk_id().is_none();
+            if is_final && !self.mandate.trusts_settings && !lacked_room && !has_lost_identity {
                 return Err(Error::Hopeless(format!("{ended}; see {}", self.node.folder.join("kafka.log").display())));
             }
             if lasted > SETTLED_AFTER {
                 (pause, failures, self.is_afresh) = (PAUSE_MIN, 0, false);
             }
             let has_failed = status.code() == Some(1);
-            if has_failed && !is_impatience && TcpListener::bind(self.node.address()).is_ok() {
+            if lacked_room {
+                failures = 0;
+            } else if has_failed && !is_impatience && TcpListener::bind(self.node.address()).is_ok() {
                 failures += 1;
                 if failures >= FAILURES_MAX && !self.is_afresh {
                     self.damage = Damage::Disk;
@@ -210,25 +222,35 @@ impl Post {
             }
             // The controllers may count it as a member already, and the cluster would go on a broker short, unnoticed.
             tracing::warn!("{}: {ended}; starting it again in {pause:?}", self.name());
-            let began = Instant::now();
-            while began.elapsed() < pause && !self.shared.is_stopping() {
-                std::thread::sleep(WAITING_TICK);
-            }
+            self.rest(pause);
             pause = if has_failed { PAUSE_MAX.min(pause * 2) } else { PAUSE_MIN };
         }
         Ok(())
     }
 
-    /// Says how Kafka ended and how long it had run, if it got as far as running and was not ended from here.
-    fn run_once(&mut self) -> Result<Option<(ExitStatus, Duration)>, Error> {
+    fn rest(&self, pause: Duration) {
+        let began = Instant::now();
+        while began.elapsed() < pause && !self.shared.is_stopping() {
+            std::thread::sleep(WAITING_TICK);
+        }
+    }
+
+    /// Gives nothing unless Kafka got as far as running, and was not ended from here.
+    fn run_once(&mut self) -> Result<Option<Run>, Error> {
         let mut duty: Box<dyn Duty> = match self.node.role() {
             Role::Broker => Box::new(broker::Broker::new(self)),
             Role::Controller => Box::<controller::Controller>::default(),
         };
         let (mut complained, mut started) = (Instant::now(), None::<Instant>);
+        let mut seen_full = None;
         while !self.shared.is_stopping() {
-            if let Some(status) = self.shared.ended() {
-                return Ok(started.map(|started| (status, started.elapsed())));
+            let ended = self.shared.ended();
+            let is_full = if ended.is_some() { self.node.is_full() } else { room::is_short(&self.node.data()) };
+            seen_full = is_full.then(Instant::now).or(seen_full);
+            // Room may have been made between a write's failure and what comes of it.
+            let lacked_room = seen_full.is_some_and(|seen| seen.elapsed() < SETTLED_AFTER);
+            if let Some(status) = ended {
+                return Ok(started.map(|started| Run { status, lasted: started.elapsed(), lacked_room }));
             }
             let outcome = match started {
                 None => {
@@ -236,6 +258,11 @@ impl Post {
                     released.map(|()| started = Some(Instant::now()))
                 }
                 Some(_) => match duty.attend(self) {
+                    // A write that found no room leaves part of a record, which Kafka cuts off as it starts.
+                    Ok(Some(Restart::Damaged(_))) if lacked_room => {
+                        tracing::warn!("{} must start again: its disk has been full", self.name());
+                        break;
+                    }
                     Ok(Some(Restart::Damaged(log))) => {
                         tracing::warn!("{}: its copy of {log} is damaged; it will fetch another", self.name());
                         self.damage = Damage::Log(log);
@@ -248,6 +275,12 @@ impl Post {
                     outcome => outcome.map(drop),
                 },
             };
+            let outcome = outcome.map_err(|error| match error {
+                Error::Io { .. } | Error::Tool { .. } if error.is_for_lack_of_room() || self.node.is_full() => {
+                    Error::NotReady(format!("its disk is full: {error}"))
+                }
+                error => error,
+            });
             match outcome {
                 Ok(()) => complained = Instant::now(),
                 Err(Error::NotReady(why)) if complained.elapsed() > COMPLAINT_INTERVAL => {
@@ -262,6 +295,16 @@ impl Post {
             std::thread::sleep(if started.is_some() { RUNNING_TICK } else { WAITING_TICK });
         }
         Ok(None)
+    }
+
+    fn hold_when_there_is_room(&mut self) -> Result<(), Error> {
+        loop {
+            match self.hold() {
+                Err(error) if error.is_for_lack_of_room() => tracing::warn!("{} waits to start: {error}", self.name()),
+                outcome => return outcome,
+            }
+            self.rest(PAUSE_MAX);
+        }
     }
 
     /// Kills any process that the node has, and makes the next.
@@ -300,12 +343,16 @@ impl Post {
     /// Moves the data aside and formats the disk anew. The others must have all that it had.
     fn start_afresh(&mut self) -> Result<(), Error> {
         let (data, aside) = (self.node.data(), self.node.folder.join("damaged"));
+        if self.node.is_full() {
+            return Err(Error::NotReady("its disk is full".into()));
+        }
         tracing::warn!("{} starts afresh, and leaves its damaged data in {}", self.name(), aside.display());
         if aside.exists() {
             fs::remove_dir_all(&aside).map_err(at(&aside))?;
         }
         fs::rename(&data, &aside).map_err(at(&data))?;
-        (self.damage, self.is_afresh) = (Damage::None, true);
+        // A format that fails is tried again as that of an empty disk.
+        (self.damage, self.is_afresh, self.mandate.may_format) = (Damage::None, true, true);
         self.node.format(&self.jars, false)
     }
 

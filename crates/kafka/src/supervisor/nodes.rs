@@ -114,6 +114,8 @@ impl NodeSet {
             if record.stamp > 0 {
                 match next_stamp(&node.folder, record.stamp).map_err(at(&node.folder)) {
                     Ok(Some(stamp)) if node.disk_id().is_some() => self.membership.set_stamp(index, stamp),
+                    // Some file systems need room even to overwrite. The stamp had been read and found right by then.
+                    Err(error) if error.is_for_lack_of_room() => {}
                     outcome => {
                         failures.extend(outcome.err());
                         lost.push(index);

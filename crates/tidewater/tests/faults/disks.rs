@@ -4,6 +4,7 @@
 //! The controller shares a majority with one that was down, and the only one that has everything is the last to return.
 
 mod fencing;
+mod full;
 mod late_orders;
 mod machines;
 mod traffic;

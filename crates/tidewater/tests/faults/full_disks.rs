@@ -151,10 +151,10 @@ fn an_idle_gateway_knows_when_the_logs_disk_is_full() {
 }
 
 /// A folder that has been moved, with its content, onto a small file system in memory.
-struct SmallDisk(PathBuf);
+pub struct SmallDisk(pub PathBuf);
 
 impl SmallDisk {
-    fn under(folder: &Path) -> Self {
+    pub fn under(folder: &Path) -> Self {
         let aside = tempfile::tempdir().unwrap();
         copy_folder(folder, aside.path());
         shell(&format!("mount -t tmpfs -o size=200m tmpfs '{}'", folder.display()));
@@ -162,12 +162,12 @@ impl SmallDisk {
         Self(folder.into())
     }
 
-    fn fill(&self) {
+    pub fn fill(&self) {
         let mut ballast = File::create(self.0.join("ballast")).unwrap();
         while ballast.write_all(&[1; 1 << 16]).is_ok() {}
     }
 
-    fn free(&self) {
+    pub fn free(&self) {
         fs::remove_file(self.0.join("ballast")).unwrap();
     }
 }
