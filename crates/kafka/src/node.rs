@@ -248,6 +248,7 @@ impl Node {
             format!("advertised.listeners={scheme}://{}", self.address()),
             format!("{BOOTSTRAP_KEY}={}", controllers.join(",")),
             format!("log.dirs={}", self.data().display()),
+            quorum_limits(self.role()),
             if has_zone { zones::further_settings(self.role()).into() } else { String::new() },
         ];
         include_str!("server.properties").to_owned() + &[&own, &self.settings[..]].concat().join("\n")
@@ -271,6 +272,16 @@ impl Node {
             .map_err(at(&path))?;
         Ok(path)
     }
+}
+
+/// A controller does nothing else while it syncs, and a vote takes six syncs in a row. These limits can allow for slow
+/// disks, since the watchers call an election sooner. A broker's request must soon turn from a lost controller to the next.
+fn quorum_limits(role: Role) -> String {
+    let limits_ms = match role {
+        Role::Controller => [("fetch", 8000), ("election", 4000), ("request", 5000)],
+        Role::Broker => [("fetch", 5000), ("election", 500), ("request", 700)],
+    };
+    limits_ms.map(|(name, limit)| format!("controller.quorum.{name}.timeout.ms={limit}")).join("\n")
 }
 
 /// An id that every machine works out alike.

@@ -40,8 +40,10 @@ const ABSENT_PAUSE: Duration = Duration::from_millis(250);
 const CONTROLLER_LIMIT: Duration = Duration::from_millis(200);
 /// Each further controller waits this much longer, since two that stand at once split the vote.
 const CONTROLLER_STAGGER: Duration = Duration::from_millis(100);
-/// After this much silence, the controllers call an election by themselves.
-const KAFKAS_LIMIT: Duration = Duration::from_secs(1);
+/// However many false alarms there have been, this much counts as a silence.
+const CONTROLLER_LIMIT_MAX: Duration = Duration::from_secs(1);
+/// After this much silence an election is called though no broker needs fencing. Kafka would wait much longer.
+const VACANCY_LIMIT: Duration = Duration::from_secs(2);
 /// How long an order that was not answered may still take effect. No other is given meanwhile.
 const ORDER_LIFE: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
@@ -193,13 +195,16 @@ impl Watch {
         // A newly elected controller refuses requests for a moment, which is no silence.
         let timed_out = (asked.elapsed() >= silent.quorum.limit).then_some(asked);
         let Some(heard) = silent.heard.or(timed_out).filter(|_| silent.id != self.controller.id) else { return };
-        sleep(silent.quorum.limit.min(KAFKAS_LIMIT).saturating_sub(heard.elapsed()));
+        sleep(silent.quorum.limit.min(CONTROLLER_LIMIT_MAX).saturating_sub(heard.elapsed()));
         self.controller_backoff.raise(Instant::now());
         tracing::info!("controller {} does not answer the watcher of controller {}", silent.id, self.controller.id);
-        self.silence = Some(Silence::begin(self.wire.clone(), silent.id, silent.address.clone(), silent.quorum.epoch));
+        let (wire, folder) = (self.wire.clone(), self.controller.folder.clone());
+        self.silence =
+            Some(Silence::begin(wire, silent.id, silent.address.clone(), silent.quorum.epoch, heard, folder));
     }
 
-    /// Has this watcher's controller stand for election, as soon as a broker needs fencing while the active one is silent.
+    /// Has this watcher's controller stand for election, as soon as a broker needs fencing while the active one is silent,
+    /// or the silence has lasted long.
     ///
     /// That only cuts a timer short. Kafka's pre-vote keeps the leader unless most controllers have given up on it.
     fn step_in_silence(&mut self, mut silence: Silence) -> Duration {
@@ -210,8 +215,9 @@ impl Watch {
         self.judge();
         let is_urgent = self.accused.iter().any(|&broker| rules::is_waited_for(&self.metadata.image, broker));
         let earlier = self.peers.iter().filter(|&&id| id != silence.controller && id < self.controller.id).count();
-        if is_urgent && silence.is_election_due(CONTROLLER_STAGGER * earlier as u32) {
-            tracing::info!("controller {} calls an election, since a broker needs fencing", self.controller.id);
+        let is_needed = is_urgent || silence.heard.elapsed() > VACANCY_LIMIT;
+        if is_needed && silence.is_election_due(CONTROLLER_STAGGER * earlier as u32) {
+            tracing::info!("controller {} calls an election", self.controller.id);
             let outcome = end_epoch(&self.wire, &self.controller, silence.controller, silence.epoch);
             self.complain(outcome.as_ref().err());
         }

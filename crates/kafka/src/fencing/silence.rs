@@ -1,8 +1,11 @@
 //! An active controller that has stopped answering a watcher.
 //!
 //! A thread goes on asking it, so that the watcher is free to call an election and to act on its result at once.
+//! Another times a sync. Where disks are slow the silent controller is probably syncing, and an election would take longer.
 
-use std::sync::Arc;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::thread::{JoinHandle, sleep, spawn};
 use std::time::{Duration, Instant};
 
@@ -10,11 +13,18 @@ use super::SEARCH_PAUSE;
 use crate::metadata;
 use crate::wire::Wire;
 
+/// About how many syncs follow one another before a new controller is active.
+const ELECTION_SYNCS: u32 = 16;
+
 /// Dropping it ends the thread, once any question that is out has come back.
 pub(super) struct Silence {
     pub controller: i32,
     pub epoch: i32,
-    /// When a broker was first seen to need fencing.
+    /// When the controller last answered.
+    pub heard: Instant,
+    /// How long a sync of this watcher's own disk has taken since.
+    sync_time: Arc<OnceLock<Duration>>,
+    /// When an election was first seen to be needed.
     urgent_since: Option<Instant>,
     has_called_election: bool,
     asking: JoinHandle<()>,
@@ -22,7 +32,7 @@ pub(super) struct Silence {
 }
 
 impl Silence {
-    pub fn begin(wire: Wire, controller: i32, address: String, epoch: i32) -> Self {
+    pub fn begin(wire: Wire, controller: i32, address: String, epoch: i32, heard: Instant, folder: PathBuf) -> Self {
         let in_use = Arc::new(());
         let user = Arc::downgrade(&in_use);
         let asking = spawn(move || {
@@ -30,12 +40,33 @@ impl Silence {
                 sleep(SEARCH_PAUSE);
             }
         });
-        Self { controller, epoch, urgent_since: None, has_called_election: false, asking, _in_use: in_use }
+        let sync_time = Arc::<OnceLock<_>>::default();
+        let timed = sync_time.clone();
+        spawn(move || {
+            let began = Instant::now();
+            // A disk that fails says nothing of the others' speed.
+            drop(
+                tempfile::tempfile_in(folder).and_then(|mut file| file.write_all(&[1]).and_then(|()| file.sync_all())),
+            );
+            timed.set(began.elapsed())
+        });
+        Self {
+            controller,
+            epoch,
+            heard,
+            sync_time,
+            urgent_since: None,
+            has_called_election: false,
+            asking,
+            _in_use: in_use,
+        }
     }
 
-    /// Call it while a broker needs fencing. It says yes once, when that has been so for `delay`.
+    /// Call it while an election is needed. It says yes once, when that has been so for `delay` and the silence has
+    /// lasted as long as an election would.
     pub fn is_election_due(&mut self, delay: Duration) -> bool {
-        self.urgent_since.get_or_insert_with(Instant::now).elapsed() >= delay
+        self.sync_time.get().is_some_and(|&sync| self.heard.elapsed() >= sync * ELECTION_SYNCS)
+            && self.urgent_since.get_or_insert_with(Instant::now).elapsed() >= delay
             && !std::mem::replace(&mut self.has_called_election, true)
     }
 
