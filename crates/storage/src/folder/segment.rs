@@ -11,6 +11,8 @@
 //! A segment may have a *mirror*: a second file that gets every write, and is read where the first is damaged. Durability
 //! rests on the first alone, so the system syncs the mirror in its own time and no append waits for it.
 
+mod mending;
+
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io;
@@ -31,7 +33,7 @@ use crate::RECORD_BYTES_MAX;
 const MAGIC: [u8; 8] = *b"TIDELOG\n";
 const SEALED_MAGIC: [u8; 8] = *b"TIDELOG!";
 const VERSION: u64 = 3;
-const HEADER_BYTES: usize = 56;
+pub(super) const HEADER_BYTES: usize = 56;
 /// One read holds any whole record of a log. A witness's batch may be longer, and takes a second read.
 const READ_BYTES_MAX: u64 = (FRAME_BYTES + RECORD_BYTES_MAX) as u64;
 /// In a search for a record, so many lengths in a row must fit before a checksum is worth computing.
@@ -228,6 +230,9 @@ impl Segment {
     /// descriptor that has had a failure, or was opened too late to hear of one, writes these records again. So does one
     /// with a mirror, which their writer may not have lived to reach.
     fn whole_records(&self, mark: Place) -> Result<(Place, u64), LogError> {
+        if self.length()? < mark.offset {
+            self.mend_header().and_then(|()| self.mend_records(mark))?;
+        }
         let mut end = mark;
         let length = self.length()?;
         if length < end.offset {

@@ -2,6 +2,7 @@
 //!
 //! A file can be created only once under a name, so all processes agree on that end without any lock.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -9,7 +10,7 @@ use std::path::{Path, PathBuf};
 use tidewater_host::LogError;
 use tidewater_model::Position;
 
-use super::segment::{Commit, Segment, mirror_path, new_header, unavailable};
+use super::segment::{Commit, HEADER_BYTES, Segment, mirror_path, new_header, unavailable};
 
 #[derive(Clone)]
 pub(super) struct Segments {
@@ -38,12 +39,46 @@ impl Segments {
         let folder = std::path::absolute(folder)?;
         fs::create_dir_all(&folder)?;
         let segments = Self { folder, layout };
+        if layout.is_mirrored {
+            segments.mend()?;
+        }
         if segments.numbers().map_err(io::Error::other)?.is_empty() {
             // Any of these folders may be new. One that we may not read is not ours to sync.
             segments.folder.ancestors().flat_map(File::open).try_for_each(|folder| folder.sync_all())?;
             segments.create(1, 0)?;
         }
         Ok(segments)
+    }
+
+    /// Makes each segment and its mirror whole again. What cannot be mended is reported by whoever needs it.
+    fn mend(&self) -> io::Result<()> {
+        let [firsts, mirrors] = [".log", ".mirror"].map(|suffix| self.numbers_of(suffix).map_err(io::Error::other));
+        let numbers = BTreeSet::from_iter(firsts?.into_iter().chain(mirrors?));
+        for &number in &numbers {
+            let (first, mirror) = (self.path(number), mirror_path(&self.path(number)));
+            // A mirror is made before its segment, and trimmed before it too.
+            let restored = if !first.exists() {
+                self.restore(&mirror, &first)
+            } else if !mirror.exists() && numbers.last() == Some(&number) {
+                self.restore(&first, &mirror)
+            } else {
+                Ok(())
+            };
+            let mended =
+                restored.map_err(|error| unavailable(&first, &error)).and_then(|()| self.segment(number)?.mend());
+            _ = mended.inspect_err(|error| tracing::debug!("a segment is not mended: {error}"));
+        }
+        Ok(())
+    }
+
+    /// Puts a copy of a file in the place of its `missing` twin, if it has any record.
+    fn restore(&self, twin: &Path, missing: &Path) -> io::Result<()> {
+        let bytes = fs::read(twin)?;
+        if bytes.len() <= HEADER_BYTES {
+            return Ok(());
+        }
+        tracing::warn!("{} is missing, and is copied from {}", missing.display(), twin.display());
+        self.create_file(missing, &bytes)
     }
 
     pub fn folder(&self) -> &Path {
@@ -153,10 +188,14 @@ impl Segments {
 
     /// In order.
     pub fn numbers(&self) -> Result<Vec<u64>, LogError> {
+        self.numbers_of(".log")
+    }
+
+    fn numbers_of(&self, suffix: &str) -> Result<Vec<u64>, LogError> {
         let list = || fs::read_dir(&self.folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
         let names = list().map_err(|error| unavailable(&self.folder, &error))?;
         let mut numbers: Vec<u64> =
-            names.iter().filter_map(|name| name.to_str()?.strip_suffix(".log")?.parse().ok()).collect();
+            names.iter().filter_map(|name| name.to_str()?.strip_suffix(suffix)?.parse().ok()).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }
@@ -180,16 +219,17 @@ impl Segments {
 
     /// The mirror comes first, so that whoever opens the segment finds it.
     fn create(&self, number: u64, after: Position) -> io::Result<()> {
+        let header = new_header(after, self.layout.segment_bytes);
         if self.layout.is_mirrored {
-            self.create_file(&mirror_path(&self.path(number)), after)?;
+            self.create_file(&mirror_path(&self.path(number)), &header)?;
         }
-        self.create_file(&self.path(number), after)
+        self.create_file(&self.path(number), &header)
     }
 
     /// Makes a file appear whole, and never over one that another process made first.
-    fn create_file(&self, path: &Path, after: Position) -> io::Result<()> {
+    fn create_file(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
         let mut draft = tempfile::Builder::new().make_in(&self.folder, |path| File::create_new(path))?;
-        draft.write_all(&new_header(after, self.layout.segment_bytes))?;
+        draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
         match draft.persist_noclobber(path) {
             Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),

@@ -7,6 +7,7 @@ mod folder_log;
 mod folder_store;
 mod kafka_faults;
 mod kafka_log;
+mod mirror;
 mod s3_faults;
 mod s3_store;
 mod servers;
