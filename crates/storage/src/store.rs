@@ -1,39 +1,27 @@
 //! Objects in a folder or on S3, through the `object_store` crate.
-//!
-//! A frozen S3 server accepts connections and never answers, so every call has a short limit on silence and moves on
-//! to the next endpoint. The one that last answered is asked first. A read does not wait for that limit to try again:
-//! behind a sound endpoint there may be a dead server, which some requests are sent to and others are not.
 
+mod drafts;
+mod endpoints;
+mod objects;
 mod transfer;
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
-use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
-use tidewater_host::{Store, StoreError};
+use object_store::{ClientConfigKey, RetryConfig};
+use tidewater_host::Store;
 use tokio::runtime::Handle;
-use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep_until, timeout_at};
 
-use self::transfer::{SILENCE_LIMIT, Uploader, download, in_time};
+use self::drafts::Drafts;
+use self::endpoints::Endpoint;
+use self::objects::{Disk, Objects};
+use self::transfer::SILENCE_LIMIT;
 use crate::OpenError;
-use crate::reserve::{CACHE_MARGIN, Reserve, STORE_MARGIN};
-
-/// A read is hedged once it has taken this many times as long to begin as the last one did, so that a store which is
-/// merely busy is not given more to do.
-const HEDGE_LATENCIES: u32 = 3;
-const HEDGE_PAUSE_MIN: Duration = Duration::from_millis(100);
+use crate::reserve::{CACHE_MARGIN, Margin, Reserve, STORE_MARGIN};
 
 /// Where a cluster's checkpoints are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,26 +111,26 @@ fn is_yes(word: &str) -> bool {
 /// # Ok(()) }
 /// ```
 pub fn open_store(spec: &StoreSpec, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
-    let (endpoints, reserve) = match spec {
-        StoreSpec::Folder(folder) => (vec![local(folder, true)?], Some(Reserve::new(folder, STORE_MARGIN))),
-        StoreSpec::S3 { bucket, prefix, endpoints } => (s3(bucket, prefix, endpoints)?, None),
-    };
-    Ok(Arc::new(Objects::over(endpoints, reserve, runtime)))
+    match spec {
+        StoreSpec::Folder(folder) => local(folder, true, STORE_MARGIN, runtime),
+        StoreSpec::S3 { bucket, prefix, endpoints } => {
+            Ok(Arc::new(Objects::over(s3(bucket, prefix, endpoints)?, None, runtime)))
+        }
+    }
 }
 
 /// Opens a node's own cache. It is never synced, and goes on working if its folder is deleted.
 pub fn open_cache(folder: &Path, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
-    let cache = Objects::over(vec![local(folder, false)?], Some(Reserve::new(folder, CACHE_MARGIN)), runtime);
-    Ok(Arc::new(cache))
+    local(folder, false, CACHE_MARGIN, runtime)
 }
 
-type Endpoint = Arc<dyn ObjectStore>;
-
-fn local(folder: &Path, synced: bool) -> Result<Endpoint, OpenError> {
+fn local(folder: &Path, synced: bool, margin: Margin, runtime: &Handle) -> Result<Arc<dyn Store>, OpenError> {
     let what = format!("the folder {}", folder.display());
     std::fs::create_dir_all(folder).map_err(|error| OpenError::new(&what, error))?;
     let store = LocalFileSystem::new_with_prefix(folder).map_err(|error| OpenError::new(&what, error))?;
-    Ok(Arc::new(store.with_fsync(synced).with_automatic_cleanup(true)))
+    let store: Endpoint = Arc::new(store.with_fsync(synced).with_automatic_cleanup(true));
+    let disk = Disk { reserve: Reserve::new(folder, margin), drafts: Drafts::new(folder) };
+    Ok(Arc::new(Objects::over(vec![store], Some(disk), runtime)))
 }
 
 fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>, OpenError> {
@@ -183,184 +171,4 @@ fn urls(from_env: &AmazonS3Builder, given: &[String]) -> Vec<String> {
 
 fn split_list(list: &str) -> Vec<String> {
     list.split(',').filter(|item| !item.is_empty()).map(String::from).collect()
-}
-
-struct Objects {
-    endpoints: Vec<Endpoint>,
-    favourite: AtomicUsize,
-    hedger: Arc<Hedger>,
-    uploader: Arc<Uploader>,
-    reserve: Option<Reserve>,
-    runtime: Handle,
-}
-
-impl Objects {
-    fn over(endpoints: Vec<Endpoint>, reserve: Option<Reserve>, runtime: &Handle) -> Self {
-        let hedger = Arc::new(Hedger { endpoints: endpoints.clone(), latency_micros: AtomicU64::new(0) });
-        let (favourite, uploader) = Default::default();
-        Self { endpoints, favourite, hedger, uploader, reserve, runtime: runtime.clone() }
-    }
-
-    /// Tries the endpoints in turn, from the favourite. Any one's word that there is no such object will do.
-    async fn in_turn<T, F>(&self, key: &str, call: impl Fn(Endpoint, Key) -> F) -> Result<T, StoreError>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T, StoreError>> + Send + 'static,
-    {
-        self.in_turn_from(self.favourite.load(Ordering::Relaxed), key, call).await.map_err(|failures| {
-            let is_missing = failures.len() < self.endpoints.len();
-            if is_missing { StoreError::Missing(key.into()) } else { StoreError::Unavailable(failures.join("; ")) }
-        })
-    }
-
-    /// Some stores tell each other of new objects late, so a miss moves on as well. The error has a reason for each
-    /// endpoint that failed in some other way.
-    async fn in_turn_from<T, F>(
-        &self,
-        first: usize,
-        key: &str,
-        call: impl Fn(Endpoint, Key) -> F,
-    ) -> Result<T, Vec<String>>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T, StoreError>> + Send + 'static,
-    {
-        let mut failures = Vec::new();
-        for index in (first..self.endpoints.len()).chain(0..first) {
-            let call = self.runtime.spawn(call(self.endpoints[index].clone(), Key::from(key)));
-            let _abort = AbortOnDrop(call.abort_handle());
-            match call.await {
-                Ok(Ok(answer)) => {
-                    self.favourite.store(index, Ordering::Relaxed);
-                    return Ok(answer);
-                }
-                Ok(Err(StoreError::Missing(_))) => {}
-                Ok(Err(StoreError::Unavailable(reason))) => failures.push(reason),
-                Err(cancelled) => failures.push(cancelled.to_string()),
-            }
-        }
-        Err(failures)
-    }
-
-    /// Callers take a missing object for lost, so every endpoint must have said that it is.
-    async fn get_from(&self, first: usize, key: &str) -> Result<Bytes, StoreError> {
-        let get = |store: Endpoint, key: Key| {
-            let hedger = Arc::clone(&self.hedger);
-            async move { download(&store, &key, in_time(hedger.begin(&store, &key)).await?).await }
-        };
-        self.in_turn_from(first, key, get).await.map_err(|failures| match failures.is_empty() {
-            true => StoreError::Missing(key.into()),
-            false => StoreError::Unavailable(failures.join("; ")),
-        })
-    }
-}
-
-/// A transfer may go on for long, and must not keep its share of the link once nobody wants it.
-struct AbortOnDrop(AbortHandle);
-
-impl Drop for AbortOnDrop {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
-#[async_trait]
-impl Store for Objects {
-    async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
-        let put = |store: Endpoint, key: Key| {
-            let (object, reserve, uploader) = (object.clone(), self.reserve.clone(), Arc::clone(&self.uploader));
-            async move {
-                if let Some(reserve) = reserve {
-                    in_time(reserve.ensure_room(object.len() as u64)).await?;
-                }
-                uploader.put(&store, &key, object).await
-            }
-        };
-        self.in_turn(key, put).await.map_err(no_such_bucket)
-    }
-
-    async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
-        self.get_from(self.favourite.load(Ordering::Relaxed), key).await
-    }
-
-    async fn get_again(&self, key: &str, attempt: usize) -> Result<Bytes, StoreError> {
-        self.get_from(attempt % self.endpoints.len(), key).await
-    }
-
-    async fn size(&self, key: &str) -> Result<u64, StoreError> {
-        Ok(self.in_turn(key, |store, key| async move { in_time(store.head(&key)).await }).await?.size)
-    }
-
-    async fn contains(&self, key: &str) -> Result<bool, StoreError> {
-        match self.size(key).await {
-            Err(StoreError::Missing(_)) => Ok(false),
-            outcome => outcome.map(|_| true),
-        }
-    }
-
-    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
-        let list = |store: Endpoint, folder: Key| async move {
-            let (mut objects, mut keys) = (store.list(Some(&folder)), Vec::new());
-            while let Some(object) = in_time(objects.try_next()).await? {
-                keys.push(object.location.into());
-            }
-            Ok(keys)
-        };
-        self.in_turn(folder, list).await.map_err(no_such_bucket)
-    }
-
-    async fn delete(&self, key: &str) -> Result<(), StoreError> {
-        match self.in_turn(key, |store, key| async move { in_time(store.delete(&key)).await }).await {
-            Err(StoreError::Missing(_)) => Ok(()),
-            outcome => outcome,
-        }
-    }
-}
-
-/// Repeats reads that are slow to begin.
-struct Hedger {
-    endpoints: Vec<Endpoint>,
-    /// How long the last read took to begin.
-    latency_micros: AtomicU64,
-}
-
-impl Hedger {
-    /// What `first` answers, unless a repeat of the request finds the object sooner, there or at another endpoint.
-    async fn begin(&self, first: &Endpoint, key: &Key) -> object_store::Result<GetResult> {
-        let ask = async |store: &Endpoint| {
-            let began = Instant::now();
-            let found = store.get(key).await?;
-            self.latency_micros.store(began.elapsed().as_micros() as u64, Ordering::Relaxed);
-            Ok(found)
-        };
-        let repeats = async {
-            let (mut pending, mut pause) = (FuturesUnordered::new(), HEDGE_PAUSE_MIN);
-            // Others come first: SeaweedFS, for one, lets a repeat wait on the download that the first request began.
-            let mut endpoints = self.endpoints.iter().cycle().skip_while(|other| !Arc::ptr_eq(other, first)).skip(1);
-            loop {
-                let latency = Duration::from_micros(self.latency_micros.load(Ordering::Relaxed));
-                let due = Instant::now() + pause.max(latency * HEDGE_LATENCIES);
-                while let Ok(Some(outcome)) = timeout_at(due, pending.next()).await {
-                    if let Ok(found) = outcome {
-                        return found;
-                    }
-                }
-                sleep_until(due).await;
-                pending.extend(endpoints.next().map(&ask));
-                pause += pause / 4;
-            }
-        };
-        tokio::select! {
-            outcome = ask(first) => outcome,
-            found = repeats => Ok(found),
-        }
-    }
-}
-
-/// What "not found" means for a call that names no existing object.
-fn no_such_bucket(error: StoreError) -> StoreError {
-    match error {
-        StoreError::Missing(_) => StoreError::Unavailable("its bucket does not exist".into()),
-        other => other,
-    }
 }

@@ -42,13 +42,13 @@ fn convert(error: object_store::Error) -> StoreError {
     }
 }
 
-fn unavailable(error: impl ToString) -> StoreError {
+pub(super) fn unavailable(error: impl ToString) -> StoreError {
     StoreError::Unavailable(error.to_string())
 }
 
 /// The bytes of an object that has been found. A download that breaks off goes on from where it was, for as long as
 /// each attempt brings something.
-pub(super) async fn download(store: &Endpoint, key: &Key, mut found: GetResult) -> Result<Bytes, StoreError> {
+pub(super) async fn download(store: Endpoint, key: &Key, mut found: GetResult) -> Result<Bytes, StoreError> {
     let mut object = Vec::new();
     object.try_reserve_exact(found.meta.size as usize).map_err(unavailable)?;
     loop {

@@ -5,6 +5,7 @@ use tidewater_storage::{StoreSpec, open_cache, open_store};
 use tokio::runtime::Handle;
 
 use crate::any_store;
+use crate::servers::until;
 
 #[tokio::test]
 async fn conforms() {
@@ -20,6 +21,17 @@ async fn a_cache_outlives_its_folder() {
     std::fs::remove_dir_all(folder.path().join("disk")).unwrap();
     assert_eq!(cache.get("old/object").await, Err(StoreError::Missing("old/object".into())));
     any_store::conforms(cache).await;
+}
+
+#[tokio::test]
+async fn the_draft_of_a_writer_that_was_killed_goes_when_other_objects_are_collected() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open_store(&StoreSpec::Folder(folder.path().into()), &Handle::current()).unwrap();
+    store.put("checkpoints/2/base", "whole".into()).await.unwrap();
+    let old = folder.path().join("checkpoints/1");
+    std::fs::create_dir(&old).and_then(|()| std::fs::write(old.join("base#1"), "half")).unwrap();
+    until("the draft has gone", async || store.delete("checkpoints/2/delta").await.is_ok() && !old.exists()).await;
+    assert!(folder.path().join("checkpoints/2/base").exists());
 }
 
 #[test]

@@ -1,0 +1,166 @@
+//! The store's calls, over one or more endpoints.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use object_store::path::Path as Key;
+use object_store::{ObjectMeta, ObjectStoreExt};
+use tidewater_host::{Store, StoreError};
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+
+use super::drafts::Drafts;
+use super::endpoints::{Endpoint, Endpoints, Read};
+use super::transfer::{Uploader, download, in_time, unavailable};
+use crate::reserve::Reserve;
+
+pub(super) struct Objects {
+    shared: Arc<Shared>,
+    runtime: Handle,
+}
+
+struct Shared {
+    endpoints: Endpoints,
+    uploader: Uploader,
+    disk: Option<Disk>,
+}
+
+/// What only a store in a folder has to look after.
+pub(super) struct Disk {
+    pub reserve: Reserve,
+    pub drafts: Arc<Drafts>,
+}
+
+impl Objects {
+    pub fn over(endpoints: Vec<Endpoint>, disk: Option<Disk>, runtime: &Handle) -> Self {
+        let shared = Shared { endpoints: Endpoints::new(endpoints), uploader: Uploader::default(), disk };
+        Self { shared: Arc::new(shared), runtime: runtime.clone() }
+    }
+
+    /// Runs a call on the store's runtime, since the caller may be on none.
+    async fn run<T, F>(&self, key: &str, call: impl FnOnce(Arc<Shared>, Key) -> F) -> Result<T, StoreError>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let call = self.runtime.spawn(call(Arc::clone(&self.shared), Key::from(key)));
+        let _abort = AbortOnDrop(call.abort_handle());
+        call.await.map_err(unavailable)?
+    }
+
+    async fn get_from(&self, first: Option<usize>, key: &str) -> Result<Bytes, StoreError> {
+        self.run(key, |shared, key| async move {
+            let begin = |store: Endpoint, key| async move { in_time(store.get(&key)).await };
+            shared.endpoints.read((Read::Object, &key), first, begin, |store, found| download(store, &key, found)).await
+        })
+        .await
+    }
+}
+
+impl Shared {
+    async fn upload(&self, store: Endpoint, key: &Key, object: Bytes) -> Result<(), StoreError> {
+        let (bytes, upload) = (object.len() as u64, self.uploader.put(&store, key, object));
+        let Some(Disk { reserve, drafts }) = &self.disk else { return upload.await };
+        in_time(reserve.ensure_room(bytes)).await?;
+        tokio::select! {
+            outcome = upload => outcome,
+            never = drafts.keep(key) => never,
+        }
+    }
+}
+
+/// A transfer may go on for long, and must not keep its share of the link once nobody wants it.
+struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+#[async_trait]
+impl Store for Objects {
+    async fn put(&self, key: &str, object: Bytes) -> Result<(), StoreError> {
+        let put = self.run(key, |shared, key| async move {
+            shared.endpoints.write(&key, |store| shared.upload(store, &key, object.clone())).await
+        });
+        put.await.map_err(no_such_bucket)
+    }
+
+    async fn get(&self, key: &str) -> Result<Bytes, StoreError> {
+        self.get_from(None, key).await
+    }
+
+    async fn get_again(&self, key: &str, attempt: usize) -> Result<Bytes, StoreError> {
+        self.get_from(Some(attempt), key).await
+    }
+
+    async fn size(&self, key: &str) -> Result<u64, StoreError> {
+        self.run(key, |shared, key| async move {
+            let begin = |store: Endpoint, key| async move { in_time(store.head(&key)).await };
+            shared.endpoints.read((Read::Presence, &key), None, begin, |_, found| ready(Ok(found.size))).await
+        })
+        .await
+    }
+
+    async fn contains(&self, key: &str) -> Result<bool, StoreError> {
+        match self.size(key).await {
+            Err(StoreError::Missing(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let list = self.run(folder, |shared, folder| async move {
+            shared.endpoints.read((Read::Listing, &folder), None, begin_listing, |_, begun| finish_listing(begun)).await
+        });
+        list.await.map_err(no_such_bucket)
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), StoreError> {
+        let delete = self.run(key, |shared, key| async move {
+            // Only a folder whose objects are collected is swept, since any other may have a user's files too.
+            if let Some((disk, top)) = shared.disk.as_ref().zip(key.parts().next()) {
+                tokio::spawn(Arc::clone(&disk.drafts).sweep(Key::from_iter([top])));
+            }
+            let key = &key;
+            shared.endpoints.write(key, |store| async move { in_time(store.delete(key)).await }).await
+        });
+        match delete.await {
+            Err(StoreError::Missing(_)) => Ok(()),
+            outcome => outcome,
+        }
+    }
+}
+
+/// A folder's first object, if it has any, and the rest.
+struct Listing(Option<ObjectMeta>, BoxStream<'static, object_store::Result<ObjectMeta>>);
+
+async fn begin_listing(store: Endpoint, folder: Key) -> Result<Listing, StoreError> {
+    let mut objects = store.list(Some(&folder));
+    Ok(Listing(in_time(objects.try_next()).await?, objects))
+}
+
+async fn finish_listing(Listing(mut next, mut rest): Listing) -> Result<Vec<String>, StoreError> {
+    let mut keys = Vec::new();
+    while let Some(object) = next {
+        keys.push(object.location.into());
+        next = in_time(rest.try_next()).await?;
+    }
+    Ok(keys)
+}
+
+/// What "not found" means for a call that names no existing object.
+fn no_such_bucket(error: StoreError) -> StoreError {
+    match error {
+        StoreError::Missing(_) => StoreError::Unavailable("its bucket does not exist".into()),
+        other => other,
+    }
+}
+
+#[cfg(test)]
+mod tests;
