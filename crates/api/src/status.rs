@@ -148,8 +148,11 @@ pub struct Repairs {
 pub struct ZoneStatus {
     /// Its name, or null for the nodes and the logs' copies that have no zone.
     pub zone: Option<String>,
-    /// What its loss would cost, worst first. It is empty if writes and results would go on.
+    /// What its loss would cost, worst first. It is empty if nothing that can be judged would stop writes or results.
     pub harms: Vec<String>,
+    /// What the cluster needs too, and may lose with this zone for all that it can tell.
+    #[serde(default)]
+    pub unjudged: Vec<String>,
 }
 
 /// Where a worker stands.

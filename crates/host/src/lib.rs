@@ -17,7 +17,7 @@ mod witness;
 
 use std::sync::Arc;
 
-pub use log::{Entry, Log, LogCopies, LogError, LogReader, RECORD_BYTES_MAX};
+pub use log::{Entry, Log, LogControllers, LogCopies, LogError, LogReader, RECORD_BYTES_MAX};
 pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};
 pub use runtime::Runtime;

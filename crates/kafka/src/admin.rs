@@ -139,8 +139,12 @@ impl Controllers {
         accepted([answer.error_code])?;
         let log = answer.topics.iter().flat_map(|topic| &topic.partitions).find(|log| log.error_code == 0);
         let Some(log) = log else { return Ok(Answer::Follows) };
-        let seat =
-            |it: &ReplicaState| Seat { id: *it.replica_id, disk: it.replica_directory_id, end: it.log_end_offset };
+        let seat = |it: &ReplicaState| Seat {
+            id: *it.replica_id,
+            disk: it.replica_directory_id,
+            end: it.log_end_offset,
+            fetched_ms: it.last_fetch_timestamp,
+        };
         let caught_up = log.observers.iter().filter(|observer| observer.last_caught_up_timestamp > 0);
         Ok(Answer::Leads(Quorum {
             voters: log.current_voters.iter().map(seat).collect(),
@@ -190,6 +194,8 @@ pub(crate) struct Seat {
     pub disk: Uuid,
     /// Where its log ends.
     pub end: i64,
+    /// When it last fetched, by the leader's clock. For the leader itself that is now.
+    pub fetched_ms: i64,
 }
 
 impl Quorum {
@@ -202,27 +208,34 @@ impl Quorum {
     /// Keeps a note about a broker among the settings of all brokers, since one that is not registered can have none
     /// of its own. Kafka passes over a key that it does not know.
     pub fn post(&self, broker: i32, key: &str, note: &str) -> Result<(), Error> {
-        self.alter_setting(String::new(), note_key(broker, key), Some(note.into()))
+        self.alter_settings(String::new(), [(note_key(broker, key), Some(note.into()))])
     }
 
     pub fn withdraw(&self, broker: i32, key: &str) -> Result<(), Error> {
-        self.alter_setting(String::new(), note_key(broker, key), None)
+        self.alter_settings(String::new(), [(note_key(broker, key), None)])
     }
 
     /// Posts a watcher's vote against the broker's process with this epoch, or withdraws it. The vote goes among that
     /// broker's own settings, since the others would reload all of theirs just when they have to take over.
     pub fn vote(&self, watcher: i32, broker: i32, epoch: Option<i64>) -> Result<(), Error> {
-        self.alter_setting(broker.to_string(), note_key(watcher, VOTE_KEY), epoch.map(|epoch| epoch.to_string()))
+        self.alter_settings(broker.to_string(), [(note_key(watcher, VOTE_KEY), epoch.map(|epoch| epoch.to_string()))])
     }
 
-    fn alter_setting(&self, owner: String, key: String, value: Option<String>) -> Result<(), Error> {
-        let setting = alter::AlterableConfig::default().with_name(key.into());
-        let setting = match value {
-            Some(value) => setting.with_value(Some(value.into())),
-            None => setting.with_config_operation(DELETE_SETTING),
+    /// Sets each key to its value, or deletes it, all at once.
+    pub fn alter_settings(
+        &self,
+        owner: String,
+        changes: impl IntoIterator<Item = (String, Option<String>)>,
+    ) -> Result<(), Error> {
+        let setting = |(key, value): (String, Option<String>)| {
+            let setting = alter::AlterableConfig::default().with_name(key.into());
+            match value {
+                Some(value) => setting.with_value(Some(value.into())),
+                None => setting.with_config_operation(DELETE_SETTING),
+            }
         };
         let owner = alter::AlterConfigsResource::default().with_resource_name(owner.into());
-        let owner = owner.with_resource_type(BROKER_SETTINGS).with_configs(vec![setting]);
+        let owner = owner.with_resource_type(BROKER_SETTINGS).with_configs(changes.into_iter().map(setting).collect());
         let order = IncrementalAlterConfigsRequest::default().with_resources(vec![owner]);
         accepted(self.order(1, &order)?.responses.iter().map(|response| response.error_code))
     }

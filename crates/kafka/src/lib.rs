@@ -26,6 +26,7 @@ mod metadata;
 mod node;
 mod relay;
 mod repair;
+mod roll_call;
 mod room;
 mod segments;
 mod status;

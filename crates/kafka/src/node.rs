@@ -237,10 +237,13 @@ impl Node {
         Uuid::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).ok()
     }
 
+    pub(crate) fn zone(&self) -> Option<&str> {
+        self.settings.iter().rev().find_map(|line| line.strip_prefix(&zones::zone_setting("")))
+    }
+
     pub(crate) fn properties(&self) -> String {
         let scheme = if self.role() == Role::Controller { "CONTROLLER" } else { "PLAINTEXT" };
         let controllers: Vec<&str> = self.controllers.iter().map(|voter| &*voter.address).collect();
-        let has_zone = self.settings.iter().any(|line| line.starts_with(&zones::zone_setting("")));
         let own = [
             format!("\nnode.id={}", self.id),
             format!("process.roles={}", self.role().name()),
@@ -249,7 +252,7 @@ impl Node {
             format!("{BOOTSTRAP_KEY}={}", controllers.join(",")),
             format!("log.dirs={}", self.data().display()),
             quorum_limits(self.role()),
-            if has_zone { zones::further_settings(self.role()).into() } else { String::new() },
+            if self.zone().is_some() { zones::further_settings(self.role()).into() } else { String::new() },
         ];
         include_str!("server.properties").to_owned() + &[&own, &self.settings[..]].concat().join("\n")
     }

@@ -79,6 +79,7 @@ class Zone(Struct, frozen=True):
 
     zone: str | None
     harms: list[str]
+    unjudged: list[str] = []
 
 
 class Status(Stamp, frozen=True):

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_cluster::control::Control;
-use tidewater_host::LogCopies;
+use tidewater_host::{LogControllers, LogCopies};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask_all;
@@ -18,8 +18,10 @@ type Zone = Option<String>;
 pub struct ZoneLoss {
     /// `None` for the nodes that have no zone.
     pub zone: Option<String>,
-    /// Worst first. It is empty if writes and results would go on.
+    /// Worst first. It is empty if nothing that can be judged would stop writes or results.
     pub harms: Vec<ZoneHarm>,
+    /// What the cluster needs too, and may lose with this zone for all that it can tell.
+    pub unjudged: Vec<&'static str>,
 }
 
 /// One consequence of losing a zone.
@@ -30,6 +32,8 @@ pub enum ZoneHarm {
     LosesWrites,
     #[error("writes would stop, as too few copies of the logs are in sync elsewhere")]
     StopsLogs,
+    #[error("writes would stop, as too few of Kafka's controllers answer elsewhere")]
+    StopsControllers,
     #[error("writes would stop, as too few coordinators answer elsewhere")]
     StopsWitnesses,
     #[error("results would stand still until a recovery, as no replica is in step wholly elsewhere")]
@@ -54,7 +58,7 @@ impl ZoneLayout {
         let witnesses = ask_all(host, &listed, &to_coordinator::Zone {}, PROBE_LIMIT).await;
         let mut logs = Vec::new();
         for log in [&host.updates, &host.control] {
-            let unknown = || LogCopies { zones: vec![None], required: 1 };
+            let unknown = || LogCopies { zones: vec![None], required: 1, controllers: None };
             logs.push(host.runtime.within(PROBE_LIMIT, log.copies()).await.flatten().unwrap_or_else(unknown));
         }
         let replicas = control.read(|state| {
@@ -68,15 +72,27 @@ impl ZoneLayout {
 
     pub(super) fn losses(&self) -> Vec<ZoneLoss> {
         let of_logs = self.logs.iter().flat_map(|log| &log.zones);
-        let zones = BTreeSet::from_iter(of_logs.chain(&self.witnesses).chain(self.replicas.iter().flatten()));
-        zones.into_iter().map(|zone| ZoneLoss { zone: zone.clone(), harms: self.harms(zone) }).collect()
+        let others = of_logs.chain(&self.witnesses).chain(self.replicas.iter().flatten()).cloned();
+        let zones = BTreeSet::from_iter(self.controllers().flat_map(|it| it.zones.clone()).map(Some).chain(others));
+        let mut unjudged = vec!["gateways", "the store"];
+        if self.logs.iter().any(|log| log.required > 1 && log.controllers.is_none()) {
+            unjudged.push("Kafka's controllers");
+        }
+        zones.into_iter().map(|zone| ZoneLoss { harms: self.harms(&zone), zone, unjudged: unjudged.clone() }).collect()
+    }
+
+    fn controllers(&self) -> impl Iterator<Item = &LogControllers> {
+        self.logs.iter().flat_map(|log| &log.controllers)
     }
 
     fn harms(&self, lost: &Zone) -> Vec<ZoneHarm> {
         let left = |zones: &[Zone]| zones.iter().filter(|zone| *zone != lost).count();
+        let are_too_few =
+            |it: &LogControllers| it.zones.iter().filter(|&zone| Some(zone) != lost.as_ref()).count() < it.required;
         let harms = [
             (ZoneHarm::LosesWrites, self.logs.iter().any(|log| log.zones.len() - left(&log.zones) >= log.required)),
             (ZoneHarm::StopsLogs, self.logs.iter().any(|log| left(&log.zones) < log.required)),
+            (ZoneHarm::StopsControllers, self.controllers().any(are_too_few)),
             (ZoneHarm::StopsWitnesses, left(&self.witnesses) < self.witnesses_listed.div_ceil(2)),
             (ZoneHarm::StopsResults, self.replicas.iter().all(|zones| zones.contains(lost))),
         ];
@@ -91,14 +107,30 @@ mod tests {
 
     /// Each letter is a node's zone.
     fn harms(copies: &str, witnesses: &str, replicas: &[&str]) -> Vec<Vec<ZoneHarm>> {
+        layout(copies, witnesses, replicas).losses().into_iter().map(|loss| loss.harms).collect()
+    }
+
+    fn layout(copies: &str, witnesses: &str, replicas: &[&str]) -> ZoneLayout {
         let zones = |letters: &str| Vec::from_iter(letters.chars().map(|letter| Some(letter.to_string())));
-        let layout = ZoneLayout {
-            logs: vec![LogCopies { zones: zones(copies), required: 3 }],
+        ZoneLayout {
+            logs: vec![LogCopies { zones: zones(copies), required: 3, controllers: None }],
             witnesses_listed: 3,
             witnesses: zones(witnesses),
             replicas: replicas.iter().map(|letters| BTreeSet::from_iter(zones(letters))).collect(),
-        };
-        layout.losses().into_iter().map(|loss| loss.harms).collect()
+        }
+    }
+
+    #[test]
+    fn controllers_are_judged_if_their_zones_are_known_and_said_not_to_be_otherwise() {
+        let mut layout = layout("aabbc", "abc", &["a", "b"]);
+        assert!(layout.losses().iter().all(|loss| loss.unjudged.contains(&"Kafka's controllers")));
+        for (at_work, critical) in [("abc", ""), ("ab", "ab"), ("aab", "a"), ("add", "d"), ("", "abc")] {
+            let zones = at_work.chars().map(String::from).collect();
+            layout.logs[0].controllers = Some(LogControllers { zones, required: 2 });
+            assert!(layout.losses().iter().all(|loss| loss.unjudged == ["gateways", "the store"]));
+            let harmful = layout.losses().into_iter().filter(|loss| loss.harms == [StopsControllers]);
+            assert_eq!(String::from_iter(harmful.filter_map(|loss| loss.zone)), critical, "{at_work}");
+        }
     }
 
     #[test]

@@ -219,7 +219,11 @@ fn describe_waiting(waiting: tidewater_protocol::results::Waiting) -> api::Waiti
 }
 
 fn describe_zone(loss: tidewater_frontend::ZoneLoss) -> api::ZoneStatus {
-    api::ZoneStatus { zone: loss.zone, harms: loss.harms.iter().map(ToString::to_string).collect() }
+    api::ZoneStatus {
+        zone: loss.zone,
+        harms: loss.harms.iter().map(ToString::to_string).collect(),
+        unjudged: loss.unjudged.into_iter().map(String::from).collect(),
+    }
 }
 
 fn describe_clock(clock: tidewater_frontend::WrongClock) -> WrongClock {

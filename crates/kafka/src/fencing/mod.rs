@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use crate::admin::{ORDER_LIMIT, Quorum, accepted, end_epoch};
 use crate::metadata::{self, Follower};
+use crate::roll_call::RollCall;
 use crate::wire::Wire;
 use crate::{Error, Jars, Node, listeners};
 use detector::{Backoff, Detector, Symptom};
@@ -108,6 +109,7 @@ struct Watch {
     /// The brokers that this watcher votes against.
     accused: BTreeSet<i32>,
     unanswered_order: Option<Instant>,
+    roll_call: RollCall,
     /// When a step last succeeded, or its failure was last reported.
     worked: Instant,
 }
@@ -117,6 +119,7 @@ impl Watch {
         Self {
             peers: controller.controllers.iter().map(|voter| voter.id).filter(|&id| id != controller.id).collect(),
             listener: listeners::between_brokers(&controller.properties()),
+            roll_call: RollCall::new(&wire, &controller),
             controller,
             wire,
             active: None,
@@ -157,6 +160,8 @@ impl Watch {
         self.match_probers();
         let suspects = self.judge();
         let outcome = self.fence_next(&active, &suspects).and_then(|()| self.post_votes(&active));
+        let is_active = active.id == self.controller.id;
+        let outcome = outcome.and_then(|()| self.roll_call.step(&active.quorum, &self.metadata.image, is_active));
         self.complain(outcome.as_ref().err());
         self.active = Some(active);
         LOOP_PAUSE

@@ -277,6 +277,12 @@ impl Image {
         self.setting(BROKER_SETTINGS, "", &note_key(broker, key))
     }
 
+    /// The names of the settings that all brokers share.
+    pub fn shared_settings(&self) -> impl Iterator<Item = &str> {
+        let shared = self.settings.keys().filter(|(kind, owner, _)| *kind == BROKER_SETTINGS && owner.is_empty());
+        shared.map(|(_, _, name)| name.as_str())
+    }
+
     /// The epoch of the broker's process that a watcher has [voted](crate::admin::Quorum::vote) against.
     pub fn vote(&self, watcher: i32, broker: i32) -> Option<i64> {
         self.setting(BROKER_SETTINGS, &broker.to_string(), &note_key(watcher, VOTE_KEY))?.parse().ok()

@@ -2,6 +2,7 @@
 //!
 //! What is public here is what any other client of Kafka needs too, such as a feed.
 
+mod controllers;
 mod description;
 mod durability;
 mod failover;
@@ -14,8 +15,8 @@ mod rights;
 mod spec;
 mod topics;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -64,6 +65,8 @@ pub(crate) struct KafkaLog {
     /// When the last append ended, if it succeeded.
     appended_at: Mutex<Option<Instant>>,
     write_right: Arc<WriteRight>,
+    /// For questions about the controllers, which can hold up a connection. It is made on first use.
+    admin: Arc<OnceLock<Option<AdminClient<Context>>>>,
 }
 
 impl KafkaLog {
@@ -81,6 +84,7 @@ impl KafkaLog {
             end_seen: AtomicU64::new(0),
             appended_at: Mutex::new(None),
             write_right: Arc::default(),
+            admin: Arc::default(),
         })
     }
 
@@ -178,9 +182,15 @@ impl Log for KafkaLog {
 
     async fn copies(&self) -> Option<LogCopies> {
         let (producer, topic) = (self.connect().ok()?, self.topic.clone());
-        let ask = move || Ok(describe(producer.client(), &topic, Question::to(None)));
-        let description = on_thread(&self.runtime, ask).await.ok()??;
-        Some(LogCopies { zones: description.zones, required: topics::IN_SYNC_MIN })
+        let (admin, config) = (self.admin.clone(), self.spec.with_refresh(self.spec.client_config(), RARE_REFRESH));
+        let ask = move || {
+            let description = describe(producer.client(), &topic, Question::to(None))?;
+            let admin = admin.get_or_init(|| config.create_with_context(Context::default()).ok()).as_ref();
+            let controllers =
+                admin.zip(description.leader).and_then(|(admin, leader)| controllers::at_work(admin, leader, &topic));
+            Some(LogCopies { zones: description.zones, required: topics::IN_SYNC_MIN, controllers })
+        };
+        on_thread(&self.runtime, move || Ok(ask())).await.ok()?
     }
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {

@@ -148,7 +148,8 @@ fn zones(status: &Status) -> String {
             harms => format!("WITHOUT {name}, {}", harms.join(", and ")),
         }
     });
-    verdicts.format("; ").to_string()
+    let unjudged = status.zones.iter().flat_map(|it| &it.unjudged).unique().join(", ");
+    verdicts.chain((!unjudged.is_empty()).then(|| format!("NOT JUDGED: {unjudged}"))).join("; ")
 }
 
 fn graph(status: &Status) -> String {

@@ -37,3 +37,25 @@ fn each_zone_is_lost_and_returns() {
     await_layout(&fixture.cluster.gateways()[0], true);
     fixture.assert_promises_held();
 }
+
+#[test]
+fn the_status_knows_which_zones_kafkas_controllers_cannot_do_without() {
+    let fixture = Fixture::start(&["--zones=3", "--workers=1", WINDOW]);
+    let await_critical = |wanted: &[&str]| {
+        wait_for(&format!("a status in which the controllers need {wanted:?}"), || {
+            let status = get(&format!("{}/v1/status?min_superstep=0", fixture.cluster.gateways()[0])).ok()?;
+            let zones = status["zones"].as_array()?;
+            let names_them = |zone: &Value, field: &str| zone[field].to_string().contains("controllers");
+            let critical = zones.iter().filter(|zone| names_them(zone, "harms")).map(|zone| &zone["zone"]);
+            (!names_them(zones.first()?, "unjudged") && critical.eq(wanted)).then_some(())
+        });
+    };
+    let controllers = ["controller-0", "controller-1"].map(|name| fixture.node(name));
+    await_critical(&[]);
+    controllers[0].freeze();
+    await_critical(&["zone-1", "zone-2"]);
+    controllers[1].freeze();
+    await_critical(&["zone-0", "zone-1", "zone-2"]);
+    controllers.iter().for_each(Node::thaw);
+    await_critical(&[]);
+}

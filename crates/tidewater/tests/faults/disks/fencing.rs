@@ -7,7 +7,7 @@ use super::machines::{BROKERS, CLIENT_PROPERTIES, CONTROLLERS, Machines, PRELOAD
 use super::traffic::Traffic;
 use crate::site::shell;
 
-/// A machine's syncs hang while its disk has the file `hung`, and take longer while it has the file `slow`.
+/// A machine's syncs hang while its disk has the file `hung`, and take longer while it has `slow` or `slower`.
 const BAD_DISK: &str = r#"
 #include <stdio.h>
 #include <stdlib.h>
@@ -23,13 +23,18 @@ static int has(const char *name) {
 int fsync(int file) {
     while (has("hung")) usleep(10000);
     if (has("slow")) usleep(100000);
+    if (has("slower")) usleep(200000);
     return syscall(SYS_fsync, file);
 }"#;
 
-/// Every listener demands TLS and a password, which the probes must get past.
-fn patient_and_secured(folder: &Path) -> Vec<String> {
+fn provide_bad_disks(folder: &Path) {
     fs::write(folder.join("disk.c"), BAD_DISK).unwrap();
     shell(&format!("cd '{}'; cc -shared -fPIC -o {PRELOADED} disk.c", folder.display()));
+}
+
+/// Every listener demands TLS and a password, which the probes must get past.
+fn patient_and_secured(folder: &Path) -> Vec<String> {
+    provide_bad_disks(folder);
     let client = "security.protocol=SASL_SSL\nenable.ssl.certificate.verification=false\nsasl.mechanism=PLAIN\n\
                   sasl.username=ann\nsasl.password=open\nsocket.timeout.ms=300000";
     fs::write(folder.join(CLIENT_PROPERTIES), client).unwrap();
@@ -91,12 +96,7 @@ fn a_broker_that_fails_while_the_active_controller_is_already_silent_is_fenced()
     traffic.flows("at first");
     kafka.await_whole();
     let broker = kafka.leader();
-    // Each line of Kafka's log begins with its time.
-    let active = CONTROLLERS.into_iter().max_by_key(|&controller| {
-        let log = fs::read_to_string(kafka.disk(controller).join("kafka.log")).unwrap();
-        log.lines().rfind(|line| line.contains("Becoming the active controller")).map(String::from)
-    });
-    let active = active.unwrap();
+    let active = active_controller(&kafka);
     let words = format!("controller {active} does not answer");
     let others = CONTROLLERS.into_iter().filter(|&other| other != active);
     let others = Vec::from_iter(others.map(|other| (other, kafka.output(other).matches(&words).count())));
@@ -107,4 +107,29 @@ fn a_broker_that_fails_while_the_active_controller_is_already_silent_is_fenced()
     traffic.flows("while both are frozen");
     [active, broker].into_iter().for_each(|machine| kafka.signal(machine, "CONT"));
     traffic.assert_nothing_lost();
+}
+
+#[test]
+fn controllers_whose_disks_are_all_slow_elect_a_leader_and_replace_a_lost_broker() {
+    let mut kafka = Machines::found(|folder| {
+        provide_bad_disks(folder);
+        Vec::new()
+    });
+    let mut traffic = Traffic::start(&kafka.url("tidewater"));
+    traffic.flows("at first");
+    kafka.await_whole();
+    let broker = kafka.leader();
+    CONTROLLERS.into_iter().for_each(|controller| fs::write(kafka.disk(controller).join("slower"), "").unwrap());
+    kafka.kill(&[broker, active_controller(&kafka)]);
+    traffic.flows("without the leading broker and the active controller");
+    traffic.assert_nothing_lost();
+}
+
+fn active_controller(kafka: &Machines) -> u16 {
+    // Each line of Kafka's log begins with its time.
+    let active = CONTROLLERS.into_iter().max_by_key(|&controller| {
+        let log = fs::read_to_string(kafka.disk(controller).join("kafka.log")).unwrap();
+        log.lines().rfind(|line| line.contains("Becoming the active controller")).map(String::from)
+    });
+    active.unwrap()
 }
