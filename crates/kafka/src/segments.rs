@@ -1,5 +1,6 @@
 //! Reads the files in which Kafka keeps a log, trusting nothing in them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
@@ -68,6 +69,37 @@ impl Segment {
             place += last.bytes;
         }
         self.next_start.filter(|&next| !follows(next, last.end)).map(|_| place)
+    }
+
+    /// Like [`Self::scan`], but an entry of Kafka's index that would mislead a reader is a flaw too. Kafka looks for a
+    /// record from the place of the last entry that is not past it, so each must lead to a batch that begins no later.
+    pub fn scan_with_index(&self, is_dense: bool, mut visit: impl FnMut(Batch) -> bool) -> Option<u64> {
+        // An entry is made after its batch, so the index is read first.
+        let entries = self.index();
+        let mut unmatched = BTreeSet::from_iter(entries.iter().copied());
+        let (mut place, mut first, mut is_stopped) = (0, self.start, false);
+        // Kafka leaves the entries of records that it cuts off in the last segment's index, until it overwrites them.
+        let mut may_be_stale = self.next_start.is_none();
+        let flaw = self.scan(is_dense, |batch| {
+            while let Some(&entry) = unmatched.range((place, first)..=(place, i64::MAX)).next() {
+                unmatched.remove(&entry);
+            }
+            may_be_stale &= entries.last() != Some(&(place, batch.end - 1));
+            (place, first, is_stopped) = (place + batch.bytes, batch.end, !visit(batch));
+            !is_stopped
+        });
+        flaw.or_else(|| unmatched.first().filter(|_| !is_stopped && !may_be_stale).map(|&(at, _)| at))
+    }
+
+    /// Each entry's place and offset. The last segment's index ends in zeros, and Kafka rebuilds one that is missing.
+    fn index(&self) -> Vec<(u64, i64)> {
+        let Ok(mut file) = File::open(self.path.with_extension("index")).map(BufReader::new) else {
+            return Vec::new();
+        };
+        let mut bytes = [0; 8];
+        let words = std::iter::from_fn(|| file.read_exact(&mut bytes).ok().map(|()| i64::from_be_bytes(bytes)));
+        let entries = words.take_while(|&word| word != 0 || self.next_start.is_some()).filter(|&word| word != 0);
+        entries.map(|word| (u64::from(word as u32), self.start + (word >> 32))).collect()
     }
 
     /// Whether it ends where the next begins, if there is one. It is read whole only if its index does not show that.
@@ -149,6 +181,26 @@ pub(crate) mod tests {
             fs::write(&path, bytes).unwrap();
             assert!(flaw().is_some(), "bit {bit}");
         }
+    }
+
+    #[test]
+    fn every_flipped_bit_of_an_index_that_would_mislead_a_reader_is_found() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = write(folder.path(), 100, &[5; 8]).with_extension("index");
+        let entry = |offset: u64| (offset << 32) | (offset * BATCH_BYTES as u64);
+        let flaw = |middle: u64| {
+            fs::write(&index, [entry(1), middle, entry(7), 0, 0].map(u64::to_be_bytes).concat()).unwrap();
+            list(folder.path()).unwrap()[0].scan_with_index(true, |_| true)
+        };
+        assert_eq!(flaw(entry(5)), None);
+        for bit in 0..64 {
+            let flipped = entry(5) ^ (1 << bit);
+            // With a later offset, Kafka only begins to look sooner than it need.
+            assert_eq!(flaw(flipped).is_none(), flipped as i64 >> 32 > 5, "bit {bit}");
+        }
+
+        write(folder.path(), 100, &[5; 3]);
+        assert_eq!(flaw(entry(5)), None, "those records were cut off");
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 mod broker;
 mod controller;
+mod demand;
 mod full_stop;
 mod manifest;
 mod registration;

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::{inventory, segments};
+use super::demand;
+use crate::inventory;
+use crate::segments::{self, Segment};
 
 /// It rests after each stretch, and so reads at most 32 MiB a second.
 const STRETCH_BYTES: u64 = 4 << 20;
@@ -47,12 +49,15 @@ impl Scrubber {
     }
 }
 
-/// Each round takes every log's last segment, which is what readers mostly want, and one of its others.
+/// Each round takes every log's last segment, which is what readers mostly want, one of its others that is being read,
+/// and one of the rest.
 fn scrub(data: &Path, state: &Weak<Mutex<State>>, dropped: &Receiver<()>) -> Option<()> {
     let rest = |time| dropped.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
-    // For each log, the start of the older segment that was read last.
-    let mut places = BTreeMap::<String, i64>::new();
-    while rest(ROUND_PAUSE) {
+    // For each log, the start of the older segment that was taken last: of those in demand, and of all.
+    let mut places = BTreeMap::<String, [i64; 2]>::new();
+    loop {
+        let folders = Vec::from_iter(state.upgrade()?.lock().logs.iter().map(|(name, _)| data.join(name)));
+        let in_demand = demand::files_read(folders.iter().map(PathBuf::as_path), || _ = rest(ROUND_PAUSE));
         let logs = state.upgrade()?.lock().logs.clone();
         for (name, is_dense) in logs {
             let has_lost_a_file = || is_dense && inventory::has_lost_a_file(&data.join(&name));
@@ -62,14 +67,12 @@ fn scrub(data: &Path, state: &Weak<Mutex<State>>, dropped: &Receiver<()>) -> Opt
             let list = || segments::list(&data.join(&name)).unwrap_or_default();
             let mut older = list();
             let Some(last) = older.pop() else { continue };
-            let place = places.entry(name.clone()).or_insert(i64::MAX);
-            let next = older.iter().rfind(|segment| segment.start < *place).or(older.last());
-            *place = next.map_or(i64::MAX, |segment| segment.start);
-
-            for segment in next.into_iter().chain([&last]) {
+            let [wanted_place, place] = places.entry(name.clone()).or_insert([i64::MAX; 2]);
+            let wanted = next_in_turn(older.iter().filter(|segment| in_demand.contains(&segment.path)), wanted_place);
+            for segment in [wanted, next_in_turn(older.iter(), place), Some(&last)].into_iter().flatten() {
                 let mut bytes = 0;
                 let mut flaw = || {
-                    segment.scan(is_dense, |batch| {
+                    segment.scan_with_index(is_dense, |batch| {
                         bytes += batch.bytes;
                         bytes < STRETCH_BYTES || rest(REST * (std::mem::take(&mut bytes) / STRETCH_BYTES) as u32)
                     })
@@ -81,5 +84,39 @@ fn scrub(data: &Path, state: &Weak<Mutex<State>>, dropped: &Receiver<()>) -> Opt
             }
         }
     }
-    None
+}
+
+/// Goes round some segments from the newest to the oldest. `place` is the start of the one that was taken last.
+fn next_in_turn<'a>(
+    mut segments: impl DoubleEndedIterator<Item = &'a Segment> + Clone,
+    place: &mut i64,
+) -> Option<&'a Segment> {
+    let next = segments.clone().rfind(|segment| segment.start < *place).or_else(|| segments.next_back());
+    *place = next.map_or(i64::MAX, |segment| segment.start);
+    next
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::fs;
+    use std::time::Instant;
+
+    use super::*;
+    use crate::segments::tests::write;
+
+    /// Taken in turn, the damaged segment would be reached after 42 minutes.
+    #[test]
+    fn damage_that_a_reader_keeps_meeting_is_found_however_long_the_log() {
+        let data = tempfile::tempdir().unwrap();
+        let log = data.path().join("calls-0");
+        fs::create_dir(&log).unwrap();
+        let files = Vec::from_iter((0..1000).map(|start| write(&log, start, &[1])));
+        fs::write(&files[500], "damaged").unwrap();
+        let (scrubber, began) = (Scrubber::start(data.path().into()), Instant::now());
+        while scrubber.watch(vec![("calls-0".into(), true)]).is_empty() {
+            assert!(began.elapsed() < Duration::from_secs(300), "the damage was not found");
+            fs::read(&files[500]).unwrap();
+            std::thread::sleep(REST);
+        }
+    }
 }

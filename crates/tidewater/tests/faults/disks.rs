@@ -129,6 +129,22 @@ fn a_damaged_disk_erases_nothing() {
     traffic.assert_nothing_lost();
 }
 
+#[test]
+fn a_damaged_index_of_the_leader_hides_no_record_for_good() {
+    let kafka = Machines::found(|_| Vec::new());
+    let mut traffic = Traffic::start(&kafka.url("tidewater"));
+    traffic.flows("at first");
+    kafka.await_whole();
+    let leader = kafka.leader();
+    // The first entry now sends a reader of the first record to a later one.
+    let index = fs::File::options().write(true).open(kafka.disk(leader).join(UPDATES).join(format!("{:020}.index", 0)));
+    std::os::unix::fs::FileExt::write_all_at(&index.unwrap(), &[0; 4], 0).unwrap();
+    kafka.await_words(leader, "is damaged", 1);
+    kafka.await_words(leader, "is starting on", 2);
+    kafka.await_whole();
+    traffic.assert_nothing_lost();
+}
+
 /// Whether or not this broker is elected at once, it leads in the end.
 #[test]
 fn a_wrong_note_of_where_the_log_starts_erases_nothing() {
