@@ -9,6 +9,7 @@
 mod admin;
 mod bootstrap_proxy;
 mod connections;
+mod disk;
 mod election;
 mod ending;
 mod fencing;
@@ -27,7 +28,6 @@ mod node;
 mod relay;
 mod repair;
 mod roll_call;
-mod room;
 mod segments;
 mod status;
 mod supervisor;
@@ -82,7 +82,7 @@ pub enum Error {
 
 impl Error {
     fn is_for_lack_of_room(&self) -> bool {
-        matches!(self, Self::Io { cause, .. } if room::is_for_lack_of_room(cause))
+        matches!(self, Self::Io { cause, .. } if disk::is_for_lack_of_room(cause))
     }
 }
 

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bootstrap_proxy::BootstrapProxy;
 use crate::gate::Gate;
-use crate::{Error, Jars, at, listeners, room, run, sync_tree, zones};
+use crate::{Error, Jars, at, disk, listeners, run, sync_tree, zones};
 
 /// A script that runs the command in its arguments, and kills it when standard input closes. The parent holds the other
 /// end of that pipe, so a node dies with its parent even if the parent is killed.
@@ -218,7 +218,7 @@ impl Node {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        room::is_full(&self.folder) || room::is_full(&self.data())
+        disk::is_full(&self.folder) || disk::is_full(&self.data())
     }
 
     /// The file that names the cluster, the node and the disk.

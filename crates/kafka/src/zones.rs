@@ -4,6 +4,7 @@
 //! always in two zones.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::admin::{Partition, Topology};
 use crate::{REPLICAS_SYNCED_MIN, Role};
@@ -33,6 +34,11 @@ pub(crate) fn further_settings(role: Role) -> &'static str {
         Role::Broker => "controller.quorum.request.timeout.ms=330\ncontroller.quorum.retry.backoff.ms=600",
     }
 }
+
+/// With slower syncs than this, those frequent records take most of the active controller's time.
+pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_millis(30);
+/// What a controller with such a disk goes back to.
+pub(crate) const SLOW_DISK_SETTING: &str = "metadata.max.idle.interval.ms=5000";
 
 /// How many of these replicas are in a broker's zone. One that has no zone shares it with none.
 pub(crate) fn copies_beside(broker: i32, replicas: &[i32], zones: &BTreeMap<i32, String>) -> usize {

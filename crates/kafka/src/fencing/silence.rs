@@ -3,17 +3,16 @@
 //! A thread goes on asking it, so that the watcher is free to call an election and to act on its result at once.
 //! Another times a sync. Where disks are slow the silent controller is probably syncing, and an election would take longer.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::{JoinHandle, sleep, spawn};
 use std::time::{Duration, Instant};
 
 use super::SEARCH_PAUSE;
-use crate::metadata;
 use crate::wire::Wire;
+use crate::{disk, metadata};
 
-/// About how many syncs follow one another before a new controller is active.
+/// About how many syncs follow one another before a new controller has decided anything.
 const ELECTION_SYNCS: u32 = 16;
 
 /// Dropping it ends the thread, once any question that is out has come back.
@@ -42,14 +41,7 @@ impl Silence {
         });
         let sync_time = Arc::<OnceLock<_>>::default();
         let timed = sync_time.clone();
-        spawn(move || {
-            let began = Instant::now();
-            // A disk that fails says nothing of the others' speed.
-            drop(
-                tempfile::tempfile_in(folder).and_then(|mut file| file.write_all(&[1]).and_then(|()| file.sync_all())),
-            );
-            timed.set(began.elapsed())
-        });
+        spawn(move || timed.set(disk::sync_time(&folder)));
         Self {
             controller,
             epoch,

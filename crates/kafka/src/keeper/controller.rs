@@ -21,11 +21,14 @@ use super::{Damage, Duty, Post, Restart};
 use crate::admin::{Answer, METADATA_TOPIC, Quorum, stand_in_answer};
 use crate::history::History;
 use crate::wire::StandIn;
-use crate::{Error, Node, Watcher, metadata, repair};
+use crate::{Error, Node, Watcher, disk, metadata, repair, zones};
 
 /// How long a controller may stay away before it counts as lost, and the others go on without its word.
 const ABSENCE_LIMIT: Duration = Duration::from_secs(30);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
+/// Once this many more have found no leader and a slow disk than have not, a controller in a zone writes less often.
+/// They outlast an ordinary election.
+const SLOW_SURVEYS_MAX: u32 = 6;
 /// Time for the others to ask once more, before the port falls silent while Kafka starts.
 const LINGER: Duration = Duration::from_millis(300);
 
@@ -69,6 +72,7 @@ pub(super) struct Controller {
     mark: Option<(i32, i64)>,
     has_vote: bool,
     surveyed: Option<Instant>,
+    slow_surveys: u32,
     scrubber: Option<Scrubber>,
     watcher: Option<Watcher>,
 }
@@ -134,8 +138,17 @@ impl Duty for Controller {
             }
         }
         if self.surveyed.is_none_or(|last| last.elapsed() > SURVEY_INTERVAL) {
-            testify(post);
+            let has_leader = post.controllers.quorum().is_ok();
+            if !has_leader {
+                testify(post);
+            }
             self.surveyed = Some(Instant::now());
+            let is_overtaxed = !has_leader && self.scrubber.is_some() && is_too_slow_for_its_zone(&post.node);
+            self.slow_surveys = if is_overtaxed { self.slow_surveys + 1 } else { self.slow_surveys.saturating_sub(1) };
+            if self.slow_surveys == SLOW_SURVEYS_MAX {
+                post.node.settings.insert(0, zones::SLOW_DISK_SETTING.into());
+                return Ok(Some(Restart::Because("its disk is too slow for the quick failover of zones".into())));
+            }
         }
         if !self.has_vote {
             let lost = post.mandate.replaces.unwrap_or(post.node.id);
@@ -201,7 +214,7 @@ impl Controller {
         let end = quorum.voters.iter().map(|voter| voter.end).max().unwrap_or(0);
         let (_, mark) =
             *self.mark.insert(self.mark.filter(|mark| mark.0 == quorum.epoch).unwrap_or((quorum.epoch, end)));
-        // Beyond the mark, so that a leader who has been deposed cannot show it. An idle one writes every two seconds.
+        // Beyond the mark, so that a leader who has been deposed cannot show it. An idle one writes every five seconds.
         let current = quorum.voters.iter().filter(|voter| voter.id != node.id && voter.end > mark);
         2 * current.count() > quorum.voters.len()
     }
@@ -211,14 +224,18 @@ fn is_answering(post: &Post) -> bool {
     post.node.controllers.iter().any(|voter| voter.id == post.node.id && post.controllers.ask(voter).is_ok())
 }
 
-/// Has a running controller tell those that wait how far its log reaches, if there is no leader to follow.
+fn is_too_slow_for_its_zone(node: &Node) -> bool {
+    node.zone().is_some()
+        && !node.settings.iter().any(|line| line == zones::SLOW_DISK_SETTING)
+        && disk::sync_time(&node.folder) > zones::SYNC_TIME_MAX
+}
+
+/// Has a running controller tell those that wait how far its log reaches.
 fn testify(post: &mut Post) {
-    if post.controllers.quorum().is_err() {
-        post.controllers.wire.name = Testimony::new(&post.node, holding(&post.node).reach(), 0).words();
-        // The question carries it.
-        drop(post.controllers.quorum());
-        post.controllers.wire.name.clear();
-    }
+    post.controllers.wire.name = Testimony::new(&post.node, holding(&post.node).reach(), 0).words();
+    // The question carries it.
+    drop(post.controllers.quorum());
+    post.controllers.wire.name.clear();
 }
 
 /// Succeeds if it is this controller's turn to start, while there is no leader. It has `waited` for the absent only if

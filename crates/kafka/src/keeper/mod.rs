@@ -26,7 +26,7 @@ use crate::admin::Controllers;
 use crate::ending::{Ending, LogMark};
 use crate::gate::Gate;
 use crate::wire::Wire;
-use crate::{Error, Jars, Node, Process, Role, at, room};
+use crate::{Error, Jars, Node, Process, Role, at, disk};
 
 const WAITING_TICK: Duration = Duration::from_millis(100);
 const RUNNING_TICK: Duration = Duration::from_millis(250);
@@ -246,7 +246,7 @@ impl Post {
         let mut seen_full = None;
         while !self.shared.is_stopping() {
             let ended = self.shared.ended();
-            let is_full = if ended.is_some() { self.node.is_full() } else { room::is_short(&self.node.data()) };
+            let is_full = if ended.is_some() { self.node.is_full() } else { disk::is_short(&self.node.data()) };
             seen_full = is_full.then(Instant::now).or(seen_full);
             // Room may have been made between a write's failure and what comes of it.
             let lacked_room = seen_full.is_some_and(|seen| seen.elapsed() < SETTLED_AFTER);

@@ -111,17 +111,30 @@ fn a_broker_that_fails_while_the_active_controller_is_already_silent_is_fenced()
 
 #[test]
 fn controllers_whose_disks_are_all_slow_elect_a_leader_and_replace_a_lost_broker() {
-    let mut kafka = Machines::found(|folder| {
+    let kafka = Machines::found(|folder| {
         provide_bad_disks(folder);
         Vec::new()
     });
+    lose_the_leader_under_slow_controllers(kafka, |kafka| Some(active_controller(kafka)));
+}
+
+#[test]
+fn controllers_in_zones_whose_disks_are_all_slow_replace_a_lost_broker() {
+    let kafka = Machines::found(|folder| {
+        provide_bad_disks(folder);
+        vec!["broker.rack=east".into()]
+    });
+    lose_the_leader_under_slow_controllers(kafka, |_| None);
+}
+
+fn lose_the_leader_under_slow_controllers(mut kafka: Machines, lost_with_it: fn(&Machines) -> Option<u16>) {
     let mut traffic = Traffic::start(&kafka.url("tidewater"));
     traffic.flows("at first");
     kafka.await_whole();
     let broker = kafka.leader();
     CONTROLLERS.into_iter().for_each(|controller| fs::write(kafka.disk(controller).join("slower"), "").unwrap());
-    kafka.kill(&[broker, active_controller(&kafka)]);
-    traffic.flows("without the leading broker and the active controller");
+    kafka.kill(&Vec::from_iter([broker].into_iter().chain(lost_with_it(&kafka))));
+    traffic.flows("without the leading broker");
     traffic.assert_nothing_lost();
 }
 

@@ -1,7 +1,8 @@
-//! Tells a full disk from a damaged one. Kafka ends alike on both, but a full one needs only room.
+//! Finds out whether a disk is full or slow. Kafka shows the one as it shows damage, and the other as a lost controller.
 
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 /// Two of a follower's largest fetches. With less to spare, Kafka may have run out since the disk was last looked at.
 const ROOM_BYTES_MIN: u64 = 16 << 20;
@@ -20,4 +21,11 @@ pub(crate) fn is_full(folder: &Path) -> bool {
 
 pub(crate) fn is_for_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Times one sync, whether or not that succeeds.
+pub(crate) fn sync_time(folder: &Path) -> Duration {
+    let began = Instant::now();
+    drop(tempfile::tempfile_in(folder).and_then(|mut file| file.write_all(&[1]).and_then(|()| file.sync_all())));
+    began.elapsed()
 }
