@@ -21,4 +21,4 @@ The last two scenes of `disks::a_damaged_disk_erases_nothing` in `faults`, and `
 ## Cost
 
 Each node reads up to 32 MiB a second of its own logs. A reader still waits until the flaw is found, which by arithmetic is up to two minutes for each gigabyte of log if it is not in the last segment.
-The whole replica is fetched again. Damage to Kafka's indexes is not looked for.
+The whole replica is fetched again. Damage to Kafka's indexes was not looked for. [A later fix](damaged-index-hides-records.md) took up that and the wait.

@@ -1,29 +1,47 @@
-# Kafka's controllers elect nobody while all their disks are slow
+# Kafka's controllers elected nobody while all their disks were slow
 
 ## How it showed
 
 In an independent check the machine's disk stalled, and no write or read without a floor was served for 21 s. The controllers held eight elections in 15 s, and none had a winner.
-`slow_controllers_elect_nobody` makes each of their syncs take 0.7 s and kills a broker. Nothing is written for the minute that it watches. Four seconds after the disks are quick again, all is well, and nothing is lost.
+With each of their syncs made to take 0.2 or 0.7 s and a broker killed, nothing was written for a minute. Three clusters kept no leader at syncs of 45 to 140 ms, with no fault at all.
 
 ## Cause
 
-A controller syncs its state several times in an election, and does nothing else meanwhile. Each time limit runs out before the vote is in.
+A controller does nothing else while it syncs. That had three effects.
 
-## What was tried
+1. **Idle records took all of its time.** A trace of the leader showed three syncs for each append, without a gap: the segment and its two indexes. At 0.7 s they outlast the 2 s between idle records, so the followers' fetches starved. In zones those records come every 150 ms, so 50 ms is enough.
+2. **The watchers deposed a leader that was syncing,** after 200 ms of silence, just when a broker needed fencing.
+3. **A vote takes six syncs in a row,** and each limit ran out first.
 
-Four sets of longer limits, given as `controller.quorum.fetch.timeout.ms`, `election.timeout.ms` and `request.timeout.ms`: 2000, 1000 and 2000; 2000 for all; 1000, 3000 and 700; and 3000, 3000 and 2000.
-The cluster stood still with each. So it did with the fetch limit left at 1000, and 10000 for the election's limit, its backoff and requests. A new follower starts its fetch timer before it syncs its state and that file's folder,
-so the timer has run out before it first fetches, whatever the other limits are. Fetch limits over 3000 were not tried. They would lengthen the pause after every loss of a machine that has a controller and a broker, and a slower disk would defeat them too.
+## Fix
 
-With 10000 for all three, and longer limits for the brokers' sessions and sockets too, writes still did not resume within the minute.
+1. Idle records come every 5 s. A controller in a zone that keeps finding no leader and syncs of over 30 ms starts again with that interval too.
+2. A watcher times a sync of its own disk, and calls no election until the silence has lasted sixteen of those.
+3. Controllers allow 8 s for a fetch, 4 s for an election and 5 s for a request. The watchers call an election after 2 s of silence, or at once if a broker needs fencing, so quick disks do not wait for these limits.
 
-Syncs of 0.2 s stop the cluster as well, and syncs of 0.1 s do not. At 0.2 s, 2000 for the election's limit and for requests was enough, in one run. The guide gives that as advice. It is not the default,
-since every split vote on sound disks would take up to four times as long.
+## What else was tried
+
+Longer limits alone, up to 10 s for all three, had failed before, since the first cause was not known. Each row is one run on a crowded machine, with the time until writes resumed after a broker was killed.
+
+| Sync, s | Fetch, election and request limits, s | Also | Resumed after, s |
+|---|---|---|---|
+| 0.2 | 1, 2, 2 | The active controller is killed too | Over 60 |
+| 0.2 | 2, 2, 2 | The same | 21 |
+| 0.2 | 5, 2, 2 | The same, and watchers wait for eight syncs | 14 |
+| 0.7 | 6, 5, 5 | | Over 60 |
+| 0.7 | 12, 2, 10 | Watchers wait for eight syncs | Over 60 |
+| 0.7 | 8, 4, 5 | Watchers wait for eight or sixteen | 41, and twice over 60 |
+| 0.7 | 8, 4, 5 | And idle records every 5 s | 32 |
+| 0.2 | 8, 4, 5 | In zones, with idle records every 150 ms | Over 40 |
+| 0.2 | 8, 4, 5 | In zones, with idle records every 5 s | 3 |
 
 ## Test
 
-The script, which is expected to fail.
+The two tests in `disks::fencing` whose names begin with `controllers_`, at 0.2 s.
 
 ## Cost
 
-None, since nothing was changed.
+- Kafka's first election comes 4 to 8 s after a start, and a split vote takes as long to settle. Both took 0.5 to 1 s.
+- An active controller that is cut off from the others steps down after 12 s, where it took 1.5 s.
+- A controller that restarts waits up to 5 s for its turn, where it was 2 s.
+- A zone's failover is slower once its controllers have given up their frequent records, until their `kafka node` is restarted.
