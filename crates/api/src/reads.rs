@@ -202,6 +202,8 @@ pub struct ExportOptions {
     pub format: ExportFormat,
     /// Give every column that the program publishes, as the integer that it computed.
     pub raw: bool,
+    /// Give each flag or clearance a checksum of who set it, when and why, which `tidewater verify` compares.
+    pub notes: bool,
     /// Export the superstep that this pin holds.
     pub pin: Option<String>,
 }

@@ -50,6 +50,11 @@ impl MarkNote {
         stored.split_at(stored.len() - activity_bytes)
     }
 
+    /// A checksum of the whole note.
+    pub fn checksum(&self) -> u64 {
+        crate::hash::checksum(0, &self.pack())
+    }
+
     /// The size of its texts.
     pub fn heap_bytes(&self) -> usize {
         self.token.iter().chain(&self.reason).map(String::len).sum()

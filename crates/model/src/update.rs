@@ -44,7 +44,7 @@ pub enum Change {
 }
 
 /// What an analyst has found a subscriber to be. Each mark replaces the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
     /// Known fraud. This alone makes a vertex.
     Flagged,

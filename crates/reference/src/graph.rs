@@ -98,6 +98,11 @@ impl Graph {
         self.callers.resume_activity(caller, contents);
     }
 
+    /// Takes over the note of a mark as it was there.
+    pub fn resume_note(&mut self, id: VertexId, note: MarkNote) {
+        self.notes.insert(id, note);
+    }
+
     /// Takes note of a handover in the part of the log that was [skipped](Self::skip_to).
     pub fn note_handover(&mut self, source: &Source, position: Position, token: &str, is_completed: bool) {
         self.ids.apply(position, &SourceChange::HandOver { source: source.clone(), token: token.into() });

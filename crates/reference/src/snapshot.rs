@@ -104,6 +104,15 @@ impl Snapshot {
         &self.notes
     }
 
+    /// The mark of each vertex that has one, by ascending id, with the checksum of its note, or 0 without a note.
+    pub fn exported_marks(&self) -> impl Iterator<Item = (VertexId, (Mark, u64))> {
+        self.vertices.iter().enumerate().filter_map(|(vertex, id)| {
+            let mark =
+                self.flagged[vertex].then_some(Mark::Flagged).or(self.cleared[vertex].then_some(Mark::Cleared))?;
+            Some((*id, (mark, self.notes.get(id).map_or(0, MarkNote::checksum))))
+        })
+    }
+
     /// Each caller's activity. A caller whose edges have been expired is no vertex, and may still have one.
     pub fn activities(&self) -> &BTreeMap<VertexId, ActivityContents> {
         &self.activities

@@ -158,10 +158,15 @@ pub async fn skip(
     Ok(Json(control.read(skipped)))
 }
 
+/// Every position that an operator has given up: the records that could not be read, and the writes that the log lost.
 pub fn skipped(state: &ControlState) -> Vec<Skipped> {
     let describe =
         |(position, Omission { reason, may_lose_updates, .. })| Skipped { position, reason, may_lose_updates };
-    state.skipped().clone().into_iter().map(describe).collect()
+    let reason = "the log lost the write that was acknowledged here, and perhaps others around it".into();
+    let loss = Omission { reason, may_lose_updates: true, is_accepted: true };
+    let mut omissions = state.skipped().clone();
+    omissions.extend(state.lost_writes().accepted().map(|write| (write.position, loss.clone())));
+    omissions.into_iter().map(describe).collect()
 }
 
 /// Recompute everything from scratch, and compare

@@ -33,6 +33,9 @@ use crate::security::audit::Action;
 use crate::security::{Caller, Security};
 use crate::stamps::stamped;
 
+/// So many notes of marks take under a megabyte.
+const NOTES_AT_ONCE: usize = 1_024;
+
 /// Export a table
 ///
 /// Rows come in any order, except in the ring list. An export that cannot be finished breaks the connection.
@@ -106,6 +109,9 @@ fn cells(
         Export::Owners => {
             (integers(&["id", "worker"]), flatten(pin.owners(), |cells, (id, rank)| cells.extend([id, rank as u64])))
         }
+        Export::Flags | Export::Cleared if options.notes => {
+            (integers(&["subscriber", "note"]), marks_with_notes(pin, table == Export::Cleared))
+        }
         Export::Flags | Export::Cleared => {
             (integers(&["subscriber"]), flatten(pin.marked(table == Export::Cleared), |cells, id| cells.push(id)))
         }
@@ -118,6 +124,23 @@ fn cells(
             (columns, flatten(ranking, move |cells, row| cells.extend(&row[..width])))
         }
     })
+}
+
+/// A mark that has no note has the checksum 0.
+fn marks_with_notes(pin: &Pin, is_cleared: bool) -> Pages<u64> {
+    let (pages, pin) = (pin.marked(is_cleared), pin.clone());
+    let with_notes = move |page: Vec<u64>| {
+        let pin = pin.clone();
+        async move {
+            let mut cells = Vec::new();
+            for ids in page.chunks(NOTES_AT_ONCE) {
+                let marks = pin.marks(ids).await?.into_iter();
+                cells.extend(marks.flat_map(|(id, _, note)| [id, note.map_or(0, |note| note.checksum())]));
+            }
+            Ok(cells)
+        }
+    };
+    pages.and_then(with_notes).boxed()
 }
 
 fn activities(pin: &Pin, format: ExportFormat) -> (Vec<Column>, Pages<u64>) {

@@ -37,7 +37,7 @@ fn table_named(name: String) -> Result<Export> {
 
 pub async fn run(Arguments { table, out, program, raw, output, connection }: Arguments) -> Result<()> {
     let format = if out.as_deref().is_some_and(is_parquet) { ExportFormat::Parquet } else { ExportFormat::Csv };
-    let options = ExportOptions { program, format, raw, pin: None };
+    let options = ExportOptions { program, format, raw, ..ExportOptions::default() };
     let download = connection.client()?.export(table, &options, Wanted::LATEST).await?;
     let stamp = download.stamp()?;
     if let Some(seconds) = download.time_resolution_s() {

@@ -1,5 +1,6 @@
 //! Logs that go back, or are left behind, under real processes: nothing acknowledged or shown is lost unnoticed.
 
+mod accepted_losses;
 mod stale_logs;
 
 use std::fs;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_model::format::FormatError;
-use tidewater_model::{Activity, Change, Time, VertexId, Window};
+use tidewater_model::{Activity, Change, MarkNote, Time, VertexId, Window};
 use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::store::checkpoint_keys::{Kind, name};
@@ -49,6 +49,8 @@ pub enum Saved<'a> {
     Change(Change),
     /// A caller's activity, which no change can express.
     Activity(VertexId, Activity<'a>),
+    /// The note of a mark.
+    Note(VertexId, MarkNote),
 }
 
 /// Gives `visit` all that makes up its graph, from all the objects that were taken out.
@@ -80,6 +82,9 @@ pub fn contents(
                 visit(Saved::Change(Change::Flag(graph.id(slot))));
             } else if graph.is_cleared(slot) {
                 visit(Saved::Change(Change::Clear(graph.id(slot))));
+            }
+            if let Some(note) = graph.mark_note(slot) {
+                visit(Saved::Note(graph.id(slot), note));
             }
             if let (bytes @ [_, ..], Some(window)) = (graph.activity_bytes(slot), window) {
                 visit(Saved::Activity(graph.id(slot), Activity::new(graph.id(slot), window, bytes)));

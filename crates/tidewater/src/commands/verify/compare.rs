@@ -94,6 +94,7 @@ pub fn compare(graph: &Snapshot, skipped: Vec<Position>, mut observed: Observed)
     let mut differences = vec![
         difference("edges (weight, time)", edges, observed.edges),
         difference("activities", graph.exported_activities(), observed.activities),
+        difference("marks (state, checksum of who set it, when and why)", graph.exported_marks(), observed.marks),
         difference("vertices that workers hold", graph.vertices().iter().map(|&id| (id, ())), held),
         difference("owners that homes have on record", observed.owners.into_iter(), observed.directory),
         (!observed.copies_agree).then(|| "the second copies of the results differ from the first".into()),
@@ -158,7 +159,7 @@ fn difference<K: Ord + Debug + Send, V: Ord + Debug + Send>(
 #[cfg(test)]
 mod tests {
     use tidewater_client::Stamp;
-    use tidewater_model::{Change, Edge};
+    use tidewater_model::{Change, Edge, Mark};
     use tidewater_reference::Graph;
 
     use super::super::observed::Published;
@@ -184,6 +185,7 @@ mod tests {
             stamp: Stamp { superstep: 1, cutoff: 1 },
             edges: graph.edges().iter().map(|edge| ((edge.src, edge.dst), (edge.weight, edge.time))).collect(),
             activities: graph.exported_activities().collect(),
+            marks: graph.exported_marks().collect(),
             directory: owners.clone(),
             owners,
             programs: ["fraud", "cdlp", "pagerank"].map(publish).into(),
@@ -209,7 +211,10 @@ mod tests {
     #[test]
     fn every_kind_of_fault_is_found() {
         type Fault = fn(&mut Observed);
-        let faults: [(Fault, &str); 13] = [
+        let faults: [(Fault, &str); 16] = [
+            (|it| it.marks[0].1.1 = 9, "1 is (Flagged, 9), and should be (Flagged, 0)"),
+            (|it| it.marks[0].1.0 = Mark::Cleared, "1 is (Cleared, 0)"),
+            (|it| it.marks.truncate(1), "when and why): 1 wrong; 5 is missing"),
             (|it| it.activities.push((2, [1; 8])), "activities: 1 wrong; 2 is there once too often"),
             (|it| it.copies_agree = false, "the second copies"),
             (|it| it.edges[0].1.0 += 1, "(1, 2) is (5, 60), and should be (4, 60)"),

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Export, ExportOptions, Pin, ProgramInfo, Stamp};
 use tidewater_compute::Catalog;
-use tidewater_model::{Time, VertexId};
+use tidewater_model::{Mark, Time, VertexId};
 use tidewater_programs::Row;
 
 use crate::one_machine::OneMachine;
@@ -16,6 +16,8 @@ pub struct Observed {
     pub stamp: Stamp,
     pub edges: Vec<((VertexId, VertexId), (u32, Time))>,
     pub activities: Vec<(VertexId, [u64; 8])>,
+    /// Each with the checksum of its note.
+    pub marks: Vec<(VertexId, (Mark, u64))>,
     /// Each vertex and its worker, by the account of the workers that hold them.
     pub owners: Vec<(VertexId, u64)>,
     /// The same, by the record of their homes.
@@ -58,10 +60,15 @@ impl Observed {
             table(pin, Export::Owners, None, 2, owner),
             table(pin, Export::Subscribers, Some(&first.name), first.columns.len() + 2, owner),
         )?;
+        let mut marks = Vec::new();
+        for (export, mark) in [(Export::Flags, Mark::Flagged), (Export::Cleared, Mark::Cleared)] {
+            marks.extend(table(pin, export, None, 2, |row| Some((row[0], (mark, row[1])))).await?);
+        }
         let mut observed = Self {
             stamp: pin.stamp,
             edges,
             activities: table(pin, Export::Activity, None, 9, |row| Some((row[0], padded(&row[1..])))).await?,
+            marks,
             owners,
             directory,
             programs: Vec::new(),
@@ -102,7 +109,8 @@ async fn table<T>(
     width: usize,
     convert: impl Fn(&[u64]) -> Option<T>,
 ) -> Result<Vec<T>> {
-    let options = ExportOptions { program: program.map(Into::into), raw: true, ..ExportOptions::default() };
+    let options =
+        ExportOptions { program: program.map(Into::into), raw: true, notes: true, ..ExportOptions::default() };
     let failed = || format!("cannot download the {} of superstep {}", table.name(), pin.stamp.superstep);
     let download = pin.export(table, &options).await.with_context(failed)?;
     ensure!(download.stamp()? == pin.stamp, "a pinned export came from another superstep");

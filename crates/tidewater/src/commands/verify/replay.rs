@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_client::{Client, Error, Log};
+use itertools::Itertools;
+use tidewater_client::{Client, Error, Log, Wanted};
 use tidewater_model::export::LogEntry;
 use tidewater_model::{Attributed, Inserts, Position, Record, Time};
 use tidewater_protocol::control::{Checkpoint, Held};
@@ -37,8 +38,11 @@ pub async fn replay(client: &Client, held: &Held, cutoff: Position) -> Result<Re
     };
     let after = trusted.unwrap_or(0);
     let (graph, later) = apply(graph, log.context("cannot read the log")?, after).await?;
-    let skipped = held.skipped.range(..=after).map(|(position, _)| *position).chain(later).collect();
-    Ok(Replayed { graph, trusted, skipped })
+    // Only the status has the writes that the log lost, since later records have taken their positions.
+    let status = client.status(Wanted::LATEST).await?.value;
+    let lost = status.skipped.iter().map(|it| it.position).filter(|position| !held.skipped.contains_key(position));
+    let skipped = held.skipped.range(..=after).map(|(position, _)| *position).chain(later).chain(lost);
+    Ok(Replayed { graph, trusted, skipped: skipped.sorted().dedup().collect() })
 }
 
 /// The oldest checkpoint is the one that leaves the least to be taken on trust.
@@ -72,6 +76,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
         portable::contents(&checkpoint, &objects, window, |saved| match saved {
             Saved::Change(change) => graph.change(change),
             Saved::Activity(caller, activity) => graph.note_activity(caller, activity.into()),
+            Saved::Note(id, note) => graph.resume_note(id, note),
         })?;
         Ok(graph)
     })
