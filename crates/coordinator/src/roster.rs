@@ -148,7 +148,11 @@ impl<'a> Roster<'a> {
     }
 
     pub(crate) fn merit(&self, members: &[Member]) -> Merit {
-        let borrowed = members.iter().filter(|member| self.is_borrowed(member, self.pool.replica())).count();
+        let is_on_loan = |member: &&Member| match self.tries_release() {
+            true => self.is_stand_in(member),
+            false => self.is_borrowed(member, self.pool.replica()),
+        };
+        let borrowed = members.iter().filter(is_on_loan).count();
         let machines = if self.target.replicas > 1 { machines(members).len() } else { 0 };
         Merit { workers: members.len(), borrowed: Reverse(borrowed), machines: Reverse(machines) }
     }
@@ -223,7 +227,8 @@ impl<'a> Roster<'a> {
         let lenders = Vec::from_iter((0..self.target.replicas).filter(|&other| self.may_lend(other)));
         stand_ins.retain(|member| {
             let is_offered = self.own_replica(member).is_none_or(|lender| lenders.contains(&lender));
-            at_work.contains(&*member.name) || (is_offered && !occupied.contains(&*member.machine))
+            at_work.contains(&*member.name)
+                || (is_offered && !self.tries_release() && !occupied.contains(&*member.machine))
         });
 
         // A stand-in that a repair has made the leader keeps its place, since it could leave only with a new epoch.
@@ -243,6 +248,13 @@ impl<'a> Roster<'a> {
         // Shorter names first puts worker-9 before worker-10.
         chosen.sort_by_key(|it| (&it.zone, it.machine.len(), &it.machine, it.name.len(), &it.name));
         chosen.into_iter().cloned().collect()
+    }
+
+    /// Whether the replica is on trial with the served programs, so that what is tried is the build of its own workers.
+    /// A stand-in would pass that trial with the old build.
+    fn tries_release(&self) -> bool {
+        let served = self.state.served();
+        served.trial.as_ref().is_some_and(|it| it.replica == self.pool.replica() && it.programs == served.programs)
     }
 
     /// Spares come before borrowed workers, and those that are at work already before the rest.

@@ -1,6 +1,7 @@
 //! Who is in the next epoch, in scenes played on a made-up clock.
 
 mod reloads;
+mod trials;
 mod zones;
 
 use std::collections::BTreeMap;
