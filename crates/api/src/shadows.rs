@@ -84,8 +84,9 @@ pub struct Comparison {
     pub verdict: Option<Verdict>,
 }
 
-/// How well each side's first `score` finds the outcomes. Flagged subscribers are left out, since they are known.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+/// How well the `score` that is on trial finds the outcomes, beside the one that it would replace. Flagged subscribers are
+/// left out, since they are known.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Verdict {
     /// How many of the outcomes are in the graph, and not flagged.
     pub fraud: u64,
@@ -93,13 +94,15 @@ pub struct Verdict {
     pub served: Detection,
     /// By the shadow's.
     pub shadow: Detection,
-    /// The side that finds more, unless chance could explain its lead.
+    /// The side that finds more, unless chance could explain its lead. A ring is one piece of evidence, whatever its size.
     pub better: Option<Side>,
 }
 
 /// How well one score finds fraud.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Detection {
+    /// Whose score it is.
+    pub program: String,
     /// The lowest score that at most one in a thousand of the honest reach.
     pub threshold: u64,
     /// How much of the fraud reaches it.

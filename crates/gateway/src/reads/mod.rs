@@ -6,6 +6,7 @@ pub mod floors;
 pub mod numbers;
 pub mod past;
 pub mod pins;
+pub mod rings;
 pub mod table;
 pub mod verdict;
 pub mod view;

@@ -140,8 +140,9 @@ pub async fn compare(
 
     let limit = subscribers.unwrap_or(COMPARED_BY_DEFAULT);
     let mut differences = Differences::between(&served.layout().schemas, &shadow.layout().schemas);
-    let judge =
-        outcomes.map(|ids| Judge::new(ids.into_iter().collect(), &served.layout().schemas, &shadow.layout().schemas));
+    let [old_specs, new_specs] = [&served, &shadow].map(|pin| &pin.layout().epoch.settings.programs);
+    let is_changed = |name: &str| new_specs.iter().any(|spec| spec.name == name && !old_specs.contains(spec));
+    let judge = outcomes.map(|ids| Judge::new(ids, &served.layout().schemas, &shadow.layout().schemas, is_changed));
     let mut judge =
         judge.map(|it| it.ok_or_else(|| refuse("outcomes judge scores, and one side has none"))).transpose()?;
     let mut pages = served.results();
@@ -157,8 +158,9 @@ pub async fn compare(
     }
     let mut verdict = None;
     if let Some(mut judge) = judge {
-        for ids in judge.outcomes().chunks(LOOKUP_IDS_MAX) {
+        for ids in Vec::from_iter(judge.rings().members()).chunks(LOOKUP_IDS_MAX) {
             let (old, new) = futures::try_join!(served.lookup(ids), shadow.lookup(ids))?;
+            judge.rings().follow_ties(&served, &Vec::from_iter(old.iter().flatten())).await?;
             old.into_iter()
                 .zip(new)
                 .filter_map(|(old, new)| old.zip(new))

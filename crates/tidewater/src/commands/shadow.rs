@@ -174,20 +174,27 @@ fn describe_comparison(comparison: &Comparison) -> String {
             ));
         }
     }
-    parts.extend(verdict.map(describe_verdict));
+    parts.extend(verdict.clone().map(describe_verdict));
     parts.join("\n\n")
 }
 
 fn describe_verdict(Verdict { fraud, served, shadow, better }: Verdict) -> String {
-    let row = |(side, Detection { threshold, found, average_precision }): (&str, Detection)| {
+    let row = |(side, Detection { program, threshold, found, average_precision }): (&str, Detection)| {
         let recall = format!("{:.3}", found as f64 / fraud as f64);
-        [side.into(), threshold.to_string(), HumanCount(found).to_string(), recall, format!("{average_precision:.3}")]
+        [
+            side.into(),
+            program,
+            threshold.to_string(),
+            HumanCount(found).to_string(),
+            recall,
+            format!("{average_precision:.3}"),
+        ]
     };
     let rows = [("served", served), ("shadow", shadow)].map(row);
     format!(
         "Of {} unflagged outcomes, at one false alarm in a thousand:\n{}\n{}",
         HumanCount(fraud),
-        table(["score", "threshold", "found", "recall", "average precision"], rows),
+        table(["score", "program", "threshold", "found", "recall", "average precision"], rows),
         match better {
             Some(Side::Shadow) => "The shadow's score is better.",
             Some(Side::Served) => "The served score is better.",

@@ -77,7 +77,10 @@ async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
 #[tokio::test]
 async fn outcomes_say_whether_the_shadow_or_the_served_score_is_better() {
     let cluster = start(&["--workers", "2", "--replicas", "2", "--programs", "fraud"]).await;
-    apply(&cluster, "calls", &ring_and_victims()).await;
+    // Six rings of twelve.
+    let inside = (0..72).flat_map(|src| (src / 12 * 12..src).map(move |dst| insert(src, dst, 9, 70)));
+    let outside = (100..7_300).map(|stranger| insert(stranger % 72, stranger, 1, 70));
+    apply(&cluster, "calls", &Vec::from_iter(inside.chain(outside))).await;
     run(&cluster, &["shadow", "start", "--programs", "suspicion"]).unwrap();
     let compare = |outcomes: std::ops::Range<u64>| {
         let lines = String::from_iter(outcomes.map(|id| format!("{id}\n")));
@@ -85,9 +88,10 @@ async fn outcomes_say_whether_the_shadow_or_the_served_score_is_better() {
         run(&cluster, &["shadow", "compare", "--outcomes", "outcomes.csv", "--subscribers", "1000"])
     };
     // Without a flag, `fraud` finds nobody.
-    let comparison = compare(0..12).unwrap();
+    assert!(compare(0..12).unwrap().contains("Neither score is better"), "one ring is too little to go by");
+    let comparison = compare(0..72).unwrap();
     assert!(
-        comparison.contains("Of 12 unflagged outcomes") && comparison.contains("The shadow's score is better"),
+        comparison.contains("Of 72 unflagged outcomes") && comparison.contains("The shadow's score is better"),
         "{comparison}"
     );
     assert!(compare(100..200).unwrap().contains("Neither score is better"));
