@@ -54,6 +54,9 @@ pub struct Metadata {
     /// The region in which the cluster read numbers, which is empty if it had none. Older files do not say.
     #[serde(skip)]
     pub region: Option<String>,
+    /// The ids in the graph, whatever their scores, whose digits are also the national number of one of its rows.
+    #[serde(skip)]
+    pub namesakes: Vec<VertexId>,
 }
 
 /// What some snapshots say of one number.
@@ -131,6 +134,7 @@ pub fn encode(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
         ("cutoff", metadata.cutoff.to_string()),
         ("model", metadata.model.clone().unwrap_or_default()),
         ("min_score", metadata.min_score.to_string()),
+        ("namesakes", metadata.namesakes.iter().join(",")),
     ];
     let entries = entries.into_iter().chain(metadata.region.clone().map(|region| ("region", region)));
     let properties = WriterProperties::builder()
@@ -212,6 +216,7 @@ fn metadata_of(reader: &SerializedFileReader<Bytes>) -> Result<Metadata> {
         model: Some(entry("model")?).filter(|digest| !digest.is_empty()),
         min_score: entry("min_score")?.parse()?,
         region: entry("region").ok(),
+        namesakes: entry("namesakes").unwrap_or_default().split_terminator(',').map(str::parse).try_collect()?,
     })
 }
 
@@ -251,6 +256,7 @@ mod tests {
             model: None,
             min_score: 300,
             region: Some("GB".into()),
+            namesakes: vec![7, 9],
         };
         let columns = [column("id", |id| id), column("odd", |id| id % 2), column("same", |id| id)];
         let file = encode(&metadata, &columns).unwrap();

@@ -214,7 +214,7 @@ impl Region {
 }
 
 /// Those of the ids that have a call or a flag in a cluster's graph.
-async fn in_graph(client: &Client, ids: &[VertexId]) -> Result<HashSet<VertexId>> {
+pub async fn in_graph(client: &Client, ids: &[VertexId]) -> Result<HashSet<VertexId>> {
     let mut found = HashSet::new();
     for ids in ids.chunks(LOOKUP_IDS_MAX) {
         let answer = client.neighbourhoods(ids, 0, Wanted::LATEST).await?;

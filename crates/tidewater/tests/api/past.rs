@@ -227,6 +227,20 @@ async fn history_reads_a_number_as_its_cluster_did_and_no_snapshot_replaces_a_fu
 }
 
 #[tokio::test]
+async fn history_does_not_give_an_id_with_a_low_score_the_flag_of_its_national_namesake() {
+    for (region, abroad, home) in [("US", 3_546_538_582, 13_546_538_582), ("RU", 89_161_234_567, 79_161_234_567)] {
+        let cluster = start(&["--workers", "1", "--programs", "fraud", "--region", region]).await;
+        apply(&cluster, "calls", &[insert(1, abroad, 1, 70), Change::Flag(home), Change::Flag(home + 1)]).await;
+        run(&cluster, &["snapshot", "--to", "past"]).unwrap();
+        for (written, meant) in [(abroad, abroad), (abroad + 1, home + 1)] {
+            let found = json_of(&cluster, &format!("history {written} --from past"));
+            assert_eq!(found["id"], meant);
+            assert_eq!(get(&cluster, &format!("/v1/subscribers/{written}/history")).await.json(), found);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_snapshot_neither_replaces_nor_stands_for_another_clusters() {
     let cluster = start(&["--workers", "1", "--programs", "fraud"]).await;
     apply(&cluster, "calls", &[insert(1, 2, 1, 70)]).await;

@@ -60,8 +60,8 @@ pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> R
     })
 }
 
-/// Reads a number as a route does, with the snapshots in the graph's place. They lack those with low scores, so it says
-/// when digits have another reading.
+/// Reads a number as a route does, with the snapshots in the graph's place. They do not know every id, so it says when
+/// digits have another reading.
 async fn subscriber(place: &Place, moments: &[Moment], number: &str, region: Region) -> Result<VertexId> {
     match (region.parse(number), region.as_printed(number)) {
         (Ok(national), Some(id)) if !is_in_any(place, moments, id).await? => {
@@ -83,7 +83,8 @@ async fn history_of(place: &Place, moments: &[Moment], id: VertexId) -> Result<H
 }
 
 async fn is_in_any(place: &Place, moments: &[Moment], id: VertexId) -> Result<bool> {
-    Ok(history_of(place, moments, id).await?.history.iter().any(|entry| entry.row.is_some()))
+    let knows = |entry: &Entry| entry.row.is_some() || entry.metadata.namesakes.contains(&id);
+    Ok(history_of(place, moments, id).await?.history.iter().any(knows))
 }
 
 fn may_be_national(number: &str) -> bool {

@@ -3,16 +3,25 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use itertools::iproduct;
+use rayon::prelude::*;
 use tidewater_client::{Cell, Client, Pin, Wanted};
+use tidewater_model::VertexId;
 use tidewater_past::snapshot::{self, Column, Metadata, Moment};
 use tidewater_programs::ABSENT;
+use tidewater_records::Numbering;
 use tidewater_storage::StoreSpec;
 use tokio::time::MissedTickBehavior;
 
 use super::Place;
 use crate::connection::Connection;
+use crate::fields::in_graph;
 use crate::settings::Written;
 use crate::supervisor::stop_requested;
+
+const COUNTRY_CODE_DIGITS: [usize; 3] = [1, 2, 3];
+/// What may begin a national number that looks like another id. No id begins with 0, and 1 is a country's code too.
+const TRUNK_PREFIXES: [&str; 2] = ["", "8"];
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -71,9 +80,20 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
     let (moment, columns) = outcome?;
 
     let scorer = status.programs.into_iter().find(|program| program.columns.iter().any(|name| name == "score"));
-    let region = Some(client.region().await?.unwrap_or_default());
-    let metadata =
-        Metadata { cluster: status.cluster, cutoff, model: scorer.and_then(|it| it.model), min_score, region };
+    let region = client.region().await?;
+    let namesakes = match &region {
+        Some(name) => in_graph(client, &national_forms(name.parse()?, &columns[0].values)).await?.into_iter().collect(),
+        None => Vec::new(),
+    };
+    let region = Some(region.unwrap_or_default());
+    let metadata = Metadata {
+        cluster: status.cluster,
+        cutoff,
+        model: scorer.and_then(|it| it.model),
+        min_score,
+        region,
+        namesakes,
+    };
     // A cluster that gets no updates stays in one superstep, and a higher score must not replace that superstep's rows.
     if place.contains(&moment.key()).await?
         && let Ok(saved) = place.read(&moment.key(), snapshot::metadata).await
@@ -95,6 +115,18 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
     place.put(&moment.key(), snapshot::encode(&metadata, &columns)?).await?;
     println!("Saved {} subscribers as {}.", columns[0].values.len(), moment.key());
     Ok(())
+}
+
+/// The ids that look just as these subscribers' numbers do without their country's code.
+fn national_forms(numbering: Numbering, ids: &[VertexId]) -> Vec<VertexId> {
+    let forms = |&id: &VertexId| {
+        let digits = id.to_string();
+        iproduct!(COUNTRY_CODE_DIGITS, TRUNK_PREFIXES).filter_map(move |(code_digits, prefix)| {
+            let reading = numbering.read(format!("{prefix}{}", digits.get(code_digits..)?).as_bytes(), None);
+            reading.as_printed.filter(|_| reading.by_rule == Ok(id))
+        })
+    };
+    ids.par_iter().flat_map_iter(forms).collect()
 }
 
 async fn read(pin: &Pin, min_score: u64) -> Result<(Moment, Vec<Column>)> {
