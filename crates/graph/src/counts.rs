@@ -5,7 +5,7 @@ use tidewater_model::{Mark, Rank, VertexId};
 
 use crate::activities::StoredActivity;
 use crate::clock::TimedWeight;
-use crate::{EdgePair, Graph, Neighbour, Slot};
+use crate::{EdgePair, Graph, Neighbour, Slot, ensure_parity};
 
 /// What a partition holds. The checksums are wrapping sums, so they can be added over workers and taken apart again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +33,8 @@ pub struct Counts {
     /// Sums over what only one worker keeps: the marks, and when calls were made.
     checksum_marks: u64,
     checksum_times: u64,
+    /// The vertices, owned slots and ends of edges, counted once more. It shows if one of those counts changes in memory.
+    total: u64,
 }
 
 /// Whether something is being added to the counts or taken from them, as a factor modulo 2^64.
@@ -53,6 +55,13 @@ impl Counts {
     /// The sum of the owned vertices' loads.
     pub fn load(&self) -> u64 {
         self.vertices + self.edges_out + self.edges_in
+    }
+
+    /// The same. Panics if a count has changed in memory.
+    pub(crate) fn checked(self) -> Self {
+        let counts = [self.vertices, self.owned_slots, self.edges_out, self.edges_in];
+        ensure_parity(counts.into_iter().fold(0, u64::wrapping_add) == self.total);
+        self
     }
 
     /// A checksum of all the edges, times, marks and activities. It is kept up as they are written, so one that is taken
@@ -87,7 +96,7 @@ impl Counts {
         for slot in graph.prefetching(&owned, |slot| graph.index().prefetch_id(slot)) {
             let before = counts.sum();
             counts.count_owned(Sign::ADD, graph.id(slot), graph.rank());
-            counts.vertices += u64::from(graph.exists(slot));
+            counts.count_vertices(Sign::ADD, graph.exists(slot).into());
             counts.count_contents(graph, slot);
             note(slot, before, counts.sum());
         }
@@ -105,8 +114,15 @@ impl Counts {
         });
     }
 
+    #[inline]
+    pub(crate) fn count_vertices(&mut self, sign: Sign, vertices: u64) {
+        sign.apply(&mut self.vertices, vertices);
+        sign.apply(&mut self.total, vertices);
+    }
+
     pub(crate) fn count_owned(&mut self, sign: Sign, id: VertexId, rank: Rank) {
         sign.apply(&mut self.owned_slots, 1);
+        sign.apply(&mut self.total, 1);
         sign.apply(&mut self.checksum_owners, owner_checksum(id, rank));
     }
 
@@ -147,6 +163,7 @@ impl Counts {
         let weights = edges.weights();
         if weights.made > 0 {
             sign.apply(&mut self.edges_out, 1);
+            sign.apply(&mut self.total, 1);
             sign.apply(&mut self.edges_cut, is_cut.into());
             let checksum = edge_checksum(id, other, weights.made);
             sign.apply(&mut self.checksum_out, checksum);
@@ -154,6 +171,7 @@ impl Counts {
         }
         if weights.received > 0 {
             sign.apply(&mut self.edges_in, 1);
+            sign.apply(&mut self.total, 1);
             sign.apply(&mut self.checksum_in, edge_checksum(other, id, weights.received));
         }
     }
@@ -186,4 +204,23 @@ pub fn activity_checksum(id: VertexId, bytes: &[u8]) -> u64 {
 /// A vertex's share of the checksum of who owns what.
 pub fn owner_checksum(id: VertexId, owner: Rank) -> u64 {
     mix_all([id, owner as u64])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::parity::tests::{flip, is_noticed};
+
+    #[test]
+    fn a_count_of_which_a_bit_has_changed_is_not_reported() {
+        let mut sound = Counts::default();
+        sound.count_vertices(Sign::ADD, 5);
+        assert_eq!(sound.checked().vertices, 5);
+        for bit in 0..4 * 64 {
+            let mut counts = [5, 0, 0, 0];
+            flip(&mut counts, bit);
+            let [vertices, owned_slots, edges_out, edges_in] = counts;
+            assert!(is_noticed(|| Counts { vertices, owned_slots, edges_out, edges_in, ..sound }.checked()), "{bit}");
+        }
+    }
 }

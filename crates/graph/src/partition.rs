@@ -131,7 +131,7 @@ impl Partition {
 
     /// The running totals.
     pub fn counts(&self) -> Counts {
-        self.counts
+        self.counts.checked()
     }
 
     /// What has happened since the last [`Partition::commit`].
@@ -184,8 +184,8 @@ impl Partition {
     pub fn regard_all_as_created(&mut self) {
         self.undo.log.give_up(CannotUndo::FullRun);
         let Self { graph, changes, counts, .. } = self;
-        counts.vertices +=
-            graph.owned().filter(|&slot| !graph.exists(slot) && !changes.touched.contains(slot)).count() as u64;
+        let absent = graph.owned().filter(|&slot| !graph.exists(slot) && !changes.touched.contains(slot));
+        counts.count_vertices(Sign::ADD, absent.count() as u64);
         changes.regard_as_created(graph);
         graph.forget_common();
     }
@@ -302,7 +302,7 @@ impl Partition {
         let vanished = Vec::from_iter(touched.extract_if(.., |slot| self.has_vanished(*slot)));
         self.changes.clear();
         for slot in vanished {
-            self.counts.vertices -= 1;
+            self.counts.count_vertices(Sign::REMOVE, 1);
             if !self.is_remembered(slot) {
                 self.disown_empty(slot);
             }
@@ -434,7 +434,7 @@ impl Partition {
 
     /// The slot counts as a vertex until the commit, and after that if it exists.
     fn create(&mut self, slot: Slot) {
-        self.counts.vertices += 1;
+        self.counts.count_vertices(Sign::ADD, 1);
         self.changes.maybe_vanished.insert(slot);
         self.changes.created.insert(slot);
         self.changes.touched.insert(slot);

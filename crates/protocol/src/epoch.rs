@@ -166,7 +166,7 @@ impl Epoch {
     #[inline]
     pub fn homes(&self) -> Homes {
         let table = self.term.buckets.clone();
-        Homes { key: self.home_key, rank_count: self.rank_count(), worker_count: self.members.len(), table }
+        Homes::new(self.home_key, self.rank_count(), self.members.len(), table)
     }
 
     /// Who holds one bucket in this term.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewater_graph::ensure_parity;
 use tidewater_model::hash::mix;
 use tidewater_model::{Rank, VertexId};
 
@@ -24,15 +25,21 @@ pub const RANKING_BUCKET: Bucket = BUCKETS - 1;
 /// The homes of one term. A clone is cheap.
 #[derive(Clone, Debug)]
 pub struct Homes {
-    pub(crate) key: u64,
-    pub(crate) rank_count: usize,
-    pub(crate) worker_count: usize,
-    pub(crate) table: Option<BucketTable>,
+    key: u64,
+    rank_count: usize,
+    /// The exclusive or of those two. If either changed in memory, vertices would be looked for in the wrong homes.
+    parity: u64,
+    worker_count: usize,
+    table: Option<BucketTable>,
 }
 
 impl Homes {
     /// Those of a cluster with one worker.
-    pub const SINGLE: Self = Self { key: 0, rank_count: 1, worker_count: 1, table: None };
+    pub const SINGLE: Self = Self::new(0, 1, 1, None);
+
+    pub(crate) const fn new(key: u64, rank_count: usize, worker_count: usize, table: Option<BucketTable>) -> Self {
+        Self { key, rank_count, parity: key ^ rank_count as u64, worker_count, table }
+    }
 
     /// Every rank is below this, and some may be vacant.
     #[inline]
@@ -48,6 +55,7 @@ impl Homes {
     /// The bucket that a vertex is in, for as long as the cluster lives.
     #[inline]
     pub fn bucket(&self, id: VertexId) -> Bucket {
+        ensure_parity(self.key ^ self.rank_count as u64 == self.parity);
         (mix(id ^ self.key) >> (u64::BITS - BUCKETS.ilog2())) as Bucket
     }
 
@@ -178,5 +186,16 @@ impl TryFrom<Vec<BucketRun>> for BucketTable {
 impl fmt::Debug for BucketTable {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.runs().fmt(out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic = "has changed in memory"]
+    fn a_key_of_which_a_bit_has_changed_names_no_home() {
+        Homes { key: 5, ..Homes::new(7, 3, 3, None) }.of(1);
     }
 }

@@ -152,7 +152,7 @@ impl Partition {
         self.counts.count_mark(sign, id, self.graph.mark(slot));
         self.counts.count_activity(sign, id, self.graph.activities().get(slot));
         let exists = !neighbours.is_empty() || self.is_flagged(slot);
-        sign.apply(&mut self.counts.vertices, exists.into());
+        self.counts.count_vertices(sign, exists.into());
         for neighbour in neighbours {
             let (is_local, weights) = (self.owns(neighbour.other), neighbour.edges.weights());
             self.counts.count_edges(sign, id, self.graph.id(neighbour.other), neighbour.edges, !is_local);

@@ -9,6 +9,7 @@ use tidewater_model::hash::mix_all;
 use super::{Partition, VertexRef};
 use crate::activities::ActivityPatch;
 use crate::clock::Clock;
+use crate::counts::Sign;
 use crate::{CannotUndo, Counts, EdgePair, Journal, MigratedVertex, Place, Slot, SlotSet, UndoLog, UndoStep};
 
 /// What one change replaced.
@@ -100,7 +101,8 @@ impl Partition {
                 self.graph.set_clock(self.undo.clock);
                 self.arrived_load = self.undo.arrived_load;
                 // Only a commit keeps this count exact. The others follow each edit, and so they check the records.
-                self.counts.vertices = self.undo.counts.vertices;
+                self.counts.count_vertices(Sign::REMOVE, self.counts.vertices);
+                self.counts.count_vertices(Sign::ADD, self.undo.counts.vertices);
                 (self.counts == self.undo.counts).then_some(()).ok_or(CannotUndo::Mismatch)
             }
         }

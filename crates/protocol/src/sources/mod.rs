@@ -8,6 +8,7 @@ mod imports;
 mod losses;
 mod name;
 mod owner_history;
+mod sealed;
 mod seen;
 mod skipped_marks;
 #[cfg(test)]
