@@ -54,7 +54,10 @@ fn version_3_with_caps() -> String {
 }
 
 /// A society with hubs of every kind: ring members and strangers, who call and are called, and who know each other.
-fn society_with_hubs(seed: u64) -> Vec<Change> {
+///
+/// With `calls_back`, everyone with 65 to 255 contacts is called by all of them, so that both versions take the same
+/// subscribers for busy.
+fn society_with_hubs(seed: u64, calls_back: bool) -> Vec<Change> {
     let Society { mut edges, flags, rings, .. } = Society::new(3_000, seed, None).expect("the size is allowed");
     let people = Vec::from_iter(BTreeSet::from_iter(edges.iter().map(|edge| edge.src)));
     let hubs = Vec::from_iter(rings.iter().flatten().take(4).copied().chain(0..5));
@@ -67,12 +70,13 @@ fn society_with_hubs(seed: u64) -> Vec<Change> {
             edges.push(Edge { src, dst, weight: weight as u32, time: 0 });
         }
     }
-    // Everyone with 65 to 255 contacts is called by all of them, so that both versions take the same subscribers for busy.
     let mut contacts = BTreeMap::<u64, BTreeSet<u64>>::new();
     for (own, other) in edges.iter().flat_map(|edge| [(edge.src, edge.dst), (edge.dst, edge.src)]) {
         contacts.entry(own).or_default().insert(other);
     }
-    for (dst, callers) in contacts.into_iter().filter(|(_, contacts)| (65..=255).contains(&contacts.len())) {
+    for (dst, callers) in
+        contacts.into_iter().filter(|(_, contacts)| calls_back && (65..=255).contains(&contacts.len()))
+    {
         edges.extend(callers.into_iter().map(|src| Edge { src, dst, weight: 1, time: 0 }));
     }
     let marks = flags.into_iter().chain([0]).map(Change::Flag).chain([Change::Clear(1)]);
@@ -80,9 +84,9 @@ fn society_with_hubs(seed: u64) -> Vec<Change> {
 }
 
 #[test]
-fn the_program_training_and_the_reference_agree_on_hubs_and_versions_differ_only_by_hubs_and_caps() {
-    for seed in 0..3 {
-        let changes = society_with_hubs(seed);
+fn the_program_training_and_the_reference_agree_on_hubs_and_versions_differ_only_by_hubs_caps_and_who_is_busy() {
+    for (seed, calls_back) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let changes = society_with_hubs(seed, calls_back);
         let mut graph = Graph::new(None);
         changes.iter().for_each(|&change| graph.change(change));
         let (graph, plain_graph) = (graph.snapshot(), plain::Graph::of(changes));
@@ -100,8 +104,9 @@ fn the_program_training_and_the_reference_agree_on_hubs_and_versions_differ_only
         });
         let changed = old.rows.values().zip(new.rows.values()).filter(|(old, new)| old[..5] != new[..5]);
         let changed = Vec::from_iter(changed.map(|(&[.., unscored], _)| unscored));
-        assert!(changed.len() >= 2 && changed.iter().all(|&unscored| unscored == 1), "seed {seed}: {changed:?}");
-        assert_eq!(old.ranking, new.ranking);
+        let are_all_hubs = changed.iter().all(|&unscored| unscored == 1);
+        assert!(changed.len() >= 2 && are_all_hubs == calls_back, "seed {seed}: {changed:?}");
+        assert!(!calls_back || old.ranking == new.ranking, "seed {seed}");
     }
 }
 
