@@ -78,7 +78,10 @@ impl Crossings {
 
 pub async fn run(Arguments { alerts_a_day, from, output, connection }: Arguments) -> Result<()> {
     let (crossings, basis) = match from {
-        Some(place) => (measure(&Place::open(place)?).await?, "That was counted between snapshots over"),
+        Some(place) => (
+            measure(&Place::open(place)?).await?,
+            "Those that ended before the next snapshot come on top. That was counted between snapshots over",
+        ),
         None => (estimate(&connection.client()?).await?, "That is an estimate, which takes each alert to last"),
     };
     output.print(&crossings.choose(alerts_a_day), |Choice { threshold, alerts_a_day, days }| {
