@@ -27,6 +27,6 @@ These were seen once or twice while over 300 threads waited for 32 cores, and pa
 - `brokers_and_a_controller_come_back_with_empty_or_old_disks` did not get 1,500 writes in 180 s. Kafka had leaders and four copies in sync.
 - `a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_until_it_has_them_again` got a 429, probably since the sound replica's probes were late. It now prints the refusal.
 - Two tests in `pressure.rs` had their frozen workers killed by `up` before they had logged their chunks.
-- The script of [the trim into a partial checkpoint](bugs/log-is-trimmed-into-a-partial-checkpoint.md) showed its loss in two runs of ten. Its set-up then outlasts `trim_after`, so the trim may have come before the parts were deleted.
+- The script of [the trim into a partial checkpoint](bugs/log-is-trimmed-into-a-partial-checkpoint.md) showed its loss in two runs of ten. Its set-up then outlasts `trim_after`, so the log is rightly trimmed before the script deletes the only copy. A copy that waited 50 s longer showed just that, and six that found the log whole at the deletion lost nothing.
 - `without_the_control_log_every_read_needs_a_floor_and_0_will_do` got another error than the expected refusal, and did not print it. It now asks again, and still fails if any read is answered.
-- `feeds_of_alerts_count_while_they_wait_and_while_they_are_unread` never saw its 429. Its probe can take one of the sixteen places while the waiting feeds arrive, so it now waits for those first. Nobody else has checked these two changes.
+- `feeds_of_alerts_count_while_they_wait_and_while_they_are_unread` never saw its 429. Its probe can take one of the sixteen places while the waiting feeds arrive, so it now waits for those first. An independent tester (a model) read both changes. It found the second as strict, and the first slightly weaker, since that passed over any other error. It now passes over only a client that has given up.

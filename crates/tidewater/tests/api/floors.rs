@@ -78,9 +78,9 @@ async fn without_the_control_log_every_read_needs_a_floor_and_0_will_do() {
             async { client.lookup(&[1], Wanted::LATEST).await.err() },
             async { client.status(Wanted::LATEST).await.err() },
         );
-        let refusals = <[_; 3]>::from(refusals).map(|refusal| refusal.expect("it was answered").to_string());
-        println!("{refusals:?}");
-        refusals.iter().all(|refusal| refusal.contains("brought no min_superstep"))
+        let refusals = <[_; 3]>::from(refusals).map(|refusal| refusal.expect("it was answered"));
+        let heard = refusals.iter().filter(|it| !matches!(it, tidewater_client::Error::Unreachable { .. }));
+        heard.inspect(|it| assert!(it.to_string().contains("brought no min_superstep"), "{it}")).count() == 3
     };
     eventually("each read is told that it needs a floor", are_all_told_why).await;
     std::thread::scope(|threads| {

@@ -23,9 +23,12 @@ fn call(source: &str, src: u64) -> Record {
 
 pub async fn await_halt(cluster: &Cluster, position: Position) {
     let (began, words) = (Instant::now(), format!("position {position} of the update log cannot be read"));
-    while !get(cluster, "/readyz").await.text().contains(&words) {
-        assert!(began.elapsed() < PATIENCE, "it does not halt");
-        tokio::time::sleep(Duration::from_millis(50)).await;
+    // A command may ask either gateway.
+    for url in cluster.gateways() {
+        while !reqwest::get(format!("{url}/readyz")).await.unwrap().text().await.unwrap().contains(&words) {
+            assert!(began.elapsed() < PATIENCE, "it does not halt");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 }
 
