@@ -89,17 +89,19 @@ impl<T> Stamped<T> {
     }
 }
 
-/// What the fraud program says of one subscriber.
+/// What a program that gives scores says of one subscriber. Any other has its own columns after `id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Subscriber {
     /// The subscriber's number.
     pub id: u64,
     /// The label of its community.
+    #[schema(required = false)]
     pub community: u64,
     /// How close it is to known fraud, from 0 to 1000. Only `fraud` gives it.
     #[serde(default)]
     pub risk: u64,
     /// Its risk plus its share of its ring's score, from 0 to 1000.
+    #[schema(required = false)]
     pub score: u64,
     /// False for a hub under a model that does not score hubs. Its `score` is then 0, and says nothing.
     #[serde(default = "crate::yes", skip_serializing_if = "Clone::clone")]

@@ -139,3 +139,15 @@ async fn a_client_refuses_an_answer_from_before_one_that_it_has_had() {
         assert_eq!((answer.cutoff, answer.value.is_some()), (20, id == 1));
     }
 }
+
+#[tokio::test]
+async fn the_description_requires_no_field_that_some_programs_read_lacks() {
+    let cluster = start(&["--workers=1", "--programs=degrees"]).await;
+    apply(&cluster, "a", &[insert(1, 2, 1, 0)]).await;
+    let (read, document) =
+        (get(&cluster, "/v1/subscribers/1").await.json(), get(&cluster, "/openapi.json").await.json());
+    let parts = document["components"]["schemas"]["Stamped_Subscriber"]["allOf"].as_array().unwrap();
+    for field in parts.iter().flat_map(|part| part["required"].as_array().unwrap()) {
+        assert!(read.get(field.as_str().unwrap()).is_some(), "{read} lacks {field}");
+    }
+}
