@@ -68,11 +68,12 @@ fn as_written(tree: &ast::Expr) -> Option<(String, bool)> {
 /// Refuses a date, a phone number or an IMEI without its quotes, which would be worked out as arithmetic.
 pub(crate) fn refuse_grouped_digits(tokens: &[TokenWithSpan]) -> Result<()> {
     for unspaced in tokens.chunk_by(|one, next| one.span.end == next.span.start) {
-        for run in unspaced.array_windows::<5>() {
+        for (at, run) in unspaced.array_windows::<5>().enumerate() {
+            let is_divisor = at > 0 && unspaced[at - 1].token == Token::Div;
             if let [Token::Number(first, _), sign, Token::Number(second, _), next_sign, Token::Number(third, _)] =
                 run.each_ref().map(|it| &it.token)
                 && sign == next_sign
-                && (*sign == Token::Minus || (*sign == Token::Div && is_date([first, second, third])))
+                && (*sign == Token::Minus || (*sign == Token::Div && !is_divisor && is_date([first, second, third])))
             {
                 return invalid(format!(
                     "{first}{sign}{second}{sign}{third} would be arithmetic, for which put spaces around {sign}. Write a time \

@@ -6,6 +6,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod alert_searches;
 pub mod checkpoint;
 mod checks;
 mod chunks;

@@ -2,6 +2,15 @@
 
 use std::time::Duration;
 
+pub(crate) mod alert_searches {
+    use super::Duration;
+
+    /// By now the gateway has given up a search, and asked again.
+    pub(crate) const SEARCH_LIMIT: Duration = Duration::from_secs(5);
+    /// Enough for a rule of twenty terms over all that a history holds.
+    pub(crate) const SHORT_TURNS_MAX: usize = 8;
+}
+
 pub(crate) mod checkpoint_fallback {
     use super::Duration;
 
@@ -214,8 +223,6 @@ pub(crate) mod scrubber {
 pub(crate) mod service {
     use super::Duration;
 
-    /// By now the gateway has given up a search for alerts, and asked again.
-    pub(crate) const SEARCH_LIMIT: Duration = Duration::from_secs(10);
     /// How long a watch is held before the reader is told that there is nothing new.
     pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(500);
     /// A longer ranking is too much work for the network's thread, which supersteps need.

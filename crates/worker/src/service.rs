@@ -5,7 +5,6 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use tidewater_cluster::log::is_free_of;
 use tidewater_compute::publish::Scanner;
 use tidewater_host::{Semaphore, SemaphorePermit, Service, StoreError};
@@ -15,8 +14,9 @@ use tidewater_protocol::results::{News, PinnedQuery, Proof};
 use tidewater_protocol::rpc::serve;
 
 use crate::WorkerState;
+use crate::alert_searches::AlertSearches;
 use crate::checks::call_back;
-use crate::limits::service::{INLINE_RANKING_MAX, SEARCH_LIMIT, WATCH_HOLD};
+use crate::limits::service::{INLINE_RANKING_MAX, WATCH_HOLD};
 use crate::scans::ScanScheduler;
 
 pub(crate) struct WorkerService {
@@ -24,7 +24,7 @@ pub(crate) struct WorkerService {
     /// Readers' long questions take one background thread between them, and feeds of alerts another. So neither waits
     /// for the other, and checkpoints wait for neither.
     scans: Semaphore,
-    alert_searches: Semaphore,
+    alert_searches: AlertSearches,
     queries: ScanScheduler,
 }
 
@@ -48,7 +48,7 @@ impl WorkerService {
         Self {
             worker: Arc::clone(worker),
             scans: Semaphore::new(1),
-            alert_searches: Semaphore::new(1),
+            alert_searches: AlertSearches::new(),
             queries: ScanScheduler::new(&worker.host.runtime, worker.config.memory_limit),
         }
     }
@@ -112,8 +112,7 @@ impl WorkerService {
             ToWorker::Crossings { proof, trigger, after, reply } => {
                 let history = versions.at_least(proof).map(|published| published.table.history().clone());
                 let search = async move { history?.crossings(&trigger, after, proof.superstep).await };
-                let found = host.runtime.within(SEARCH_LIMIT, self.in_turns(search.boxed())).await;
-                reply.with(found.flatten())
+                reply.with(self.alert_searches.run(&host.runtime, search.boxed()).await.flatten())
             }
             ToWorker::Judge { position, intent, budgets, reply } => {
                 let verdict = leader_requests.consult(position, |sources| sources.judge(&intent, budgets));
@@ -180,21 +179,6 @@ impl WorkerService {
             work()
         };
         self.worker.host.runtime.offload(work).await
-    }
-
-    /// Polls a search in the background, each time after all the others that wait, so that a long one holds up none.
-    async fn in_turns<T: Send + 'static>(&self, mut search: BoxFuture<'static, T>) -> T {
-        loop {
-            let permit = self.alert_searches.acquire().await;
-            let turn = move || {
-                let _permit = permit;
-                search.as_mut().now_or_never().ok_or(search)
-            };
-            match self.worker.host.runtime.offload(turn).await {
-                Ok(found) => return found,
-                Err(rest) => search = rest,
-            }
-        }
     }
 
     async fn watch(&self, after: Superstep, proof: Option<Proof>) -> Option<News> {

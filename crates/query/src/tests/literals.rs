@@ -64,3 +64,8 @@ fn what_would_be_worked_out_as_something_else_is_refused() {
     let sound = "SELECT 86400/60/60, 9 - 2 - 3, 86400-3600, (src > 1) = 1, src > 1 = true FROM edges";
     assert_eq!(run(&plan(sound, &catalog()).unwrap(), &[2]), [24, 4, 82_800, 1, 1]);
 }
+
+#[test]
+fn a_row_of_divisors_is_no_date() {
+    plan("SELECT score/2/5/10/1 FROM subscribers", &catalog()).unwrap();
+}
