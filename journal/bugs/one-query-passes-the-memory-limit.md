@@ -11,3 +11,5 @@
 **Test.** `groups_by_a_number_are_not_counted_and_no_query_takes_a_worker_past_its_limit`, which on the old build lost its pin.
 
 **Cost.** One uncontended lock for each batch of a scan.
+
+**The first fix fell short.** An independent tester (a model) found that a query which fits alone got 422 when four ran at once. A page that gives up now frees its memory, waits until it is the only large one, and starts again. It fails only if it passes the budget by itself.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tidewater_compute::publish::{Pinned, Pins, Scanner};
-use tidewater_host::{Runtime, Semaphore};
+use tidewater_host::{Runtime, Semaphore, SemaphorePermit};
 use tidewater_protocol::memory::{ASSUMED_LIMIT_BYTES, QUERIES_PERCENT};
 use tidewater_protocol::results::PinId;
 
@@ -23,6 +23,8 @@ pub(crate) struct ScanScheduler {
     /// Held by the scans that may keep their pages from one turn to the next.
     open_pages: Semaphore,
     budget: Arc<Mutex<Budget>>,
+    /// Held by the one page that may be as large as the budget, whatever the others hold.
+    large_page: Semaphore,
 }
 
 /// The memory of all scans' pages.
@@ -36,19 +38,21 @@ struct Budget {
 struct Charge {
     budget: Arc<Mutex<Budget>>,
     bytes: usize,
+    large_page: Option<SemaphorePermit>,
 }
 
 impl Charge {
     fn new(budget: &Arc<Mutex<Budget>>) -> Self {
         budget.lock().pages += 1;
-        Self { budget: Arc::clone(budget), bytes: 0 }
+        Self { budget: Arc::clone(budget), bytes: 0, large_page: None }
     }
 
     /// Whether the page may go on at this size. When the budget is spent, only those with over an even share must end.
     fn grow_to(&mut self, bytes: usize) -> bool {
         let mut budget = self.budget.lock();
         budget.bytes = budget.bytes - std::mem::replace(&mut self.bytes, bytes) + bytes;
-        budget.bytes <= budget.bytes_max || bytes * budget.pages <= budget.bytes_max
+        let shares = if self.large_page.is_some() { 1 } else { budget.pages };
+        budget.bytes <= budget.bytes_max || bytes * shares <= budget.bytes_max
     }
 }
 
@@ -60,7 +64,7 @@ impl Drop for Charge {
     }
 }
 
-/// Reads one batch, and returns whether the page goes on. One that is too large ends early, or fails if it cannot.
+/// Reads one batch, and returns whether the page goes on. One that is too large ends early, or gives up if it cannot.
 fn step(scanner: &mut Scanner, pinned: &Pinned, charge: &mut Charge) -> bool {
     let has_more = scanner.step(pinned);
     let has_room = charge.grow_to(scanner.heap_bytes());
@@ -79,6 +83,7 @@ impl ScanScheduler {
             turns: Semaphore::new(1),
             open_pages: Semaphore::new(OPEN_PAGES_MAX),
             budget,
+            large_page: Semaphore::new(1),
         }
     }
 
@@ -114,7 +119,12 @@ impl ScanScheduler {
             };
             let has_more;
             (scanner, charge, has_more) = self.runtime.offload(work).await;
-            if !has_more || (self.runtime.now() >= deadline && scanner.can_end_page()) {
+            if scanner.lacks_memory() && charge.large_page.is_none() {
+                // It may have lacked only what the others hold.
+                scanner = scanner.restart();
+                charge.grow_to(0);
+                charge.large_page = Some(self.large_page.acquire().await);
+            } else if !has_more || (self.runtime.now() >= deadline && scanner.can_end_page()) {
                 return Some(scanner);
             }
         }

@@ -28,6 +28,10 @@ async fn groups_by_a_number_are_not_counted_and_no_query_takes_a_worker_past_its
         wide.iter().for_each(|reply| reply.assert_refused(422, "lacks the memory"));
         assert_eq!(plain, json!([[1, CALLEES_EACH], [2, CALLEES_EACH]]));
     }
+    let fits_alone = "SELECT src, count(*), sum(weight), max(weight) FROM edges GROUP BY src, dst LIMIT 1";
+    for answer in futures::future::join_all([(); 4].map(|()| rows(&cluster, fits_alone))).await {
+        assert_eq!(answer, json!([[1, 1, 1, 1]]));
+    }
     assert!(mebibytes(&cluster.node("worker-0"), "VmHWM") <= 256);
     assert_eq!(cluster.client().status(Wanted::LATEST).await.unwrap().value.epoch, before);
 

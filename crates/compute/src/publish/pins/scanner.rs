@@ -27,6 +27,8 @@ pub struct Scanner {
     /// Whether each group has the rows of only one vertex, and so can be finished here.
     has_local_groups: bool,
     execution: Execution,
+    /// Where the page starts.
+    first: Cursor,
     /// Where the next step starts, if there are more rows.
     next: Result<Option<Cursor>, OverBudget>,
 }
@@ -41,6 +43,7 @@ impl Scanner {
             vertex_filter: scan.pipeline.filter.iter().filter(reads_only_vertex).cloned().collect(),
             has_local_groups: scan.pipeline.groups_by(vertex_column),
             execution: Execution::new(&scan.pipeline),
+            first: cursor,
             next: Ok(Some(cursor)),
             scan,
         }
@@ -78,6 +81,16 @@ impl Scanner {
     /// Has the page, and so its query, fail for lack of memory.
     pub fn give_up(&mut self) {
         self.next = Err(OverBudget::Memory);
+    }
+
+    /// Whether it has given up.
+    pub fn lacks_memory(&self) -> bool {
+        matches!(self.next, Err(OverBudget::Memory))
+    }
+
+    /// Frees the page, and begins it again.
+    pub fn restart(self) -> Self {
+        Self::new(self.scan, self.first)
     }
 
     /// What has been made of the rows so far.
