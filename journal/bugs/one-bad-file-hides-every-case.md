@@ -9,3 +9,5 @@
 **Fix.** Both list the rest and name the bad files, as does the console. The command still exits with 1.
 
 **Test.** `neither_a_note_nor_a_damaged_file_hides_another_case`. On the old build it fails before it reaches this part, which the tester's script showed.
+
+**The first fix fell short.** An independent tester (a model) found that a file without leave to read it still hid the rest, since that passed for an outage. Any failure of one file is now listed apart. Only the tester's script shows that, since the tests may run as root.

@@ -53,8 +53,7 @@ impl Past {
             if !self.summaries.lock().contains_key(&id) {
                 match self.case(&id).await {
                     Ok(case) => _ = self.summaries.lock().insert(id.clone(), case.summary()),
-                    Err(refusal) if refusal.status.is_client_error() => unreadable.push(refusal.detail),
-                    Err(refusal) => return Err(refusal),
+                    Err(refusal) => unreadable.push(format!("case {id}: {}", refusal.detail)),
                 }
             }
             cases.extend(self.summaries.lock().get(&id).cloned());

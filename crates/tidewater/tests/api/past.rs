@@ -161,6 +161,8 @@ async fn neither_a_note_nor_a_damaged_file_hides_another_case() {
     assert!(serde_json::from_str::<Vec<Value>>(&json).unwrap().iter().any(|case| case["note"] == NOTE));
 
     std::fs::write(cluster.dir().join(format!("past/cases/{damaged}.json")), "{").unwrap();
+    let error = run(&cluster, &["case", "list", "--in", NOTE]).unwrap_err();
+    assert!(error.contains(r"a\u001b[1A"), "{error:?}");
     let listed = get(&cluster, "/v1/cases").await.json();
     assert_eq!(listed["cases"][0]["case"], noted);
     assert!(listed["unreadable"][0].as_str().unwrap().contains(&damaged));

@@ -126,9 +126,9 @@ fn describe(Shown { superstep, standing }: &Shown) -> String {
 async fn list(place: &Place, output: Output) -> Result<()> {
     let (mut cases, mut unreadable) = (Vec::new(), Vec::new());
     for id in CaseId::among(&place.list(case::FOLDER).await?) {
-        match place.read(&id.key(), |file| Ok(Case::decode(file))).await? {
+        match place.read(&id.key(), Case::decode).await {
             Ok(case) => cases.push(case.summary()),
-            Err(error) => unreadable.push(format!("cannot read {}: {error}", id.key())),
+            Err(error) => unreadable.push(format!("{error:#}")),
         }
     }
     cases.sort_by_key(|case| (case.superstep, case.case.clone()));
