@@ -129,15 +129,19 @@ async fn old_snapshots_may_be_deleted_but_the_last_copy_of_a_lost_place_or_of_a_
 #[tokio::test]
 async fn of_an_earlier_releases_backup_and_a_numbered_one_in_one_place_the_later_counts() {
     let cluster = start(&OPTIONS).await;
-    for (day, number) in [("monday", 1), ("tuesday", 2)] {
-        apply(&cluster, day, &[insert(number, 21, 1, 70)]).await;
-        run(&cluster, &["backup", "--out", day]).unwrap();
-    }
-    let (expected, place) = (edges(&cluster).await, cluster.dir().join("backup"));
-    for (released, numbered) in [("monday", "tuesday/."), ("tuesday", "monday/.")] {
-        copy(&cluster.dir().join(released), &place);
-        fs::rename(&files(&place.join("manifests"))[0], place.join("manifest")).unwrap();
-        assert!(Command::new("cp").arg("-a").arg(cluster.dir().join(numbered)).arg(&place).status().unwrap().success());
+    let [released, place] = ["released", "backup"].map(|name| cluster.dir().join(name));
+    apply(&cluster, "monday", &[insert(1, 21, 1, 70)]).await;
+    run(&cluster, &["backup", "--out", "released"]).unwrap();
+    fs::rename(&files(&released.join("manifests"))[0], released.join("manifest")).unwrap();
+    let of_release = edges(&cluster).await;
+    apply(&cluster, "tuesday", &[insert(2, 21, 1, 70)]).await;
+    // The release's backup has the lower superstep. It is written last, or is left by a replacement that was interrupted.
+    for (is_left_over, expected) in [(false, of_release), (true, edges(&cluster).await)] {
+        if is_left_over {
+            copy(&released, &place);
+        }
+        run(&cluster, &["backup", "--out", "backup", "--overwrite"]).unwrap();
+        assert!(Command::new("cp").arg("-a").arg(released.join(".")).arg(&place).status().unwrap().success());
         assert_eq!(edges(&start_restored(&cluster, "backup", &OPTIONS).await).await, expected);
     }
 }

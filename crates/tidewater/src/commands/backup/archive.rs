@@ -134,6 +134,8 @@ pub struct Occupant {
     keys: Vec<String>,
     /// The last as it is stored, sound or not.
     stored: Option<Bytes>,
+    /// The digest of the one that an earlier release wrote. Whichever replaces that has it in its name.
+    unnumbered: Option<Digest>,
 }
 
 impl Occupant {
@@ -161,7 +163,8 @@ impl Occupant {
     fn next_key(&self, run: &str) -> String {
         let last = self.keys.iter().filter_map(|key| number_of(key)).max().unwrap_or(0);
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        format!("{MANIFESTS}/{:020}-{run}/{UNNUMBERED_MANIFEST}", now.max(last + 1))
+        let replaces = self.unnumbered.map(|digest| format!("-replaces-{digest}")).unwrap_or_default();
+        format!("{MANIFESTS}/{:020}-{run}{replaces}/{UNNUMBERED_MANIFEST}", now.max(last + 1))
     }
 }
 
@@ -197,28 +200,24 @@ impl Archive {
     /// What is here now.
     pub async fn occupant(&self) -> Result<Occupant> {
         let look = async || {
-            let keys = self.manifest_keys().await?;
+            let unnumbered = match self.store.contains(UNNUMBERED_MANIFEST).await? {
+                true => Some(Digest::of(&self.store.get(UNNUMBERED_MANIFEST).await?)),
+                false => None,
+            };
+            let keys = self.manifest_keys(unnumbered).await?;
             let Some(last) = keys.last() else { return Ok(Occupant::default()) };
-            Ok(Occupant { stored: Some(self.store.get(last).await?), keys })
+            Ok(Occupant { stored: Some(self.store.get(last).await?), keys, unnumbered })
         };
         persist(look).await.with_context(|| format!("cannot read {}", self.place))
     }
 
-    async fn manifest_keys(&self) -> Result<Vec<String>, StoreError> {
-        let is_unnumbered = self.store.contains(UNNUMBERED_MANIFEST).await?;
+    async fn manifest_keys(&self, unnumbered: Option<Digest>) -> Result<Vec<String>, StoreError> {
         let mut keys = self.store.list(MANIFESTS).await?;
         keys.retain(|key| number_of(key).is_some());
         keys.sort();
-        if is_unnumbered {
-            // An earlier release does not see numbered manifests, so it may have written after them. Supersteps only rise.
-            let moment = async |key: &str| {
-                let manifest = MANIFEST.decode::<Manifest>(&self.store.get(key).await?);
-                Ok::<_, StoreError>(manifest.ok().map(|it| (it.superstep, it.cutoff)))
-            };
-            let is_later = match keys.last() {
-                Some(numbered) => moment(UNNUMBERED_MANIFEST).await? > moment(numbered).await?,
-                None => true,
-            };
+        if let Some(digest) = unnumbered {
+            // An earlier release does not see numbered manifests, so it may have written after them.
+            let is_later = keys.last().is_none_or(|numbered| !numbered.contains(&digest.to_string()));
             keys.insert(if is_later { keys.len() } else { 0 }, UNNUMBERED_MANIFEST.into());
         }
         Ok(keys)
