@@ -9,7 +9,7 @@ RUN cargo build --release --locked
 
 FROM debian:bookworm-slim
 RUN apt-get update \
-    && apt-get install --yes --no-install-recommends ca-certificates libssl3 tzdata \
+    && apt-get install --yes --no-install-recommends ca-certificates libssl3 logrotate tzdata \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --uid 7400 --create-home --home-dir /var/lib/tidewater tidewater
 COPY --from=build /source/target/release/tidewater /usr/local/bin/

@@ -59,3 +59,11 @@ spec:
             httpGet: { scheme: HTTPS, port: 7400, path: /readyz }
           resources:
             requests: { cpu: "2", memory: 1Gi }
+        - name: audit-rotation
+          image: tidewater
+          command: [sh, -c, "trap exit TERM; while :; do logrotate --state /dev/null /settings/audit.logrotate; sleep 60 & wait; done"]
+          volumeMounts:
+            - { name: settings, mountPath: /settings }
+            - { name: disk, mountPath: /var/lib/tidewater }
+          resources:
+            requests: { cpu: 10m, memory: 16Mi }

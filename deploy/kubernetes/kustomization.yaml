@@ -4,7 +4,7 @@ kind: Kustomization
 resources: [coordinators.yaml, workers/replica-0, workers/replica-1, workers/spare, workers/budget.yaml, gateways.yaml]
 configMapGenerator:
   - name: tidewater
-    files: [tidewater.toml]
+    files: [tidewater.toml, audit.logrotate]
     # New settings restart nothing by themselves, since they would restart both replicas at once.
     options: { disableNameSuffixHash: true }
 # Change one tag at a time. The first is that of the coordinators and the gateways.
