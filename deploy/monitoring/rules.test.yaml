@@ -22,6 +22,9 @@ tests:
       - { series: 'tidewater_replica_in_step{replica="0"}', values: 1x60 }
       - { series: 'tidewater_epoch', values: 1x50 2x10 }
       - { series: 'tidewater_checkpoints_failing', values: 0x60 }
+      - { series: 'tidewater_coordinator_collection_failing', values: 0x60 }
+      - { series: 'tidewater_coordinator_disk_bytes', values: 50e9x60 }
+      - { series: 'tidewater_coordinator_disk_free_bytes', values: 45e9x60 }
       - { series: 'tidewater_checkpoint_age_seconds', values: 3x60 }
       - { series: 'tidewater_edges', values: 3e9x60 }
       - { series: 'tidewater_workers', values: 600x60 }
@@ -51,6 +54,9 @@ tests:
       - { series: 'tidewater_wrong_clocks', values: 1x60 }
       - { series: 'tidewater_epoch', values: 1+1x60 }
       - { series: 'tidewater_checkpoints_failing', values: 1x60 }
+      - { series: 'tidewater_coordinator_collection_failing', values: 1x60 }
+      - { series: 'tidewater_coordinator_disk_bytes', values: 50e9x60 }
+      - { series: 'tidewater_coordinator_disk_free_bytes', values: 5e9x60 }
       - { series: 'tidewater_gateway_tokens_faulty', values: 1x60 }
       - { series: 'tidewater_gateway_audit_failing', values: 1x60 }
       - { series: 'tidewater_checkpoint_age_seconds', values: 0+60x60 }
@@ -87,6 +93,8 @@ tests:
           - { labels: '{alertname="TidewaterWorkerSick"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterCheckpointsOld"}', value: 1 }
+          - { labels: '{alertname="TidewaterCollectionFailing"}', value: 1 }
+          - { labels: '{alertname="TidewaterWitnessDiskFilling"}', value: 1 }
           - { labels: '{alertname="TidewaterTokensFaulty"}', value: 1 }
           - { labels: '{alertname="TidewaterAuditFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterImbalanced"}', value: 1 }

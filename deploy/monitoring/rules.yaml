@@ -156,6 +156,20 @@ groups:
         annotations:
           summary: No checkpoint has been saved for ten minutes, so a recovery would be slow.
 
+      - alert: TidewaterCollectionFailing
+        expr: max(tidewater_coordinator_collection_failing) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Old checkpoints are not being deleted, nor the log trimmed. The active coordinator's log says why.
+
+      - alert: TidewaterWitnessDiskFilling
+        expr: tidewater_coordinator_disk_free_bytes / tidewater_coordinator_disk_bytes < 0.3
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of the coordinator {{ $labels.instance }} is filling. Writes stop when most such disks are full.
+
       - alert: TidewaterTokensFaulty
         expr: tidewater_gateway_tokens_faulty == 1
         for: 1m

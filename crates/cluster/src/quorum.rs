@@ -8,7 +8,7 @@ use std::pin::pin;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidewater_host::{Address, LogError, PerLog, RETRY_PAUSE, race};
+use tidewater_host::{Address, LogError, PerLog, RETRY_PAUSE, Room, race};
 use tidewater_model::Position;
 use tidewater_protocol::anchor::{Depth, LogRange, Motion, Objection, Vote};
 use tidewater_protocol::control::ControlState;
@@ -29,6 +29,8 @@ pub struct Majority {
     pub control_end: Position,
     /// How many losses operators had accepted.
     pub losses_accepted: usize,
+    /// That of the fullest disk.
+    pub room: Room,
 }
 
 impl Majority {
@@ -36,6 +38,7 @@ impl Majority {
         self.voters.insert(vote.witness);
         self.control_end = self.control_end.max(vote.control_end);
         self.losses_accepted = self.losses_accepted.max(vote.losses_accepted);
+        self.room = self.room.max(vote.room);
     }
 }
 

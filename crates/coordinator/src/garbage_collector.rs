@@ -88,7 +88,9 @@ impl<'a> GarbageCollector<'a> {
         // If the logs have gone back, the store may have the only copy of what they lost. It may have been another store at
         // the last look.
         if let Err(error) = self.witness.compare_with_store(self.control).await {
-            tracing::warn!("nothing is trimmed or collected, since the anchors in the store cannot be listed: {error}");
+            tracing::warn!(
+                "nothing is trimmed or collected, since the anchors in the store cannot be compared: {error}"
+            );
             return Ok(());
         }
         if let Some(margin) = settings.trim_after {
@@ -123,9 +125,16 @@ impl<'a> GarbageCollector<'a> {
         Ok(())
     }
 
+    /// While no kept checkpoint is whole, an older one may be the last copy of the graph.
     async fn collect(&self, state: &ControlState) -> Result<(), StoreError> {
-        let mut keys = self.host.store.list(FOLDER).await?;
+        let mut keys = list_checkpoints(self.host).await?;
+        // A store that an earlier release has filled must get room for a new checkpoint, so no count of parts is required.
+        let has_successor =
+            state.carrying_replicas().any(|it| it.checkpoints.iter().any(|kept| state.may_be_whole_in(kept, &keys)));
         keys.retain(|key| Origin::of(key).is_some_and(|origin| origin.is_garbage(state)));
+        if !has_successor && !keys.is_empty() {
+            return Err(StoreError::Unavailable("it lacks some object of every newer checkpoint".into()));
+        }
         let deletions = stream::iter(keys).map(|key| async move { self.host.store.delete(&key).await });
         deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await
     }
@@ -184,17 +193,22 @@ impl<'a> GarbageCollector<'a> {
     }
 }
 
+/// The keys of all checkpoints' objects.
+pub(crate) async fn list_checkpoints(host: &Host) -> Result<BTreeSet<String>, StoreError> {
+    host.store.list(FOLDER).await.map(BTreeSet::from_iter)
+}
+
 /// Whether the store lists every object of some checkpoint of each replica that `counts`. A copy that was made in part,
 /// or a store that has been exchanged and put back, may have a checkpoint's first and last objects and lack any other.
 async fn can_recover(control: &Control, state: &ControlState, counts: impl Fn(usize) -> bool) -> bool {
-    let listed = match control.host().store.list(FOLDER).await {
-        Ok(keys) => BTreeSet::from_iter(keys),
+    let listed = match list_checkpoints(control.host()).await {
+        Ok(keys) => keys,
         Err(error) => {
             tracing::warn!("could not trim the logs: the checkpoints cannot be listed: {error}");
             return false;
         }
     };
-    let is_whole = |kept: &Checkpoint| state.base_parts(kept).is_some_and(|parts| kept.is_whole_in(&listed, parts));
+    let is_whole = |kept: &Checkpoint| state.is_whole_in(kept, &listed);
     let replicas = state.replica_numbers().filter(|&number| counts(number)).map(|number| state.replica(number));
     let mut holders = replicas.filter(|replica| replica.holds_log());
     let Some(lacking) = holders.find(|replica| !replica.checkpoints.iter().any(is_whole)) else { return true };
@@ -227,7 +241,7 @@ mod tests {
     use tidewater_protocol::control::ReplicaState;
     use tidewater_protocol::epoch::Epoch;
     use tidewater_protocol::settings::Settings;
-    use tidewater_protocol::store::checkpoint_keys::{Kind, name};
+    use tidewater_protocol::store::checkpoint_keys::{Kind, key, name};
 
     use super::*;
 
@@ -270,6 +284,30 @@ mod tests {
                 }
             });
         }
+    }
+
+    #[test]
+    fn an_old_checkpoint_is_not_collected_while_every_kept_one_lacks_a_part() {
+        let (epoch, mut state) = (checkpoint(1, 1, 1).epoch, ControlState::default());
+        state.apply(1, ControlRecord::Claim(Arc::clone(&epoch)));
+        for base in 1..=4 {
+            state.apply(2 * base, ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: base });
+            state.apply(2 * base + 1, ControlRecord::BaseParts { epoch: 1, base, parts: 2 });
+        }
+        let cluster = MemoryCluster::default();
+        let (host, witness) = (cluster.host(), Witness::new(1, "coordinator".into()));
+        cluster.block_on(async {
+            let control = Control::connect(&host).await.unwrap();
+            let first_parts = Vec::from_iter((1..=4).cartesian_product([Kind::Sequencer, Kind::Base(0, 0)]));
+            for (arrivals, is_collected) in [(first_parts, false), (vec![(3, Kind::Base(0, 1))], true)] {
+                for (barrier, kind) in arrivals {
+                    host.store.put(&key(&epoch, barrier, kind), "".into()).await.unwrap();
+                }
+                let outcome = GarbageCollector::new(&host, &control, &witness).collect(&state).await;
+                let is_left = host.store.contains(&key(&epoch, 1, Kind::Sequencer)).await.unwrap();
+                assert_eq!((outcome.is_ok(), is_left), (is_collected, !is_collected));
+            }
+        });
     }
 
     #[test]

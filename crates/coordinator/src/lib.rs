@@ -11,6 +11,7 @@ mod chunk_collector;
 mod diagnosis;
 mod event_times;
 mod failure_detector;
+mod fitness;
 mod garbage_collector;
 mod halts;
 mod limits;
@@ -40,7 +41,7 @@ use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Appends;
 use tidewater_cluster::store::SharedStore;
-use tidewater_host::{Address, Host, LogError, Service, race};
+use tidewater_host::{Address, Host, LogError, Service, Watched, race};
 use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Record, Time};
 use tidewater_protocol::control::{
@@ -138,7 +139,7 @@ pub struct CoordinatorVitals {
     pub workers_heard: usize,
     /// How far it has read the control log.
     pub control_position: u64,
-    /// Whether the store keeps it from trimming the update log and deleting old checkpoints.
+    /// Whether the store or its own disk keeps it from trimming the update log and deleting old checkpoints.
     pub is_collection_failing: bool,
     /// Whether it could decide, or else why not.
     pub readiness: Result<(), String>,
@@ -479,7 +480,7 @@ impl Coordinator {
         }
     }
 
-    /// Takes over from an active coordinator that is gone, cannot append, or hears fewer workers than this one does.
+    /// Takes over from an active coordinator that is gone, cannot append or collect, or hears fewer workers than this one does.
     async fn stand_by(&self, control: &Control) -> Result<Infallible, CoordinatorError> {
         let (runtime, patience) = (&self.host.runtime, self.config.failure_timeout / 2);
         let (mut last_satisfied, mut backoff) = (runtime.now(), Backoff::default());
@@ -491,7 +492,7 @@ impl Coordinator {
                 Some(active) => {
                     let question = to_coordinator::Standing { heard_by_asker: self.state.second_opinion() };
                     let theirs = ask(&self.host, active, &question, patience).await.unwrap_or_default();
-                    self.state.standing() <= theirs
+                    !self.state.outranks(theirs)
                 }
             };
             if is_satisfied {
@@ -511,14 +512,29 @@ impl Coordinator {
 
     async fn collect_garbage(&self, control: &Control, store: &SharedStore) -> Result<Infallible, CoordinatorError> {
         let mut collector = GarbageCollector::new(control.host(), control, self.state.witness());
-        loop {
-            self.host.runtime.sleep(COLLECTION_INTERVAL).await;
-            let is_store_shared = store.check().await.is_ok();
-            if self.is_active(control) && self.state.witness().is_sound() {
-                collector.run(is_store_shared, &control.read(|state| self.state.stopped(state))).await?;
+        let last_check = Watched::new(None);
+        // The checks go on while a failing store holds a collection up.
+        let checking = async {
+            loop {
+                let position = control.read(ControlState::position);
+                self.host.runtime.sleep(COLLECTION_INTERVAL).await;
+                let is_store_shared = store.check().await.is_ok();
+                self.state.note_fitness(is_store_shared && self.state.witness().has_synced_control(position));
+                last_check.update(|last| *last = Some(is_store_shared));
             }
-            self.state.note_collection(self.is_active(control) && collector.has_store_failed());
-        }
+        };
+        let collecting = async {
+            loop {
+                let is_store_shared = last_check.until(Option::take).await;
+                if self.is_active(control) && self.state.witness().is_sound() {
+                    collector.run(is_store_shared, &control.read(|state| self.state.stopped(state))).await?;
+                }
+                self.state.note_collection(self.is_active(control) && collector.has_store_failed());
+                // A run goes only by a check that has just been made.
+                last_check.update(Option::take);
+            }
+        };
+        race(checking, collecting).await
     }
 
     async fn log_statuses(&self, control: &Control) -> Result<Infallible, CoordinatorError> {

@@ -187,6 +187,7 @@ pub(crate) mod witness_disk {
     pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
     /// How much of what it has had to read again goes into one sync.
     pub(crate) const BACKFILL_BYTES: usize = 16 << 20;
+    pub(crate) const ROOM_INTERVAL: Duration = Duration::from_secs(1);
     pub(crate) const TRIM_INTERVAL: Duration = Duration::from_secs(5);
 }
 
@@ -220,6 +221,8 @@ pub(crate) mod witness_store {
 
     /// How often the active coordinator stores anchors for which no vote waits.
     pub(crate) const INTERVAL: Duration = Duration::from_secs(1);
+    /// How long the logs may take to be compared with the store's anchors. A witness whose disk fails stops reading them.
+    pub(crate) const COMPARISON_LIMIT: Duration = Duration::from_secs(5);
 }
 
 pub(crate) mod worker_pool {

@@ -20,6 +20,7 @@ use tidewater_protocol::messages::{Heartbeat, HeartbeatReply, Standing, ToCoordi
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::store::{Vote, Voters};
 
+use crate::fitness::Fitness;
 use crate::limits::service::FOREIGN_STORE_MEMORY;
 use crate::settings::Policy;
 use crate::witness::Witness;
@@ -46,6 +47,7 @@ pub(crate) struct CoordinatorState {
     foreign_stores: Mutex<BTreeMap<String, Duration>>,
     witness: Witness,
     is_collection_failing: AtomicBool,
+    fitness: Mutex<Fitness>,
     /// Whether probes have found workers lost since the last decision.
     has_loss: Watched<bool>,
     /// Set while it follows the control log.
@@ -75,6 +77,7 @@ impl CoordinatorState {
             foreign_stores: Mutex::default(),
             witness,
             is_collection_failing: false.into(),
+            fitness: Mutex::default(),
             has_loss: Watched::default(),
             connected: Mutex::default(),
             assignment: Mutex::default(),
@@ -209,7 +212,21 @@ impl CoordinatorState {
     pub(crate) fn standing(&self) -> Standing {
         let count = |()| self.with_pool(self.replicas() - 1, |pool, now| pool.detector().responsive(now).count());
         let workers_heard = self.readiness().map_or(0, count);
-        Standing { workers_heard, appends_updates: workers_heard > 0 && !self.appends.has_failed(LogName::Updates) }
+        Standing {
+            workers_heard,
+            appends_updates: workers_heard > 0 && !self.appends.has_failed(LogName::Updates),
+            can_collect: workers_heard > 0 && !self.fitness.lock().is_surely_unfit(),
+        }
+    }
+
+    /// Whether it could do more for the cluster than an `active` coordinator of this standing.
+    pub(crate) fn outranks(&self, active: Standing) -> bool {
+        let own = self.standing();
+        Standing { can_collect: own.can_collect && self.fitness.lock().is_surely_fit(), ..own } > active
+    }
+
+    pub(crate) fn note_fitness(&self, is_fit: bool) {
+        self.fitness.lock().note(is_fit);
     }
 
     /// It can do nothing for the workers without the control log, and can collect no garbage with a foreign store.
@@ -239,7 +256,8 @@ impl CoordinatorState {
             is_active,
             workers_heard: self.standing().workers_heard,
             control_position,
-            is_collection_failing: self.is_collection_failing.load(Ordering::Relaxed),
+            is_collection_failing: self.is_collection_failing.load(Ordering::Relaxed)
+                || (is_active && self.fitness.lock().is_surely_unfit()),
             readiness,
         }
     }

@@ -22,7 +22,9 @@ pub use memory::MemoryCluster;
 pub use network::{Address, Network, Service, Unreachable};
 pub use runtime::Runtime;
 pub use store::{Store, StoreError};
-pub use witness::{Anchor, LogName, MemoryWitnessDisk, PerLog, WitnessDisk, WitnessSummary, WitnessedRecord};
+pub use witness::{
+    Anchor, KeptRecords, LogName, MemoryWitnessDisk, PerLog, Room, WitnessDisk, WitnessSummary, WitnessedRecord,
+};
 
 pub use semaphore::{Semaphore, SemaphorePermit};
 pub use tasks::{RETRY_PAUSE, Task, race};

@@ -30,6 +30,11 @@ pub enum LogError {
     Untrustworthy(String),
 }
 
+impl LogError {
+    /// The words by which a reason shows that the log only seems too short, as it does to whoever reaches a deposed broker.
+    pub const SHORTFALL: &str = "ends before position";
+}
+
 /// A durable sequence of records. Every call but [`LogReader::next`] returns within a few seconds.
 #[async_trait]
 pub trait Log: Send + Sync {

@@ -1,6 +1,6 @@
 //! A witness's own disk: a copy of the records that it has read from both logs.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, RangeInclusive};
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
@@ -41,6 +41,13 @@ pub struct PerLog<T> {
     pub updates: T,
     /// For the control log.
     pub control: T,
+}
+
+impl<T> PerLog<T> {
+    /// The value that a function gives for each log.
+    pub fn from_fn(value: impl Fn(LogName) -> T) -> Self {
+        Self { updates: value(LogName::Updates), control: value(LogName::Control) }
+    }
 }
 
 impl<T> Index<LogName> for PerLog<T> {
@@ -90,6 +97,34 @@ pub struct WitnessSummary {
     pub note: Bytes,
 }
 
+/// The records of both logs that a witness's disk must keep.
+pub type KeptRecords = PerLog<Vec<RangeInclusive<Position>>>;
+
+/// How full a witness's disk is. A greater one is fuller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    /// The witness keeps all that any checkpoint could need.
+    #[default]
+    Ample,
+    /// Under twice the margin is free. The witness keeps only what the newest whole checkpoints need.
+    Low,
+    /// Under the margin is free. That is left to supersteps, since only they lead to a checkpoint, and so to more room.
+    Margin,
+}
+
+impl Room {
+    const MARGIN_BYTES_MAX: u64 = 512 << 20;
+
+    /// The room on a disk of this size. Some file systems do not know their size, and give 0.
+    pub fn of_disk(size_bytes: u64, free_bytes: u64) -> Self {
+        match free_bytes.checked_div(Self::MARGIN_BYTES_MAX.min(size_bytes / 5)) {
+            Some(0) => Self::Margin,
+            Some(1) => Self::Low,
+            _ => Self::Ample,
+        }
+    }
+}
+
 /// An append-only copy of both logs, with one writer. It may come back old, empty or damaged.
 ///
 /// Each log's positions may start anywhere and have gaps. Damage is [`LogError::Untrustworthy`].
@@ -106,8 +141,11 @@ pub trait WitnessDisk: Send + Sync {
     /// Some of the first records that the disk has after `position`, in order, or none if it has none.
     async fn read_after(&self, log: LogName, position: Position) -> Result<Vec<WitnessedRecord>, LogError>;
 
-    /// Allows the records before these positions to be deleted. The summary stays.
-    async fn trim_before(&self, positions: PerLog<Position>) -> Result<(), LogError>;
+    /// Allows all other records to be deleted. The summary stays.
+    async fn keep_only(&self, kept: KeptRecords) -> Result<(), LogError>;
+
+    /// How full the disk was at the end of the last append or summary.
+    fn room(&self) -> Room;
 
     /// Begins again as an empty disk, even if it was damaged. A real disk sets what it had aside, and deletes nothing.
     async fn reset(&self) -> Result<(), LogError>;
@@ -126,6 +164,12 @@ struct Contents {
 impl MemoryWitnessDisk {
     /// The most records that one read returns, so that callers meet the end of a read.
     const READ_RECORDS_MAX: usize = 64;
+
+    /// The size of its records.
+    pub fn bytes(&self) -> u64 {
+        let PerLog { updates, control } = &lock(&self.0).records;
+        updates.iter().chain(control).map(|record| record.payload.len() as u64).sum()
+    }
 
     /// Takes on the contents of another disk, such as an earlier clone or an empty one.
     pub fn replace_with(&self, other: Self) {
@@ -165,12 +209,16 @@ impl WitnessDisk for MemoryWitnessDisk {
         Ok(records[first..].iter().take(Self::READ_RECORDS_MAX).cloned().collect())
     }
 
-    async fn trim_before(&self, positions: PerLog<Position>) -> Result<(), LogError> {
+    async fn keep_only(&self, kept: KeptRecords) -> Result<(), LogError> {
         let mut contents = lock(&self.0);
         for log in LogName::BOTH {
-            contents.records[log].retain(|record| record.anchor.position >= positions[log]);
+            contents.records[log].retain(|record| kept[log].iter().any(|it| it.contains(&record.anchor.position)));
         }
         Ok(())
+    }
+
+    fn room(&self) -> Room {
+        Room::Ample
     }
 
     async fn reset(&self) -> Result<(), LogError> {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tidewater_host::{PerLog, Store, StoreError};
+use tidewater_host::{PerLog, Room, Store, StoreError};
 use tidewater_model::format::Format;
 use tidewater_model::hash::mix_all;
 use tidewater_model::{ClusterId, Position};
@@ -128,18 +128,34 @@ pub struct Motion {
     pub may_be_old: bool,
     /// The last write that the asking gateway has acknowledged. An update log that lacks it halts the cluster.
     pub last_write: Option<Anchors>,
+    pub proviso: Option<Proviso>,
+}
+
+/// What else a witness must do, or have, to vote for a motion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proviso {
+    /// Its disk has room for new writes.
+    HasRoom,
+    /// It has compared the update log with its anchor once more, since to the asker that log seems to have lost its end.
+    LooksAgain,
 }
 
 impl Motion {
     /// A motion on a range of the update log, which may be an old one.
     pub fn on_updates(range: LogRange, depth: Depth) -> Self {
-        Self { ranges: PerLog { updates: Some(range), control: None }, depth, may_be_old: true, last_write: None }
+        Self {
+            ranges: PerLog { updates: Some(range), control: None },
+            depth,
+            may_be_old: true,
+            last_write: None,
+            proviso: None,
+        }
     }
 
     /// A motion on one record of the control log, which may be an old one.
     pub fn on_control(record: RecordId, depth: Depth) -> Self {
         let ranges = PerLog { updates: None, control: Some(LogRange::of(record)) };
-        Self { ranges, depth, may_be_old: false, last_write: None }
+        Self { ranges, depth, may_be_old: false, last_write: None, proviso: None }
     }
 }
 
@@ -155,6 +171,7 @@ pub struct Vote {
     pub last_updates: LogRange,
     /// How many losses operators had accepted, by its anchors.
     pub losses_accepted: usize,
+    pub room: Room,
 }
 
 /// Why a witness, or a majority of them, has not voted for a motion. A greater one tells more.
@@ -162,6 +179,8 @@ pub struct Vote {
 pub enum Objection {
     /// It did not answer, is catching up, or has not read that far.
     Silent,
+    /// What is left of its disk is kept for supersteps.
+    NoRoom,
     /// The range is from before all that it remembers.
     TooOld,
     /// It has read other records at those positions.

@@ -86,6 +86,11 @@ impl EpochError {
         matches!(self, Self::LogChanged(..) | Self::Unreadable(..) | Self::Trimmed(_) | Self::Program(_))
     }
 
+    /// Whether it rests on one broker's word about where the update log ends.
+    pub fn is_shortfall(&self) -> bool {
+        matches!(self, Self::LogChanged(how, _) if how.contains(LogError::SHORTFALL))
+    }
+
     /// The program to switch off, if one is at fault.
     pub fn failure(&self) -> Option<SwitchOff> {
         match self {

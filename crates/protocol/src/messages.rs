@@ -78,6 +78,8 @@ pub struct Standing {
     pub workers_heard: usize,
     /// Only meetings and the collection of chunks need the update log, so this comes second.
     pub appends_updates: bool,
+    /// Whether it reaches the store and its own disk works, without which it collects nothing.
+    pub can_collect: bool,
 }
 
 /// A worker's word that it is alive.

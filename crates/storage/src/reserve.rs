@@ -16,6 +16,11 @@ pub(crate) struct Margin {
 pub(crate) const CACHE_MARGIN: Margin = Margin { percent: 10, bytes_max: 2 << 30 };
 pub(crate) const STORE_MARGIN: Margin = Margin { percent: 5, bytes_max: 256 << 20 };
 
+/// The bytes of a folder's disk, and how many of them are free. Both are 0 if the disk cannot be asked.
+pub(crate) fn size_and_free(folder: &Path) -> (u64, u64) {
+    rustix::fs::statvfs(folder).map_or((0, 0), |disk| (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
+}
+
 #[derive(Clone)]
 pub(crate) struct Reserve {
     folder: PathBuf,
@@ -31,8 +36,7 @@ impl Reserve {
     pub async fn ensure_room(&self, object_bytes: u64) -> object_store::Result<()> {
         let folder = self.folder.clone();
         // If the disk cannot be asked, the write itself will tell.
-        let Ok(Ok(disk)) = spawn_blocking(move || rustix::fs::statvfs(folder)).await else { return Ok(()) };
-        let (size, free) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
+        let (size, free) = spawn_blocking(move || size_and_free(&folder)).await.unwrap_or_default();
         let margin = self.margin.bytes_max.min(size / 100 * self.margin.percent);
         // Some file systems do not know their size, and give none.
         if size == 0 || free >= margin + object_bytes {

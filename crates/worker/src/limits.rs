@@ -26,6 +26,15 @@ pub(crate) mod checkpoint_load {
     pub(crate) const STORE_PATIENCE: Duration = Duration::from_secs(10);
 }
 
+pub(crate) mod checkpoint_inventory {
+    use super::Duration;
+
+    /// A large checkpoint has a hundred thousand objects, so it is listed this rarely.
+    pub(crate) const PAUSE: Duration = Duration::from_secs(50);
+    /// A store may list a new object late.
+    pub(crate) const LISTING_DELAY: Duration = Duration::from_secs(10);
+}
+
 pub(crate) mod checkpoint_upload {
     use super::Duration;
 

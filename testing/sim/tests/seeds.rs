@@ -626,6 +626,32 @@ fn a_worker_that_can_read_neither_a_chunk_nor_its_copy_holds_nobody_up() {
 }
 
 #[test]
+fn writes_stop_short_of_full_witnesses_and_resume_once_the_store_is_mended() {
+    passes(Scenario::FullWitnesses, 12, &["fault: dead store", "full stores", "fault: damaged checkpoints"]);
+}
+
+#[test]
+fn no_one_lost_replica_or_unfit_coordinator_fills_the_witnesses_or_stops_collection() {
+    let reached = ["coordinators without the store", "full coordinators", "replicas that stayed down"];
+    passes(Scenario::SparedWitnesses, 12, &reached);
+}
+
+#[test]
+fn a_witness_whose_disk_is_damaged_as_it_runs_copies_the_records_anew() {
+    passes(Scenario::DamagedWitnesses, 10, &[]);
+}
+
+#[test]
+fn a_running_epoch_replaces_bases_that_the_store_has_lost() {
+    passes(Scenario::LostBases, 10, &[]);
+}
+
+#[test]
+fn a_leader_that_reaches_only_a_deposed_broker_halts_nothing() {
+    passes(Scenario::DeposedBroker, 10, &["leaders that the witnesses overruled"]);
+}
+
+#[test]
 fn nothing_is_acknowledged_or_shown_while_most_witnesses_are_away() {
     passes(Scenario::NoWitness, 10, &[]);
 }

@@ -38,7 +38,7 @@ impl WitnessedEnds {
     pub async fn ask(control: &Control, last_write: Option<Anchors>) -> Result<Self, Objection> {
         let coordinators = control.read(ControlState::witnesses);
         let ranges = PerLog { updates: Some(LogRange::empty(0)), control: Some(LogRange::empty(0)) };
-        let motion = Motion { ranges, depth: Depth::Read, may_be_old: true, last_write };
+        let motion = Motion { ranges, depth: Depth::Read, may_be_old: true, last_write, proviso: None };
         let mut answers =
             FuturesUnordered::from_iter(coordinators.iter().map(|it| of_coordinator(control, it, motion).boxed()));
         if coordinators.len().is_multiple_of(2) && !coordinators.is_empty() {

@@ -4,13 +4,16 @@
 //! It then keeps only the records' checksums. It reads those records again before its first sync, since every witness
 //! may get a new disk in turn, and none may count on another's copy.
 
+use bytes::Bytes;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Anchor, LogError, LogName, PerLog, RETRY_PAUSE, WitnessedRecord};
+use tidewater_host::{Anchor, Entry, LogError, LogName, PerLog, RETRY_PAUSE, WitnessedRecord};
 use tidewater_model::Position;
 use tidewater_protocol::record_id::RecordId;
 
+use super::disk::Damaged;
 use super::{Followed, Known, Witness, disk, log_of, never_trimmed_after};
 use crate::limits::witness_disk::BACKFILL_BYTES;
+use crate::limits::witness_follower::LOOK_LIMIT;
 
 /// A record that has been read and not synced, without its payload.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +32,11 @@ impl Followed {
             },
         ));
         self.unsynced_bytes = 0;
+    }
+
+    fn first_unwritten(&self) -> Position {
+        let first = self.dropped.front().map(|it| it.anchor).or(self.unsynced.first().map(|it| it.anchor));
+        first.map_or(self.chain.end() + 1, |anchor| anchor.position)
     }
 
     /// Notes that nothing up to this position is left to be written.
@@ -53,10 +61,10 @@ impl Followed {
 
 impl Witness {
     /// Writes some of the dropped records of a log. The disk keeps its old `note`, so it vouches for nothing more.
-    pub(super) async fn backfill(&self, control: &Control, log: LogName, note: &bytes::Bytes) {
+    pub(super) async fn backfill(&self, control: &Control, log: LogName, note: &Bytes) -> Result<(), Damaged> {
         let host = control.host();
         let dropped = |index: usize| self.known.with(|known| known.logs[log].dropped.get(index).copied());
-        let Some(first) = dropped(0) else { return };
+        let Some(first) = dropped(0) else { return Ok(()) };
         let mut reader = log_of(host, log).read_after(first.anchor.position - 1);
         let (mut records, mut bytes) = (PerLog::<Vec<WitnessedRecord>>::default(), 0);
         let mut done = first.anchor.position - 1;
@@ -67,7 +75,7 @@ impl Witness {
             let has_changed = |known: &mut Known| (known.logs[log].dropped.front() != Some(&first)).then_some(None);
             match tidewater_host::race(async { Some(reader.next().await) }, self.known.until(has_changed)).await {
                 // The follower has found a loss, and has started again.
-                None => return,
+                None => return Ok(()),
                 Some(Ok(entry)) if RecordId::new(anchor.position, &entry.payload).checksum == checksum => {
                     (bytes, done) = (bytes + entry.payload.len(), anchor.position);
                     records[log].push(WitnessedRecord { anchor, payload: entry.payload });
@@ -89,17 +97,56 @@ impl Witness {
             break;
         }
         if !records[log].is_empty() {
-            disk::append(host, records, note.clone()).await;
+            disk::append(host, records, note.clone()).await?;
         }
         self.known.update(|known| known.logs[log].note_written(done));
+        Ok(())
+    }
+
+    /// Writes the records from before a leap of stream time that lie between the disk's `end` and the first that this
+    /// witness has read. No anchor covers them, so they get no running checksum.
+    pub(super) async fn copy_records_before_leap(
+        &self,
+        control: &Control,
+        end: Position,
+        note: &Bytes,
+    ) -> Result<(), Damaged> {
+        let (host, Some(wanted)) = (control.host(), control.read(|state| state.records_before_leap())) else {
+            return Ok(());
+        };
+        let last = self.known.with(|known| known.logs.updates.first_unwritten() - 1).min(*wanted.end());
+        let mut done = end.max(wanted.start() - 1);
+        while done < last {
+            let (mut reader, mut updates, mut bytes) = (host.updates.read_after(done), Vec::new(), 0);
+            while done < last && bytes < BACKFILL_BYTES {
+                match host.runtime.within(LOOK_LIMIT, reader.next()).await {
+                    Some(Ok(Entry { position, payload })) => {
+                        (bytes, done) = (bytes + payload.len(), position);
+                        updates.push(WitnessedRecord { anchor: Anchor { position, checksum: 0 }, payload });
+                    }
+                    None | Some(Err(LogError::Unavailable(_))) => {
+                        host.runtime.sleep(RETRY_PAUSE).await;
+                        break;
+                    }
+                    // A rebuild then keeps the graph as of the checkpoint, and says so.
+                    Some(Err(_)) => done = last,
+                }
+            }
+            if !updates.is_empty() {
+                disk::append(host, PerLog { updates, control: Vec::new() }, note.clone()).await?;
+            }
+        }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
+    use futures::FutureExt;
     use tidewater_host::{Host, MemoryCluster, race};
     use tidewater_protocol::anchor::LogRange;
+    use tidewater_protocol::control::{ControlRecord, Declaration};
+    use tidewater_protocol::epoch::Epoch;
 
     use super::super::follower::Follower;
     use super::*;
@@ -122,8 +169,9 @@ mod tests {
         let ranges = PerLog { updates: LogRange::of(anchor), control: LogRange::empty(0) };
         witness.known.update(|known| known.require(ranges, "b"));
         let follow = |log| Follower { witness, control, log }.run();
-        let serving = race(witness.keep_syncing(control, 0), race(follow(LogName::Updates), follow(LogName::Control)));
-        race(witness.known.until(|known| is_stopped(known).then_some(())), async { drop(serving.await) }).await;
+        let following = race(follow(LogName::Updates), follow(LogName::Control));
+        let serving = race(witness.keep_syncing(control, 0).map(drop), following.map(drop));
+        race(witness.known.until(|known| is_stopped(known).then_some(())), serving).await;
     }
 
     async fn run_until_synced(host: &Host, anchor: RecordId) {
@@ -139,6 +187,29 @@ mod tests {
                 records => copy.extend(records),
             }
         }
+    }
+
+    #[test]
+    fn a_new_disk_gets_the_records_that_lead_up_to_a_leap_and_not_those_that_checkpoints_hold_since() {
+        let cluster = MemoryCluster::default();
+        let host = cluster.host();
+        let saved = |base| ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: 10 * base };
+        let claim = ControlRecord::Claim(Epoch::on_machines(["m"]).into());
+        let leap = ControlRecord::LeapHold { cutoff: 15, leap: Some(15) };
+        cluster.block_on(async {
+            for _ in 0..300 {
+                host.updates.append("call".into()).await.unwrap();
+            }
+            let last = RecordId::new(300, b"call");
+            let declaration = Declaration { superstep: 1, cutoff: 300, log_checksum: 0, record_id: Some(last) };
+            for record in [claim, saved(1), leap, saved(29), ControlRecord::Declare { epoch: 1, term: 0, declaration }]
+            {
+                host.control.append(record.encode()).await.unwrap();
+            }
+            run_until_synced(&host, last).await;
+            let positions = copy(&host).await.into_iter().map(|record| record.anchor.position);
+            assert_eq!(Vec::from_iter(positions.filter(|&position| position < 200)), [11, 12, 13, 14]);
+        });
     }
 
     #[test]

@@ -7,12 +7,14 @@ use tidewater_cluster::control::Control;
 use tidewater_host::{Anchor, Host, LogError, LogName, PerLog, WitnessSummary, WitnessedRecord};
 use tidewater_model::Position;
 use tidewater_protocol::anchor::{Anchors, LogRange};
-use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
 use super::{Known, Witness, anchored_after};
-use crate::limits::witness_disk::{FAILURE_PAUSE, TRIM_INTERVAL};
+use crate::limits::witness_disk::FAILURE_PAUSE;
+
+/// The disk has lost or changed what it had synced.
+pub(super) struct Damaged;
 
 impl Witness {
     /// Reads its anchors, and sets the disk aside if they do not bind this cluster. Returns whether the disk is one that
@@ -41,11 +43,7 @@ impl Witness {
     }
 
     /// Syncs all that has been read since the last sync, so that writes which come together share one.
-    pub(super) async fn keep_syncing(
-        &self,
-        control: &Control,
-        losses_accepted: usize,
-    ) -> Result<Infallible, ControlError> {
+    pub(super) async fn keep_syncing(&self, control: &Control, losses_accepted: usize) -> Result<Infallible, Damaged> {
         let host = control.host();
         let mut is_first = true;
         loop {
@@ -53,42 +51,32 @@ impl Witness {
                 known.logs[log].chain.end() > known.on_disk.map_or(0, |anchors| anchors.ranges[log].until)
             };
             let is_due = |known: &Known| known.is_sound() && LogName::BOTH.iter().any(|&log| has_news(known, log));
-            let ends =
-                self.known.until(|known| is_due(known).then(|| per_log(|log| known.logs[log].chain.end()))).await;
+            let ends = self
+                .known
+                .until(|known| is_due(known).then(|| PerLog::from_fn(|log| known.logs[log].chain.end())))
+                .await;
             let has_dropped = |log: &LogName| self.known.with(|known| !known.logs[*log].dropped.is_empty());
             if std::mem::take(&mut is_first) || LogName::BOTH.iter().any(has_dropped) {
-                let WitnessSummary { anchors, note } = await_summary(host).await;
+                let WitnessSummary { anchors, note } = await_summary(host).await?;
+                self.copy_records_before_leap(control, anchors.updates.position, &note).await?;
                 for log in LogName::BOTH {
                     self.known.update(|known| known.logs[log].resume_at(anchors[log]));
-                    self.backfill(control, log, &note).await;
+                    self.backfill(control, log, &note).await?;
                 }
                 continue;
             }
             let (cluster, starts) =
-                control.read(|state| (state.cluster(), per_log(|log| anchored_after(state, log, ends[log]))));
+                control.read(|state| (state.cluster(), PerLog::from_fn(|log| anchored_after(state, log, ends[log]))));
             let (ranges, records) = self.known.with(|known| {
-                let ranges = per_log(|log| known.logs[log].chain.range_after(starts[log]));
-                (ranges, per_log(|log| known.logs[log].unsynced.clone()))
+                let ranges = PerLog::from_fn(|log| known.logs[log].chain.range_after(starts[log]));
+                (ranges, PerLog::from_fn(|log| known.logs[log].unsynced.clone()))
             });
             let anchors = Anchors { cluster, losses_accepted, ranges };
-            append(host, records, anchors.note()).await;
+            append(host, records, anchors.note()).await?;
             self.known.update(|known| {
-                known.on_disk = Some(anchors);
+                (known.on_disk, known.remembered) = (Some(anchors), None);
                 LogName::BOTH.into_iter().for_each(|log| known.logs[log].note_written(ranges[log].until));
             });
-        }
-    }
-
-    /// Keeps what would rebuild the logs: the updates after the oldest checkpoint, and the control log's last snapshot.
-    pub(super) async fn keep_trimming(&self, control: &Control) -> Result<Infallible, ControlError> {
-        let host = control.host();
-        loop {
-            host.runtime.sleep(TRIM_INTERVAL).await;
-            let Some(anchors) = self.known.with(|known| known.on_disk.filter(|_| known.is_sound())) else { continue };
-            let needed = control
-                .read(|state| PerLog { updates: state.oldest_kept_cutoff(), control: state.snapshot_position() });
-            // A failure is left to the next time.
-            drop(host.witness.trim_before(per_log(|log| needed[log].min(anchors.ranges[log].after))).await);
         }
     }
 }
@@ -114,30 +102,29 @@ pub(super) async fn load_chain(host: &Host, log: LogName, anchor: LogRange) -> C
     chain
 }
 
-/// What the disk holds. One that is damaged counts as empty, as the next append will make it.
-async fn await_summary(host: &Host) -> WitnessSummary {
+async fn await_summary(host: &Host) -> Result<WitnessSummary, Damaged> {
     loop {
         match host.witness.summary().await {
             Err(LogError::Unavailable(reason)) => pause_after_failure(host, &reason).await,
-            outcome => return outcome.unwrap_or_default(),
+            outcome => return outcome.map_err(|_| Damaged),
         }
     }
 }
 
 /// Returns once the disk has these records, and this note of its anchors.
-pub(super) async fn append(host: &Host, records: PerLog<Vec<WitnessedRecord>>, note: Bytes) {
+pub(super) async fn append(host: &Host, records: PerLog<Vec<WitnessedRecord>>, note: Bytes) -> Result<(), Damaged> {
     let has_them = |summary: &WitnessSummary| {
         LogName::BOTH.iter().all(|&log| records[log].last().is_none_or(|last| last.anchor == summary.anchors[log]))
     };
     while let Err(error) = host.witness.append(records.clone(), note.clone()).await {
         pause_after_failure(host, &error.to_string()).await;
         match host.witness.summary().await {
-            Ok(summary) if summary.note == note && has_them(&summary) => return,
-            // These anchors cover the earlier ones, so a new start forgets only copies of records.
-            Err(LogError::Untrustworthy(_)) => drop(host.witness.reset().await),
+            Ok(summary) if summary.note == note && has_them(&summary) => break,
+            Err(LogError::Untrustworthy(_)) => return Err(Damaged),
             _ => {}
         }
     }
+    Ok(())
 }
 
 async fn pause_after_failure(host: &Host, reason: &str) {
@@ -145,11 +132,7 @@ async fn pause_after_failure(host: &Host, reason: &str) {
     host.runtime.sleep(FAILURE_PAUSE).await;
 }
 
-fn per_log<T>(value: impl Fn(LogName) -> T) -> PerLog<T> {
-    PerLog { updates: value(LogName::Updates), control: value(LogName::Control) }
-}
-
 /// How far each log is anchored.
 pub(super) fn ends(anchors: &Anchors) -> PerLog<Position> {
-    per_log(|log| anchors.ranges[log].until)
+    PerLog::from_fn(|log| anchors.ranges[log].until)
 }

@@ -19,7 +19,7 @@ use super::{Followed, Trust, Witness, anchored_after, log_of, never_trimmed_afte
 use crate::limits::witness_follower::{LOOK_LIMIT, LOOK_PAUSE, REREAD_INTERVAL, SHORT_LOOKS_MAX, UNSYNCED_BYTES_MAX};
 use crate::witness::disk;
 
-const THIS_WITNESS: &str = "this coordinator";
+pub(super) const THIS_WITNESS: &str = "this coordinator";
 
 /// A record that was anchored, and that the log lacks.
 struct Loss {

@@ -12,6 +12,7 @@ mod handover;
 mod last_writes;
 pub(crate) mod release_0_1;
 mod store;
+mod trimming;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -20,15 +21,16 @@ use futures::future::select_all;
 use futures::{FutureExt, TryFutureExt};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::store::SharedStore;
-use tidewater_host::{Address, Host, LogName, PerLog, Watched, WitnessedRecord, race};
+use tidewater_host::{Address, Host, LogName, PerLog, Room, Watched, WitnessedRecord, race};
 use tidewater_model::Position;
-use tidewater_protocol::anchor::{Anchors, Depth, LogRange, Motion, Objection, Vote};
+use tidewater_protocol::anchor::{Anchors, Depth, LogRange, Motion, Objection, Proviso, Vote};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
 use self::backfill::Dropped;
 use self::chain::Chain;
+use self::disk::Damaged;
 use self::follower::Follower;
 use self::last_writes::OldAnchors;
 use crate::limits::witness::VOTE_LIMIT;
@@ -47,6 +49,8 @@ struct Known {
     logs: PerLog<Followed>,
     /// What its disk holds. `None` until that has been read.
     on_disk: Option<Anchors>,
+    /// What its disk held before it was damaged, until it has synced anchors again.
+    remembered: Option<Anchors>,
     /// How far its anchors in the store reach, and how far votes are waiting for them to.
     in_store: PerLog<Position>,
     wanted_in_store: PerLog<Position>,
@@ -86,6 +90,10 @@ impl Known {
 
     fn loss(&self, log: LogName) -> Option<&String> {
         if let Trust::Lost(reason) = &self.logs[log].trust { Some(reason) } else { None }
+    }
+
+    fn has_synced_control(&self, position: Position) -> bool {
+        self.is_sound() && self.on_disk.is_some_and(|anchors| anchors.ranges.control.until >= position)
     }
 
     /// Has the logs compared with these anchors.
@@ -145,13 +153,18 @@ impl Witness {
         self.known.with(|known| known.logs.control.trust == Trust::Sound)
     }
 
+    /// Whether it is sound, and its disk has the control log up to this position.
+    pub(crate) fn has_synced_control(&self, position: Position) -> bool {
+        self.known.with(|known| known.has_synced_control(position))
+    }
+
     pub(crate) fn has_lost_control_log(&self) -> bool {
         self.known.with(|known| known.loss(LogName::Control).is_some())
     }
 
     /// Its id and what its disk holds, for a witness that is catching up. `None` until it has read its disk.
     pub(crate) fn recall(&self) -> Option<(u64, Anchors)> {
-        self.known.with(|known| Some((self.id, known.on_disk?)))
+        self.known.with(|known| Some((self.id, known.remembered.or(known.on_disk)?)))
     }
 
     /// The record that it has read at a position of the update log, if it remembers one and that log is sound.
@@ -172,6 +185,9 @@ impl Witness {
                 }
             });
         }
+        if motion.proviso == Some(Proviso::LooksAgain) {
+            self.known.update(|known| known.logs.updates.is_suspect = true);
+        }
         let judging = async {
             self.await_handover(control).await.map_err(|_| Objection::Silent)?;
             if let Some(write) = motion.last_write {
@@ -185,12 +201,17 @@ impl Witness {
             self.known.update(|known| known.logs.updates.is_suspect = true);
         }
         outcome?;
+        let room = control.host().witness.room();
+        if motion.proviso == Some(Proviso::HasRoom) && room == Room::Margin {
+            return Err(Objection::NoRoom);
+        }
         let declared = control.read(|state| state.declared().cutoff);
         Ok(self.known.with(|known| Vote {
             witness: self.id,
             control_end: known.logs.control.chain.end(),
             last_updates: known.logs.updates.chain.range_after(declared),
             losses_accepted: known.on_disk.map_or(0, |anchors| anchors.losses_accepted),
+            room,
         }))
     }
 
@@ -211,20 +232,39 @@ impl Witness {
         store: &SharedStore,
         losses_accepted: usize,
     ) -> Result<Infallible, ControlError> {
-        self.known.update(|known| *known = Known::default());
-        let has_memory = self.read_disk(control).await;
+        let mut remembered = None;
+        loop {
+            let Damaged = self.serve_on_disk(control, store, losses_accepted, remembered).await?;
+            remembered = self.recall().map(|(_, anchors)| anchors).filter(Anchors::is_significant);
+        }
+    }
+
+    /// Serves until the disk is damaged. After that it copies the logs anew as on an empty one, and they must contain
+    /// the anchors that it has `remembered`.
+    async fn serve_on_disk(
+        &self,
+        control: &Control,
+        store: &SharedStore,
+        losses_accepted: usize,
+        remembered: Option<Anchors>,
+    ) -> Result<Damaged, ControlError> {
+        self.known.update(|known| {
+            *known = Known { remembered, ..Known::default() };
+            remembered.inspect(|anchors| known.require(anchors.ranges, follower::THIS_WITNESS));
+        });
+        let has_memory = self.read_disk(control).await || remembered.is_some();
         self.catch_up(control, has_memory).boxed().await?;
         let follow = |log| Follower { witness: self, control, log }.run();
         let duties = [
             follow(LogName::Updates).boxed(),
             follow(LogName::Control).boxed(),
-            self.keep_syncing(control, losses_accepted).boxed(),
             self.keep_storing(control, store).boxed(),
-            self.keep_trimming(control).boxed(),
+            self.keep_trimming(control, store).boxed(),
             self.enrol(control).boxed(),
             self.keep_handing_over(control).boxed(),
         ];
-        select_all(duties).await.0
+        let syncing = self.keep_syncing(control, losses_accepted).map(|Err(damaged)| Ok(damaged)).boxed();
+        race(select_all(duties).map(|(Err(error), ..)| Err(error)), syncing).await
     }
 }
 

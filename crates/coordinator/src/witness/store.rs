@@ -12,7 +12,7 @@ use tidewater_protocol::error::ControlError;
 
 use super::disk::ends;
 use super::{Known, Witness};
-use crate::limits::witness_store::INTERVAL;
+use crate::limits::witness_store::{COMPARISON_LIMIT, INTERVAL};
 
 /// Whether `newer` makes `older` needless, given that the logs contain both. Of two that reach as far, just one does.
 fn supersedes(newer: &Anchors, older: &Anchors) -> bool {
@@ -27,8 +27,11 @@ impl Witness {
         let stored = Anchors::list(&*control.host().store).await?;
         self.require_stored(control, &stored);
         let is_compared = |known: &Known| LogName::BOTH.iter().all(|&log| known.logs[log].required.is_empty());
-        self.known.until(|known| (known.is_sound() && is_compared(known)).then_some(())).await;
-        Ok(stored)
+        let comparing = self.known.until(|known| (known.is_sound() && is_compared(known)).then_some(()));
+        match control.host().runtime.within(COMPARISON_LIMIT, comparing).await {
+            Some(()) => Ok(stored),
+            None => Err(StoreError::Unavailable("this coordinator has not read the logs as far as its anchors".into())),
+        }
     }
 
     pub(super) fn require_stored(&self, control: &Control, stored: &[Anchors]) {

@@ -64,6 +64,7 @@ pub enum Dependency {
     UpdateLog,
     ControlLog,
     Witnesses,
+    WitnessDisks,
 }
 
 impl Health {
@@ -77,7 +78,7 @@ impl Health {
 
     /// Whether reads show every update that is more than a moment old.
     pub fn is_up_to_date(&self) -> bool {
-        matches!(self, Self::Running | Self::Unstable { .. })
+        matches!(self, Self::Running | Self::Unstable { .. } | Self::LogDown(Dependency::WitnessDisks))
     }
 
     /// Whether results wait for an epoch because the one before it ran out of memory.
@@ -117,6 +118,9 @@ impl fmt::Display for Health {
             Self::LogDown(Dependency::Witnesses) => {
                 write!(out, "writes and supersteps wait, because too few coordinators answer as witnesses")
             }
+            Self::LogDown(Dependency::WitnessDisks) => {
+                write!(out, "writes wait for a checkpoint, because too few coordinators have room on their disks")
+            }
             Self::LogDown(log) => write!(out, "{log} does not answer, or takes no writes"),
             Self::WorkerDown { name, why } => write!(out, "{name} {why}, and has not been replaced"),
             Self::Stale(behind) => write!(out, "an update has waited {} s for a superstep", behind.as_secs()),
@@ -133,6 +137,7 @@ impl fmt::Display for Dependency {
             Self::UpdateLog => "the update log",
             Self::ControlLog => "the control log",
             Self::Witnesses => "the coordinators",
+            Self::WitnessDisks => "the coordinators' disks",
         })
     }
 }
@@ -231,7 +236,8 @@ impl Prober {
             cutoff: latest.as_ref().map_or(0, |latest| latest.stamp.cutoff),
             claimed: state.replica(replica).epoch.clone(),
             halted: state.halt_of(replica).map(|halt| halt.reason.clone()).or(found_loss),
-            lacks_witnesses: objection.is_some(),
+            lacks_witnesses: objection.as_ref().is_some_and(|it| *it != Objection::NoRoom),
+            do_witnesses_lack_room: objection == Some(Objection::NoRoom),
             has_confirmed_logs: self.reader.has_confirmed_logs(),
             is_disputed: state.replica(replica).dispute.is_some(),
             control_position: state.position(),

@@ -26,6 +26,7 @@ pub(super) struct Known {
     pub halted: Option<String>,
     pub is_disputed: bool,
     pub lacks_witnesses: bool,
+    pub do_witnesses_lack_room: bool,
     /// Until the witnesses have confirmed its logs, a gateway takes no write and answers no read without a floor.
     pub has_confirmed_logs: bool,
     pub control_position: Position,
@@ -131,6 +132,8 @@ impl ProbeResults {
             Health::Stale(behind)
         } else if !known.has_confirmed_logs {
             Health::Starting
+        } else if known.do_witnesses_lack_room {
+            Health::LogDown(Dependency::WitnessDisks)
         } else if epochs >= UNSTABLE_EPOCHS {
             Health::Unstable { epochs, reason: reason() }
         } else {
@@ -183,6 +186,7 @@ mod tests {
             halted: None,
             is_disputed: false,
             lacks_witnesses: false,
+            do_witnesses_lack_room: false,
             has_confirmed_logs: true,
             control_position: 20,
         }

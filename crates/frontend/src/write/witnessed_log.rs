@@ -12,9 +12,9 @@ use futures::{FutureExt, StreamExt, stream};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::WitnessedEnds;
 use tidewater_cluster::quorum::{await_majority, put_to_vote};
-use tidewater_host::{Log, LogError, LogReader, RETRY_PAUSE, Semaphore, Watched, race};
+use tidewater_host::{Log, LogError, LogReader, RETRY_PAUSE, Room, Semaphore, Watched, race};
 use tidewater_model::Position;
-use tidewater_protocol::anchor::{Anchors, Depth, LogRange, Motion, Objection};
+use tidewater_protocol::anchor::{Anchors, Depth, LogRange, Motion, Objection, Proviso};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::messages::to_coordinator;
@@ -28,6 +28,8 @@ use crate::limits::write_witnessed_log::{
 
 const NO_MAJORITY: &str =
     "most witnesses do not answer: coordinators are down, or this gateway's logs are not the cluster's";
+const NO_ROOM: &str = "too few coordinators have room on their disks. Writes resume once a checkpoint lets them delete \
+    old records, or room is made";
 
 /// Why a gateway does not rely on its logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,6 +61,8 @@ struct Known {
     last_vote: Option<Result<(), Objection>>,
     /// A record that got no majority in time. Appends wait until it has one, or retries would fill the log.
     unanchored: Option<RecordId>,
+    /// Whether a vote on a write has told of a disk that is down to its margin, since the witnesses were last tested.
+    is_room_in_doubt: bool,
     last_write: LastWrite,
 }
 
@@ -194,15 +198,18 @@ impl WitnessedLog {
         loop {
             let unanchored = self.known.with(|known| known.unanchored);
             let range = unanchored.map_or(LogRange::empty(0), LogRange::of);
-            let outcome = put_to_vote(&self.control, self.motion_on(range)).await.map(drop);
+            let motion = Motion { proviso: Some(Proviso::HasRoom), ..self.motion_on(range) };
+            let outcome = put_to_vote(&self.control, motion).await.map(drop);
             self.known.update(|known| {
+                known.is_room_in_doubt = false;
                 if matches!(outcome, Ok(()) | Err(Objection::Differs)) {
                     known.unanchored.take_if(|record| Some(*record) == unanchored);
                 }
                 known.last_vote = Some(outcome.clone());
             });
             let pause = if outcome.is_ok() { RECHECK_PAUSE } else { RETRY_PAUSE };
-            let failing = self.known.until(|known| known.unanchored.filter(|_| outcome.is_ok()));
+            let has_doubt = |known: &Known| known.unanchored.is_some() || known.is_room_in_doubt;
+            let failing = self.known.until(|known| (outcome.is_ok() && has_doubt(known)).then_some(()));
             runtime.within(pause, failing).await;
         }
     }
@@ -220,6 +227,9 @@ impl WitnessedLog {
         loop {
             let motion = Motion { may_be_old: false, ..self.motion_on(range) };
             let majority = await_majority(&self.control, motion).await?;
+            if majority.room == Room::Margin {
+                self.known.update(|known| known.is_room_in_doubt = true);
+            }
             let cluster = self.control.read(ControlState::cluster);
             if self.known.with(|known| known.last_write.note(cluster, motion, majority)) {
                 return Ok(());
@@ -232,6 +242,7 @@ impl WitnessedLog {
         let verdict = |known: &mut Known| match (known.is_own, &known.last_vote) {
             (_, Some(Err(Objection::Halted(reason)))) => Some(Err(LogError::Untrustworthy(reason.clone()))),
             (Some(false), _) => Some(Err(LogError::Untrustworthy(UnverifiedLogs::Foreign.to_string()))),
+            (_, Some(Err(Objection::NoRoom))) => Some(Err(LogError::Unavailable(NO_ROOM.into()))),
             (Some(true), Some(Ok(()))) if known.unanchored.is_none() => Some(Ok(())),
             _ => None,
         };

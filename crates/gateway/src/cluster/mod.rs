@@ -179,6 +179,14 @@ impl Cluster {
         Some((deciding(replicas)?, is_at_work))
     }
 
+    /// Whether the store refuses the checkpoints of any replica that is in step, whichever readers are answered from.
+    pub fn are_checkpoints_failing(&self) -> bool {
+        let Some(reader) = self.connected() else { return false };
+        let in_step =
+            reader.control().read(|state| Vec::from_iter(state.replica_numbers().filter(|&it| state.is_in_step(it))));
+        in_step.into_iter().filter_map(|replica| reader.latest_of(replica)).any(|it| it.value.are_checkpoints_failing)
+    }
+
     /// Whether inserts are refused because every replica that could take them is full.
     pub fn is_memory_full(&self) -> bool {
         self.memory().is_some_and(|(summary, _)| summary.is_memory_full)

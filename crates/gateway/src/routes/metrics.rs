@@ -78,6 +78,8 @@ fn render(cluster: &Cluster, writes: &Writes, security: &Security, metrics: &Met
     describe_replicas(&mut registry, &cluster.replicas());
     if let Some(latest) = cluster.connected().and_then(Reader::steady) {
         describe_cluster(&mut registry, &latest);
+        let failing = f64::from(latest.value.are_checkpoints_failing || cluster.are_checkpoints_failing());
+        registry.register("checkpoints_failing", "1 while the store refuses checkpoints", ConstGauge::new(failing));
     }
     if let Some(reader) = cluster.connected() {
         reader.control().read(|state| describe_workers(&mut registry, state));
@@ -123,7 +125,6 @@ fn describe_cluster(registry: &mut Registry, Answer { stamp, layout, value: summ
             "Workers of whose partitions the others hold a whole copy",
             summary.protected_workers as f64,
         ),
-        ("checkpoints_failing", "1 while the store refuses checkpoints", summary.are_checkpoints_failing.into()),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

@@ -54,6 +54,7 @@ pub async fn status(
     status.zones = cluster.zone_losses().into_iter().map(describe_zone).collect();
     status.loading = status.vertices == 0 && has_updates_after(cluster.update_log().await?, stamp.cutoff).await;
     status.memory_full = cluster.is_memory_full();
+    status.checkpoints_failing |= cluster.are_checkpoints_failing();
     status.region = numbering.name();
     status.present = reader.agreed_time();
     status.wrong_clocks = reader.wrong_clocks().into_iter().map(describe_clock).collect();

@@ -22,7 +22,7 @@ pub struct Metrics {
     late_inserts: Counter,
     appends: Histogram,
     freshness: Histogram,
-    /// The newest checkpoint's cutoff, and when it was last seen to advance or to lack nothing.
+    /// The cutoff that every serving replica has saved, and when it was last seen to advance or to lack nothing.
     checkpoint: Mutex<(Position, Instant)>,
 }
 
@@ -59,14 +59,14 @@ impl Metrics {
     /// The control log has no clock, so a checkpoint's age is told by looking often.
     /// On an idle cluster it does not age.
     pub fn note_checkpoints(&self, state: &ControlState) {
-        let cutoff = state.checkpoints().map(|checkpoint| checkpoint.cutoff).max().unwrap_or(0);
+        let cutoff = state.carried_cutoff();
         let mut noted = self.checkpoint.lock();
-        if cutoff > noted.0 || cutoff >= state.declared().cutoff {
+        if cutoff != noted.0 || cutoff >= state.declared().cutoff {
             *noted = (cutoff, Instant::now());
         }
     }
 
-    /// The newest checkpoint's cutoff and age.
+    /// The cutoff and age of the newest checkpoint, in the replica that is furthest behind with them.
     pub fn checkpoint(&self) -> (Position, Duration) {
         let (cutoff, noted_at) = *self.checkpoint.lock();
         (cutoff, noted_at.elapsed())

@@ -101,8 +101,18 @@ impl ControlState {
             None if replica == 0 && state.epoch.is_some() && (wanted == 1) != (self.replicas.len() == 1) => {
                 Some(format!("the cluster is to have {wanted} replicas"))
             }
+            None if self.replicas.len() == 1 && self.must_begin_reading_back(state) => {
+                Some("the log is to be trimmed from now on".into())
+            }
             None => None,
         }
+    }
+
+    /// The log is trimmed only behind checkpoints that were read back, and an epoch without a `trim_after` reads none.
+    fn must_begin_reading_back(&self, replica: &ReplicaState) -> bool {
+        let is_trimming_wanted = self.configured.as_ref().is_some_and(|it| it.settings.trim_after.is_some());
+        let running = replica.epoch.as_ref().filter(|epoch| replica.is_running(epoch.number));
+        is_trimming_wanted && running.is_some_and(|epoch| epoch.settings.trim_after.is_none())
     }
 
     /// Why this replica's epoch should end when it has its turn. A lone replica keeps its settings until its next

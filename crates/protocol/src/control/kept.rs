@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidewater_host::Room;
 use tidewater_model::Position;
 
 use super::replica::{Checkpoint, ReplicaState};
@@ -34,10 +35,52 @@ impl ControlState {
         newest.or(self.replicas.iter().filter_map(ReplicaState::saved_cutoff).min()).unwrap_or(0)
     }
 
-    /// The position after which some kept checkpoint, or some hold, needs the update log.
-    pub fn oldest_kept_cutoff(&self) -> Position {
-        let cutoffs = self.checkpoints().chain(self.reserved_checkpoints()).map(|kept| kept.cutoff);
-        cutoffs.chain(self.held_position()).min().unwrap_or(0)
+    /// The position after which witnesses keep the update log for a rebuild. `None` unless the store's `listed` keys show
+    /// that checkpoints can stand in for the records up to there.
+    ///
+    /// With room, they keep what any kept checkpoint needs. Without, they would stop all writes for the sake of older
+    /// checkpoints, or of a replica that has been away for a disk's worth of records.
+    pub fn witnessed_after(&self, room: Room, listed: &BTreeSet<String>) -> Option<Position> {
+        let newest_whole = |replica: &ReplicaState| {
+            replica.checkpoints.iter().find(|kept| self.is_whole_in(kept, listed)).map(|whole| whole.cutoff)
+        };
+        let proven = self.carrying_replicas().map(newest_whole).min()??;
+        Some(if room == Room::Ample { self.oldest_kept_cutoff() } else { proven })
+    }
+
+    /// How far [`witnessed_after`](Self::witnessed_after) can be, which says whether a listing is worth making.
+    pub fn witnessed_after_max(&self, room: Room) -> Position {
+        if room == Room::Ample { self.oldest_kept_cutoff() } else { self.carried_cutoff() }
+    }
+
+    /// The cutoff that every [carrying replica](Self::carrying_replicas) has saved, or 0.
+    pub fn carried_cutoff(&self) -> Position {
+        self.carrying_replicas().filter_map(ReplicaState::saved_cutoff).min().unwrap_or(0)
+    }
+
+    /// The replicas on whose checkpoints the cluster rests: those that serve and are in step, or else all that have any.
+    pub fn carrying_replicas(&self) -> impl Iterator<Item = &ReplicaState> {
+        let savers = || self.replicas.iter().enumerate().filter(|(_, replica)| !replica.checkpoints.is_empty());
+        let carries = |&(number, replica): &(usize, &ReplicaState)| self.is_in_step(number) && !replica.is_shadow();
+        let does_any = savers().any(|saver| carries(&saver));
+        savers().filter(move |saver| !does_any || carries(saver)).map(|(_, replica)| replica)
+    }
+
+    /// Whether a listing of the store is known to have every object of a checkpoint.
+    pub fn is_whole_in(&self, checkpoint: &Checkpoint, listed: &BTreeSet<String>) -> bool {
+        self.base_parts(checkpoint).is_some_and(|parts| checkpoint.is_whole_in(listed, parts))
+    }
+
+    /// The same, but a checkpoint whose count of parts has not been logged need only have its first ones.
+    pub fn may_be_whole_in(&self, checkpoint: &Checkpoint, listed: &BTreeSet<String>) -> bool {
+        match self.base_parts(checkpoint) {
+            Some(parts) => checkpoint.is_whole_in(listed, parts),
+            None => checkpoint.first_names().iter().all(|name| listed.contains(&checkpoint.key_of(name))),
+        }
+    }
+
+    fn oldest_kept_cutoff(&self) -> Position {
+        self.checkpoints().chain(self.reserved_checkpoints()).map(|kept| kept.cutoff).min().unwrap_or(0)
     }
 
     /// How many parts a checkpoint's bases have between them, if that has been logged.

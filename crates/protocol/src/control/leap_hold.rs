@@ -1,5 +1,7 @@
 //! Keeps the graph from before a leap of stream time that ended much of it, in case the leap was a mistake.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
 
@@ -33,6 +35,12 @@ impl ControlState {
     /// The last position before a leap that ended much of the graph, while a backup can still be made up to there.
     pub fn position_before_leap(&self) -> Option<Position> {
         self.leap_hold.log_after.and(self.leap_hold.leap).map(|leap| leap - 1)
+    }
+
+    /// The records that lead from the last checkpoint before that leap to the graph just before it.
+    pub fn records_before_leap(&self) -> Option<RangeInclusive<Position>> {
+        let saved = self.leap_hold.checkpoints.first().map_or(0, |newest| newest.cutoff);
+        Some(saved.max(self.restored_cutoff()) + 1..=self.position_before_leap()?)
     }
 
     /// What a leader must log, if the graph from before `leap` is to be kept as of its `cutoff`.

@@ -1,5 +1,6 @@
 //! The rules among replicas, played record by record.
 
+mod kept;
 mod sizes;
 mod skips;
 mod switches;

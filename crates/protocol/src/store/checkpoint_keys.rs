@@ -34,7 +34,8 @@ pub fn key(epoch: &Epoch, barrier: u64, kind: Kind) -> String {
     format!("{}/{}", folder(epoch), name(barrier, kind))
 }
 
-fn folder(epoch: &Epoch) -> String {
+/// Where an epoch's objects are.
+pub fn folder(epoch: &Epoch) -> String {
     format!("{FOLDER}/{}-{}-{:016x}", epoch.cluster, epoch.number, epoch.nonce)
 }
 

@@ -241,7 +241,7 @@ impl Segments {
         File::open(&self.folder).and_then(|folder| folder.sync_all()).map_err(|error| unavailable(&self.folder, &error))
     }
 
-    fn path(&self, number: u64) -> PathBuf {
+    pub fn path(&self, number: u64) -> PathBuf {
         self.folder.join(format!("{number:020}.log"))
     }
 }

@@ -1,6 +1,8 @@
 //! A witness's disk in a folder. It is a folder log in which each record is one whole batch, so a batch takes one sync
 //! and a torn one is cut off like any other record.
 
+mod trimmer;
+
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,25 +11,33 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_host::{LogError, LogName, PerLog, WitnessDisk, WitnessSummary, WitnessedRecord};
+use tidewater_host::{KeptRecords, LogError, LogName, PerLog, Room, WitnessDisk, WitnessSummary, WitnessedRecord};
 use tidewater_model::Position;
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 
+use self::trimmer::Trimmer;
 use super::SEGMENT_BYTES;
 use super::segment::{Place, Segment, unavailable};
 use super::segments::{Layout, Segments};
 use super::writer::commit;
 use crate::OpenError;
+use crate::reserve::size_and_free;
 
 const VERSION: u32 = 1;
 const RECORDS_FOLDER: &str = "records";
 /// A read ends at the first batch that brings it to this size.
 const READ_BYTES: usize = 8 << 20;
+/// Room is made a segment at a time, so a small disk gets small segments.
+const SEGMENTS_PER_DISK_MIN: u64 = 32;
 
 /// A witness's disk in a folder, which only one process can have open.
 pub struct FolderWitnessDisk {
     copy: Arc<Mutex<OpenCopy>>,
+    /// It has a lock of its own, so that no append waits for a trim.
+    trimmer: Arc<Mutex<Trimmer>>,
+    /// The disk's size and its free bytes, as of the end of the last turn.
+    space: Arc<parking_lot::Mutex<(u64, u64)>>,
     runtime: Handle,
 }
 
@@ -80,12 +90,23 @@ impl FolderWitnessDisk {
                 Err(TryLockError::WouldBlock) => return Ok(None),
                 outcome => outcome?,
             }
-            let layout = Layout { segment_bytes, is_mirrored: false };
+            let share = Some(size_and_free(dir).0 / SEGMENTS_PER_DISK_MIN).filter(|&bytes| bytes > 0);
+            let layout = Layout { segment_bytes: segment_bytes.min(share.unwrap_or(u64::MAX)), is_mirrored: false };
             let segments = Segments::open(&dir.join(RECORDS_FOLDER), layout)?;
             Ok(Some(OpenCopy { dir: dir.into(), segments, layout, writing: None, heading: None, lock }))
         };
         let copy = open().map_err(|error| OpenError::new(format!("the folder {}", dir.display()), error))?;
-        Ok(copy.map(|copy| Self { copy: Arc::new(Mutex::new(copy)), runtime: runtime.clone() }))
+        Ok(copy.map(|copy| Self {
+            copy: Arc::new(Mutex::new(copy)),
+            trimmer: Arc::default(),
+            space: Arc::new(size_and_free(dir).into()),
+            runtime: runtime.clone(),
+        }))
+    }
+
+    /// The disk's size and its free bytes, as of the last append or summary.
+    pub fn size_and_free(&self) -> (u64, u64) {
+        *self.space.lock()
     }
 
     /// Takes no more records until it is reset, through any restart, and returns what it has. Once a majority of the
@@ -113,7 +134,14 @@ impl FolderWitnessDisk {
         work: impl FnOnce(&mut OpenCopy) -> Result<T, LogError> + Send + 'static,
     ) -> Result<T, LogError> {
         let mut copy = Arc::clone(&self.copy).lock_owned().await;
-        self.on_thread(move || work(&mut copy)).await
+        let space = Arc::clone(&self.space);
+        self.on_thread(move || {
+            let outcome = work(&mut copy);
+            let measured = size_and_free(&copy.dir);
+            *space.lock() = measured;
+            outcome
+        })
+        .await
     }
 }
 
@@ -135,19 +163,21 @@ impl WitnessDisk for FolderWitnessDisk {
         self.on_thread(move || read_after(&segments, log, heading.generations[log], position)).await
     }
 
-    async fn trim_before(&self, positions: PerLog<Position>) -> Result<(), LogError> {
-        let (segments, last) = self.in_turn(|copy| Ok((copy.segments.clone(), copy.heading()?))).await?;
-        let is_unwanted = move |heading: &Heading| {
-            LogName::BOTH.into_iter().all(|log| heading.progress(log) < (last.generations[log], positions[log].max(1)))
-        };
-        self.on_thread(move || match segments_from_last(&segments, is_unwanted)?.first() {
-            Some(&kept) => segments.trim_before(segments.segment(kept)?.start().position + 1),
-            None => Ok(()),
-        })
-        .await
+    async fn keep_only(&self, kept: KeptRecords) -> Result<(), LogError> {
+        let mut trimmer = Arc::clone(&self.trimmer).lock_owned().await;
+        let look = |copy: &mut OpenCopy| Ok((copy.segments.clone(), copy.heading()?, copy.segments.numbers()?));
+        let (segments, last, numbers) = self.in_turn(look).await?;
+        self.on_thread(move || trimmer.trim(&segments, &numbers, &last, &kept)).await
+    }
+
+    fn room(&self) -> Room {
+        let (size, free) = self.size_and_free();
+        Room::of_disk(size, free)
     }
 
     async fn reset(&self) -> Result<(), LogError> {
+        let mut trimmer = self.trimmer.lock().await;
+        *trimmer = Trimmer::default();
         self.in_turn(|copy| copy.reset().map_err(|error| unavailable(&copy.dir, &error))).await
     }
 }
@@ -182,9 +212,8 @@ impl OpenCopy {
             heading.summary.anchors[log] = last.anchor;
         }
         heading.summary.note = note;
-        let batch = postcard::to_stdvec(&(VERSION, &heading, records)).expect("these types always serialize");
         self.heading = None;
-        commit(&self.segments, &mut self.writing, &[batch.into()])?;
+        commit(&self.segments, &mut self.writing, &[encode(&heading, records)])?;
         self.heading = Some(heading);
         Ok(())
     }
@@ -235,6 +264,10 @@ impl Iterator for Batches {
         }
         self.read.next().map(|entry| Ok(entry.payload))
     }
+}
+
+fn encode(heading: &Heading, records: &Records) -> Bytes {
+    postcard::to_stdvec(&(VERSION, heading, records)).expect("these types always serialize").into()
 }
 
 /// A batch's heading, and its records, still encoded.

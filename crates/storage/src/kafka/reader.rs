@@ -24,7 +24,7 @@ use super::{Context, QUESTION_LIMIT, misconfigured, unavailable};
 use crate::tail::Cursor;
 
 const FETCH_BYTES_MAX: usize = 256 << 10;
-/// How long leaders must go on denying a record before it counts as lost. A deposed one is found out sooner.
+/// How long leaders must go on denying a record before a reader gives up. A deposed one may deny it for longer.
 const DENIAL_LIMIT: Duration = Duration::from_secs(10);
 /// How often a reader that is denied asks who leads. The library picks a broker at random, which may be the deposed one.
 const SECOND_OPINIONS: usize = 4;
@@ -129,7 +129,8 @@ impl KafkaCursor {
             let now = Instant::now();
             let since = self.denied.filter(|(_, last)| now - *last < DENIAL_LIMIT).map_or(now, |(since, _)| since);
             if now - since > DENIAL_LIMIT {
-                return Err(self.untrustworthy(&format!("ends at position {end}, short of")));
+                let reason = format!("the topic {} {} {place}, at {end}", self.topic, LogError::SHORTFALL);
+                return Err(LogError::Untrustworthy(reason));
             }
             self.denied = Some((since, now));
             return Err(LogError::Unavailable(format!("a broker says that {} ends at {end}", self.topic)));

@@ -59,7 +59,7 @@ async fn both_kinds_keep_records_at_their_own_positions_through_trims_gaps_and_n
             assert_eq!(all_after(disk, LogName::Updates, after).await, records(after.max(1000) + 1..=1150, "call"));
         }
 
-        disk.trim_before(PerLog { updates: 1100, control: 30 }).await.unwrap();
+        disk.keep_only(PerLog { updates: vec![1100..=u64::MAX], control: vec![30..=u64::MAX] }).await.unwrap();
         assert_eq!(all_after(disk, LogName::Updates, 1099).await, records(1100..=1150, "call"));
         assert_eq!(all_after(disk, LogName::Control, 29).await, records(30..=56, "epoch"));
         assert!(all_after(disk, LogName::Updates, 0).await.len() < 100, "nothing was trimmed");
@@ -88,7 +88,7 @@ async fn a_folder_has_one_user_and_keeps_its_summary_through_any_trim() {
     disk.append(updates(large.clone()), "first".into()).await.unwrap();
     disk.append(updates(records(4..=40, "call")), "second".into()).await.unwrap();
     assert!(all_after(&disk, LogName::Updates, 0).await[..3] == large);
-    disk.trim_before(PerLog { updates: u64::MAX, control: u64::MAX }).await.unwrap();
+    disk.keep_only(PerLog::default()).await.unwrap();
     let summary = disk.summary().await.unwrap();
 
     assert!(FolderWitnessDisk::open(dir.path(), &Handle::current()).unwrap().is_none());
@@ -118,4 +118,27 @@ async fn a_torn_batch_is_lost_whole_and_damage_to_a_synced_one_is_reported() {
     assert!(matches!(disk.summary().await, Err(LogError::Untrustworthy(_))));
     disk.reset().await.unwrap();
     assert_eq!(disk.summary().await.unwrap(), Default::default());
+}
+
+#[tokio::test]
+async fn what_is_not_kept_goes_wherever_it_lies_and_whichever_log_stands_still() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = open(dir.path());
+    for position in 1..=100 {
+        disk.append(updates(records(position..=position, "call")), Bytes::new()).await.unwrap();
+    }
+    for position in 1..=100 {
+        let batch = PerLog { updates: Vec::new(), control: records(position..=position, "marker") };
+        disk.append(batch, Bytes::new()).await.unwrap();
+    }
+    let kept = PerLog { updates: vec![3..=9, 95..=u64::MAX], control: vec![95..=u64::MAX] };
+    disk.keep_only(kept.clone()).await.unwrap();
+    drop(disk);
+    let disk = open(dir.path());
+    for (log, kept_count) in [(LogName::Updates, 13), (LogName::Control, 6)] {
+        let left = all_after(&disk, log, 0).await;
+        let is_kept = |record: &&WitnessedRecord| kept[log].iter().any(|it| it.contains(&record.anchor.position));
+        assert_eq!(left.iter().filter(is_kept).count(), kept_count);
+        assert!(left.len() < 45, "{} records of {log:?} are left", left.len());
+    }
 }

@@ -75,7 +75,7 @@ pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, c
     let disk = open_disk(&dir).await?;
     let host = Host { witness: disk.clone(), ..node::host(&settings, None)? };
     let coordinator = Coordinator::new(host.clone(), config);
-    let service = Arc::new(DiskService::new(disk)?);
+    let service = Arc::new(DiskService::new(Arc::clone(&disk))?);
     let vitals = coordinator.vitals();
     let coordinating = async {
         // Its disk is served meanwhile, since that may be needed to rebuild logs that will never be back.
@@ -96,7 +96,10 @@ pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, c
         gauge(registry, "coordinator_workers_heard", "The workers whose heartbeats reach it", workers_heard as u64);
         gauge(registry, "coordinator_control_position", "How far it has read the control log", control_position);
         let failing = is_collection_failing.into();
-        gauge(registry, "coordinator_collection_failing", "1 while the store lets nothing be collected", failing);
+        gauge(registry, "coordinator_collection_failing", "1 while it is active and can collect nothing", failing);
+        let (size, free) = disk.size_and_free();
+        gauge(registry, "coordinator_disk_bytes", "The size of the disk that has its `dir`", size);
+        gauge(registry, "coordinator_disk_free_bytes", "How much of that disk is free", free);
         readiness
     });
     tokio::select! {

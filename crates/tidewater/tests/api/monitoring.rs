@@ -16,11 +16,13 @@ const RULES: &str = include_str!("../../../../deploy/monitoring/rules.yaml");
 const DASHBOARD: &str = include_str!("../../../../deploy/monitoring/dashboard.json");
 
 /// The metrics that the rules and the dashboard name: those that a feed must serve, and those that a gateway must.
+/// The tests of roles look for a coordinator's.
 pub fn named_metrics() -> (BTreeSet<&'static str>, BTreeSet<&'static str>) {
     let pattern = Regex::new(r"tidewater_\w+").unwrap();
     let by_file = [RULES, DASHBOARD].map(|file| BTreeSet::from_iter(pattern.find_iter(file).map(|name| name.as_str())));
     assert!(by_file.iter().all(|named| named.len() > 5));
-    by_file.into_iter().flatten().partition(|name| name.starts_with("tidewater_feed_") || *name == "tidewater_ready")
+    let named = by_file.into_iter().flatten().filter(|name| !name.starts_with("tidewater_coordinator_"));
+    named.partition(|name| name.starts_with("tidewater_feed_") || *name == "tidewater_ready")
 }
 
 async fn await_metric(cluster: &Cluster, name: &str, is_awaited: impl Fn(f64) -> bool) {
@@ -151,4 +153,34 @@ async fn checkpoints_age_while_the_store_refuses_them_and_reads_stay_fresh() {
     await_metric(&cluster, "tidewater_checkpoint_cutoff", |cutoff| cutoff == position).await;
     await_metric(&cluster, "tidewater_checkpoint_age_seconds", |age| age < 3.0).await;
     await_metric(&cluster, "tidewater_checkpoints_failing", |failing| failing == 0.0).await;
+}
+
+#[tokio::test]
+async fn the_refused_checkpoints_of_either_replica_show_in_the_metrics_and_the_status() {
+    let cluster = start(&["--workers=1", "--replicas=2", "--checkpoint-interval=100ms"]).await;
+    let (store, aside) = (cluster.dir().join("data/store/checkpoints"), cluster.dir().join("aside"));
+    fs::write(&aside, "").unwrap();
+    let swap = |folder: &std::path::Path| rustix::fs::renameat_with(CWD, folder, CWD, &aside, RenameFlags::EXCHANGE);
+    let mut calls = 0;
+    for replica in [0, 1] {
+        // The file takes the place of the folder of whichever epoch the replica has.
+        let mut blocked: Option<std::path::PathBuf> = None;
+        eventually("both to tell", async || {
+            calls += 1;
+            apply(&cluster, &format!("call-{calls}"), &[insert(calls, 0, 1, 50)]).await;
+            let Ok(status) = cluster.client().status(Wanted::LATEST).await else { return false };
+            let epoch = format!("-{}-", status.value.replicas.get(replica).map_or(0, |it| it.epoch));
+            let mut folders = fs::read_dir(&store).into_iter().flatten().flatten();
+            let folder = folders.find(|it| it.file_name().to_string_lossy().contains(&epoch)).map(|it| it.path());
+            if folder != blocked {
+                blocked.take().inspect(|earlier| swap(earlier).unwrap());
+                blocked = folder.filter(|folder| swap(folder).is_ok());
+            }
+            status.value.checkpoints_failing
+                && get(&cluster, "/metrics").await.text().contains("\ntidewater_checkpoints_failing 1")
+        })
+        .await;
+        blocked.inspect(|folder| swap(folder).unwrap());
+        await_metric(&cluster, "tidewater_checkpoints_failing", |failing| failing == 0.0).await;
+    }
 }

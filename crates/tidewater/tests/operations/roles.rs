@@ -141,6 +141,10 @@ async fn workers_and_coordinators_tell_monitors_how_they_are() {
     for address in [&worker, &coordinator] {
         await_page(address, "/readyz", "200 OK");
     }
+    let rules = include_str!("../../../../deploy/monitoring/rules.yaml");
+    for name in regex::Regex::new(r"tidewater_coordinator_\w+").unwrap().find_iter(rules) {
+        tidewater_harness::await_metric_named(&coordinator, name.as_str());
+    }
 
     // A link to itself is a folder that cannot be listed.
     let anchors = site.folder.path().join("store/anchors");

@@ -29,7 +29,7 @@ pub struct SaveProgress {
     pub unsaved_bases: u64,
     /// Those whose last attempt the store refused.
     pub failing: u64,
-    /// Those that had no delta at the last barrier, because their journals had overflowed.
+    /// Those that had no delta at the last barrier, because their journals had overflowed, or whose bases are lost.
     pub gaps: u64,
     /// Those whose deltas have grown larger than their bases.
     pub outgrown_bases: u64,
@@ -106,7 +106,8 @@ impl Checkpointer {
         self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
         journal.iter_mut().for_each(|parts| parts.push(Journal::closing_part(&counts)));
         let writer = || Writer::new(&self.host, &self.epoch, barrier);
-        self.delta = Some(Upload::of_delta(writer(), shard.partition().rank(), journal, sequencer));
+        let base = self.base.as_ref().filter(|_| barrier.base.is_none());
+        self.delta = Some(Upload::of_delta(writer(), shard.partition().rank(), journal, sequencer, base));
         if barrier.base.is_some() {
             self.base = Some(Upload::of_base(writer(), Graph::clone(shard.partition()), counts.seal()));
             self.delta_bytes_since_base = 0;
@@ -128,7 +129,7 @@ impl Checkpointer {
             unsaved_deltas: self.delta.as_ref().is_some_and(Upload::is_pending).into(),
             unsaved_bases: self.base.as_ref().is_some_and(Upload::is_pending).into(),
             failing: self.delta.iter().chain(&self.base).any(Upload::is_failing).into(),
-            gaps: self.has_gap.into(),
+            gaps: (self.has_gap || self.delta.as_ref().is_some_and(Upload::lacks_base)).into(),
             outgrown_bases: is_outgrown.into(),
             base_parts: self.base.as_ref().map_or(0, Upload::saved_parts),
         });

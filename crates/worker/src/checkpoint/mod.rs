@@ -8,6 +8,7 @@
 mod checkpointer;
 mod fallback;
 mod handover;
+mod inventory;
 mod load;
 mod plan;
 pub mod portable;
@@ -22,6 +23,7 @@ use tidewater_model::format::{Format, FormatError, append, take};
 
 pub use self::checkpointer::{Checkpointer, SaveProgress};
 pub(crate) use self::fallback::Fallback;
+pub(crate) use self::inventory::Inventory;
 pub(crate) use self::load::Loader;
 pub use self::plan::{Barrier, Urgency};
 pub(crate) use self::plan::{Commit, Planner};

@@ -162,6 +162,13 @@ impl Planner {
         Some(Barrier { number: self.head, base })
     }
 
+    /// Has the next barrier begin a base, unless one has followed this, whose checkpoint the store no longer has whole.
+    pub(crate) fn note_broken_base(&mut self, base: u64) {
+        if base == self.base {
+            self.last_gap = self.head + 1;
+        }
+    }
+
     pub(crate) fn note_moves(&mut self) {
         self.has_moves = true;
     }

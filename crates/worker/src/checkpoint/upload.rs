@@ -28,6 +28,7 @@ const TIME_PER_ENCODING: u32 = 6;
 
 /// A delta or a base on its way. Dropping it stops the work.
 pub(super) struct Upload {
+    barrier: u64,
     progress: Arc<Progress>,
     _task: Task,
 }
@@ -39,17 +40,25 @@ struct Progress {
     is_done: AtomicBool,
     is_failing: AtomicBool,
     is_corrupt: AtomicBool,
+    lacks_base: AtomicBool,
 }
 
 impl Upload {
-    /// There is no journal if it overflowed, and no sequencer except on the leader.
+    /// There is no journal if it overflowed, and no sequencer except on the leader. The delta is added to `base`.
     pub(super) fn of_delta(
         writer: Writer,
         rank: Rank,
         journal: Option<Vec<Vec<u8>>>,
         sequencer: Option<impl Serialize + Send + 'static>,
+        base: Option<&Self>,
     ) -> Self {
-        Self::spawn(writer, async move |writer| writer.save_delta(rank, journal, sequencer).await)
+        let saved_base = base.filter(|base| !base.is_pending()).map(|base| base.barrier);
+        Self::spawn(writer, async move |writer| {
+            writer.save_delta(rank, journal, sequencer).await;
+            if let Some(barrier) = saved_base {
+                writer.look_for_base(barrier, rank).await;
+            }
+        })
     }
 
     /// It is never finished unless the graph turns out to have this seal.
@@ -64,6 +73,11 @@ impl Upload {
     /// Whether the store refused the last attempt.
     pub(super) fn is_failing(&self) -> bool {
         self.progress.is_failing.load(Ordering::Relaxed)
+    }
+
+    /// Whether the store has lost the base of this delta, as one has that was adopted in another's place.
+    pub(super) fn lacks_base(&self) -> bool {
+        self.progress.lacks_base.load(Ordering::Relaxed)
     }
 
     /// Whether the graph was found to have changed in memory.
@@ -83,9 +97,9 @@ impl Upload {
 
     fn spawn<Work: Future<Output = ()> + Send + 'static>(writer: Writer, work: impl FnOnce(Writer) -> Work) -> Self {
         let (runtime, progress) = (Arc::clone(&writer.host.runtime), Arc::clone(&writer.progress));
-        let finished = Arc::clone(&progress);
+        let (finished, barrier) = (Arc::clone(&progress), writer.barrier);
         let task = Task::spawn(&*runtime, work(writer).map(move |()| finished.is_done.store(true, Ordering::Release)));
-        Self { progress, _task: task }
+        Self { barrier, progress, _task: task }
     }
 }
 
@@ -120,6 +134,11 @@ impl Writer {
         let objects =
             [(Kind::Delta(rank), journal), (Kind::Sequencer, OptionFuture::from(sequencer.map(encode)).await)];
         join_all(objects.into_iter().filter_map(|(kind, contents)| Some(self.save(kind, contents?)))).await;
+    }
+
+    async fn look_for_base(&self, barrier: u64, rank: Rank) {
+        let found = self.host.store.contains(&key(&self.epoch, barrier, Kind::Base(rank, 0))).await;
+        self.progress.lacks_base.store(found == Ok(false), Ordering::Relaxed);
     }
 
     /// Parts are stored while later ones are encoded, so that the whole base is never in memory. Edges do not wait

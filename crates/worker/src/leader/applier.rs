@@ -222,7 +222,7 @@ impl LogApplier {
             short_checks =
                 if self.host.updates.end_hint().await.is_ok_and(|end| end < cutoff) { short_checks + 1 } else { 0 };
             if short_checks > SHORT_LOG_CHECKS_MAX {
-                let how = format!("it ends before position {cutoff}, which has been served");
+                let how = format!("it {} {cutoff}, which has been served", LogError::SHORTFALL);
                 return Err(EpochError::LogChanged(how, LogMismatch::Lacks(self.awaited)));
             }
         }

@@ -22,6 +22,7 @@ mod restart;
 mod scheduler;
 mod sequencer;
 mod shared_cutoffs;
+mod shortfall;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +50,7 @@ pub(crate) use self::restart::SavedSequencer;
 use self::scheduler::Scheduler;
 pub use self::sequencer::Sequencer;
 use self::shared_cutoffs::SharedCutoffs;
+use crate::checkpoint::Inventory;
 use crate::limits::leader::IDLE_TICK;
 
 const DECLARED: &str = "a superstep's last wave declares it";
@@ -95,6 +97,7 @@ pub struct Leader {
     preview: Option<Preview>,
     scheduler: Scheduler,
     cadence: Cadence,
+    inventory: Inventory,
     /// Set if there are other replicas.
     cutoffs: Option<SharedCutoffs>,
     declaring: Option<PendingRecord>,
@@ -134,6 +137,7 @@ impl Leader {
             preview: None,
             scheduler,
             cadence: Cadence::new(peers.size()),
+            inventory: Inventory::start(&control, epoch),
             cutoffs: SharedCutoffs::new(epoch, &control),
             control,
             declaring: None,
@@ -173,6 +177,11 @@ impl Leader {
     /// there is something to do.
     pub async fn next_wave(&mut self) -> Result<Outbox, EpochError> {
         let outcome = self.make_wave().await;
+        if outcome.as_ref().is_err_and(EpochError::is_shortfall)
+            && !Box::pin(shortfall::is_confirmed(&self.control)).await
+        {
+            return Err(EpochError::Unwitnessed);
+        }
         // A leader that was deposed long ago may find the log trimmed past it, which is no cause for alarm.
         if outcome.as_ref().is_err_and(EpochError::is_fatal) && self.control.has_superseded(&self.epoch).await? {
             return Err(EpochError::Superseded);
@@ -316,6 +325,9 @@ impl Leader {
         }
         self.applier.check()?;
         while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {
+            if let Some(base) = self.inventory.take_broken_base() {
+                self.scheduler.note_broken_base(base);
+            }
             let is_due = |superstep| self.control.read(|state| self.scheduler.is_due_to_pass(superstep, state));
             let amendment = self.control.until_claimed(|state| self.scheduler.amendment(state).map(drop));
             let request = race(race(self.requests.wait(), self.requests.await_passing(is_due)), amendment);

@@ -23,7 +23,9 @@ pub(crate) struct SavedSequencer {
 impl SavedSequencer {
     /// Every worker must have staged the leader's last superstep.
     pub(crate) fn refresh(&mut self, leader: &Leader) {
-        if leader.now() >= self.next_save {
+        // The log may be trimmed behind a replica's oldest checkpoint, which the second newest is about to become.
+        let at_risk = leader.control.read(|state| Some(state.replica(leader.epoch.replica).checkpoints.get(1)?.cutoff));
+        if leader.now() >= self.next_save || self.sequencer.as_ref().map(Sequencer::position) < at_risk {
             let sequencer = self.sequencer.insert(leader.sequencer());
             self.next_save = leader.now() + PAUSE_MIN.max(PAUSE_PER_SOURCE * sequencer.sources().count() as u32);
         }
@@ -63,12 +65,72 @@ impl Leader {
 
     /// The same for a new epoch, whose first superstep is a full run as usual.
     pub(crate) async fn pass_over(&mut self, cutoff: Position, log_checksum: u64) -> Result<(), EpochError> {
-        self.applier.pass_over(cutoff).await?;
+        self.applier.pass_over(cutoff).await.map_err(|error| match error {
+            // An epoch that starts from a checkpoint may not need these records, and halts if it does.
+            EpochError::Trimmed(_) => {
+                EpochError::CannotRepair("the log has been trimmed past the leader's copy of the ids")
+            }
+            _ if error.is_shortfall() => EpochError::CannotRepair("the log seems to have lost its end"),
+            _ => error,
+        })?;
         let sequencer = self.applier.sequencer();
         if sequencer.log_checksum() != log_checksum {
             return Err(EpochError::CannotRepair("the log has other records than the workers have applied"));
         }
         self.requests.show(sequencer, self.epoch.settings.window);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater_compute::exchange::in_memory;
+    use tidewater_model::Record;
+    use tidewater_protocol::control::ControlRecord;
+    use tidewater_protocol::settings::Settings;
+
+    use super::*;
+
+    /// A leader at the start of a log of three records, with a checkpoint at each of these cutoffs.
+    async fn leader(peers: &Peers, saved: &[Position]) -> Result<Leader, EpochError> {
+        for _ in 0..3 {
+            peers.host().updates.append(Record::Advance(0).encode()).await?;
+        }
+        let control = tidewater_cluster::control::Control::connect(peers.host()).await?;
+        control.propose(&ControlRecord::Claim(Arc::clone(peers.epoch()))).await?;
+        for &cutoff in saved {
+            control
+                .propose(&ControlRecord::Checkpoint { epoch: 1, term: 0, base: cutoff, head: cutoff, cutoff })
+                .await?;
+        }
+        Ok(Leader::new(peers, control.read(ControlState::clone), Sequencer::default(), 0, &Arc::default()))
+    }
+
+    #[test]
+    fn the_saved_sequencer_is_renewed_before_the_log_can_be_trimmed_past_it_however_long_its_pause() {
+        for (saved, position) in [(&[2][..], 0), (&[1, 2], 3)] {
+            let outcome = in_memory(1, Settings::default(), async move |peers| {
+                let mut leader = leader(&peers, saved).await?;
+                let mut copy = SavedSequencer { sequencer: Some(leader.sequencer()), next_save: Duration::MAX };
+                leader.applier.pass_over(3).await?;
+                copy.refresh(&leader);
+                Ok(copy.take().map(|sequencer| sequencer.position()))
+            });
+            assert_eq!(outcome.unwrap(), [Some(position)]);
+        }
+    }
+
+    #[test]
+    fn a_sequencer_that_the_log_was_trimmed_past_ends_the_epoch_and_halts_nothing() {
+        let outcome = in_memory(1, Settings::default(), async |peers| {
+            let mut leader = leader(&peers, &[]).await?;
+            peers.host().updates.trim_before(3).await?;
+            leader =
+                Leader::new(&peers, leader.control.read(ControlState::clone), leader.sequencer(), 0, &Arc::default());
+            Ok(leader.pass_over(3, 0).await)
+        });
+        assert!(matches!(outcome.unwrap()[..], [Err(EpochError::CannotRepair(why))] if why.contains("trimmed")));
     }
 }

@@ -238,6 +238,10 @@ impl Scheduler {
         }
     }
 
+    pub(super) fn note_broken_base(&mut self, base: u64) {
+        self.checkpoints.note_broken_base(base);
+    }
+
     fn last_duration(&self) -> Duration {
         self.previous.as_ref().map_or(Duration::ZERO, |previous| previous.duration)
     }

@@ -16,8 +16,9 @@ use tidewater_model::hash::mix_all;
 use tidewater_protocol::settings::Limits;
 
 use self::scripted::{
-    authority, feeds, floors, healing, health, late_losses, leaps, logs, lost_replicas, mended_logs, misleading_stores,
-    nodes, programs, readers, reloads, repairs, replicas, sickness, stops, storage, terms, time, turns, witnesses,
+    authority, feeds, floors, full_disks, healing, health, late_losses, leaps, logs, lost_replicas, mended_logs,
+    misleading_stores, nodes, programs, readers, reloads, repairs, replicas, sickness, stops, storage, terms, time,
+    turns, witnesses,
 };
 use crate::brittle::Brittle;
 use crate::checks::{Verdict, consistent, judge};
@@ -341,6 +342,16 @@ pub enum Scenario {
     CutOffZone,
     /// A repair takes back the results that some homes had staged
     UndoneResults,
+    /// Small witnesses' disks fill while the store is down, full or forgetful, and writes resume once it is mended
+    FullWitnesses,
+    /// Small witnesses' disks do not fill for a lost replica, a full coordinator, or one that lacks the store
+    SparedWitnesses,
+    /// Each witness's disk is damaged in turn while no checkpoint can be saved, and the logs can still be rebuilt
+    DamagedWitnesses,
+    /// A leader that reaches only a deposed broker halts nothing
+    DeposedBroker,
+    /// The store loses the bases of a running epoch, which saves new ones
+    LostBases,
 }
 
 impl Scenario {
@@ -469,6 +480,11 @@ impl Scenario {
             Self::LostWriteWithoutStore => witnesses::lost_write_without_store(load).await,
             Self::ShortRollbackWithoutStore => witnesses::short_rollback_without_store(load).await,
             Self::AbsentWitnesses => witnesses::absent_witnesses(load).await,
+            Self::FullWitnesses => Box::pin(full_disks::full_witnesses(load)).await,
+            Self::SparedWitnesses => Box::pin(full_disks::spared_witnesses(load)).await,
+            Self::DamagedWitnesses => Box::pin(full_disks::damaged_witnesses(load)).await,
+            Self::LostBases => Box::pin(full_disks::lost_bases(load)).await,
+            Self::DeposedBroker => Box::pin(scripted::deposed_broker::run(load)).await,
             Self::FewAnchors => witnesses::few_anchors(load).await,
             Self::NoWitness => witnesses::no_witness(load).await,
             Self::EmptyWitness => witnesses::empty_witness(load).await,
@@ -528,6 +544,10 @@ impl Scenario {
                 setup.settings.programs.push(Brittle::NAME.into());
                 return setup;
             }
+            Self::FullWitnesses | Self::SparedWitnesses | Self::DamagedWitnesses | Self::LostBases => {
+                return full_disks::setup(rng);
+            }
+            Self::DeposedBroker => return scripted::deposed_broker::setup(rng),
             Self::StormRepairs => return repairs::setup(Self::ImportStorm.setup(rng), rng),
             Self::RepairedLosses
             | Self::CheckedRepair

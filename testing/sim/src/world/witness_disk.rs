@@ -1,4 +1,4 @@
-//! A coordinator's disk, whose syncs take time, and which may come back old, empty or damaged.
+//! A coordinator's disk, whose syncs take time, and which may fill, and come back old, empty or damaged.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,7 +7,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
-use tidewater_host::{LogError, LogName, MemoryWitnessDisk, PerLog, WitnessDisk, WitnessSummary, WitnessedRecord};
+use parking_lot::Mutex;
+use tidewater_host::{
+    KeptRecords, LogError, LogName, MemoryWitnessDisk, PerLog, Room, WitnessDisk, WitnessSummary, WitnessedRecord,
+};
 use tidewater_model::Position;
 
 use super::World;
@@ -22,6 +25,8 @@ pub(crate) struct SimDisk {
     /// What it held when its coordinator last started.
     pub at_last_start: MemoryWitnessDisk,
     pub is_damaged: AtomicBool,
+    /// How many bytes of records it has room for. `None` is without end.
+    pub size: Mutex<Option<u64>>,
 }
 
 impl SimDisk {
@@ -47,6 +52,11 @@ impl WitnessDisk for DiskClient {
 
     async fn append(&self, mut records: PerLog<Vec<WitnessedRecord>>, note: Bytes) -> Result<(), LogError> {
         self.world.sleep_between(SYNC_TIMES.0, SYNC_TIMES.1).await;
+        self.summary().await?;
+        let bytes: usize = records.updates.iter().chain(&records.control).map(|record| record.payload.len()).sum();
+        if self.disk.size.lock().is_some_and(|size| self.disk.contents.bytes() + bytes as u64 > size) {
+            return Err(LogError::Unavailable("no space is left".into()));
+        }
         for record in records.updates.iter_mut().chain(&mut records.control) {
             record.payload = copy_for_record(&record.payload);
         }
@@ -58,8 +68,13 @@ impl WitnessDisk for DiskClient {
         self.disk.contents.read_after(log, position).await
     }
 
-    async fn trim_before(&self, positions: PerLog<Position>) -> Result<(), LogError> {
-        self.disk.contents.trim_before(positions).await
+    async fn keep_only(&self, kept: KeptRecords) -> Result<(), LogError> {
+        self.disk.contents.keep_only(kept).await
+    }
+
+    fn room(&self) -> Room {
+        let of_size = |size: u64| Room::of_disk(size, size.saturating_sub(self.disk.contents.bytes()));
+        self.disk.size.lock().map_or(Room::Ample, of_size)
     }
 
     async fn reset(&self) -> Result<(), LogError> {

@@ -1,8 +1,10 @@
 //! One fault each, with what the cluster must do while it is still in force.
 
 pub(super) mod authority;
+pub(super) mod deposed_broker;
 pub(super) mod feeds;
 pub(super) mod floors;
+pub(super) mod full_disks;
 pub(super) mod healing;
 pub(super) mod health;
 pub(super) mod hidden_floors;
