@@ -14,6 +14,8 @@ The leader, and after ten seconds Kafka's reader, believed one broker about wher
 
 Both errors are marked as shortfalls. On one, the leader has the witnesses read their anchors again (`leader/shortfall.rs`). If most find them, it only ends its epoch. A plain vote would not do, since a witness vouches for what it once read.
 
+Witnesses now learn of losses that only leaders used to see. In `mended-unseen` one then waited for ever on a reader from before the log was put back, so it takes a new reader now and then.
+
 A reader of the control log still ends its node after ten seconds of denials, which a restart mends.
 
 ## Test

@@ -80,7 +80,18 @@ impl Follower<'_> {
     }
 
     async fn follow(self) -> Result<Infallible, Loss> {
-        let reader = self.reread_anchor().await?;
+        // A reader that began on a log which had lost its end may not notice that it has been put back.
+        let is_lost = self.with(|followed| matches!(followed.trust, Trust::Lost(_)));
+        let mut patience = LOOK_PAUSE * 2 * SHORT_LOOKS_MAX as u32;
+        let reader = loop {
+            if !is_lost {
+                break self.reread_anchor().await?;
+            }
+            match self.control.host().runtime.within(patience, self.reread_anchor()).await {
+                Some(outcome) => break outcome?,
+                None => patience *= 2,
+            }
+        };
         race(self.read_on(reader), race(self.check_required(), self.keep_rereading())).await
     }
 

@@ -19,6 +19,7 @@ mod replicas;
 mod resizing;
 mod site;
 mod storm;
+mod witness_disks;
 mod zones;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");

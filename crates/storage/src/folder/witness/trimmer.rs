@@ -1,8 +1,8 @@
 //! Freeing what a witness's disk need not keep.
 //!
 //! Both logs share the segments, and either may stand still while the other grows. So a segment goes wherever it lies.
-//! While updates wait for a checkpoint, the control records among them go on arriving. So that those cannot use up the
-//! disk's margin, segments that hold little else are then written again without them.
+//! On a disk that is filling, one that is needed for only one log is written again without the other. Otherwise a few
+//! control records would keep many old updates, and a few updates would let old control records use up the margin.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -40,25 +40,26 @@ impl Trimmer {
         kept: &KeptRecords,
     ) -> Result<(), LogError> {
         self.learn(segments, numbers);
-        let mut without_control = Vec::new();
+        let mut half_needed = Vec::new();
         let needs = Vec::from_iter(numbers.iter().filter_map(|&it| Some((it, self.needs(it, last, kept)?))));
         for (number, PerLog { updates, control }) in needs {
             let path = segments.path(number);
             if !control && !updates {
                 fs::remove_file(&path).map_err(|error| unavailable(&path, &error))?;
-            } else if !control && !self.compacted.contains(&number) {
-                without_control.push(number);
+            } else if control != updates && !self.compacted.contains(&number) {
+                half_needed.push((number, if updates { LogName::Updates } else { LogName::Control }));
             }
         }
         let (size, free) = size_and_free(segments.folder());
-        if Room::of_disk(size, free) == Room::Margin {
-            for number in without_control.into_iter().rev().take(COMPACTIONS_MAX) {
-                match compact(segments, number, last.generations.updates) {
-                    Err(error @ LogError::Unavailable(_)) => return Err(error),
-                    // A damaged segment stays as it is.
-                    _ => self.compacted.insert(number),
-                };
-            }
+        // Updates are nearly always the bulk of a segment, so those that must keep theirs are read only as a last resort.
+        let due_at = PerLog { updates: Room::Margin, control: Room::Low };
+        half_needed.retain(|&(_, log)| Room::of_disk(size, free) >= due_at[log]);
+        for (number, log) in half_needed.into_iter().rev().take(COMPACTIONS_MAX) {
+            match compact(segments, number, log, last.generations[log]) {
+                Err(error @ LogError::Unavailable(_)) => return Err(error),
+                // A damaged segment stays as it is.
+                _ => self.compacted.insert(number),
+            };
         }
         Ok(())
     }
@@ -101,15 +102,15 @@ fn decode_whole(batch: &[u8]) -> Result<(Heading, Records), LogError> {
     Ok((heading, postcard::from_bytes(records).map_err(unreadable)?))
 }
 
-/// Replaces a segment with one batch of its updates of this generation, if that frees at least half of it.
-fn compact(segments: &Segments, number: u64, generation: u64) -> Result<(), LogError> {
+/// Replaces a segment with one batch of its records of this log and generation, if that frees at least half of it.
+fn compact(segments: &Segments, number: u64, log: LogName, generation: u64) -> Result<(), LogError> {
     let segment = segments.segment(number)?;
     let (before, mut old_bytes) = (segment.start().position, 0);
     let (mut last, mut kept) = (Heading::default(), Records::default());
     for batch in Batches::of(segment)? {
         let batch = batch?;
-        let (heading, records) = decode_whole(&batch)?;
-        kept.updates.extend(records.updates.into_iter().filter(|_| heading.generations.updates == generation));
+        let (heading, mut records) = decode_whole(&batch)?;
+        kept[log].extend(records[log].drain(..).filter(|_| heading.generations[log] == generation));
         (last, old_bytes) = (heading, old_bytes + batch.len());
     }
     let batch = encode(&last, &kept);
