@@ -26,4 +26,4 @@ Dropping the estimate once ten slices have calls was weighed. That needs no new 
 
 ## Cost
 
-A new kind of sender in the update log, and a field in the checkpoint. A graph with many calls on each edge is guarded as if it had four, for one window. Calls that come before the first superstep may be taken for a leap, which keeps a graph needlessly.
+A new kind of sender in the update log, and a field in the checkpoint. A graph with many calls on each edge is guarded as if it had four, for one window. Calls that come before the first superstep may be taken for a leap, which keeps a graph needlessly. While a census is due and supersteps stand still, each write waits a quarter of a second.

@@ -16,10 +16,14 @@ The build in between counted the undated calls as 300,000, all made at stream ti
 
 Every guard now begins with that count, and replaces it when it leaves the released rule: by one call for each id, spread over the window before. So there is one path, whichever builds have written.
 
+## What was tried
+
+At first the 300,000 were always removed. A second tester (a model) sent as many real calls on 2,000 edges, and after the census 1,000 wrong dates ended them all. They now go only if there are too few ids for them to be real. `a_census_discounts_no_calls_that_an_earlier_build_may_have_counted` holds that.
+
 ## Test
 
 `undated_calls_hold_back_a_wrong_date_and_no_punctual_call_whichever_builds_have_written_since`, over the stream's rate, its length and the builds in between. Its forerunner was an expected failure.
 
 ## Cost
 
-A checkpoint does not say which slice has the 300,000, so it is taken to be the oldest that has so many. If those were real calls, they count as older than they are, and a few calls after a gap may wait for evidence. A live stream is not affected.
+A checkpoint does not say which slice has the 300,000, so it is taken to be the oldest that has so many. If those could be real calls, they count beside the estimate, and calls after a gap, or those of a thin replay, may wait until `confirm-time`. A live stream is not affected.

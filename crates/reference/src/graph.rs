@@ -136,8 +136,8 @@ impl Graph {
     fn apply_dated(&mut self, record: &Record, dating: Option<Dating>, chunk_rows: &Inserts) {
         self.position += 1;
         if let Some((window, Dating { sender, .. })) = self.window.seconds.zip(dating) {
-            let now = self.window.stream_time;
-            self.leaps.get_or_insert_with(|| Leaps::new(window, now)).begin(sender, now, || self.ids.count());
+            let (now, is_new) = (self.window.stream_time, self.leaps.is_none());
+            self.leaps.get_or_insert_with(|| Leaps::new(window, now)).begin(sender, now, is_new, || self.ids.count());
         }
         match record {
             Record::Batch(batch) => {

@@ -55,14 +55,18 @@ impl Leaps {
     }
 
     /// To be called before each dated record. From this build's first on, the undated calls count as one for each of
-    /// the `ids`, spread over a window, and after a census as at most four for each edge, or 140.
-    pub(crate) fn begin(&mut self, sender: Sender, now: Time, ids: impl FnOnce() -> u64) {
+    /// the `ids`, spread over a window, and after a census as at most four for each edge, or 140. The earlier count
+    /// stays beside that if it could be of real calls.
+    pub(crate) fn begin(&mut self, sender: Sender, now: Time, is_new: bool, ids: impl Fn() -> u64) {
         if self.order.is_none() && !sender.is_released() {
-            let mut recent = self.applied.range((now / self.slice()).saturating_sub(127)..);
+            let oldest = (now / self.slice()).saturating_sub(127);
+            let mut recent = self.applied.range(oldest..);
             let newest = recent.find(|(_, calls)| **calls >= UNDATED_MAX).map(|(slice, _)| *slice);
             let estimate = newest.map(|newest| Estimate { newest, calls: ids().min(UNDATED_MAX) });
             if let Some(Estimate { newest, calls }) = estimate {
-                *self.applied.entry(newest).or_default() -= UNDATED_MAX;
+                if is_new || ids() < sum(&self.applied, oldest..Time::MAX) {
+                    *self.applied.entry(newest).or_default() -= UNDATED_MAX;
+                }
                 respread(&mut self.applied, newest, 0, calls);
             }
             self.order = Some(Order { in_order: self.applied.clone(), estimate, ..Order::default() });

@@ -90,15 +90,19 @@ impl LeapGuard {
     }
 
     /// Leaves the released rule for good, and replaces its count of undated calls by an [`Estimate`]. The calls so far
-    /// count as in order.
-    pub(super) fn leave_released_rule(&mut self, window: Time, now: Time, sources: &Sources) {
+    /// count as in order. A guard that `is_new` has counted no others.
+    pub(super) fn leave_released_rule(&mut self, window: Time, now: Time, sources: &Sources, is_new: bool) {
         if !self.has_released_rule() {
             return;
         }
         if let Some(newest) = self.slice_of_undated_calls(window, now) {
-            let ids: u64 = sources.seen().map(|(_, run)| (run.end() - run.start()).min(UNDATED_CALLS_MAX) + 1).sum();
+            let ids =
+                sources.seen().map(|(_, run)| (run.end() - run.start()).saturating_add(1)).fold(0, u64::saturating_add);
+            // Each real call has an id. If there are ids enough, the slice may hold real ones, and keeps its count.
+            if is_new || ids < self.recent.sum(oldest_slice(window, now)..) {
+                self.recent.remove(newest, UNDATED_CALLS_MAX);
+            }
             let calls = ids.min(UNDATED_CALLS_MAX);
-            self.recent.remove(newest, UNDATED_CALLS_MAX);
             self.recent.spread(newest, calls);
             self.estimate = Some(Estimate { newest, calls });
         }
@@ -108,7 +112,7 @@ impl LeapGuard {
 
     /// A released checkpoint does not say where they were counted, so it is the oldest slice that has so many.
     fn slice_of_undated_calls(&self, window: Time, now: Time) -> Option<Time> {
-        let oldest = (now / slice_length(window)).saturating_sub(RING_SLICES as Time - 1);
+        let oldest = oldest_slice(window, now);
         let full = self.recent.iter().filter(|&(slice, calls)| slice >= oldest && calls >= UNDATED_CALLS_MAX);
         full.map(|(slice, _)| slice).min()
     }
@@ -188,6 +192,11 @@ impl LeapGuard {
         let may_wait = dating.is_some_and(|dating| dating.may_wait(self.is_live()));
         Judge { guard: self, window, position, dating, may_leap, may_wait, slice: slice_length(window), now }
     }
+}
+
+/// The oldest slice whose count is sure to be kept.
+fn oldest_slice(window: Time, now: Time) -> Time {
+    (now / slice_length(window)).saturating_sub(RING_SLICES as Time - 1)
 }
 
 impl Judge<'_> {

@@ -206,7 +206,7 @@ impl Sequencer {
         }
         // The counts are those by which this build's first record will be judged.
         let mut guard = self.leap_guard.clone().unwrap_or_else(|| LeapGuard::new(window, time));
-        guard.leave_released_rule(window, time, &self.sources);
+        guard.leave_released_rule(window, time, &self.sources, self.leap_guard.is_none());
         describe(&guard)
     }
 
@@ -299,9 +299,10 @@ impl Sequencer {
         }
         let time_before = self.stream_time();
         if let Some((window, Dating { sender, .. })) = settings.window.zip(dating) {
+            let is_new = self.leap_guard.is_none();
             let guard = self.leap_guard.get_or_insert_with(|| LeapGuard::new(window, time_before));
             if !sender.is_released() {
-                guard.leave_released_rule(window, time_before, &self.sources);
+                guard.leave_released_rule(window, time_before, &self.sources, is_new);
             }
             if let Sender::Census { edges } = sender {
                 guard.take_census(edges);

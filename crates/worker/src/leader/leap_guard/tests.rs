@@ -214,6 +214,17 @@ fn undated_calls_hold_back_a_wrong_date_and_no_punctual_call_whichever_builds_ha
 }
 
 #[test]
+fn a_census_discounts_no_calls_that_an_earlier_build_may_have_counted() {
+    let mut log = Log::default();
+    for _ in 0..UNDATED_CALLS_MAX / 1000 {
+        log.send(Some(Dating { sender: Sender::ReleasedWriter, ..WRITER }), calls(0..1000, LAST_MONTH));
+    }
+    log.log(Some(Dating { sender: Sender::Census { edges: 1000 }, ..WRITER }), Record::Advance(0));
+    log.send(Some(WRITER), calls(0..1000, PRESENT - DAY));
+    assert_eq!(log.state(), (LAST_MONTH, UNDATED_CALLS_MAX, 1000));
+}
+
+#[test]
 fn an_earlier_builds_log_and_checkpoint_keep_their_rule_until_this_build_writes() {
     let week = |last: Time| (0..7000).rev().flat_map(move |step| calls(0..1, last - step * 86));
     let scattered = |first: Time| (1..=100).rev().flat_map(move |step| calls(0..1, first + DAY + step * DAY / 10));
