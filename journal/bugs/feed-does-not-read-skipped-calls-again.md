@@ -18,7 +18,7 @@ At a skipped position the leader notes how far each partition had been read, and
 
 ## What was tried
 
-Reading from the lowest open id needs nothing of the leader, but would bring back history that an earlier release had skipped.
+Reading from the lowest open id needs nothing of the leader, but would bring back history that an earlier release had skipped. A tester (a model) showed that the first version did so too, after the skip of an import's chunk, and that it read a topic without letters from its start. A chunk now asks nothing of feeds, and the calls' own ids count as read.
 
 ## Test
 
@@ -26,4 +26,4 @@ Reading from the lowest open id needs nothing of the leader, but would bring bac
 
 ## Cost
 
-New calls wait while a feed reads again. Letters that were recovered with a mapping of their own need `--recover` again.
+New calls wait while a feed reads again. Letters that were recovered with a mapping of their own need `--recover` again. Ids that were given up stay closed. History that an earlier release skipped after the lost batch comes back.

@@ -146,12 +146,12 @@ mod tests {
     fn a_feed_is_told_to_read_again_from_each_skipped_position_until_it_has() {
         let [calls, read, redo] = ["", ":read", ":redo"].map(|it| Source::new(format!("kafka:calls:0{it}")).unwrap());
         let mut sources = Sources::default();
-        for (position, below) in [(1, 10), (3, 20)] {
+        for (position, below) in [(1, 0), (3, 20)] {
             sources.apply(position, SourceChange::Close { source: calls.clone(), below: 5 });
             sources.apply(position, SourceChange::Close { source: read.clone(), below });
             sources.note_skipped_updates(position + 1);
         }
-        for (skipped, from) in [(2, 10), (4, 20)] {
+        for (skipped, from) in [(2, 5), (4, 20)] {
             assert_eq!(report(&sources, &calls).read_again, Some(ReadAgain { skipped, from }));
             sources.apply(5, SourceChange::CloseRuns { source: redo.clone(), runs: vec![skipped..=skipped] });
         }

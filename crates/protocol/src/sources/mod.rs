@@ -272,7 +272,10 @@ impl Sources {
     pub fn note_skipped_updates(&mut self, position: Position) {
         for (mark, Entry { seen, .. }) in &self.entries {
             if let Some(partition) = partition_of_read_mark(mark.get()) {
-                self.losses.note_skip(partition, position, seen.lowest_open().unwrap_or(u64::MAX));
+                // The mark moves only past open ids. Without any, the calls' own ids say how far the feed has come.
+                let places =
+                    [seen, self.seen_of(Some(partition.clone()))].map(|it| it.lowest_open().unwrap_or(u64::MAX));
+                self.losses.note_skip(partition, position, places[0].max(places[1]));
             }
         }
     }

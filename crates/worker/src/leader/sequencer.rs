@@ -314,7 +314,7 @@ impl Sequencer {
             Record::Bulk(mut chunk) => admitted = Some(std::mem::take(&mut chunk.slices)).zip(self.admit_chunk(chunk)),
             Record::Source(change) => self.change_source(change),
             Record::Advance(time) => self.advance(time),
-            Record::Omitted(omission) if omission.may_lose_updates => {
+            Record::Omitted(omission) if omission.may_lose_a_batch() => {
                 Arc::make_mut(&mut self.sources).note_skipped_updates(self.position.get());
             }
             Record::Omitted(_) | Record::Meeting | Record::Restored => {}

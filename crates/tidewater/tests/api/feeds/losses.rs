@@ -30,9 +30,15 @@ async fn after_a_skip(kafka: &Kafka) {
 
     kafka.send_to("skipped", 0, calls(2..9)).await;
     let (missing, _) = BulkChunk::pack(Source::new("gone").unwrap(), 0, &[Edge { src: 1, dst: 2, weight: 1, time: 1 }]);
-    let lost = log(&cluster, "updates").append(Record::Bulk(missing).encode()).await.unwrap();
-    await_halt(&cluster, lost).await;
-    eventually("the skip", async || run(&cluster, &["skip", &lost.to_string(), "--accept-loss"]).is_ok()).await;
+    let mut damaged = Record::Batch(Batch::default()).encode().to_vec();
+    *damaged.last_mut().unwrap() ^= 1;
+    for (record, may_be_the_feeds) in [(Record::Bulk(missing).encode(), false), (damaged.into(), true)] {
+        let lost = log(&cluster, "updates").append(record).await.unwrap();
+        await_halt(&cluster, lost).await;
+        eventually("the skip", async || run(&cluster, &["skip", &lost.to_string(), "--accept-loss"]).is_ok()).await;
+        let sources = cluster.client().sources(None, lost).await.unwrap();
+        assert_eq!(sources.iter().any(|it| it.read_again.is_some()), may_be_the_feeds);
+    }
     for mark in ["kafka:skipped:0:skip", mark] {
         cluster.client().for_feed().close(Source::new(mark).unwrap(), 8).await.unwrap();
     }
