@@ -12,7 +12,7 @@ A running gateway only asked whether its control log lacked the others' mileston
 
 A milestone of another cluster shows that the gateway's logs are foreign, once that cluster has a superstep. A coordinator that was started on blank logs and a blank store has none, so it stops no gateway.
 
-An old gateway can acknowledge a write only while most old coordinators run, and it never hears of a restored cluster then. So `restore` refuses to begin while any coordinator of its settings answers.
+An old gateway can acknowledge a write only while most old coordinators run, and it never hears of a restored cluster then. So `restore` refuses to begin while any coordinator of its settings listens. At first it had to answer a request, and a tester (a model) showed that one of an earlier release or another name does not.
 
 ## Test
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tidewater_cluster::control::Control;
@@ -15,12 +16,12 @@ use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_protocol::control::{ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote};
-use tidewater_protocol::messages::to_coordinator;
-use tidewater_protocol::rpc::ask_all;
 use tidewater_protocol::store::checkpoint_keys;
 use tidewater_records::with_source_marked_as_id;
 use tidewater_storage::StoreSpec;
 use tidewater_worker::checkpoint::portable;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::backup::archive::{
     Archive, Backup, INHERITANCE, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name, index_name,
@@ -101,12 +102,14 @@ async fn ensure_old_cluster_is_stopped(control: &Control, settings: &Settings) -
     if control.read(|state| state.restoration().is_some()) {
         return Ok(());
     }
-    let addresses = Vec::from_iter(settings.cluster.coordinators.iter().flatten().map(|it| it.0.clone()));
-    let answers = ask_all(control.host(), &addresses, &to_coordinator::LookUp { position: 1 }, ANSWER_LIMIT).await;
-    let running = addresses.iter().zip(answers).filter_map(|(address, answer)| answer.map(|_| address)).join(", ");
+    // One of another release, name or authority would refuse any request, so it is enough that it listens.
+    let probes = settings.cluster.coordinators.iter().flatten().map(|it| it.0.to_string()).map(|address| async move {
+        matches!(timeout(ANSWER_LIMIT, TcpStream::connect(&address)).await, Ok(Ok(_))).then_some(address)
+    });
+    let running = join_all(probes).await.into_iter().flatten().join(", ");
     ensure!(
         running.is_empty(),
-        "coordinators still answer at {running}, so their gateways may acknowledge writes that the restored cluster \
+        "coordinators still listen at {running}, so their gateways may acknowledge writes that the restored cluster \
          would lack. Stop every old node, and run this again"
     );
     Ok(())

@@ -325,5 +325,10 @@ async fn a_restore_onto_new_logs_is_refused_until_the_old_coordinators_are_stopp
     let said = run(&old, &restore).unwrap_err();
     assert!(said.contains("Stop every old node"), "{said}");
     old.supervisor().stop();
+    // The same goes for one that this build cannot talk to.
+    let other_release = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let coordinators = format!("--coordinators={}", other_release.local_addr().unwrap());
+    let said = run(&old, &[&restore[..], &[&coordinators]].concat()).unwrap_err();
+    assert!(said.contains("Stop every old node"), "{said}");
     run(&old, &restore).unwrap();
 }
