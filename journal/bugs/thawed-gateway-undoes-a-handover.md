@@ -14,7 +14,7 @@ Both clients send `as_of`, a position from before the order. A gateway refuses i
 
 A gateway can freeze after any check, so the record itself, `HandOverAsOf`, has the condition. The first version took `as_of` from the leader, and so stopped handovers while the workers were down. It is now the log's end, and the gateway reads the log from there for a rival.
 
-Other orders bring the revision of the orders that their client has just read. A gateway logs one only from a state with that revision, and the record names that state. Otherwise it answers 412, and a client that is still waiting reads the revision again. A deadline would not do: a client moves to another gateway within a second or two.
+Other orders bring the revision of the orders that their client has just read. A gateway logs one only from a state with that revision, and the record names that state. Otherwise it answers 412, and a client that is still waiting reads the revision again. An order that changes nothing raises the revision too, which a tester (a model) found to be missing. A deadline would not do: a client moves to another gateway within a second or two.
 
 ## Test
 
@@ -22,4 +22,4 @@ Other orders bring the revision of the orders that their client has just read. A
 
 ## Cost
 
-A handover takes one more request, and the update log has a new kind of record. Any other order takes one more request. An order without its condition, as from an earlier client, is carried out whenever it arrives. `trust` does not raise the revision, so a copy of it is refused only after some other order.
+A handover takes one more request, and the update log has a new kind of record. Any other order takes one more request. An order without its condition, as from an earlier client, is carried out whenever it arrives.

@@ -8,6 +8,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use tidewater_api::{ORDERS_REVISION_HEADER, WRITE_HEADER, Wanted};
 use tidewater_host::LogError;
+use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
@@ -62,9 +63,14 @@ pub async fn await_order(
         let revision = revision.ok_or_else(|| Refusal::malformed("Tidewater-Orders-Revision must be a number"))?;
         control = in_time(control.unless_overtaken(revision)).await?;
     }
-    request.extensions_mut().insert(control);
+    let revision = control.read(ControlState::orders_revision);
+    request.extensions_mut().insert(control.clone());
     let response = next.run(request).await;
     if response.status().is_success() {
+        // An order that has left the revision as it was must overtake the earlier ones all the same.
+        if control.read(ControlState::orders_revision) == revision {
+            in_time(control.change_orders(|_| ())).await?;
+        }
         let anchoring = cluster.writer(ORDER_LIMIT).await?.await_anchored_orders();
         if tokio::time::timeout(ORDER_LIMIT, anchoring).await != Ok(true) {
             return Err(Refusal::unavailable("the order is logged, but too few coordinators confirm it; try again"));

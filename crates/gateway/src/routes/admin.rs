@@ -104,14 +104,11 @@ pub async fn migration(
     responses((status = OK, description = "The time that is now believed", body = ConfirmedTime)),
 )]
 pub async fn confirm_time(
-    Extension(control): Extension<Control>,
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
 ) -> Result<Json<ConfirmedTime>, Refusal> {
     let why = "the machines' clocks differ, or too few can be read, so there is no one time to confirm; mend the clocks, \
                and start the workers";
-    // It counts as an order, so that a copy of it which was held up cannot release calls that have come since.
-    in_time(control.change_orders(|_| ())).await?;
     let present = in_time(cluster.reader(ORDER_LIMIT).await?.confirm_time()).await?;
     let present = present.ok_or_else(|| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(ConfirmedTime { present, position: writes.confirm_time(present).await? }))

@@ -20,7 +20,8 @@ async fn every_order_that_another_has_overtaken_is_refused() {
         ("trust", json!({"replica": 0})),
     ] {
         let earlier = revision().await;
-        client.cap_migration(Some(1_000_000)).await.unwrap();
+        // This changes nothing, since the program is on.
+        client.switch_program("wcc", true).await.unwrap();
         let later = revision().await;
         eventually("a final answer", async || {
             let held_up = request(&cluster, Method::POST, &format!("/v1/admin/{path}")).body(order.to_string());
