@@ -18,11 +18,18 @@ async fn calls_that_the_cluster_has_lost_come_back_once() {
     });
 }
 
+/// A feed of a topic, once it has begun. On a starved machine that alone can take most of one wait's patience.
+fn following(kafka: &Kafka, cluster: &Cluster, topic_and_options: &str) -> Process {
+    let feed = kafka.feed(cluster, &format!("calls --topic {topic_and_options}"));
+    wait_for("the feed to begin", || feed.output().contains("following").then_some(()));
+    feed
+}
+
 /// The test itself logs a record that cannot be read in the place of five calls, and then the feed's mark of them.
 async fn after_a_skip(kafka: &Kafka) {
     kafka.create("skipped", 1).await;
     let cluster = start(&["--workers", "1"]).await;
-    let feed = || kafka.feed(&cluster, &format!("calls --topic skipped {MAPPING}"));
+    let feed = || following(kafka, &cluster, &format!("skipped {MAPPING}"));
     let (mut first, mark) = (feed(), "kafka:skipped:0:read");
     kafka.send_to("skipped", 0, ["junk".into()].into_iter().chain(calls(0..2))).await;
     eventually("a round", async || closed_below(&cluster, mark).await == Some(3)).await;
@@ -60,8 +67,7 @@ fn recover(kafka: &Kafka, cluster: &Cluster, topic: &str) {
 async fn backed_up_after(kafka: &Kafka, topic: &str, first: u64) -> Cluster {
     kafka.create(topic, 1).await;
     let cluster = start(&["--workers", "1"]).await;
-    let mut feed = kafka.feed(&cluster, &format!("calls --topic {topic} {MAPPING}"));
-    wait_for("the feed to begin", || feed.output().contains("following").then_some(()));
+    let mut feed = following(kafka, &cluster, &format!("{topic} {MAPPING}"));
     kafka.send_to(topic, 0, calls(0..first)).await;
     await_calls(&cluster, first).await;
     run(&cluster, &["backup", "--out", "backup"]).unwrap();
@@ -102,7 +108,7 @@ async fn though_two_feeds_set_each_others_calls_aside(kafka: &Kafka) {
     kafka.create("mixed", 1).await;
     kafka.send_to("mixed", 0, calls(0..3).chain(other_calls(1..4))).await;
     let cluster = start(&["--workers", "1"]).await;
-    let feed = |options: &str| kafka.feed(&cluster, &format!("calls --topic mixed {options}"));
+    let feed = |options: &str| following(kafka, &cluster, &format!("mixed {options}"));
     for (source, options) in [("mixed", MAPPING), ("texts", "--source texts --group texts --count-again")] {
         let (mut feed, mark) = (feed(options), format!("kafka:{source}:0:read"));
         eventually("a round", async || closed_below(&cluster, &mark).await == Some(6)).await;
