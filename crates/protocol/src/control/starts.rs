@@ -46,10 +46,14 @@ impl Start {
     }
 
     fn checksum(&self) -> u64 {
-        let mut bytes = Vec::new();
-        append(&mut bytes, self);
-        checksum(0, &bytes)
+        checksum_of(self)
     }
+}
+
+fn checksum_of(value: &impl Serialize) -> u64 {
+    let mut bytes = Vec::new();
+    append(&mut bytes, value);
+    checksum(0, &bytes)
 }
 
 /// What the coordinators' starts have left in the control log.
@@ -61,6 +65,8 @@ pub(super) struct Starts {
     checksums: Vec<(Address, u64)>,
     /// That of the latest.
     supervision: Option<Supervision>,
+    /// The checksum of the configuration from before the first, which a rebuild or an earlier release has left.
+    inherited: Option<u64>,
 }
 
 impl Starts {
@@ -114,14 +120,28 @@ impl ControlState {
         if revision != self.starts.revision + 1 || !self.may_configure(&start.configuration) {
             return;
         }
-        let checksum = start.checksum();
+        let (checksum, is_outdated) = (start.checksum(), self.is_outdated(&start));
+        if revision == 1 {
+            self.starts.inherited = self.configured.as_ref().map(checksum_of);
+        }
         let Start { coordinator, configuration, supervision, site } = start;
-        self.configure(self.programs_asked_by(&configuration), configuration);
-        if site.is_some() {
-            self.change_witnesses(|state| state.site = site);
+        if !is_outdated {
+            self.configure(self.programs_asked_by(&configuration), configuration);
+            if site.is_some() {
+                self.change_witnesses(|state| state.site = site);
+            }
+            self.starts.supervision = Some(supervision);
         }
         self.starts.remember(coordinator, checksum);
-        self.starts.supervision = Some(supervision);
+    }
+
+    /// After a rebuild or an upgrade no last start is known. If another coordinator still has the inherited
+    /// configuration, a witness's first start is taken for an unchanged one.
+    fn is_outdated(&self, start: &Start) -> bool {
+        self.configured.as_ref().is_some_and(|configured| self.starts.inherited == Some(checksum_of(configured)))
+            && self.configured.as_ref() != Some(&start.configuration)
+            && self.witnesses().contains(&start.coordinator)
+            && self.starts.checksums.iter().all(|(coordinator, _)| *coordinator != start.coordinator)
     }
 
     pub(super) fn relist(&mut self, revision: u64, start: &Start) {
@@ -182,6 +202,28 @@ mod tests {
         let relisting = state.relisting(&old);
         assert_eq!(log(&mut state, Some(relisting)), 2);
         assert_eq!((BTreeSet::from_iter(state.witnesses()), state.due_start(&old).is_none()), (old.listed(), true));
+    }
+
+    #[test]
+    fn inherited_settings_outlast_standbys_with_older_ones_in_any_order_of_first_starts() {
+        let with_replicas = |coordinator: char, replicas| {
+            let mut start = start(&coordinator.to_string(), 1, "abc");
+            start.configuration.replicas = replicas;
+            start
+        };
+        for order in ["abc", "bac", "bca"] {
+            let mut state = ControlState::default();
+            let configuration = Box::new(with_replicas('a', 2).configuration);
+            state.apply(1, ControlRecord::Inherit { configuration, served: Vec::new() });
+            let mut run = |coordinator, replicas| {
+                let record = state.due_start(&with_replicas(coordinator, replicas));
+                log(&mut state, record);
+                state.configured().unwrap().replicas
+            };
+            let logged = Vec::from_iter(order.repeat(2).chars().map(|it| run(it, if it == 'a' { 2 } else { 1 })));
+            assert_eq!(logged[2..], [2; 4], "{order}");
+            assert_eq!(run('c', 3), 3);
+        }
     }
 
     #[test]
