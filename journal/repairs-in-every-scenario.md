@@ -3,7 +3,7 @@
 ## Repairs in every scenario
 
 Users have repairs on, and at `97d3d2ae` only six of the simulator's scenarios did. Each seed now draws them, three times in four. That is its setup's last draw, so a seed without repairs plays as before.
-Running every seed both ways would have doubled the simulator's time.
+Running every seed both ways would have doubled the simulator's time. Fuzzing draws them too. Ageing does not, since its bounds on noise were measured without them.
 
 No check of lost data or of a wrong answer failed with repairs on. Many seeds have two workers, several replicas or frequent full runs, and so still repair nothing.
 

@@ -19,6 +19,6 @@ The preview compares the import with the graph, as a full run does.
 
 `a_trickling_import_holds_results_back_for_minutes_only_if_it_outweighs_the_graph`.
 
-## What is open
+## The simulator's check
 
-That seed's import did outweigh its graph, so the fix does not change it. The simulator's check `recovery` can still fail in this way, though the cluster does what its manual says.
+That seed's import did outweigh its graph, so the fix does not change it. The cluster did what its manual says, and the check was wrong. A storm now ends its imports before the recovery is checked.

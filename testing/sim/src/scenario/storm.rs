@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all, pending, select};
+use tidewater_model::{Attributed, Record, SourceChange};
 
 use super::scripted::healing::aftershock;
 use crate::amender::keep_amending;
-use crate::checks::{Verdict, present, recoverable, recovery};
+use crate::checks::{PATIENCE, Verdict, present, recoverable, recovery, require};
+use crate::cluster::GATEWAYS;
 use crate::faults::{Fault, any};
 use crate::load::Load;
 use crate::setup::pick;
-use crate::{greed, operator};
+use crate::stream::Write;
+use crate::{client, greed, operator};
 
 const GAPS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
 /// From far below the failure timeout to beyond all the others.
@@ -53,6 +56,7 @@ pub(super) async fn run(load: &Load) -> Verdict {
     let amending = async { if is_amended { keep_amending(cluster).await } else { pending().await } };
     let faults = async { drop(select(pin!(faults), pin!(join(greed, amending))).await) }.map(Ok);
     load.during(select(pin!(faults), pin!(keep_one_clock_wrong(load)))).await.factor_first().0?;
+    require!("progress", world.within(PATIENCE, end_imports(load)).await.is_some(), "no write is taken");
     recovery(load).await?;
     if rng.u8(..8) == 0 { aftershock(load).await } else { Ok(()) }
 }
@@ -61,6 +65,19 @@ pub(super) async fn run(load: &Load) -> Verdict {
 pub(super) async fn with_imports(load: &Load) -> Verdict {
     load.stream.lock().declares_imports = true;
     run(load).await
+}
+
+/// The writes that check a recovery would trickle into an open import, which may rightly hold results back for minutes.
+async fn end_imports(load: &Load) {
+    load.stream.lock().declares_imports = false;
+    for (logged, began) in load.cluster.world.updates.records().into_iter().zip(1..) {
+        if let Ok(Record::Source(SourceChange::BeginImport(_))) =
+            Attributed::decode(&logged.payload).map(|it| it.record)
+        {
+            let record = Record::Source(SourceChange::EndImport { began });
+            client::write(&load.cluster, &GATEWAYS, &Write { record, object: None }).await;
+        }
+    }
 }
 
 /// One node's clock jumps about throughout, and no gateway is ever misled. The storm's end leaves it as it then is.
