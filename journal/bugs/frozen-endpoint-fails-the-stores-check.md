@@ -15,11 +15,14 @@ It is asked last, and a look-up that the others miss does not wait for it. A put
 
 ## What else was tried
 
-Both were dropped on paper. Believing the first miss would be wrong on stores whose servers learn of objects late. Racing writes would make [late ones](thawed-endpoint-ruins-the-backup.md) common, and a late delete can remove an object that was put again.
+The first fix raced listings too. An independent tester (a model) showed that an endpoint which hears of objects late could win, so that `restore` silently took an older backup. A listing now comes from the endpoint that takes
+the writes, unless that is silent, and writes leave an endpoint only if it takes a second over a look-up.
+
+Two more were dropped on paper. Believing the first miss would be wrong on stores whose servers learn of objects late. Racing writes would make [late ones](thawed-endpoint-ruins-the-backup.md) common, and a late delete can remove an object that was put again.
 
 ## What is left
 
-A miss waits up to 5 s for an endpoint that has only just frozen, and so does a write or a download that is under way there. `get` still calls an object missing only if every endpoint says so.
+A listing waits for a slow endpoint until the next write has left that. A miss or a listing waits up to 5 s for an endpoint that has only just frozen, and so does a write or a download that is under way there. `get` still calls an object missing only if every endpoint says so.
 
 ## Test
 

@@ -25,8 +25,6 @@ After each batch, the broker that acknowledged it is asked for the topic's setti
 
 The thread that looked every second is gone. The first batch after a weakening is now logged and then refused, where it used to be kept out; later ones are kept out.
 To get past this, a setting would have to be lowered and raised again between an append and the question, while two brokers drop out and the leader still reports them in sync.
-That was looked at again, by reading only. The order that drops the two lies before the one that raises the setting in the controllers' log, and a broker applies them in order. So one that reports the sound setting
-also reports the drop, unless the two are back in sync, and then they have the record. What remains is that the two questions are answered from different moments, a millisecond or so apart.
 
 ## Test
 

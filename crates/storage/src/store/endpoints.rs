@@ -3,6 +3,7 @@
 //! A frozen S3 server accepts connections and never answers. So a read that is slow to begin is put to the next endpoint
 //! too, and the first to find its object wins. A write is not repeated while it may still succeed, since one that is
 //! carried out late can undo a newer one. It goes to an endpoint that has just answered a read.
+//! Nor is a listing raced: what it leaves out counts as absent, so it comes from the endpoint that takes the writes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,8 +36,8 @@ pub(super) enum Read {
     Object,
     /// Those that fail or lag need not say so.
     Presence,
-    /// Its time says nothing of the endpoint.
-    Listing,
+    /// Any answer will do. The winner takes the writes from then on, so the first is not left for a mere hiccup.
+    Choice,
 }
 
 pub(super) struct Endpoints {
@@ -46,7 +47,8 @@ pub(super) struct Endpoints {
 
 /// How the endpoints have done lately.
 struct Record {
-    /// It is asked first, unless it lags. It gives way only when it fails, since the first listed may be the nearest.
+    /// It is asked first, unless it lags. It gives way only when it fails or another takes a write, since the first
+    /// listed may be the nearest, and the others may hear of its objects late.
     favourite: usize,
     /// How long the first answer to the last read took.
     latency: Duration,
@@ -61,6 +63,10 @@ impl Record {
 
     fn lags(&self, index: usize) -> bool {
         self.delays[index].is_some_and(|(_, delay)| delay >= self.hedge_pause().clamp(PROMPT, SILENCE_LIMIT))
+    }
+
+    fn is_silent(&self, index: usize) -> bool {
+        self.delays[index].is_some_and(|(_, delay)| delay >= SILENCE_LIMIT)
     }
 
     fn has_just_answered(&self, index: usize) -> bool {
@@ -123,18 +129,44 @@ impl Endpoints {
         Err(round.error(key, kind == Read::Object))
     }
 
-    /// Tries one endpoint at a time.
     pub async fn write<F>(&self, key: &Key, call: impl Fn(Endpoint) -> F) -> Result<(), StoreError>
     where
         F: Future<Output = Result<(), StoreError>>,
     {
+        self.one_at_a_time(None, key, call).await
+    }
+
+    /// Asks the favourite however slow that is, and another only if it fails or is silent.
+    pub async fn list<T, F>(&self, folder: &Key, call: impl Fn(Endpoint) -> F) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        let favourite = self.record.lock().favourite;
+        let is_silent = self.record.lock().is_silent(favourite);
+        self.one_at_a_time((!is_silent).then_some(favourite), folder, call).await
+    }
+
+    async fn one_at_a_time<T, F>(
+        &self,
+        mut first: Option<usize>,
+        key: &Key,
+        call: impl Fn(Endpoint) -> F,
+    ) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
         let mut round = self.round(None);
-        while let Some(index) = self.choose(&mut round, key).await {
-            if self.settle(&mut round, index, call(self.all[index].clone()).await).is_some() {
-                return Ok(());
+        loop {
+            let next = if first.is_some() { first.take() } else { self.choose(&mut round, key).await };
+            let Some(index) = next else { return Err(round.error(key, false)) };
+            match call(self.all[index].clone()).await {
+                Ok(answer) => {
+                    self.record.lock().favourite = index;
+                    return Ok(answer);
+                }
+                Err(error) => round.close(index, error),
             }
         }
-        Err(round.error(key, false))
     }
 
     fn round(&self, first: Option<usize>) -> Round {
@@ -175,7 +207,7 @@ impl Endpoints {
                 }
             })
         };
-        self.race(Read::Presence, round, look).await.map(|(index, ())| index)
+        self.race(Read::Choice, round, look).await.map(|(index, ())| index)
     }
 
     /// The first success. Another endpoint is asked after each pause or failure, and all of them after a miss.
@@ -185,7 +217,7 @@ impl Endpoints {
         F: Future<Output = Result<B, StoreError>> + Send + 'static,
     {
         let ask = |index: usize, is_repeat: bool| {
-            let (began, request) = (Instant::now(), self.timed(kind, index, begin(self.all[index].clone())));
+            let (began, request) = (Instant::now(), self.timed(index, begin(self.all[index].clone())));
             async move { (index, is_repeat, request.await, began.elapsed()) }
         };
         let (mut unasked, mut pending) = (round.open.clone().into_iter(), FuturesUnordered::new());
@@ -194,7 +226,11 @@ impl Endpoints {
             let count = if round.has_missed { usize::MAX } else { 1 };
             pending.extend(unasked.by_ref().take(count).map(|index| ask(index, false)));
             let pause = self.record.lock().hedge_pause();
-            let pause = if unasked.len() > 0 { pause.min(PROMPT) } else { pause.max(repeat_pause) };
+            let pause = match unasked.len() {
+                0 => pause.max(repeat_pause),
+                left if kind == Read::Choice && left + 1 == self.all.len() => PROMPT,
+                _ => pause.min(PROMPT),
+            };
             let Ok(answer) = timeout(pause, pending.next()).await else {
                 if kind == Read::Presence && self.is_as_good_as_missing(round) {
                     return None;
@@ -205,7 +241,7 @@ impl Endpoints {
                 continue;
             };
             let (index, is_repeat, outcome, took) = answer?;
-            if kind != Read::Listing && !round.has_missed && !matches!(outcome, Err(StoreError::Unavailable(_))) {
+            if !round.has_missed && !matches!(outcome, Err(StoreError::Unavailable(_))) {
                 self.record.lock().latency = took;
             }
             match outcome {
@@ -218,7 +254,7 @@ impl Endpoints {
     }
 
     /// Runs a request to its end even if it loses its race, since that shows who lags and who has recovered.
-    fn timed<B, F>(&self, kind: Read, index: usize, request: F) -> impl Future<Output = F::Output> + use<B, F>
+    fn timed<B, F>(&self, index: usize, request: F) -> impl Future<Output = F::Output> + use<B, F>
     where
         B: Send + 'static,
         F: Future<Output = Result<B, StoreError>> + Send + 'static,
@@ -229,7 +265,7 @@ impl Endpoints {
             let delay =
                 if matches!(outcome, Err(StoreError::Unavailable(_))) { SILENCE_LIMIT } else { began.elapsed() };
             let last = &mut record.lock().delays[index];
-            if kind != Read::Listing && last.is_none_or(|(at, _)| at <= began) {
+            if last.is_none_or(|(at, _)| at <= began) {
                 *last = Some((began, delay));
             }
             outcome

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::stream::BoxStream;
+use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
-use object_store::{ObjectMeta, ObjectStoreExt};
 use tidewater_host::{Store, StoreError};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -116,7 +115,7 @@ impl Store for Objects {
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let list = self.run(folder, |shared, folder| async move {
-            shared.endpoints.read((Read::Listing, &folder), None, begin_listing, |_, begun| finish_listing(begun)).await
+            shared.endpoints.list(&folder, |store| keys_under(store, &folder)).await
         });
         list.await.map_err(no_such_bucket)
     }
@@ -137,19 +136,10 @@ impl Store for Objects {
     }
 }
 
-/// A folder's first object, if it has any, and the rest.
-struct Listing(Option<ObjectMeta>, BoxStream<'static, object_store::Result<ObjectMeta>>);
-
-async fn begin_listing(store: Endpoint, folder: Key) -> Result<Listing, StoreError> {
-    let mut objects = store.list(Some(&folder));
-    Ok(Listing(in_time(objects.try_next()).await?, objects))
-}
-
-async fn finish_listing(Listing(mut next, mut rest): Listing) -> Result<Vec<String>, StoreError> {
-    let mut keys = Vec::new();
-    while let Some(object) = next {
+async fn keys_under(store: Endpoint, folder: &Key) -> Result<Vec<String>, StoreError> {
+    let (mut objects, mut keys) = (store.list(Some(folder)), Vec::new());
+    while let Some(object) = in_time(objects.try_next()).await? {
         keys.push(object.location.into());
-        next = in_time(rest.try_next()).await?;
     }
     Ok(keys)
 }

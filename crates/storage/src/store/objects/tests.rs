@@ -52,7 +52,13 @@ async fn no_call_waits_for_slow_or_frozen_endpoints_while_another_answers() {
             let delays = [0, 1, 2, 3].map(|index| if harmed >> index & 1 == 1 { delay } else { QUICK });
             let store = over(&delays.map(|delay| server(objects.clone(), delay)));
             // An endpoint may be the only one to know of an object, so it is waited for until it is known to lag.
-            for seconds in if name == "miss" { &[6, 1][..] } else { &[1] } {
+            let limits: &[u64] = match name {
+                "list" if delay == SLOW => &[5],
+                "miss" | "list" => &[6, 1],
+                "put" | "delete" | "delete nothing" => &[2, 1],
+                _ => &[1],
+            };
+            for seconds in limits {
                 let outcome = timeout(Duration::from_secs(*seconds), call(&store, &objects, name)).await;
                 assert!(outcome.is_ok(), "{name} took over {seconds} s with {delays:?}");
             }
@@ -88,4 +94,17 @@ async fn an_endpoint_that_stays_slow_after_the_others_is_left() {
     let began = Instant::now();
     store.put("new", "new".into()).await.unwrap();
     assert!(began.elapsed() < SLOW / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_comes_from_the_endpoint_that_took_the_writes_though_another_is_quicker() {
+    let servers = [25 * QUICK, QUICK].map(|delay| server(Arc::new(InMemory::new()), delay));
+    over(&servers).put("a/first", "new".into()).await.unwrap();
+    set_delay(&servers[0], SLOW);
+    let store = over(&servers);
+    assert_eq!(store.contains("none").await, Ok(false));
+    assert_eq!(store.list("a").await.unwrap(), ["a/first"]);
+
+    store.put("b/second", "new".into()).await.unwrap();
+    assert_eq!(store.list("b").await.unwrap(), ["b/second"]);
 }
