@@ -17,7 +17,7 @@ A controller does nothing else while it syncs. That had three effects.
 
 1. Idle records come every 5 s. A controller in a zone that keeps finding no leader and syncs of over 30 ms starts again with that interval too.
 2. A watcher times a sync of its own disk, and calls no election until the silence has lasted sixteen of those.
-3. Controllers allow 8 s for a fetch, 4 s for an election and 5 s for a request. The watchers call an election after 2 s of silence, or at once if a broker needs fencing, so quick disks do not wait for these limits.
+3. Controllers allow 8 s for a fetch, 4 s for an election and 5 s for a request. The watchers call an election after 2 s of silence, which each false alarm doubles, or at once if a broker needs fencing, so quick disks do not wait for these limits.
 
 ## What else was tried
 

@@ -43,8 +43,9 @@ const CONTROLLER_LIMIT: Duration = Duration::from_millis(200);
 const CONTROLLER_STAGGER: Duration = Duration::from_millis(100);
 /// However many false alarms there have been, this much counts as a silence.
 const CONTROLLER_LIMIT_MAX: Duration = Duration::from_secs(1);
-/// After this much silence an election is called though no broker needs fencing. Kafka would wait much longer.
-const VACANCY_LIMIT: Duration = Duration::from_secs(2);
+/// After this much silence an election is called though no broker needs fencing. Each recent silence doubles it, the
+/// present one too, so that a controller which is only short of CPU is left to Kafka's own limit.
+const VACANCY_LIMIT: Duration = Duration::from_secs(1);
 /// How long an order that was not answered may still take effect. No other is given meanwhile.
 const ORDER_LIFE: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
@@ -220,7 +221,8 @@ impl Watch {
         self.judge();
         let is_urgent = self.accused.iter().any(|&broker| rules::is_waited_for(&self.metadata.image, broker));
         let earlier = self.peers.iter().filter(|&&id| id != silence.controller && id < self.controller.id).count();
-        let is_needed = is_urgent || silence.heard.elapsed() > VACANCY_LIMIT;
+        let is_needed =
+            is_urgent || silence.heard.elapsed() > self.controller_backoff.apply(VACANCY_LIMIT, Instant::now());
         if is_needed && silence.is_election_due(CONTROLLER_STAGGER * earlier as u32) {
             tracing::info!("controller {} calls an election", self.controller.id);
             let outcome = end_epoch(&self.wire, &self.controller, silence.controller, silence.epoch);
