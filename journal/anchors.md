@@ -98,4 +98,5 @@ The guards are 2,189 lines where they were 2,463, or 1,887 for 1,992 without the
 - Logs that go back together with every witness within reach. Only the writer can tell, by the header `Tidewater-Write`.
 - When most witnesses are new or have lost their disks, they go by the store, which is a second behind.
 - At an upgrade the logs are compared with the store's receipts and milestones, and not with those on workers' disks.
+- A late anchor whose record is trimmed or damaged counts as agreement. A sound log with that damage has the same bytes, so doubting it would halt a sound cluster for a record that a checkpoint holds.
 - Among replicas, a stream of over a thousand records a second outruns the clock, and a leap then raises nothing.
