@@ -28,4 +28,4 @@ In each case it first lists the store, and goes only by a control state that its
 ## What is left
 
 - Writes in flight can overshoot a small margin, and someone else's files can fill the disk. If most disks are then quite full, with nothing behind a whole checkpoint, an operator must make room.
-- A witness that was full writes its backlog in one sync of up to 64 MiB, and needs that much room. It also always keeps the last 64 records of each log, which its anchors cover.
+- A witness that was full writes its backlog in one sync of up to 64 MiB, and needs that much room. It also always keeps the last 64 records of each log, which its anchors cover, and its open segment of up to 32 MiB. A disk with less than that above its margin stays at the margin.

@@ -27,9 +27,10 @@ fn writes_that_a_full_store_has_stopped_resume_once_it_has_room() {
         let mut cluster = Cluster::start(BINARY, &options);
         let coordinators = cluster.coordinators();
         cluster.supervisor().stop();
+        // The first segment was begun on the large disk, and can be freed only once it has its 32 MiB.
         coordinators
             .iter()
-            .for_each(|node| leave_above_margin(&SmallDisk::under(&cluster.dir().join("data").join(&node.name)), 30));
+            .for_each(|node| leave_above_margin(&SmallDisk::under(&cluster.dir().join("data").join(&node.name)), 60));
         let store = SmallDisk::under(&cluster.dir().join("data/store"));
         cluster.resume(&options);
         let url = &cluster.gateways()[0];
