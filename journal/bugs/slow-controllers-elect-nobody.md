@@ -35,13 +35,17 @@ Longer limits alone, up to 10 s for all three, had failed before, since the firs
 | 0.2 | 8, 4, 5 | In zones, with idle records every 150 ms | Over 40 |
 | 0.2 | 8, 4, 5 | In zones, with idle records every 5 s | 3 |
 
+The first fix stalled a failover for 14 to 16 s, as an independent tester (a model) showed. Each watcher called an election once. The first was refused by a controller that still followed, and the second for a log that was a record short.
+Kafka ignores a further call, unless that names more listeners of the leader than it knows. So watchers now call again every half second, with one more listener each time. Controllers in zones also keep the election's limit
+of 0.5 s until their disks prove slow. The tester's scene then stalled for 1.4, 1.6 and 2.1 s, against 1.5, 1.2 and 2.4 s in the tester's run of `f19da5bc`. Without zones it was 2.5, 1.5 and 1.8 s.
+
 ## Test
 
-The two tests in `disks::fencing` whose names begin with `controllers_`, at 0.2 s.
+The two tests in `disks::fencing` whose names begin with `controllers_`, at 0.2 s, and a unit test in `silence.rs`. No test of real controllers covers the repeated call.
 
 ## Cost
 
-- Kafka's first election comes 4 to 8 s after a start, and a split vote takes as long to settle. Both took 0.5 to 1 s.
+- Without zones, Kafka's first election comes 4 to 8 s after a start, and a split vote takes as long to settle. Both took 0.5 to 1 s.
 - An active controller that is cut off from the others steps down after 12 s, where it took 1.5 s.
 - A controller that restarts waits up to 5 s for its turn, where it was 2 s.
 - A zone's failover is slower once its controllers have given up their frequent records, until their `kafka node` is restarted.

@@ -155,14 +155,27 @@ impl Controllers {
 }
 
 /// Tells a controller, in its leader's name, that the leader resigns. The controller then stands for election at once.
-pub(crate) fn end_epoch(wire: &Wire, controller: &Node, leader: i32, epoch: i32) -> Result<(), Error> {
+///
+/// Only a follower heeds that, and one that has stood in vain waits out the election's limit. But Kafka follows a leader
+/// again as soon as it hears of more listeners of that. So each `attempt` names one more, all with the leader's address.
+pub(crate) fn end_epoch(wire: &Wire, controller: &Node, leader: &Voter, epoch: i32, attempt: u32) -> Result<(), Error> {
+    let successor = end_quorum_epoch_request::ReplicaInfo::default().with_candidate_id(controller.id.into());
     let log = end_quorum_epoch_request::PartitionData::default()
-        .with_leader_id(leader.into())
+        .with_leader_id(leader.id.into())
         .with_leader_epoch(epoch)
-        .with_preferred_successors(vec![controller.id]);
+        .with_preferred_candidates(vec![successor]);
+    let (host, port) = leader.address.rsplit_once(':').unwrap_or_default();
+    let listener = |name: String| {
+        let listener = end_quorum_epoch_request::LeaderEndpoint::default().with_name(name.into());
+        listener.with_host(host.to_owned().into()).with_port(port.parse().unwrap_or_default())
+    };
+    let own_name = listeners::for_controllers(&controller.properties()).unwrap_or_default().0;
+    let names = std::iter::once(own_name).chain((1..=attempt).map(|number| format!("AGAIN_{number}")));
+    // With none, Kafka keeps those that it knows.
+    let listeners = names.filter(|_| attempt > 0).map(listener).collect();
     let topic = end_quorum_epoch_request::TopicData::default().with_topic_name(TopicName(METADATA_TOPIC.into()));
     let order = EndQuorumEpochRequest::default().with_topics(vec![topic.with_partitions(vec![log])]);
-    accepted([wire.call(&controller.address(), 0, &order, QUESTION_LIMIT)?.error_code])
+    accepted([wire.call(&controller.address(), 1, &order.with_leader_endpoints(listeners), QUESTION_LIMIT)?.error_code])
 }
 
 /// What a stand-in sends, after the request's number, for [`Controllers::ask`] to hear these words.

@@ -27,10 +27,10 @@ pub fn zone_setting(zone: &str) -> String {
 /// Further settings for a node that has a zone, since the active controller is then often lost together with brokers.
 ///
 /// A broker hears of a fence only once it has given up on the old controller, which can take three requests. Their limit
-/// can be short only if a live controller always has news sooner.
+/// can be short only if a live controller always has news sooner. A split vote must not take long either.
 pub(crate) fn further_settings(role: Role) -> &'static str {
     match role {
-        Role::Controller => "metadata.max.idle.interval.ms=150",
+        Role::Controller => "metadata.max.idle.interval.ms=150\ncontroller.quorum.election.timeout.ms=500",
         Role::Broker => "controller.quorum.request.timeout.ms=330\ncontroller.quorum.retry.backoff.ms=600",
     }
 }
@@ -38,7 +38,8 @@ pub(crate) fn further_settings(role: Role) -> &'static str {
 /// With slower syncs than this, those frequent records take most of the active controller's time.
 pub(crate) const SYNC_TIME_MAX: Duration = Duration::from_millis(30);
 /// What a controller with such a disk goes back to.
-pub(crate) const SLOW_DISK_SETTING: &str = "metadata.max.idle.interval.ms=5000";
+pub(crate) const SLOW_DISK_SETTINGS: &str =
+    "metadata.max.idle.interval.ms=5000\ncontroller.quorum.election.timeout.ms=4000";
 
 /// How many of these replicas are in a broker's zone. One that has no zone shares it with none.
 pub(crate) fn copies_beside(broker: i32, replicas: &[i32], zones: &BTreeMap<i32, String>) -> usize {

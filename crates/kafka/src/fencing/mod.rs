@@ -223,9 +223,12 @@ impl Watch {
         let earlier = self.peers.iter().filter(|&&id| id != silence.controller && id < self.controller.id).count();
         let is_needed =
             is_urgent || silence.heard.elapsed() > self.controller_backoff.apply(VACANCY_LIMIT, Instant::now());
-        if is_needed && silence.is_election_due(CONTROLLER_STAGGER * earlier as u32) {
+        if is_needed
+            && let Some(leader) = self.controller.controllers.iter().find(|voter| voter.id == silence.controller)
+            && let Some(attempt) = silence.due_attempt(CONTROLLER_STAGGER * earlier as u32)
+        {
             tracing::info!("controller {} calls an election", self.controller.id);
-            let outcome = end_epoch(&self.wire, &self.controller, silence.controller, silence.epoch);
+            let outcome = end_epoch(&self.wire, &self.controller, leader, silence.epoch, attempt);
             self.complain(outcome.as_ref().err());
         }
         self.silence = Some(silence);

@@ -146,7 +146,7 @@ impl Duty for Controller {
             let is_overtaxed = !has_leader && self.scrubber.is_some() && is_too_slow_for_its_zone(&post.node);
             self.slow_surveys = if is_overtaxed { self.slow_surveys + 1 } else { self.slow_surveys.saturating_sub(1) };
             if self.slow_surveys == SLOW_SURVEYS_MAX {
-                post.node.settings.insert(0, zones::SLOW_DISK_SETTING.into());
+                post.node.settings.insert(0, zones::SLOW_DISK_SETTINGS.into());
                 return Ok(Some(Restart::Because("its disk is too slow for the quick failover of zones".into())));
             }
         }
@@ -226,7 +226,7 @@ fn is_answering(post: &Post) -> bool {
 
 fn is_too_slow_for_its_zone(node: &Node) -> bool {
     node.zone().is_some()
-        && !node.settings.iter().any(|line| line == zones::SLOW_DISK_SETTING)
+        && !node.settings.iter().any(|line| line == zones::SLOW_DISK_SETTINGS)
         && disk::sync_time(&node.folder) > zones::SYNC_TIME_MAX
 }
 
