@@ -14,6 +14,8 @@ The last replica had to try the program as a shadow. It cannot if it is lost, or
 
 Once such a trial has been stuck for 10 s, the active coordinator gives it to a replica that is at work. If only one is, a new record, `ServeUntried`, has it serve the program at once. The record of the order keeps its meaning.
 
+At first that also followed the loss of a running shadow, and a second tester showed a program killing both replicas in turn. A shadow that has taken the program up is now waited for.
+
 ## Test
 
 The simulator's `switch-without-a-replica`, which loses any replicas but one.
