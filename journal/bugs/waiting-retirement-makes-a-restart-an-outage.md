@@ -12,7 +12,7 @@ A retired worker was never chosen, and lasted only as long as its epoch. The wai
 
 ## Fix
 
-Retired members are the last resort of `Roster::choose`, one at a time. A retirement is now an improvement like any other: it waits for a recovery to end, and takes no new epoch that could not load.
+Retired members are the last resort of `Roster::choose`, one at a time. A retirement is now an improvement like any other: it waits for a recovery to end, and takes no new epoch that could not load. A second tester found that a waiting retirement still kept the spare out, so it no longer lowers the number that stand-ins make up.
 
 ## Test
 

@@ -244,7 +244,9 @@ impl<'a> Roster<'a> {
         }
 
         self.rank_stand_ins(&mut stand_ins);
-        chosen.extend(stand_ins.into_iter().take(self.wanted().saturating_sub(chosen.len())));
+        // A retirement that has to wait does not yet lower the number that stand-ins make up.
+        let kept = chosen.iter().chain(&stand_ins).filter(|it| self.state.orders().retired.contains(&it.name)).count();
+        chosen.extend(stand_ins.into_iter().take((self.wanted() + kept).saturating_sub(chosen.len())));
         // Shorter names first puts worker-9 before worker-10.
         chosen.sort_by_key(|it| (&it.zone, it.machine.len(), &it.machine, it.name.len(), &it.name));
         chosen.into_iter().cloned().collect()

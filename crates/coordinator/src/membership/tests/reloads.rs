@@ -81,3 +81,12 @@ fn retired_workers_stay_through_restarts_for_as_long_as_they_are_needed_and_no_l
         assert_eq!(scene.run("abcd", 60), ["ad"]);
     }
 }
+
+#[test]
+fn a_spare_replaces_a_lost_worker_while_a_retirement_waits() {
+    let mut scene = Scene::running(2, "abS");
+    "abS".chars().for_each(|name| scene.worker(name).checks.graph_percent = 150);
+    scene.retire("b", true);
+    assert!(scene.run("abS", 60).is_empty());
+    assert_eq!(scene.run("bS", 60), ["Sb"]);
+}
