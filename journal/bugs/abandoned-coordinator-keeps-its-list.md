@@ -14,6 +14,8 @@ A and B had unchanged settings, and asked for nothing. C counted as replaced, an
 
 Every coordinator whose list is not the logged one asks the others for theirs. The logged list is abandoned if no running witness has it, most of them have the asker's, and those that it dropped are running. That counts after 10 s, or at once for a coordinator that has not seen the list upheld since it started. A new record, `Relist`, brings back the list and no other setting, since the asker's file may be stale. It also covers coordinators that were only added, and needs no restart.
 
+A second tester found that one of two is never most, so it is also enough that every former coordinator runs with the former list. If under half of the new list remains, the handover still waits for those that were switched off, since only they may have some anchors.
+
 Going by D's absence alone would let a replaced machine take the list back whenever its successor is down.
 
 ## Test

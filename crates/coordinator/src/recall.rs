@@ -27,7 +27,7 @@ enum Finding {
     Upheld,
     /// Too few answer to tell.
     Unknown,
-    /// Most of its own coordinators have the asker's list, and all that it has dropped are running again.
+    /// Most of its own coordinators have the asker's list, or all that it has kept. Those that it has dropped run again.
     Abandoned,
     /// All of its coordinators have gone, and most of the asker's are running, as when a move is undone.
     Deserted,
@@ -40,7 +40,9 @@ fn judge(own: &List, logged: &List, answers: &BTreeMap<Address, List>) -> Findin
     let running = Vec::from_iter(logged.iter().filter(|witness| answers.contains_key(*witness)));
     if !running.iter().all(|witness| agrees(witness)) {
         Finding::Upheld
-    } else if do_most_agree(logged) && own.difference(logged).all(agrees) {
+    } else if (do_most_agree(logged) && own.difference(logged).all(agrees))
+        || (!running.is_empty() && own.iter().all(agrees))
+    {
         Finding::Abandoned
     } else if running.is_empty() && do_most_agree(own) {
         Finding::Deserted
@@ -106,6 +108,8 @@ mod tests {
         // The logged list, who runs with the former one, and who runs with the logged one.
         for (logged, former, changed, finding) in [
             ("abd", "abc", "", Finding::Abandoned),
+            ("abde", "abc", "", Finding::Abandoned),
+            ("ad", "abc", "", Finding::Abandoned),
             ("abcde", "abc", "", Finding::Abandoned),
             ("abd", "abc", "d", Finding::Upheld),
             ("abd", "bc", "a", Finding::Upheld),
