@@ -38,6 +38,4 @@ that under 5% of the staff are alerts after it. It no longer requires that befor
 ## What is left
 
 - The constraint does not bind a caller with a contact that has a level. Rings' members hold only by the examples and the test.
-- With fields, redialling at other hours moves the features of time, which have no constraint. An independent tester (a model), sweeping kinds of caller, saw one of twenty lose its alert, where five did in the release.
-  Training on bursts that are spread over days has not been tried.
-- A review still adds false alerts in one of twelve such scenes, from 10 to 20. `open_bug_a_review_can_add_false_alerts` shows it, and the cause is not known.
+- [Redialling at other hours](redialling-over-days-ends-an-alert.md) and [reviews that added false alerts](review-adds-false-alerts.md) were mended later.

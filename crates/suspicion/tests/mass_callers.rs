@@ -1,10 +1,16 @@
 //! The score of a lone caller, as it rings more and more strangers, or the same ones again.
 
+use std::collections::BTreeSet;
+
+use tidewater_model::hash::mix_all;
 use tidewater_model::{CallKind, Edge, GivenFields, Time, Window};
 use tidewater_suspicion::{ALERT_SCORE, ActivitiesBuilder, Input, Labelled, Model, Network};
+use tidewater_workload::Society;
 
 /// No count of those whom a subscriber may have rung is seen above this.
 const REACH_MAX: u64 = 128;
+const CALLER: u64 = 447_400_000_000;
+const NOW: Time = 1_800_000_000;
 
 /// Callers 0, 1 and so on, each with so many victims of its own, whom it rings so many times.
 fn network(victims: &[u64], weight: u32) -> Network {
@@ -58,6 +64,27 @@ fn a_ring_stays_an_alert_when_strangers_make_all_its_members_too_large_for_trian
 }
 
 #[test]
+fn the_score_of_a_rings_member_does_not_drop_at_its_1025th_contact() {
+    let call = |src, dst, weight| Edge { src, dst, weight, time: 0 };
+    for (size, others_victims) in [6, 12, 24].into_iter().flat_map(|size| [0, 20, 100, 300].map(|it| (size, it))) {
+        for (weight, flagged) in [(9, &[][..]), (1, &[1, 2]), (9, &[1, 2])] {
+            let [before, after] = [1_024, 1_025].map(|contacts| {
+                let inside = (0..size).flat_map(|src| (0..src).map(move |dst| call(src, dst, weight)));
+                let victims = |src| 0..if src == size / 2 { contacts + 1 - size } else { others_victims };
+                let outside =
+                    (0..size).flat_map(|src| victims(src).map(move |nth| call(src, (src + 1) << 32 | nth, 1)));
+                Network::new(inside.chain(outside).collect(), flagged, &[]).scores(&Model::built_in())
+                    [size as usize / 2]
+            });
+            assert!(
+                after >= ALERT_SCORE && after + 15 >= before,
+                "{size}, {others_victims}, {weight}: {before}, {after}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_number_keeps_its_triangles_and_its_contacts_keep_theirs_while_it_rings_strangers() {
     let splits = vec![("triangles", 2); 5];
     let leaves = [[-100; 16], [100; 16]].concat();
@@ -80,22 +107,47 @@ fn ringing_each_victim_again_brings_no_fall_back() {
 
 /// The score of a caller that rings each victim so many times in one burst, while every `ringing_back`th rings back.
 fn score_of_burst(model: &Model, victims: u64, rings: u32, fields: GivenFields, ringing_back: u64) -> u16 {
-    const CALLER: u64 = 447_400_000_000;
-    const NOW: Time = 1_800_000_000;
     let call = |src, dst| Edge { src, dst, weight: 1, time: NOW };
     let mut calls = Vec::from_iter((1..=victims).map(|nth| call(CALLER, CALLER + nth))).repeat(rings as usize);
     calls.extend((1..=victims / ringing_back).map(|nth| call(CALLER + nth, CALLER)));
+    score_of_caller(model, calls, fields)
+}
+
+fn score_of_caller(model: &Model, calls: Vec<Edge>, fields: GivenFields) -> u16 {
     let mut activities = ActivitiesBuilder::new(Window::new(7 * 86_400), NOW);
     calls.iter().for_each(|&call| activities.add(Input::Call(call, fields.resolve())));
     let activities = activities.finish();
     Network::new(calls, &[], &[]).with_activities(model.costly(), |id| activities.get(id)).scores(model)[0]
 }
 
-#[test]
-fn a_caller_of_any_kind_stays_an_alert_however_often_it_rings_its_victims() {
+fn kinds_of_call() -> [GivenFields; 6] {
     let lasting = |seconds| GivenFields { duration: Some(seconds), ..GivenFields::default() };
     let text = GivenFields { kind: Some(CallKind::Sms), ..GivenFields::default() };
-    for fields in [GivenFields::default(), text, lasting(0), lasting(5), lasting(60), lasting(900)] {
+    [GivenFields::default(), text, lasting(0), lasting(5), lasting(60), lasting(900)]
+}
+
+#[test]
+fn a_caller_of_any_kind_loses_no_point_by_ringing_old_or_new_victims_over_days() {
+    for fields in kinds_of_call() {
+        for (victims, new_each_day) in [16, 24, 40, 150, 600].into_iter().flat_map(|it| [(it, 0), (it, it / 2)]) {
+            let of_day = |day: u64| {
+                let time = move |nth| NOW - ((5 - day) * 86_400 + mix_all([victims, day, nth]) % 86_400) as Time;
+                let called = 1 + day * new_each_day..=victims + day * new_each_day;
+                called.map(move |nth| Edge { src: CALLER, dst: CALLER + nth, weight: 1, time: time(nth) })
+            };
+            let scores = [1, 2, 3, 4, 5, 6]
+                .map(|days| score_of_caller(&Model::built_in(), (0..days).flat_map(of_day).collect(), fields));
+            assert!(
+                scores[0] >= ALERT_SCORE && scores.is_sorted(),
+                "{victims} and {new_each_day}, {fields:?}: {scores:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_caller_of_any_kind_stays_an_alert_however_often_it_rings_its_victims() {
+    for fields in kinds_of_call() {
         for victims in [16, 24, 40, 64, 65, 128, 255, 256, 1_024, 1_025, 3_000] {
             let scores = |ringing_back| {
                 [1, 2, 3, 4, 8, 20, 130]
@@ -108,6 +160,33 @@ fn a_caller_of_any_kind_stays_an_alert_however_often_it_rings_its_victims() {
             assert!(are_alerts.is_sorted(), "{victims} victims, some ringing back, {fields:?}: {rung_back:?}");
         }
     }
+}
+
+/// Of up to 30 alerts in each of some societies, how many there are, and how many lapse as they begin to ring strangers.
+fn alerts_and_lapses() -> (usize, usize) {
+    let (model, mut followed, mut lapsed) = (Model::built_in(), 0, 0);
+    for seed in 0..24 {
+        let Society { edges, flags, .. } = Society::new(10_000, seed, None).expect("the size is allowed");
+        let alerts_after = |callers: &BTreeSet<u64>, strangers: u64| {
+            let calls = (0..strangers).flat_map(|_| callers).zip(1 << 60..);
+            let calls = calls.map(|(&src, dst)| Edge { src, dst, weight: 1, time: 0 });
+            let network = Network::new(edges.iter().copied().chain(calls).collect(), &flags, &[]);
+            let scored = network.ids().iter().zip(network.scores(&model));
+            BTreeSet::from_iter(scored.filter(|(_, score)| *score >= ALERT_SCORE).map(|(&id, _)| id))
+        };
+        let callers = BTreeSet::from_iter(alerts_after(&BTreeSet::new(), 0).into_iter().take(30));
+        let later = [1, 4, 16, 64].map(|strangers| alerts_after(&callers, strangers));
+        followed += callers.len();
+        lapsed += callers.iter().filter(|id| later.iter().any(|alerts| !alerts.contains(id))).count();
+    }
+    (followed, lapsed)
+}
+
+#[test]
+#[should_panic(expected = "alerts have lapsed")]
+fn open_bug_alerts_can_lapse_as_their_numbers_ring_strangers() {
+    let (followed, lapsed) = alerts_and_lapses();
+    assert!(lapsed == 0, "{lapsed} of {followed} alerts have lapsed");
 }
 
 #[test]

@@ -160,23 +160,29 @@ fn ruin_by_flagged_look_alikes_shows_in_the_trial_and_a_review_cures_it() {
     assert!(alerts(&network, &cured, &unflagged) > unflagged.len() * 3 / 4);
 }
 
-/// Trains on offices with mistaken flags. Returns the passes that the trial chooses, and how many of the 440 staff are alerts
-/// before the first pass, after it, and after a review.
-fn train_on_flagged_offices(seed: u64) -> Result<(Passes, [usize; 3]), ModelError> {
+/// The calls and the flags of rings, clubs and offices, and the 440 unflagged staff of the offices.
+fn flagged_offices(seed: u64) -> (Vec<Edge>, Vec<VertexId>, Vec<VertexId>) {
     let mut scene = Scene::new(seed);
     let (_, mut flags, _) = rings_and_clubs(&mut scene);
     // They are wired exactly as the rings are, and each has one flag.
     let offices = Vec::from_iter((0..40).map(|_| scene.group(12, 50, 3, 2)));
     flags.extend(offices.iter().map(|office| office[0]));
     let staff = Vec::from_iter(offices.iter().flat_map(|office| &office[1..]).copied());
-    let (network, built_in) = (Network::new(scene.edges.clone(), &flags, &[]), Model::built_in());
+    (scene.edges, flags, staff)
+}
+
+/// Trains on offices with mistaken flags. Returns the passes that the trial chooses, and how many of the 440 staff are alerts
+/// before the first pass, after it, and after a review.
+fn train_on_flagged_offices(seed: u64) -> Result<(Passes, [usize; 3]), ModelError> {
+    let (edges, flags, staff) = flagged_offices(seed);
+    let (network, built_in) = (Network::new(edges.clone(), &flags, &[]), Model::built_in());
     let evidence = Evidence::from(network.clone());
     let passes = Signs::choose(&evidence.trial(&built_in, &|| {})?);
     let model = evidence.tune(&built_in, Passes::First, &|| {})?;
 
     let reviewed = evidence.new_alerts(&built_in, &model).into_iter().map(|alert| alert.subscriber);
     let cleared = Vec::from_iter(reviewed.filter(|id| staff.contains(id)));
-    let cured = Evidence::new(scene.edges, &flags, &cleared).tune(&built_in, Passes::First, &|| {})?;
+    let cured = Evidence::new(edges, &flags, &cleared).tune(&built_in, Passes::First, &|| {})?;
     Ok((passes, [&built_in, &model, &cured].map(|model| alerts(&network, model, &staff))))
 }
 
@@ -188,10 +194,25 @@ fn a_second_pass_that_flagged_offices_mislead_is_dropped_and_the_review_alone_he
 }
 
 #[test]
-#[should_panic(expected = "a review has added false alerts")]
-fn open_bug_a_review_can_add_false_alerts() {
-    let (_, [_, trained, reviewed]) = train_on_flagged_offices(5).unwrap();
-    assert!(reviewed <= trained, "a review has added false alerts: {trained} became {reviewed}");
+fn no_clearance_raises_anybodys_score() {
+    for (seed, passes) in [(5, Passes::First), (6, Passes::Both)] {
+        let (edges, flags, staff) = flagged_offices(seed);
+        let network = Network::new(edges.clone(), &flags, &[]);
+        let [trained, after_one, after_many] = [0, 1, 30].map(|count| {
+            let cleared = Vec::from_iter(staff.iter().copied().step_by(11).take(count));
+            network.scores(
+                &Evidence::new(edges.clone(), &flags, &cleared).tune(&Model::built_in(), passes, &|| {}).unwrap(),
+            )
+        });
+        assert!(after_many != trained, "seed {seed}: the clearances have taught nothing");
+        for reviewed in [after_one, after_many] {
+            assert_eq!(
+                reviewed.iter().zip(&trained).filter(|(after, before)| after > before).count(),
+                0,
+                "seed {seed}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -17,6 +17,7 @@ const USUAL_ONE_IN: u64 = 4;
 /// honest groups outrank the five frauds. See `journal/fields-training.md`.
 const RINGS_PERCENT: u64 = 20;
 const LONE_CALLER: VertexId = 1 << 61;
+const SHORT_BURSTERS: [VertexId; 2] = [LONE_CALLER + (1 << 20), LONE_CALLER + (2 << 20)];
 const DAY_SECONDS: Time = 86_400;
 const WEEK_DAYS: u32 = 7;
 /// How many days of calls a society has.
@@ -50,18 +51,32 @@ fn lone_callers_edges(seed: u64, people: &[VertexId]) -> Vec<Edge> {
     edges
 }
 
-/// Adds the same with fields, as one burst of like calls.
-fn add_lone_callers_burst(seed: u64, calls: &mut Vec<Call>) {
-    let model = calls[mix_all([seed, 16]) as usize % calls.len()];
+/// Adds the same with fields, as like calls. They come in one burst, or at the times of other people's calls.
+fn add_lone_callers_calls(seed: u64, calls: &mut Vec<Call>) {
+    let count = calls.len();
+    let model = calls[mix_all([seed, 16]) as usize % count];
     for Edge { src, dst, weight, .. } in lone_callers_edges(seed, &Vec::from_iter(calls.iter().map(|call| call.src))) {
         let call = Call { src, dst, fields: Fields { imei: src, ..model.fields }, ..model };
-        calls.extend(std::iter::repeat_n(call, weight as usize));
+        for nth in 0..weight {
+            let other = calls[mix_all([seed, src, dst, nth.into()]) as usize % count];
+            calls.push(if chance(seed, 18, 50) { call } else { Call { time: other.time, ..call } });
+        }
+    }
+}
+
+/// Adds the least that should be an alert: one burst of like calls to a dozen strangers or so. The constraints on the
+/// trees then see to every number that calls more.
+fn add_short_bursts(seed: u64, calls: &mut Vec<Call>) {
+    for src in SHORT_BURSTERS {
+        let model = calls[mix_all([seed, src, 0]) as usize % calls.len()];
+        let victims = (1..=12 + mix_all([seed, src, 1]) % 8).map(|nth| src + nth);
+        calls.extend(victims.map(|dst| Call { src, dst, fields: Fields { imei: src, ..model.fields }, ..model }));
     }
 }
 
 /// However often it rings each stranger, or redialling would make it innocent.
 fn is_fraudulent_lone_caller(seed: u64, id: VertexId) -> bool {
-    id == LONE_CALLER && chance(seed, 14, 92)
+    SHORT_BURSTERS.contains(&id) || (id == LONE_CALLER && chance(seed, 14, 92))
 }
 
 /// Has each caller ring strangers until it has over 64 contacts. Without such examples, a ring's member loses its
@@ -104,8 +119,9 @@ pub fn society_with_fields(seed: u64, costly: &Prefixes) -> Labelled {
     }
     // A short history is that of a short window, or of a cluster's first days.
     let window_days = if chance(seed, 2, 50) { days } else { days.max(WEEK_DAYS) };
+    add_short_bursts(seed, &mut calls);
     if chance(seed, 17, 50) {
-        add_lone_callers_burst(seed, &mut calls);
+        add_lone_callers_calls(seed, &mut calls);
     }
     let network = network(&calls, &flags, window_days, Columns::of(seed), costly);
     Labelled::new(network, |id| is_fraud(&roles, id) || is_fraudulent_lone_caller(seed, id))

@@ -6,7 +6,7 @@
 use rayon::prelude::*;
 use tidewater_model::hash::mix_all;
 
-use super::monotone;
+use super::monotone::{self, Scope};
 use crate::features::{FEATURES, Features};
 use crate::forest::{Audience, DEPTH, LEAVES, Split, Tree};
 use crate::network::TASK_MIN;
@@ -57,10 +57,13 @@ pub(super) struct Pace {
     pub depth: usize,
     /// Added to each leaf's curvature, so that a leaf with little evidence gives few points.
     pub ridge: f32,
+    /// Whether leaves may give points. If not, they can only take some.
+    pub gives_points: bool,
+    pub scope: Scope,
 }
 
 impl Pace {
-    pub const USUAL: Self = Self { rate: 0.3, depth: 4, ridge: 20.0 };
+    pub const USUAL: Self = Self { rate: 0.3, depth: 4, ridge: 20.0, gives_points: true, scope: Scope::MassCallers };
 }
 
 /// The loss's slope and curvature, summed over some examples.
@@ -86,13 +89,13 @@ impl Derivatives {
         Self { slope: self.slope - part.slope, curvature: self.curvature - part.curvature }
     }
 
-    fn step(self, ridge: f32) -> f32 {
-        (-self.slope / (self.curvature + ridge)).clamp(-STEP_MAX, STEP_MAX)
+    fn step(self, pace: Pace) -> f32 {
+        (-self.slope / (self.curvature + pace.ridge)).clamp(-STEP_MAX, if pace.gives_points { STEP_MAX } else { 0.0 })
     }
 
     /// How much a step lowers the loss.
-    fn gain(self, step: f32, ridge: f32) -> f32 {
-        -step * (self.slope + step * (self.curvature + ridge) / 2.0)
+    fn gain(self, step: f32, pace: Pace) -> f32 {
+        -step * (self.slope + step * (self.curvature + pace.ridge) / 2.0)
     }
 }
 
@@ -143,7 +146,7 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
         let best_of = |features: &[usize]| {
             let together = std::array::from_fn(|lane| &columns[features[lane % features.len()]]);
             let each = features.iter().zip(histograms(together, 1 << depth, &leaf_of, derivatives));
-            Vec::from_iter(each.map(|(&it, sums)| best_split(it as u8, &columns[it], &chosen, sums, pace.ridge)))
+            Vec::from_iter(each.map(|(&it, sums)| best_split(it as u8, &columns[it], &chosen, sums, pace)))
         };
         let candidates: Vec<_> = features.par_chunks(LANES).flat_map_iter(best_of).collect();
         let split = candidates.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).map_or(NO_SPLIT, |(_, split)| split);
@@ -155,7 +158,7 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
     let mut sums = [Derivatives::default(); LEAVES];
     leaf_of.iter().zip(derivatives).for_each(|(&leaf, &example)| sums[usize::from(leaf)].add(example));
     let leaves =
-        monotone_steps(&chosen, sums, pace.ridge).map(|step| (pace.rate * POINTS_PER_LOG_ODDS * step).round() as i16);
+        monotone_steps(&chosen, sums, pace).map(|step| (pace.rate * POINTS_PER_LOG_ODDS * step).round() as i16);
     let mut splits = [NO_SPLIT; DEPTH];
     splits[DEPTH - pace.depth..].copy_from_slice(&chosen);
     (Tree { audience: Audience::Everyone, splits, leaves }, leaf_of)
@@ -163,11 +166,11 @@ fn grow(columns: &[Column], derivatives: &[Derivatives], pace: Pace, seed: u64) 
 
 /// Each leaf's step, such that none of [`monotone::moves`] loses points. Leaves whose own steps would break that rule
 /// are pooled and take one step together, the worst pair first.
-fn monotone_steps(splits: &[Split], mut sums: [Derivatives; LEAVES], ridge: f32) -> [f32; LEAVES] {
-    let moves = monotone::moves(splits);
+fn monotone_steps(splits: &[Split], mut sums: [Derivatives; LEAVES], pace: Pace) -> [f32; LEAVES] {
+    let moves = monotone::moves(splits, pace.scope);
     let mut pool_of: [usize; LEAVES] = std::array::from_fn(|leaf| leaf);
     loop {
-        let steps = pool_of.map(|pool| sums[pool].step(ridge));
+        let steps = pool_of.map(|pool| sums[pool].step(pace));
         let losses = moves.iter().map(|&(from, to)| (steps[from] - steps[to], pool_of[from], pool_of[to]));
         let Some((_, kept, merged)) = losses.filter(|it| it.0 > 0.0).max_by(|a, b| a.0.total_cmp(&b.0)) else {
             return steps;
@@ -200,7 +203,7 @@ fn best_split(
     column: &Column,
     earlier: &[Split],
     mut histograms: Vec<Histogram>,
-    ridge: f32,
+    pace: Pace,
 ) -> (f32, Split) {
     let highest = usize::from(column.highest);
     for histogram in &mut histograms {
@@ -215,7 +218,7 @@ fn best_split(
         sums
     };
     // Constraints can only lower a gain, so most thresholds are ruled out by their gain without any.
-    let bound = |threshold| sums_at(threshold).iter().map(|sum| sum.gain(sum.step(ridge), ridge)).sum::<f32>();
+    let bound = |threshold| sums_at(threshold).iter().map(|sum| sum.gain(sum.step(pace), pace)).sum::<f32>();
     let mut bounds = Vec::from_iter((0..=column.highest).map(|threshold| (bound(threshold), threshold)));
     // The sort is stable, so the first of equal thresholds wins, which is a value that was seen.
     bounds.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -226,8 +229,8 @@ fn best_split(
         }
         let split = Split { feature, threshold };
         let sums = sums_at(threshold);
-        let steps = monotone_steps(&[earlier, &[split]].concat(), sums, ridge);
-        let gain = sums.iter().zip(steps).map(|(sum, step)| sum.gain(step, ridge)).sum();
+        let steps = monotone_steps(&[earlier, &[split]].concat(), sums, pace);
+        let gain = sums.iter().zip(steps).map(|(sum, step)| sum.gain(step, pace)).sum();
         if gain > best.0 {
             best = (gain, split);
         }

@@ -21,7 +21,7 @@ pub fn train_anew(networks: &[Labelled], trees: &[usize], progress: Progress) ->
     )?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.45, depth: DEPTH, ridge: 60.0 },
+        pace: Pace { rate: 0.45, depth: DEPTH, ridge: 60.0, ..Pace::USUAL },
         easy_examples: 300_000,
         redraws: &[4, 24],
         ..Recipe::TUNING
@@ -41,11 +41,10 @@ pub fn train_for_fields(
     let base = Model::new(plain.version(), (0..plain.rounds()).map(priors).collect())?;
     let recipe = Recipe {
         trees: &beyond_prior(trees),
-        pace: Pace { rate: 0.35, depth: DEPTH, ridge: 100.0 },
+        pace: Pace { rate: 0.35, depth: DEPTH, ridge: 100.0, ..Pace::USUAL },
         easy_examples: 100_000,
         redraws: &[4, 24],
         audience: Some(Audience::WithFields),
-        knows_time_zone: false,
         head_start: 0,
     };
     let fitted = fit(views(networks, 0.0), &base, recipe, progress)?;

@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use tidewater_model::hash::mix_all;
 
 use super::boosting::{self, Example, Label, Pace, chance};
+use super::monotone::Scope;
 use crate::forest::{Audience, Forest};
 use crate::network::{Rule, TASK_MIN};
 use crate::standing::{NOTABLE_LEVEL_IN_TRAINING, Standing};
@@ -34,8 +35,6 @@ pub(super) struct Recipe<'a> {
     /// Whom the new trees are for. By default that is everyone, but networks without activities say nothing of
     /// subscribers that have one.
     pub audience: Option<Audience>,
-    /// Whether the model is for one operator, so that its trees may ask about hours in UTC.
-    pub knows_time_zone: bool,
     /// With fields, every round but the last gives so many points more than were fitted. Trees that know one week well
     /// would otherwise take doubtful cases to 0 early, where they all tie and are never scored again.
     pub head_start: i16,
@@ -43,15 +42,8 @@ pub(super) struct Recipe<'a> {
 
 impl Recipe<'_> {
     /// What the recipes for one team's network have in common.
-    pub const TUNING: Self = Self {
-        trees: &[],
-        pace: Pace::USUAL,
-        easy_examples: 100_000,
-        redraws: &[12],
-        audience: None,
-        knows_time_zone: true,
-        head_start: 48,
-    };
+    pub const TUNING: Self =
+        Self { trees: &[], pace: Pace::USUAL, easy_examples: 100_000, redraws: &[12], audience: None, head_start: 48 };
 }
 
 /// Is called after each round that has been fitted, from any thread.
@@ -63,16 +55,17 @@ pub(super) fn fit(mut views: Vec<View>, base: &Model, recipe: Recipe, progress: 
         Rule { notable: NOTABLE_LEVEL_IN_TRAINING, version: base.version(), suspects_round: Some(base.rounds()) };
     let has_fields = views.iter().any(|view| view.network.activities() > 0);
     let audience = recipe.audience.unwrap_or(if has_fields { Audience::Everyone } else { Audience::WithoutFields });
-    let is_allowed =
-        Vec::from_iter(features::names().iter().map(|it| recipe.knows_time_zone || !it.starts_with("utc_")));
+    let scope = if audience == Audience::WithoutFields { Scope::MassCallers } else { Scope::Everyone };
+    let pace = Pace { scope, ..recipe.pace };
+    let is_allowed = Vec::from_iter(features::names().iter().map(|it| scope.allows(it)));
     let mut rounds = Vec::new();
     for round in 1..=base.rounds() {
         let mut trees = base.trees(round).to_vec();
         let (had, added) = (trees.len(), recipe.trees[round.min(recipe.trees.len()) - 1]);
-        for count in recipe.redraws.iter().copied().filter(|&count| count < added).chain([added]) {
+        for count in recipe.redraws.iter().copied().filter(|&count| count < added).chain((added > 0).then_some(added)) {
             let examples = examples(&views, round, rule, &Forest::new(trees.clone()), audience, recipe.easy_examples);
             if examples.iter().filter(|it| it.label.suggests_fraud()).count() >= FRAUD_MIN {
-                boosting::boost(examples, &mut trees, had + count, recipe.pace, audience, &is_allowed);
+                boosting::boost(examples, &mut trees, had + count, pace, audience, &is_allowed);
             }
         }
         if round < base.rounds() {

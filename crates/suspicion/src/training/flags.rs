@@ -7,6 +7,11 @@
 //!    when other flags are near.
 //! 2. The second takes the suspects around flags as further examples, hides all of a case's flags together, and so
 //!    learns the shape of rings that have none. If honest groups have flags, it learns theirs too.
+//!
+//! Neither pass sees the cleared numbers, since boosting turns any small change of its examples into other trees, with
+//! other false alerts. A *correction* learns from them afterwards, with trees that can only lower a score.
+
+use std::iter::repeat_n;
 
 use rayon::prelude::*;
 use tidewater_model::hash::mix;
@@ -23,6 +28,11 @@ use crate::{ALERT_SCORE, Model, ModelError};
 const FIRST_PASS: Recipe = Recipe { trees: &[32, 32, 24, 24, 48], ..Recipe::TUNING };
 const SECOND_PASS: Recipe =
     Recipe { trees: &[24, 24, 16, 16, 24], pace: Pace { rate: 0.2, depth: 3, ..Pace::USUAL }, ..Recipe::TUNING };
+/// They go into the last round alone, where no level can carry their effect to anyone else.
+const CORRECTION_TREES: usize = 24;
+const CORRECTION_PACE: Pace = Pace { rate: 0.5, ridge: 5.0, gives_points: false, ..Pace::USUAL };
+/// What an alert on which no analyst has spoken counts for, against a cleared number.
+const UNREVIEWED_WEIGHT: f32 = 0.3;
 /// Flags are hidden in so many parts. Each subscriber is seen in the view that hides their own part.
 const PARTS: u64 = 3;
 /// The share of flags that the loss takes to be mistaken.
@@ -143,10 +153,31 @@ impl Evidence {
         for pass in Passes::ALL.into_iter().filter(|&pass| pass <= passes) {
             model = self.pass(pass, model, &|_| true, progress)?;
         }
-        Ok(model)
+        if passes == Passes::None { Ok(model) } else { self.correct(model) }
     }
 
-    /// The signs of each of [`Passes::ALL`]. Each fold of the network is scored by models that learned from the others.
+    /// Lowers the scores of those who look like the cleared numbers. The other alerts hold the trees back, so that they
+    /// take points only where they can tell the two apart.
+    fn correct(&self, model: Model) -> Result<Model, ModelError> {
+        let network = &self.network;
+        if !(0..network.ids().len()).any(|it| network.is_cleared(it)) {
+            return Ok(model);
+        }
+        let standings = network.standings(|_| false);
+        let scores = network.scores_from(&model, standings.clone());
+        let cases = Cases::new(network, &scores, |_| true);
+        let label = |it: usize| {
+            // An analyst who clears one member of a group has spoken for the rest, unless flags outnumber that.
+            let is_honest = network.is_cleared(it) || cases.of(it).is_some_and(|case| case.cleared >= case.flags);
+            let weight = self.weight(it)? * if is_honest || network.is_flagged(it) { 1.0 } else { UNREVIEWED_WEIGHT };
+            (is_honest || scores[it] >= ALERT_SCORE).then_some(Label::certain(!is_honest, weight))
+        };
+        let trees = Vec::from_iter(repeat_n(0, model.rounds() - 1).chain([CORRECTION_TREES]));
+        let recipe = Recipe { trees: &trees, pace: CORRECTION_PACE, redraws: &[], ..Recipe::TUNING };
+        fit(vec![View { network, standings, label: Box::new(label) }], &model, recipe, &|| {})
+    }
+
+    /// The signs of each of [`Passes::ALL`], before the correction. Each fold of the network is scored by models that learned from the others.
     /// It calls `progress` after each round of both passes, for each of [`FOLDS`].
     pub fn trial(&self, base: &Model, progress: Progress) -> Result<[Signs; 3], ModelError> {
         let folds = Blocks::new(&self.network, |_| false).folds(FOLDS);
@@ -199,10 +230,8 @@ impl Evidence {
         }
         let network = &self.network;
         let scores = network.scores_from(&model, network.standings(|_| false));
-        let cases = Cases::new(network, &scores, is_taught);
+        let cases = Cases::new(network, &scores, |it| is_taught(it) && network.is_flagged(it));
         let flag_rate = self.share_of(|_| 1.0, |it| network.is_flagged(it));
-        // An analyst who clears one member of a group has spoken for the rest, unless flags outnumber that.
-        let is_honest = |it: usize| network.is_cleared(it) || cases.of(it).is_some_and(|it| it.cleared >= it.flags);
         let fit =
             |recipe, part: &(dyn Fn(usize) -> u64 + Sync), label: &(dyn Fn(usize, f32) -> Option<Label> + Sync)| {
                 let view = |number| View {
@@ -210,7 +239,7 @@ impl Evidence {
                     standings: network.standings(|subscriber| part(subscriber) == number),
                     label: Box::new(move |it| {
                         let weight = if part(it) == number && is_taught(it) { self.weight(it)? } else { return None };
-                        if is_honest(it) { Some(Label::certain(false, weight)) } else { label(it, weight) }
+                        label(it, weight)
                     }),
                 };
                 fit((0..PARTS).map(view).collect(), &model, recipe, progress)

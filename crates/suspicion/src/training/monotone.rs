@@ -2,8 +2,8 @@
 //!
 //! A *stranger* is a contact that was rung once and never rang back, shares no contact, and has a plain standing. At
 //! least half of a *mass caller's* contacts are strangers. Each further one moves some features one way, so the constraint
-//! is an order among a tree's leaves. Leaves that hold no mass caller are free, so that a closed group can still count as
-//! suspect. See `journal/mass-callers.md`.
+//! is an order among a tree's leaves. Whether it binds others than mass callers depends on its [`Scope`].
+//! See `journal/mass-callers.md`.
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
@@ -26,8 +26,41 @@ const VOLUMES: [&str; 12] = [
     "abroad_busiest_day",
     "costly_seconds",
 ];
+/// Those that rise when it makes them at other hours.
+const SPANS: [&str; 5] = ["days", "span_days", "active_hours", "hours_of_day", "abroad_days"];
+/// Those that more calls to strangers can move either way, as can the shares of hours in UTC.
+const WAVERING: [&str; 10] = [
+    "busiest_day_share",
+    "busiest_hour_share",
+    "hourly_records",
+    "hourly_seconds",
+    "quiet_share",
+    "shift_share",
+    "abroad_busiest_day_share",
+    "abroad_callees",
+    "cold_out_to_unclosed",
+    "other_digits",
+];
 /// Nor may a flag or a suspect among the users of its handsets speak for a number.
 const ACCOMPLICES: [&str; 3] = ["handset_flagged", "handset_suspects", "handset_suspect_share"];
+/// Far more SIMs than a gang has are the sign of an id that a factory gave to many handsets.
+const GANG_SIMS_MAX: u8 = 16;
+
+/// Whom a further stranger must cost no points.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// Other leaves are free, so that a closed group can count as suspect. Trees without fields have little else to go by.
+    MassCallers,
+    /// Any number, at any hour.
+    Everyone,
+}
+
+impl Scope {
+    /// Whether a tree may ask about a feature.
+    pub fn allows(self, feature: &str) -> bool {
+        self == Self::MassCallers || !(WAVERING.contains(&feature) || feature.starts_with("utc_"))
+    }
+}
 
 /// How a feature of a mass caller moves as it rings more strangers.
 struct Trend {
@@ -56,10 +89,11 @@ fn trend(feature: &str) -> Option<Trend> {
         "level_by_calls" => (0..=106, 0, false),
         "other_common" => (0..=124, 0, false),
         // The caller's own level rises because the round before is constrained.
-        _ if feature == "level" || REACH.contains(&feature) => (0..=u8::MAX, u8::MAX, false),
+        _ if feature == "level" || REACH.contains(&feature) || SPANS.contains(&feature) => {
+            (0..=u8::MAX, u8::MAX, false)
+        }
         _ if VOLUMES.contains(&feature) || ACCOMPLICES.contains(&feature) => (0..=u8::MAX, u8::MAX, false),
-        // Far more SIMs than a gang has are the sign of an id that a factory gave to many handsets.
-        "handset_sims" | "handset_all_sims" => (0..=16, 16, false),
+        "handset_sims" | "handset_all_sims" => (0..=GANG_SIMS_MAX, GANG_SIMS_MAX, false),
         _ => return None,
     };
     Some(Trend { range, limit, frees_leaves })
@@ -88,8 +122,8 @@ fn redial(feature: &str) -> Redial {
     }
 }
 
-/// The pairs of leaves such that more calls to strangers may take a mass caller from the first to the second.
-pub(super) fn moves(splits: &[Split]) -> Vec<(usize, usize)> {
+/// The pairs of leaves such that more calls to strangers may take a caller from the first to the second.
+pub(super) fn moves(splits: &[Split], scope: Scope) -> Vec<(usize, usize)> {
     let bits = |test: &dyn Fn(Split) -> bool| splits.iter().fold(0, |bits, &split| 2 * bits + usize::from(test(split)));
     let mut leaves = Vec::from_iter((0..1 << splits.len()).filter(|&leaf| !is_free(splits, leaf)));
     let [rising, falling] = [true, false].map(|way| bits(&|split| is_crossed_upwards(split) == Some(way)));
@@ -99,6 +133,12 @@ pub(super) fn moves(splits: &[Split]) -> Vec<(usize, usize)> {
         .map(|way| bits(&|split| REDIALS[usize::from(split.feature)] == way));
     leaves.retain(|leaf| leaf & zero == 0);
     moves.extend(moves_among(&leaves, rising, falling));
+
+    if scope == Scope::Everyone {
+        let [rising, falling] =
+            [true, false].map(|way| bits(&|split| is_crossed_upwards_by_anyone(split) == Some(way)));
+        moves.extend(moves_among(&Vec::from_iter(0..1 << splits.len()), rising, falling));
+    }
     moves
 }
 
@@ -114,6 +154,12 @@ fn is_crossed_upwards(Split { feature, threshold }: Split) -> Option<bool> {
     (*range.start()..*range.end()).contains(&threshold).then_some(*limit > threshold)
 }
 
+/// The same for any caller, whose features may begin outside a mass caller's range.
+fn is_crossed_upwards_by_anyone(Split { feature, threshold }: Split) -> Option<bool> {
+    let Trend { range, limit, .. } = TRENDS[usize::from(feature)].as_ref()?;
+    (*limit != GANG_SIMS_MAX || threshold < GANG_SIMS_MAX).then_some(limit > range.start())
+}
+
 fn is_free(splits: &[Split], leaf: usize) -> bool {
     splits.iter().rev().enumerate().any(|(bit, split)| match &TRENDS[usize::from(split.feature)] {
         Some(Trend { range, frees_leaves: true, .. }) if leaf >> bit & 1 == 1 => *range.end() <= split.threshold,
@@ -127,7 +173,7 @@ mod tests {
     use std::iter::repeat_n;
 
     use tidewater_model::hash::mix_all;
-    use tidewater_model::{Activity, ActivityEditor, Weights, Window};
+    use tidewater_model::{Activity, ActivityEditor, CallRecord, Weights, Window};
     use tidewater_workload::{Records, START_TIME, Survey};
 
     use super::*;
@@ -214,7 +260,7 @@ mod tests {
     }
 
     #[test]
-    fn no_round_of_the_built_in_model_takes_points_for_more_of_the_same_calls() {
+    fn no_round_of_the_built_in_model_takes_points_for_more_of_the_same_calls_at_any_hour() {
         let model = Model::built_in();
         let Records { mut calls, roles, .. } = Records::new(Survey::new(5_000, 1)).unwrap();
         calls.retain(|call| roles.contains_key(&call.src));
@@ -224,9 +270,14 @@ mod tests {
             let caller = calls[0].src;
             let records = Vec::from_iter(calls.iter().map(|call| call.record()));
             let of_contacts = attack(caller)[0];
+            // Each repetition is at other times of the last six days.
+            let again = |time: u64| {
+                let earlier = move |nth| (mix_all([caller, time, nth]) % (6 * 86_400)) as u32;
+                (0..).zip(&records).map(move |(nth, &it)| CallRecord { time: START_TIME - earlier(nth), ..it })
+            };
             let repeated = [1, 2, 3, 10].map(|times| {
-                let mut editor = ActivityEditor::default();
-                let edited = editor.edit(Activity::new(caller, window, &[]), START_TIME, &records.repeat(times));
+                let (mut editor, records) = (ActivityEditor::default(), Vec::from_iter((0..times).flat_map(again)));
+                let edited = editor.edit(Activity::new(caller, window, &[]), START_TIME, &records);
                 let calling = Calling::of(Activity::new(caller, window, edited.bytes), model.costly()).unwrap();
                 features::with_fields(of_contacts, &FieldFeatures::of(&calling))
             });
