@@ -77,10 +77,7 @@ async fn a_model_is_tried_unseen_then_compared_and_promoted_for_good() {
 #[tokio::test]
 async fn outcomes_say_whether_the_shadow_or_the_served_score_is_better() {
     let cluster = start(&["--workers", "2", "--replicas", "2", "--programs", "fraud"]).await;
-    // Six rings of twelve.
-    let inside = (0..72).flat_map(|src| (src / 12 * 12..src).map(move |dst| insert(src, dst, 9, 70)));
-    let outside = (100..7_300).map(|stranger| insert(stranger % 72, stranger, 1, 70));
-    apply(&cluster, "calls", &Vec::from_iter(inside.chain(outside))).await;
+    apply(&cluster, "calls", &ring_and_victims()).await;
     run(&cluster, &["shadow", "start", "--programs", "suspicion"]).unwrap();
     let compare = |outcomes: std::ops::Range<u64>| {
         let lines = String::from_iter(outcomes.map(|id| format!("{id}\n")));
@@ -89,6 +86,9 @@ async fn outcomes_say_whether_the_shadow_or_the_served_score_is_better() {
     };
     // Without a flag, `fraud` finds nobody.
     assert!(compare(0..12).unwrap().contains("Neither score is better"), "one ring is too little to go by");
+    let inside = (12..72).flat_map(|src| (src / 12 * 12..src).map(move |dst| insert(src, dst, 9, 70)));
+    let outside = (2_500..8_500).map(|stranger| insert(12 + stranger % 60, stranger, 1, 70));
+    apply(&cluster, "five-more-rings", &Vec::from_iter(inside.chain(outside))).await;
     let comparison = compare(0..72).unwrap();
     assert!(
         comparison.contains("Of 72 unflagged outcomes") && comparison.contains("The shadow's score is better"),
