@@ -26,6 +26,7 @@ Examples alone were not tried, since they promise nothing for other callers or f
 ## Cost
 
 On the second generator, which chose nothing, recall as shipped fell from 100% to 98% of ordinary fraud, and **from 82% to 74% of careful fraud.** Careful IRSF fell from 58% to 32%.
+Trained from flags, careful fraud fell from 92% to 86%, and from outcomes from 95% to 93%.
 
 ## Test
 
