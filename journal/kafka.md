@@ -127,6 +127,8 @@ The first cut alone was then repeated about 110 times on an overloaded machine: 
 every sync slowed. Writes always resumed, but for that accident. So the cause is not known. The test is unchanged, except that it now keeps Kafka's logs when it fails, and a node that runs out of memory
 now ends instead of running on without a thread. A watchdog that restarts a broker which stays out of sync was not built: it could not be tested against the cause, and a broker that is killed loses its right to lead.
 
+[Controllers on slow disks](bugs/slow-controllers-elect-nobody.md) were later shown to stop deciding, which fits that disk, and that is mended. Nothing shows that it was this stall's cause.
+
 ## A broker that gave up too soon
 
 With a load average of 400 to 800 on 32 cores, a local Kafka that was started again served nothing for three minutes, and `nodes_go_on_when_they_cannot_print` failed. The controllers held one election

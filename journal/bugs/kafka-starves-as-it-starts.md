@@ -44,6 +44,7 @@ The fault tests, unchanged, of which the one above fails without this on a machi
 A broker has no optimising compiler. The jars are trusted to hold sound classes. Eight nodes took about a tenth more memory with huge pages. A reader finds a new leader up to half a second later, a keeper
 notices the end of a quiet broker up to 1.5 s later, and a controller that restarts waits up to two seconds longer for its turn. Kafka still needs CPU: with much less than a core for a cluster, that test would give up again.
 At `8e559141`, `brokers_and_a_controller_come_back_with_empty_or_old_disks` did so on 32 cores that other work had taken to a load of 500. No write failed, but only five batches a second went in.
+With five clusters on four cores it later gave up at its last restart instead: the controllers had a leader, but no broker's Java listened within a minute of its start.
 
 A producer that nobody is waiting for asks around every five seconds, where it used to every second. So its first answer about the log's end after a change of leader is more often old, or an error.
 The rarer questions made two false halts likelier, [a leader's](stale-end-halts-a-leader.md) and [a reader's](denied-reader-asks-too-seldom.md), which are mended.

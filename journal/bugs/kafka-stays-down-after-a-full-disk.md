@@ -15,6 +15,7 @@ Three failures had marked each disk as damaged, and a damaged controller starts 
 ## Test
 
 The same as for the broker, with one full controller. The tester's script filled all three. No test covers the second try.
+With four or five clusters on its four cores, that script missed its 90 s three times in four. In the one such run whose log was kept, no disk was called damaged, the controllers had a leader after 45 s, and Java took 30 s to listen.
 
 ## Cost
 
