@@ -20,4 +20,4 @@ The simulator's `waiting-retirement`, and `retired_workers_stay_through_restarts
 
 ## Cost
 
-None known.
+While the leader's retirement waits for the store, no worker joins. That is open: see `a_worker_joins_while_the_leaders_retirement_waits_for_the_store`.

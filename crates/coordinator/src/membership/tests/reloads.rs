@@ -90,3 +90,14 @@ fn a_spare_replaces_a_lost_worker_while_a_retirement_waits() {
     assert!(scene.run("abS", 60).is_empty());
     assert_eq!(scene.run("bS", 60), ["Sb"]);
 }
+
+/// An open bug: the two changes are made together or not at all, and the leader's leaving takes a new epoch.
+#[test]
+#[should_panic(expected = "the newcomer stays out")]
+fn a_worker_joins_while_the_leaders_retirement_waits_for_the_store() {
+    let mut scene = Scene::running(3, "abc");
+    scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
+    "abcd".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
+    scene.retire("a", true);
+    assert_eq!(scene.run("abcd", 60), ["abcd"], "the newcomer stays out");
+}
