@@ -19,3 +19,7 @@ Older snapshots have no such list, and are read as before. If neither reading ha
 ## Test
 
 `history_does_not_give_an_id_with_a_low_score_the_flag_of_its_national_namesake`.
+
+## What the first fix broke
+
+An independent tester (a model) found that one expired call to a namesake then hid a flagged number's history, since any old snapshot's note was believed. Now only the newest snapshot that has the national number decides, and the command says which reading it took. Only the tester's script shows this.

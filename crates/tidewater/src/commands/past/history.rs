@@ -65,6 +65,12 @@ pub async fn run(Arguments { number, from, at, region, output }: Arguments) -> R
 async fn subscriber(place: &Place, moments: &[Moment], number: &str, region: Region) -> Result<VertexId> {
     match (region.parse(number), region.as_printed(number)) {
         (Ok(national), Some(id)) if !is_in_any(place, moments, id).await? => {
+            // Only a snapshot with the national number's row has looked for the id, and the newest of those knows best.
+            let newest = history_of(place, moments, national).await?.history.into_iter().rfind(|it| it.row.is_some());
+            if newest.is_some_and(|entry| entry.metadata.namesakes.contains(&id)) {
+                eprintln!("{id} is read as an id, which the graph had. For the phone number, write +{national}.");
+                return Ok(id);
+            }
             eprintln!(
                 "{id} is read as the phone number +{national}. For the id, which no snapshot has, write id:{id}."
             );
@@ -83,8 +89,7 @@ async fn history_of(place: &Place, moments: &[Moment], id: VertexId) -> Result<H
 }
 
 async fn is_in_any(place: &Place, moments: &[Moment], id: VertexId) -> Result<bool> {
-    let knows = |entry: &Entry| entry.row.is_some() || entry.metadata.namesakes.contains(&id);
-    Ok(history_of(place, moments, id).await?.history.iter().any(knows))
+    Ok(history_of(place, moments, id).await?.history.iter().any(|entry| entry.row.is_some()))
 }
 
 fn may_be_national(number: &str) -> bool {
