@@ -5,7 +5,7 @@ use tidewater_records::links;
 use tidewater_scan::{Aggregate, Batch, Expr, NULL, Operator, Value};
 
 use crate::error::{Result, invalid};
-use crate::literal::{Comparison, literal, subscriber, text};
+use crate::literal::{Comparison, as_written, subscriber, text};
 use crate::plan::{Planner, Set};
 use crate::rule::unwatchable;
 use crate::tables::{Field, Table, Type};
@@ -164,7 +164,7 @@ impl<'a> Binder<'a> {
             ast::Expr::In { expr: member, target, negated, .. } => {
                 let Typed { mut expr, shown_as } = self.bind(member)?;
                 let set = self.set(target, shown_as)?;
-                if let (Some(_), Set::Selected(plan)) = (literal(member), &set) {
+                if let (Some(_), Set::Selected(plan)) = (as_written(member), &set) {
                     expr = self.comparable(member, plan.columns()[0].shown_as, Comparison::Equality)?.expr;
                 }
                 Ok(Typed::condition(Expr::In(Box::new(expr), position_or_push(&mut self.sets, set)), *negated))
@@ -221,7 +221,7 @@ impl<'a> Binder<'a> {
         };
         let operands = if shown_as == Type::Integer {
             [self.number(left)?, self.number(right)?]
-        } else if literal(left).is_some() {
+        } else if as_written(left).is_some() {
             let right = self.bind(right)?;
             [self.comparable(left, right.shown_as, comparison)?.expr, right.expr]
         } else {

@@ -53,7 +53,7 @@ pub(crate) fn subscriber(planner: &Planner, tree: &ast::Expr, comparison: Compar
 }
 
 /// A literal's text with any plus before it, and whether that may also be an ordinary integer.
-fn as_written(tree: &ast::Expr) -> Option<(String, bool)> {
+pub(crate) fn as_written(tree: &ast::Expr) -> Option<(String, bool)> {
     match (tree, literal(tree)) {
         (_, Some(ast::Value::Number(digits, _))) => Some((digits.clone(), !digits.starts_with('0'))),
         (_, Some(ast::Value::SingleQuotedString(text))) => Some((text.trim().into(), false)),
