@@ -29,20 +29,33 @@ pub struct Replayed {
 }
 
 pub async fn replay(client: &Client, held: &Held, cutoff: Position) -> Result<Replayed> {
-    let (graph, trusted, log) = match client.log(cutoff).await {
-        Err(Error::Refused(problem)) if problem.status == TRIMMED_STATUS => {
+    let ((graph, later), trusted) = match from_the_start(client, held, cutoff).await? {
+        Some(replayed) => (replayed, None),
+        None => {
             let (graph, saved) = load_oldest(client, held, cutoff).await?;
-            (graph, Some(saved), client.log_after(saved, cutoff).await)
+            let log = client.log_after(saved, cutoff).await.context("cannot read the log")?;
+            (apply(graph, log, saved).await?, Some(saved))
         }
-        log => (Graph::new(held.settings.window), None, log),
     };
     let after = trusted.unwrap_or(0);
-    let (graph, later) = apply(graph, log.context("cannot read the log")?, after).await?;
     // Only the status has the writes that the log lost, since later records have taken their positions.
     let status = client.status(Wanted::LATEST).await?.value;
     let lost = status.skipped.iter().map(|it| it.position).filter(|position| !held.skipped.contains_key(position));
     let skipped = held.skipped.range(..=after).map(|(position, _)| *position).chain(later).chain(lost);
     Ok(Replayed { graph, trusted, skipped: skipped.sorted().dedup().collect() })
+}
+
+/// Applies the whole log, unless it is trimmed. A hold keeps only what follows its checkpoints, so a trim may come at any time.
+async fn from_the_start(client: &Client, held: &Held, cutoff: Position) -> Result<Option<(Snapshot, Vec<Position>)>> {
+    let is_trimmed = |log: &Result<Log, Error>| matches!(log, Err(Error::Refused(it)) if it.status == TRIMMED_STATUS);
+    let log = client.log(cutoff).await;
+    if is_trimmed(&log) {
+        return Ok(None);
+    }
+    match apply(Graph::new(held.settings.window), log.context("cannot read the log")?, 0).await {
+        Err(_) if is_trimmed(&client.log(cutoff).await) => Ok(None),
+        replayed => replayed.map(Some),
+    }
 }
 
 /// The oldest checkpoint is the one that leaves the least to be taken on trust.
