@@ -129,13 +129,16 @@ async fn damage_to_the_control_log_stops_nothing_unless_its_mirror_has_it_too_an
         contents[offset] ^= 0xFF;
         fs::write(path, contents).unwrap();
     };
-    assert!(cluster.supervisor().stop().success());
-    damage("log");
-    cluster.resume(&options);
-    assert_eq!(edges(&cluster).await, expected);
+    // Each start mends one file from the other.
+    for extension in ["log", "mirror"] {
+        assert!(cluster.supervisor().stop().success());
+        damage(extension);
+        cluster.resume(&options);
+        assert_eq!(edges(&cluster).await, expected);
+    }
 
     assert!(cluster.supervisor().stop().success());
-    damage("mirror");
+    ["log", "mirror"].into_iter().for_each(damage);
     let mut refused = cluster.attempt(&options);
     assert!(!refused.wait().success() && refused.output().contains("is damaged"), "{}", refused.output());
     rebuild(&cluster).unwrap();
