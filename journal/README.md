@@ -143,6 +143,7 @@ The branches are here, as they stood then: [writes, time and budgets](finer-rule
 - [The time that CI takes](ci-time.md)
 - [What the fixes to backups, imports, feeds, leaps and the control log cost](cost-of-correctness.md)
 - [A feed beside other clusters and sources](feeds-beside-others.md)
+- [Making room on the witnesses' disks](making-room.md)
 - [Superstep numbers that only rise](superstep-numbers.md)
 - [Who decides the settings](who-decides-settings.md)
 - [Who says where the log ends](who-says-where-the-log-ends.md)

@@ -30,3 +30,11 @@ These were seen once or twice while over 300 threads waited for 32 cores, and pa
 - The script of [the trim into a partial checkpoint](bugs/log-is-trimmed-into-a-partial-checkpoint.md) showed its loss in two runs of ten. Its set-up then outlasts `trim_after`, so the log is rightly trimmed before the script deletes the only copy. A copy that waited 50 s longer showed just that, and six that found the log whole at the deletion lost nothing.
 - `without_the_control_log_every_read_needs_a_floor_and_0_will_do` got another error than the expected refusal, and did not print it. It now asks again, and still fails if any read is answered.
 - `feeds_of_alerts_count_while_they_wait_and_while_they_are_unread` never saw its 429. Its probe can take one of the sixteen places while the waiting feeds arrive, so it now waits for those first. An independent tester (a model) read both changes. It found the second as strict, and the first slightly weaker, since that passed over any other error. It now passes over only a client that has given up.
+
+These failed once while about 500 threads waited, and passed with less load.
+
+- Four tests of the API got 503 from a query, an explanation or `verify`, as they do when a worker takes over ten seconds to answer: those of large queries, of budgets of queries, of the largest hubs' reasons, and of a full cluster's window.
+- `pins_feeds_and_unread_answers_count_against_their_own_token` had forty answers and no 429. It counts a 503 as an answer.
+- `a_damaged_or_partial_backup_is_refused_before_anything_is_written` found no third worker's base in its backup, so one worker was probably out at the time.
+- The test of feeds after a skip runs out of patience when five copies share one core.
+- A browser test of the console once took four minutes, against a build from before its fixes. Nothing was kept to tell why.

@@ -3,8 +3,88 @@
 One file for each bug, or for several with one cause: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 A name such as `stray_quote_drops_rows` is that of the script which first showed the bug. The scripts of those that are still open are in [testing/open-bugs](../../testing/open-bugs/README.md).
 
-## Open, wholly or in part
+[The README's known issues](../../README.md#known-issues) are the one list of what is open.
 
+## Every bug
+
+- [A change of coordinators that was given up stayed in force](abandoned-coordinator-keeps-its-list.md)
+- [Accepting deleted records before a partition's first voided their letters](accepted-loss-before-the-first-record-voids-letters.md)
+- [A replica went on adding deltas to a base that the store had lost](adopted-store-leaves-a-replica-without-a-base.md)
+- [A store of the advised size filled under a steady stream](advised-store-fills.md)
+- [The advised zone doubled a Parquet export that had grown](advised-zone-doubles-a-grown-parquet.md)
+- [Some alerts lapse as their numbers begin to ring strangers](alerts-lapse-as-numbers-ring-strangers.md)
+- [A batch with fields is refused for ever by a worker that is nearly full](batch-with-fields-never-fits.md)
+- [A case's note controls the terminal of whoever lists the cases](case-note-controls-the-terminal.md)
+- [A changed bit in bookkeeping went unnoticed](changed-bit-in-bookkeeping.md)
+- [`shadow compare --outcomes` called a worse model better](compare-calls-a-worse-model-better.md)
+- [Seventeen ways in which the console misled](console-says-what-is-not-so.md)
+- [A control log whose first file was cut short stopped every node](control-file-cut-short-stops-the-cluster.md)
+- [An active coordinator without the store stopped all collection](coordinator-without-the-store-stops-collection.md)
+- [Witnesses' records and old checkpoints went before a newer checkpoint was seen whole](copies-go-before-a-checkpoint-is-seen-whole.md)
+- [A gateway that was cut off with its replica stayed ready](cut-off-zone-silences-alerts.md)
+- [Nothing looked for damage to Kafka's indexes, and readers could wait hours for a damaged record](damaged-index-hides-records.md)
+- [Damage in an older segment of each witness fails a rebuild](damaged-segment-is-never-mended.md)
+- [A witness whose disk was damaged as it ran kept no copy of earlier records](damaged-witness-keeps-a-gap.md)
+- [A deposed broker's word could halt every replica](deposed-broker-halts-a-recovery.md)
+- [A running coordinator whose folder of records vanishes stays no witness](emptied-witness-stays-out.md)
+- [A feed never read the calls of a skipped position again](feed-does-not-read-skipped-calls-again.md)
+- [Five copies of a log could be left without a leader by the loss of one machine or zone](five-copies-tie.md)
+- [One frozen endpoint of the store got a worker left out](frozen-endpoint-fails-the-stores-check.md)
+- [A broker whose disk was full for half a minute never came back](full-broker-disk-is-thrown-away.md)
+- [Witnesses whose disks had filled never made room again](full-witnesses-never-make-room.md)
+- [Groups by callee get 422, though the manual says that they do not count](groups-by-callee-are-refused.md)
+- [`history` gave an id the past of its national namesake](history-and-route-mean-different-numbers.md)
+- [After a skip, an import exited 0 without lost rows whose ids were closed](import-after-a-skip-lacks-rows-under-closed-ids.md)
+- [An import could be left to a store that was not trusted with the only copy](import-is-left-to-an-untrusted-store.md)
+- [Tidewater's Kafka could elect a log that lacked an acknowledged record](kafka-elects-a-log-without-a-record.md)
+- [After its disk had been full for a minute, `up --log kafka` never brought Kafka back](kafka-stays-down-after-a-full-disk.md)
+- [A killed worker left its drafts in a folder store for good](killed-worker-leaves-drafts-in-the-store.md)
+- [A long replay stalled after an upgrade](long-replay-stalls-after-an-upgrade.md)
+- [One reader's long rule holds up everyone's alerts](long-rule-holds-up-all-alerts.md)
+- [A streamed query that is silent for a minute never finishes](long-streamed-query-never-finishes.md)
+- [The loss of one replica filled the witnesses' disks](lost-replica-fills-the-witnesses.md)
+- [A witness on a new disk lacked the records from before a leap](new-witness-lacks-the-records-before-a-leap.md)
+- [One unreadable file hides every case](one-bad-file-hides-every-case.md)
+- [A full disk of the active coordinator stopped collection, and then all writes](one-full-coordinator-fills-the-others.md)
+- [A reader's queries take a worker past its memory limit](one-query-passes-the-memory-limit.md)
+- [The metrics hid that one replica's checkpoints were refused](one-replicas-refused-checkpoints-are-hidden.md)
+- [One wrong date ended most of a graph that two earlier builds had written](one-wrong-date-after-two-upgrades.md)
+- [A power cut left a hole in the control log's mirror for good](power-cut-leaves-a-hole-in-the-mirror.md)
+- [A program could not be switched on while a replica was lost](program-stays-off-while-a-replica-is-lost.md)
+- [Python could not flag an id that looks like a national mobile](python-cannot-flag-a-forged-caller.md)
+- [`/openapi.json` required fields that most programs' reads lack](read-of-another-program-does-not-fit-openapi.md)
+- [A rebuild does not try the other replica's checkpoint](rebuild-ignores-the-other-replicas-checkpoint.md)
+- [A rebuild on nearly full disks gives a cluster that refuses writes](rebuild-leaves-no-room-for-writes.md)
+- [A recovered letter counted twice if a new source could read its record](recovered-letter-counts-twice-under-a-new-source.md)
+- [With fields, redialling at other hours cost a mass caller its alert](redialling-over-days-ends-an-alert.md)
+- [While the store was down, a repaired worker was not taken back](repaired-worker-stays-out-without-the-store.md)
+- [After a restart of every node, a worker with room waited for good](restart-waits-though-the-graph-fits.md)
+- [A restore forgets a write that was given up](restore-forgets-a-lost-write.md)
+- [A restore read a search's source by the region again](restore-reads-a-searchs-source-anew.md)
+- [A restore took the older of two backups after a return to an earlier release](restore-takes-an-older-backup-after-going-back.md)
+- [`retire` says that a worker may be switched off while pins need it](retired-worker-still-holds-pins.md)
+- [A coordinator that returns fills its disk with its backlog](returning-witness-fills-its-disk.md)
+- [A long recovery was thrown away when a worker returned](returning-worker-restarts-a-long-recovery.md)
+- [Training again after a review added false alerts](review-adds-false-alerts.md)
+- [Different calls with one id and one time passed for corrections](shared-id-and-time-pass-for-a-correction.md)
+- [A slow first endpoint stopped all checkpoints](slow-endpoint-stops-all-checkpoints.md)
+- [A leader's old copy of its sequencer halted a sound cluster](stale-sequencer-halts-a-sound-cluster.md)
+- [After a rebuild or an upgrade, a standby's older settings ended a served program](standbys-old-file-undoes-a-promotion.md)
+- [The status said that any zone could be lost while Kafka's controllers could not do without it](status-of-zones-ignores-controllers.md)
+- [A store that froze for one machine cost its replica a reload](store-fault-evicts-a-sound-worker.md)
+- [Tests fail in numbers when their clusters share a slow disk](tests-share-one-disk.md)
+- [`threshold` misses the alerts that begin and end between two snapshots](threshold-misses-alerts-between-snapshots.md)
+- [Setting `trim_after` on a running cluster trimmed nothing](trim-after-does-not-hold-at-once.md)
+- [A trim that overtakes `verify` makes it call an import missing](trim-overtakes-verify.md)
+- [Two frozen endpoints kept a restarted worker out](two-frozen-endpoints-keep-workers-out.md)
+- [Two feeds of one topic applied each other's dead letters](two-mappings-of-a-topic-count-twice.md)
+- [In SQL, a number with a plus and no quotes was not read as routes read it](unquoted-plus-names-another-number.md)
+- [With a spare, an upgrade by shadow compared the old build with itself](upgrade-by-shadow-tries-the-old-build.md)
+- [Witnesses that the last release has filled stay full](upgrade-leaves-full-witnesses-full.md)
+- [`verify` said "exact" without comparing who set a mark, when and why](verify-ignores-marks-notes.md)
+- [`verify` said "exact" after lost writes were given up](verify-says-exact-after-a-skipped-loss.md)
+- [While a retirement waited for room, a restart stopped all results](waiting-retirement-makes-a-restart-an-outage.md)
+- [A replica with wrong results is served until the next comparison](wrong-replica-is-served-until-the-next-comparison.md)
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [A trickling import kept a replica in its preview for minutes](preview-outlasts-its-hold.md)
 - [What is trimmed while a copy of the store is in use is only in that copy](store-goes-back-after-a-trim.md)
@@ -14,17 +94,14 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
 - [A feed's memory has no hard limit](one-batch-fills-a-feed.md)
 - [With workers on two machines, a clock that is behind can stop inserts](one-of-two-clocks-stops-inserts.md)
-- [One slow link between two workers is never noticed](one-slow-link-is-kept.md)
+- [One slow link between two workers was never noticed](one-slow-link-is-kept.md)
 - [A leader that was cut off and replaced made a sound feed stop, and ask for a new source](replaced-leader-stops-a-feed.md)
-- [Kafka's controllers elect nobody while all their disks are slow](slow-controllers-elect-nobody.md)
+- [Kafka's controllers elected nobody while all their disks were slow](slow-controllers-elect-nobody.md)
 - [A bit that changed in a worker's graph or values was computed with](spoilt-memory-is-computed-with.md)
 - [A frozen machine that served part of the store got sound workers evicted](store-trouble-evicts-sound-workers.md)
 - [Of two machines, one with a copy of the store is not left out](two-machines-differ-on-the-store.md)
 - [A first import that cannot be placed is acknowledged, and may not fit](unplaceable-import-does-not-fit.md)
 - [A writer with a feed's token, or with none, could use up the feed's ids](writer-with-a-feeds-token-closes-its-ids.md)
-
-## Mended or refuted
-
 - [A gateway said that it was running before its logs were confirmed](running-before-logs-are-confirmed.md)
 - [What the first whole run after the witnesses found](what-the-first-whole-run-found.md)
 - [A restarted witness could cost an epoch, or stall supersteps for seconds](restarted-witnesses-hold-leaders-up.md)
