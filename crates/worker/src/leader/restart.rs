@@ -86,12 +86,14 @@ impl Leader {
 mod tests {
     use std::sync::Arc;
 
+    use tidewater_cluster::log::{Prefix, with_whole_log};
     use tidewater_compute::exchange::in_memory;
     use tidewater_model::Record;
-    use tidewater_protocol::control::ControlRecord;
+    use tidewater_protocol::control::{Chunks, ControlRecord};
     use tidewater_protocol::settings::Settings;
 
     use super::*;
+    use crate::leader::applier::LogApplier;
 
     /// A leader at the start of a log of three records, with a checkpoint at each of these cutoffs.
     async fn leader(peers: &Peers, saved: &[Position]) -> Result<Leader, EpochError> {
@@ -126,9 +128,11 @@ mod tests {
     fn a_sequencer_that_the_log_was_trimmed_past_ends_the_epoch_and_halts_nothing() {
         let outcome = in_memory(1, Settings::default(), async |peers| {
             let mut leader = leader(&peers, &[]).await?;
-            peers.host().updates.trim_before(3).await?;
-            leader =
-                Leader::new(&peers, leader.control.read(ControlState::clone), leader.sequencer(), 0, &Arc::default());
+            let mut state = leader.control.read(ControlState::clone);
+            state.apply(state.position() + 1, ControlRecord::Chunks(Chunks { generation: 0, collected: 2 }));
+            let prefix = Prefix::of(&state);
+            let trimmed = with_whole_log(peers.host(), move || prefix);
+            leader.applier = LogApplier::start(&trimmed, peers.epoch(), &state, leader.sequencer(), u64::MAX);
             Ok(leader.pass_over(3, 0).await)
         });
         assert!(matches!(outcome.unwrap()[..], [Err(EpochError::CannotRepair(why))] if why.contains("trimmed")));
