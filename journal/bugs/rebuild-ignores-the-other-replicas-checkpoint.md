@@ -6,6 +6,6 @@
 
 **Cause.** Such witnesses trim up to the newest checkpoints, and a rebuild is offered only one replica's.
 
-**Fix.** None yet.
+**Fix.** A rebuild tries the checkpoints of every replica that is neither disputed nor a shadow, newest first. With one replica, low room and a damaged newest checkpoint, it still fails.
 
-**Test.** [Its script](../../testing/open-bugs/rebuild_ignores_the_other_replicas_checkpoint.py), which is expected to fail.
+**Test.** `a_rebuild_tries_every_replicas_checkpoints_newest_first`. The tester's script showed the failure.

@@ -120,6 +120,20 @@ impl ControlState {
         })
     }
 
+    /// The same for a rebuild. Witnesses may lack the records after a replica's older checkpoints, so it is also given
+    /// those of the other replicas, disputed ones and shadows apart.
+    pub fn held_for_rebuild(&self) -> Option<Held> {
+        let mut held = self.held(0, 0)?;
+        let replicas = self.replicas.iter().filter(|replica| replica.dispute.is_none() && !replica.is_shadow());
+        for checkpoint in replicas.flat_map(|replica| &replica.checkpoints) {
+            if !held.checkpoints.contains(checkpoint) {
+                held.checkpoints.push(checkpoint.clone());
+            }
+        }
+        held.checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.cutoff));
+        Some(held)
+    }
+
     /// The checkpoints that are kept for holds, whether or not a replica keeps them too.
     pub fn held_checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
         self.holds.values().flat_map(|hold| &hold.checkpoints).chain(self.leap_hold.checkpoints())
@@ -205,6 +219,19 @@ mod tests {
 
     fn claim(seed: u64) -> ControlRecord {
         ControlRecord::Claim(Arc::new(Epoch { cluster: ClusterId::from_seed(seed), ..Epoch::on_machines(["m"]) }))
+    }
+
+    #[test]
+    fn a_rebuild_tries_every_replicas_checkpoints_newest_first() {
+        let claim = |replica: usize| {
+            let epoch = Epoch::on_machines([replica.to_string()]);
+            ControlRecord::Claim(Arc::new(Epoch { number: replica as u64 + 1, replica, replicas: 2, ..epoch }))
+        };
+        let saved = |epoch, cutoff| ControlRecord::Checkpoint { epoch, term: 0, base: cutoff, head: cutoff, cutoff };
+        let mut state = fold([claim(0), claim(1), saved(1, 3), saved(2, 8), saved(1, 9)]);
+        state.configured =
+            Some(Configuration { settings: Settings::default(), replicas: 2, programs_as_written: String::new() });
+        assert_eq!(Vec::from_iter(state.held_for_rebuild().unwrap().checkpoints.iter().map(|it| it.cutoff)), [9, 8, 3]);
     }
 
     fn restore(seed: u64, is_complete: bool) -> ControlRecord {

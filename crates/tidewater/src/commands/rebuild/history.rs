@@ -60,7 +60,7 @@ impl History {
             "the cluster had the coordinators [{}]; list them all in `coordinators`",
             state.witnesses().join(", ")
         );
-        let begun = state.held(0, 0).zip(Inheritance::of(&state));
+        let begun = state.held_for_rebuild().zip(Inheritance::of(&state));
         let (held, inheritance) = begun.context("the cluster had not begun its first epoch, so it has no updates")?;
         ensure!(
             accepts_loss || may_be_own_store(host, &state).await?,
