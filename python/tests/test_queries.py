@@ -112,7 +112,7 @@ def record(draw: random.Random, src: int, dst: int) -> tidewater.Insert:
     )
 
 
-PAIRS = [(DEPARTED, IDS[0]), *((int(it.src), int(it.dst)) for it in calls(random.Random(4), 4_000) if it.src != it.dst)]
+PAIRS = [(DEPARTED, IDS[0]), *((it.src, it.dst) for it in calls(random.Random(4), 4_000) if it.src != it.dst)]
 RECORDS = [record(random.Random(seed), *pair) for seed, pair in enumerate(PAIRS)]
 
 

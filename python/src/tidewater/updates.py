@@ -1,6 +1,6 @@
 """Changes to the graph. The client gives each one its id as it sends it.
 
-A subscriber is its id. One that a gateway would doubt, since it looks like a national number, is written `"id:N"`.
+A subscriber is its id. In a mark, one that a gateway would doubt, as a national number, is written `"id:N"`.
 """
 
 import math
@@ -17,8 +17,8 @@ class Insert(Struct, frozen=True, omit_defaults=True, tag_field="op", tag="inser
     The last five describe one call, and need a cluster with a window. `duration` is in seconds.
     """
 
-    src: int | str
-    dst: int | str
+    src: int
+    dst: int
     weight: int = 1
     time: int | None = None
     duration: int | None = None
@@ -31,8 +31,8 @@ class Insert(Struct, frozen=True, omit_defaults=True, tag_field="op", tag="inser
 class Expire(Struct, frozen=True, tag_field="op", tag="expire"):
     """Removes an edge whole."""
 
-    src: int | str
-    dst: int | str
+    src: int
+    dst: int
 
 
 class Flag(Struct, frozen=True, tag_field="op", tag="flag", rename={"id": "src"}):
