@@ -2,7 +2,6 @@
 
 use serde_json::json;
 
-use super::queries::rows;
 use super::*;
 
 const CALLEES_EACH: u64 = 60_000;
@@ -17,19 +16,23 @@ async fn groups_by_a_number_are_not_counted_and_no_query_takes_a_worker_past_its
     }
     let before = cluster.client().status(Wanted::LATEST).await.unwrap().value.epoch;
 
+    let client = cluster.client();
+    let ask = async |sql: &str| client.query::<Value>(sql, Wanted::LATEST).await.map(|answer| json!(answer.value.rows));
+    let rows = async |sql: &str| ask(sql).await.unwrap();
     let many = |aggregate: &str| String::from_iter((0..60).map(|number| format!(", {aggregate} dst + {number})")));
     for sql in [
         format!("SELECT src{} FROM edges GROUP BY src", many("count(DISTINCT")),
         format!("SELECT src{} FROM edges GROUP BY src, dst + 1 LIMIT 1", many("sum(")),
     ] {
-        let ask = || post(&cluster, "/v1/query", "application/json", json!({ "sql": sql }).to_string());
-        let plain = rows(&cluster, "SELECT src, count(*) FROM edges GROUP BY src");
-        let (wide, plain) = tokio::join!(futures::future::join_all([ask(), ask(), ask()]), plain);
-        wide.iter().for_each(|reply| reply.assert_refused(422, "lacks the memory"));
+        let plain = rows("SELECT src, count(*) FROM edges GROUP BY src");
+        let (wide, plain) = tokio::join!(futures::future::join_all([ask(&sql), ask(&sql), ask(&sql)]), plain);
+        for refusal in wide.into_iter().map(|answer| answer.unwrap_err().to_string()) {
+            assert!(refusal.contains("lacks the memory") && refusal.contains("422"), "{refusal}");
+        }
         assert_eq!(plain, json!([[1, CALLEES_EACH], [2, CALLEES_EACH]]));
     }
     let fits_alone = "SELECT src, count(*), sum(weight), max(weight) FROM edges GROUP BY src, dst LIMIT 1";
-    for answer in futures::future::join_all([(); 4].map(|()| rows(&cluster, fits_alone))).await {
+    for answer in futures::future::join_all([(); 4].map(|()| rows(fits_alone))).await {
         assert_eq!(answer, json!([[1, 1, 1, 1]]));
     }
     assert!(mebibytes(&cluster.node("worker-0"), "VmHWM") <= 256);
@@ -42,6 +45,6 @@ async fn groups_by_a_number_are_not_counted_and_no_query_takes_a_worker_past_its
             99 + CALLEES_EACH
         ),
     ] {
-        assert_eq!(rows(&cluster, &sql).await, json!([[99 + CALLEES_EACH]]));
+        assert_eq!(rows(&sql).await, json!([[99 + CALLEES_EACH]]));
     }
 }
