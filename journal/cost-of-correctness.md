@@ -18,6 +18,19 @@ tidewater bench --log kafka --window 7d --programs suspicion --writers 8 --bulk 
 
 Only memory differs by more than the runs do, by about 4%, for a cause that is not known. Call fields, replicas, scans, feeds and a new client's first read were not timed.
 
+The same again, after the fixes to full disks, elections, membership and checks of memory:
+
+| | `f19da5bc` | Mended |
+|---|---|---|
+| Freshness p99, ms | 93, 94, 117 | 118, 95, 116 |
+| Acknowledgement p99, ms | 44, 43, 46 | 45, 43, 53 |
+| Read p99, ms | 5.0, 4.2, 4.4 | 4.9, 4.4, 4.9 |
+| Workers' CPU, s | 49.0, 50.9, 46.4 | 51.3, 50.3, 52.8 |
+| Gateways' CPU, s | 24.7, 26.0, 24.6 | 25.6, 25.1, 26.2 |
+| Bytes an edge | 205, 205, 211 | 212, 214, 213 |
+
+The medians of freshness and of the workers' CPU are now 23% and 5% worse, with ranges that overlap. Three runs cannot tell whether that is real. Marks and orders, which gained a file and a request, were not timed.
+
 Checkpoints are now of format 9, and control records and requests of version 16.
 
 ## Failures whose causes are only inferred

@@ -10,4 +10,6 @@ A first guess was that slow syncs make a start go round in circles. They do not.
 
 **Fix.** `cargo xtask test` gives the stages that run side by side a temporary folder in memory, where a machine has room. No test's limit, workload or seed changed. Those tests kill processes and never the machine, so they could not see a missing sync before either. The acceptance checks and the known issues' scripts run alone, and stay on the disk.
 
+That was not enough. With the disk out of the way, 32 fault tests and 32 others at once overloaded the processors, and `brokers_and_a_controller_come_back_with_empty_or_old_disks` got 1,213 batches in 260 s, with no wrong answer. A timed test is now given two cores, and a fault test three. An independent tester (a model) who read the first change found no assertion weaker, but notes that a kill now seldom lands between a write and its sync.
+
 **Test.** None shows it, since it needs a disk that is overloaded.

@@ -15,6 +15,9 @@ const TEST: &str = "test --workspace --locked --no-fail-fast";
 const UNTIMED: [&str; 2] = ["tidewater-placement", "tidewater-sim"];
 const FAULT_TESTS: &str = "--test faults";
 const CORES_PER_JOB: usize = 4;
+/// A test with a cluster has about ten processes. A fault test has Kafka and a load too, and needs writes to flow.
+const CORES_PER_TIMED_TEST: usize = 2;
+const CORES_PER_FAULT_TEST: usize = 3;
 
 /// Builds all the tests, and runs side by side those that a busy machine cannot fail.
 pub fn untimed(shell: &Shell) -> Result<()> {
@@ -28,11 +31,16 @@ pub fn untimed(shell: &Shell) -> Result<()> {
 pub fn timed(shell: &Shell) -> Result<()> {
     let mut targets = targets(shell, |package| !UNTIMED.contains(&package))?;
     targets.retain(|target| target != FAULT_TESTS);
-    run(shell, &[format!("--lib --bins {}", targets.join(" "))])
+    run(shell, &[format!("--lib --bins {} {}", targets.join(" "), at_once(CORES_PER_TIMED_TEST)?)])
 }
 
 pub fn faults(shell: &Shell) -> Result<()> {
-    run(shell, &[FAULT_TESTS.into()])
+    run(shell, &[format!("{FAULT_TESTS} {}", at_once(CORES_PER_FAULT_TEST)?)])
+}
+
+/// Cargo's arguments for as many tests at once as the machine has room for.
+fn at_once(cores_per_test: usize) -> Result<String> {
+    Ok(format!("-- --test-threads={}", (std::thread::available_parallelism()?.get() / cores_per_test).max(1)))
 }
 
 /// Cargo's arguments for each target with tests in some packages, other than libraries and binaries.
