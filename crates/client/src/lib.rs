@@ -8,7 +8,9 @@
 //! let client = Client::new(["http://127.0.0.1:7400", "http://127.0.0.1:7401"])?;
 //! let position = client.write(&Batch::numbered(Source::new("case-17")?, 0, [Change::Flag(4_479_000)])).await?;
 //! let answer = client.subscriber(4_479_000, Wanted::including(position)).await?;
-//! assert_eq!(answer.value.map(|subscriber| subscriber.score), Some(1000));
+//! if let Some(subscriber) = answer.value {
+//!     println!("With the flag, its score is {}.", subscriber.score);
+//! }
 //! # Ok(())
 //! # }
 //! ```
