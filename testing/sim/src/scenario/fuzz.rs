@@ -13,7 +13,7 @@ use crate::{Channel, Fuzz, Scenario};
 /// Nothing may panic. If the checksums are left to do their work, every promise must hold too.
 pub(crate) async fn run(world: &Arc<World>, fuzz: Fuzz) -> Verdict {
     let rng = &mut world.rng();
-    let mut setup = Scenario::Storm.setup(rng).with_repairs_drawn(rng);
+    let mut setup = Scenario::Storm.draw_setup(rng);
     // Any number of objects may be garbled, so the log must be able to stand in for all of them.
     (setup.settings.trim_after, setup.settings.checkpoint_interval) = (None, Duration::from_millis(100));
     let cluster = Cluster::start(world, setup);
