@@ -42,7 +42,7 @@ And an acknowledgement no longer shows that a row applied, so the importer reads
 ## What is not exact
 
 - **Other options.** A line that is read as another call has another key. An index of lines cannot be ordered by time, so every import would read all of it. We keep 66 lines with what was read from them, and one that differs is a refusal.
-- **Feeds and the API.** Their calls have no index, and the graph keeps no call's time, so nothing can say that a row is one of them. An index would put the store on the path of every write. Refusing a file whose times meet theirs would refuse every late file of another switch.
+- **Feeds and the API.** Their calls have no index, and the graph keeps no call's time, so nothing can say that a row is one of them. An index would put the store on the path of every write. Refusing a file whose times meet theirs would refuse every late file of another switch. [Most of this was mended later](bugs/imported-row-is-also-streamed.md).
 - **Files of release 0.1.0** have 31 bits a row. Two files of 10M rows over one week would match in about 46,000 rows by chance. So a match is a refusal, and importing the old file again makes an exact index.
 - **An index that was lost and made again** cannot know which rows were left out, so it has them all. That matters only to a call that a later file repeats, and `--same-calls` is then refused.
 

@@ -83,7 +83,7 @@ A first import must be acknowledged whole before any of it is applied, and what 
 | **The worst for small workers, and a call graph for those of 2 GiB or more** | Chosen. Pieces cost a small cluster seconds, and a large one hours |
 
 So a graph without communities that nearly fills large workers is acknowledged, and then does not fit. They stop within their limits and ask for more workers. No graph was in use, and nothing is lost, but it is an exception to the rule
-that whatever is admitted can be applied.
+that whatever is admitted can be applied. [The setting has since been chosen instead](bugs/unplaceable-import-does-not-fit.md).
 
 Gateways count vertices and pairs of neighbours in two HyperLogLogs, which a chunk's record carries. My first prices had only those and the mirrors, and random rows showed that to be too few. With a limit of 256 MiB:
 

@@ -21,12 +21,14 @@ The way out works: an admin takes the source over, and declares its file without
 [The index is now stored before the record](../exact-imports.md), and a gateway takes no record whose index the store lacks. Objects are named by their content, so none can be made to look damaged.
 A false file then keeps out only rows whose keys it has. Objects that no record refers to are deleted within two hours.
 
-No quota bounds an index that a record does refer to, as none bounds the log.
+A token may now have 2 GiB of index for rows that it has not sent. Each node has a marker in the store, where all gateways see it, until the rows of its run have come or the node is gone. The leader counts the ids that were closed unused, so a closing
+does not pass for rows. Clearing the markers at the claim would have been simpler, but a claim costs a writer nothing. The index of rows that were sent has no quota, as the log has none.
 
 ## Test
 
 `indexes::a_false_file_keeps_no_import_out`, in `api`, in which the script's declaration gets 422. The sweep has a unit test in the gateway's `indexes.rs`.
+`shared_budgets::the_index_of_rows_that_were_never_sent_has_a_budget_and_that_of_other_rows_has_none` failed without the budget.
 
 ## Cost
 
-A gateway looks for each new object once. An import waits for the store, even with `--anyway`.
+A gateway looks for each new object once. An import waits for the store, even with `--anyway`. Each node also costs a listing, an empty put and a deletion. Not timed.

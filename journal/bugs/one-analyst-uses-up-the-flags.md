@@ -16,10 +16,15 @@ removed, and in time lock out every honest analyst.
 A gateway could keep the last part of the budget back, and give each token a small share of it. But it would forget the shares when it restarts, and each gateway takes marks on trust between supersteps,
 so one token could still use that part up through several gateways. To grant every token a few marks beyond the budget would leave them with no bound.
 
+## Fix
+
+Marks have since come to keep their token's name. Each partition counts them by token, and its worker reports the four that have most. A token must leave room for one mark for each fifteen that it holds.
+So one token gets fifteen sixteenths of the budget, the next as much of the rest, and no list of tokens is needed. A fixed share would have halved the budget of a team with one token.
+
 ## Test
 
-The script exits 1, and its control 0.
+`shared_budgets::a_token_that_flags_all_it_may_leaves_room_for_the_others`, in which the second token got no flag without the fix.
 
 ## Cost
 
-None.
+A lone token is refused a sixteenth earlier. Marks from before notes were kept are nobody's.

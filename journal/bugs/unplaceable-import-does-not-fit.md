@@ -14,12 +14,16 @@ A gateway can count a graph's vertices and edges, but not know how well it will 
 Nothing was built. To charge for the worst, as smaller workers do, would refuse [the import of the full size](../full-size-import.md), which fits, beyond the first part. The rest would come in pieces, each with a full run, and unplaced.
 The gateway cannot choose between the two, since their sketches are the same.
 
+## Fix
+
+The default is now the safe one: workers of any size are charged for a graph that does not divide. What finds no room comes in further pieces, once the first has been loaded and measured.
+`imports_have_communities` gives the old prices to an operator who vouches for the graph.
+
 ## Test
 
-A script would need tens of millions of rows and several gigabytes, so a unit test of the admission is the expected failure:
-`expected_failure_a_first_import_without_communities_is_taken_whole_though_it_cannot_fit`, in the gateway's `writes/open_bug.rs`. It offers 56 workers of 2 GiB the sketch of 180M numbers with a billion random pairs.
-Every chunk is taken, although two thirds of the admission's own price for such a graph, undivided, is more than 1.25 times the limit. The test fails once any chunk is refused, as the 159th was with a limit of 2,047 MiB. It shows the acknowledgement, and only estimates the memory.
+`a_first_import_is_charged_for_its_graph_and_is_taken_to_divide_only_on_an_operators_word`. It replaces an expected failure, in which 56 workers of 2 GiB took every chunk of a billion random pairs.
+Both only estimate the memory, since real workers would need gigabytes.
 
 ## Cost
 
-None.
+Without the setting, a first import that fills over about a third of large workers comes in pieces, and only the first is placed beforehand. At the full size that may take hours. Not timed.

@@ -25,11 +25,19 @@ Whoever has the feed's token can send the header, and no cluster could tell that
 
 The fix brought a bug of its own, which was [mended too](false-feed-shuts-out-a-writer.md).
 
+## A second fix
+
+Who sends a request cannot be told, but whether a feed could have sent it can. A feed notes each record in its marks before it uses or closes any id up to there. So the leader now refuses, with 409, a closing that goes beyond the marks.
+A write beyond them must be taken, since dead letters are applied so after a restore. But the feed notices such ids whenever it resumes or settles, and stops unless a letter lies that far, or an operator has accepted them by closing the mark `:used`. It also logs what a `:read` mark has it pass over.
+
+What is left is a writer that does all that a feed does: one that forges the marks too, or uses ids that a running feed passes within the five seconds before it settles. That writer could as well expire the edges.
+
 ## Test
 
-`admission::a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_has_one`, which was seen to fail without the fix, and again without the refusal of the mark.
+`admission::a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_has_one`, which was seen to fail without the first fix, and again without the refusal of the mark.
+For the second, `feed_ids::not_even_a_feeds_own_token_closes_ids_that_the_feed_has_not_passed` and `feeds::foreign_ids`.
 
 ## Cost
 
-Each write of another writer under a name that begins with `kafka:` waits for the leader, and so gets 503 in a recovery.
+Each write of another writer under a name that begins with `kafka:` waits for the leader, and so gets 503 in a recovery. So does a feed's closing of a partition's ids.
 Feeds must be upgraded before gateways. Requests and responses between nodes have a new version.

@@ -46,8 +46,8 @@ pub use status::{
 };
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{
-    Acknowledgement, BatchAcknowledgement, ImportBeginning, ImportEnd, ImportTimes, ImportedFiles, InvalidReason,
-    MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk, disturbs_a_line,
+    Acknowledgement, BatchAcknowledgement, ImportBeginning, ImportEnd, ImportOverlap, ImportTimes, ImportedFiles,
+    InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk, disturbs_a_line,
 };
 
 /// The header that names the superstep of an answer.

@@ -30,7 +30,7 @@ pub struct IdsWanted {
 /// Ids that nothing else has had, or will have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReservedIds {
-    /// Their source. A token has one for this purpose in each epoch.
+    /// Their source. Its name changes with the epoch.
     #[schema(value_type = String)]
     pub source: Source,
     /// The first number. The others count up from it.

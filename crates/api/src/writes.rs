@@ -25,6 +25,10 @@ pub struct BatchAcknowledgement {
     /// to say, it is how many may. The status has `waiting_calls` if any do. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub early: u64,
+    /// How many of its updates have no effect, because their ids were closed or used before. They are counted only where
+    /// unused ids have been closed, and while the workers answer. Left out if none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub skipped: u64,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -84,6 +88,17 @@ pub struct ImportTimes {
     /// Stream time, and how many calls are dated in each recent seventieth of the window.
     #[schema(value_type = Object)]
     pub counts: tidewater_model::leap::StreamCounts,
+}
+
+/// Where the calls of files and those of other writers could be the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ImportOverlap {
+    /// The last position of the log that this reflects.
+    pub position: u64,
+    /// The position at which the files in `/v1/sources` last changed.
+    pub files_changed_at: u64,
+    /// Every call that came from no file is dated within one of these spans. Each has its first and last second, in order.
+    pub streamed: Vec<[u32; 2]>,
 }
 
 /// The longest [`MarkReason`].

@@ -16,10 +16,10 @@ use serde::de::DeserializeOwned;
 use tidewater_api::{
     Acknowledgement, Activities, AlertPlace, BINARY, Closing, Community, Comparison, ComparisonWanted, ConfirmedTime,
     Contacts, Explanation, Export, ExportOptions, Found, HandOver, Hold, HoldEnd, IdsWanted, ImportBeginning,
-    ImportEnd, ImportTimes, ImportedFiles, Interest, LogEnd, Marked, MigrationCap, Neighbourhoods, Number, Orders,
-    PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds, Retirement, Ring, Rings,
-    Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status, StoredChunk,
-    Subscriber, Subscription, Suspects, Trust, Wanted,
+    ImportEnd, ImportOverlap, ImportTimes, ImportedFiles, Interest, LogEnd, Marked, MigrationCap, Neighbourhoods,
+    Number, Orders, PartOfImport, Pinned, Profile, ProgramSwitch, Reasons, Recomputation, ReservedIds, Retirement,
+    Ring, Rings, Serving, ShadowOrder, Skip, Skipped, SourceList, SourceQuery, SourceStatus, Stamp, Stamped, Status,
+    StoredChunk, Subscriber, Subscription, Suspects, Trust, Wanted,
 };
 use tidewater_model::{Batch, BulkChunk, ClusterId, Import, Position, Record, Source, Superstep, VertexId};
 
@@ -158,6 +158,12 @@ impl Client {
         self.session
             .persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, "/v1/imports/times")).await })
             .await
+    }
+
+    /// Where files and other writers could have the same calls, as of the position `min_cutoff` or later.
+    pub async fn import_overlap(&self, min_cutoff: Position) -> Result<ImportOverlap, Error> {
+        let path = &format!("/v1/imports/overlap?min_cutoff={min_cutoff}");
+        self.session.persist(ANSWER_LIMIT, |at| async move { at.fetch(at.request(Method::GET, path)).await }).await
     }
 
     /// Says which files some sources stand for. Only the [list of sources](Self::sources) shows whether it took effect.

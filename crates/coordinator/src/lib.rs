@@ -6,6 +6,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod backoff;
+mod bookings;
 mod bucket_moves;
 mod chunk_collector;
 mod diagnosis;

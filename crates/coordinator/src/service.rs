@@ -20,6 +20,7 @@ use tidewater_protocol::messages::{Heartbeat, HeartbeatReply, Standing, ToCoordi
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::store::{Vote, Voters};
 
+use crate::bookings::Bookings;
 use crate::fitness::Fitness;
 use crate::limits::service::FOREIGN_STORE_MEMORY;
 use crate::settings::Policy;
@@ -48,6 +49,7 @@ pub(crate) struct CoordinatorState {
     witness: Witness,
     is_collection_failing: AtomicBool,
     fitness: Mutex<Fitness>,
+    bookings: Mutex<Bookings>,
     /// Whether probes have found workers lost since the last decision.
     has_loss: Watched<bool>,
     /// Set while it follows the control log.
@@ -78,6 +80,7 @@ impl CoordinatorState {
             witness,
             is_collection_failing: false.into(),
             fitness: Mutex::default(),
+            bookings: Mutex::default(),
             has_loss: Watched::default(),
             connected: Mutex::default(),
             assignment: Mutex::default(),
@@ -336,6 +339,9 @@ impl Service for CoordinatorState {
                 ToCoordinator::IsFreeOf { fault, reply } => reply.with(is_free_of(&self.host, fault).await),
                 ToCoordinator::Listed { reply } => reply.with(self.listed.lock().clone()),
                 ToCoordinator::Zone { reply } => reply.with(self.zone.clone()),
+                ToCoordinator::Book { gateway, revision, bytes, reply } => {
+                    reply.with(self.bookings.lock().book(gateway, revision, bytes, self.host.runtime.now()))
+                }
                 ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
                 ToCoordinator::WorkersWanted { reply } => {
                     let Policy { replicas, supervision } = self.policy();

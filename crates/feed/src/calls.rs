@@ -13,10 +13,12 @@ use tidewater_client::Client;
 
 use crate::dead_letters::Findings;
 use crate::follower::Follower;
+use crate::kafka::RETRY_PAUSE;
 use crate::ledger::Ledger;
+use crate::prefetch::within_memory;
 use crate::recovery::{Recovered, Recovery};
 use crate::topic::Topic;
-use crate::{Error, Figures, Kafka, Mapping};
+use crate::{EqualCalls, Error, Figures, Kafka, Mapping};
 
 const MEASURE_LAG_EVERY: Duration = Duration::from_secs(5);
 
@@ -40,6 +42,8 @@ pub struct CallFeed {
     pub accept_holes_below: BTreeMap<i32, u64>,
     /// Whether to apply records that the cluster has from another source of the topic. Otherwise the feed stops.
     pub count_again: bool,
+    /// What to do with a call that an imported file has too.
+    pub equal_calls: EqualCalls,
     /// How to read a record.
     pub mapping: Mapping,
 }
@@ -67,7 +71,12 @@ impl CallFeed {
     async fn feed(&self, client: &Client, figures: &Figures) -> Result<Infallible, Error> {
         let (findings, mut is_first_refusal) = (Findings::default(), true);
         loop {
-            let Err(error) = self.follow(client, figures, &findings).await;
+            let Err(error) = within_memory(async || self.follow(client, figures, &findings).await).await;
+            if error.is_overtaken() {
+                tracing::warn!("beginning again from where the cluster stands: {error}");
+                tokio::time::sleep(RETRY_PAUSE).await;
+                continue;
+            }
             if !error.is_over_budget() {
                 return Err(self.advise(error, &findings));
             }
@@ -128,7 +137,7 @@ impl CallFeed {
     }
 
     async fn recovery<'a>(&'a self, client: &'a Client) -> Result<Recovery<'a>, Error> {
-        Recovery::open(&self.kafka, &self.dead_letters, &self.mapping, client, Some(self)).await
+        Recovery::open(&self.kafka, &self.dead_letters, &self.mapping, client, self.equal_calls, Some(self)).await
     }
 
     fn advise(&self, error: Error, findings: &Findings) -> Error {

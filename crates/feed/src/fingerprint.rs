@@ -3,6 +3,7 @@
 
 use rdkafka::message::OwnedMessage;
 use rdkafka::{Message, Offset};
+use tidewater_model::FINGERPRINT_HASH_BITS as HASH_BITS;
 use tidewater_model::hash::checksum;
 
 use crate::Error;
@@ -11,8 +12,6 @@ use crate::kafka::RETRY_PAUSE;
 use crate::probe::{Found, Probe};
 use crate::topic::Topic;
 
-/// That leaves room for 2^44 offsets.
-const HASH_BITS: u32 = 20;
 /// Not 0, since at offset 0 that would be no fingerprint at all.
 const UNKNOWN_HASH: u64 = 1;
 

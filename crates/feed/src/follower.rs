@@ -4,6 +4,7 @@
 //! of offsets that have no record, and tells the cluster how far it has read. Wherever going on would drop a call, it
 //! stops instead.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,13 +26,14 @@ use crate::figures::unix_time;
 use crate::fingerprint::{Change, Fingerprint, find_change};
 use crate::group::{Group, Places};
 use crate::holes::{Finding, Holes};
+use crate::imported::ImportedCalls;
 use crate::inserts::write;
 use crate::kafka::{RETRY_PAUSE, Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing, Standings};
 use crate::mapping::Flaw;
 use crate::probe::Probe;
 use crate::progress::Progress;
-use crate::record_ids::RecordIds;
+use crate::record_ids::{RecordIds, ensure_used_by_letters};
 use crate::rereading::first_calls;
 use crate::succession::Succession;
 use crate::topic::{Topic, TopicId};
@@ -60,6 +62,9 @@ pub(crate) struct Follower<'a> {
     topic_id: TopicId,
     holes: Holes<'a>,
     ids: RecordIds<'a>,
+    imported: ImportedCalls<'a>,
+    /// How far each partition's ids were used when the feed last resumed, and found them to be its own.
+    judged_below: RefCell<BTreeMap<i32, u64>>,
     /// How many partitions the topic had when the feed started. More may be added.
     claimed: i32,
     group: Group<'a>,
@@ -103,6 +108,8 @@ impl<'a> Follower<'a> {
             topic_id,
             holes,
             ids,
+            imported: ImportedCalls::new(client, feed.equal_calls),
+            judged_below: RefCell::default(),
             claimed,
             group,
             joined,
@@ -190,7 +197,7 @@ impl<'a> Follower<'a> {
         }
         // The topic may have been made anew while those were asked for.
         self.ensure_same_topic().await?;
-        let mut losses = Vec::new();
+        let (mut losses, mut unmarked) = (Vec::new(), Vec::new());
         for ((&partition, &standing @ Standing { read_below, .. }), offsets) in standings.iter().zip(kept) {
             if read_below > offsets.end {
                 return Err(self.cut_short(partition, offsets.end, read_below).await?);
@@ -199,9 +206,15 @@ impl<'a> Follower<'a> {
                 self.ledger.note_deleted(partition, standing, offsets.start).await?;
                 losses.push((partition, read_below, offsets.start));
             }
+            if standing.has_unmarked_ids && standing.seen_below > offsets.start {
+                unmarked.push((partition, standing.seen_below));
+            }
         }
         self.ensure_none_deleted(&losses)?;
         self.ensure_none_replaced(&standings).await?;
+        for (partition, seen_below) in unmarked {
+            ensure_used_by_letters(self.feed, &self.ledger, partition, seen_below).await?;
+        }
         let mut places = TopicPartitionList::new();
         for (&partition, standing) in &standings {
             self.read_again(partition, *standing).await?;
@@ -216,6 +229,7 @@ impl<'a> Follower<'a> {
         for (&partition, &Standing { read_below, .. }) in &standings {
             figures.entry(partition).or_default().read_below = read_below;
         }
+        self.judged_below.replace(standings.iter().map(|(&partition, it)| (partition, it.seen_below)).collect());
         let start = |(partition, standing): (i32, Standing)| (partition, Progress::resuming(standing.into()));
         Ok(standings.into_iter().map(start).collect())
     }
@@ -231,7 +245,7 @@ impl<'a> Follower<'a> {
             let (probe, offsets) = (Probe::new(&self.feed.kafka, &self.feed.topic)?, from..standing.read_below);
             let (calls, next) = first_calls(&probe, &self.topic, &self.ids, (partition, &source), offsets).await?;
             if calls.is_empty() || self.is_of_this_topic(&probe.servers())? {
-                write(self.client, calls).await?;
+                write(self.client, &self.imported, calls).await?;
                 from = next;
             } else {
                 tokio::time::sleep(RETRY_PAUSE).await;
@@ -249,7 +263,7 @@ impl<'a> Follower<'a> {
     }
 
     /// Gives the partitions back, unless they must be read again: the cluster has lost calls, a gap is in doubt, or
-    /// an operator has skipped history.
+    /// someone else has taken the cluster further, as an operator does who skips history.
     async fn settle(&self, mut partitions: Partitions) -> Result<Option<Partitions>, Error> {
         self.ensure_same_topic().await?;
         let standings = self.ledger.standings(partitions.keys().copied()).await?;
@@ -271,7 +285,13 @@ impl<'a> Follower<'a> {
         });
         closed.await?;
         self.commit(partitions.iter());
-        Ok((!standings.values().any(|it| it.has_skip_to_note() || it.read_again.is_some())).then_some(partitions))
+        let must_resume = |(partition, standing): (&i32, &Standing)| {
+            standing.has_skip_to_note()
+                || standing.read_again.is_some()
+                || standing.read_below > partitions[partition].read_below()
+                || (standing.has_unmarked_ids && standing.seen_below > self.judged_below.borrow()[partition])
+        };
+        Ok((!standings.iter().any(must_resume)).then_some(partitions))
     }
 
     async fn close(&self, partition: i32, progress: &mut Progress, standing: Standing) -> Result<(), Error> {
@@ -343,7 +363,8 @@ impl<'a> Follower<'a> {
             return Ok(false);
         }
         let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
-        flawed.extend(write(self.client, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
+        flawed
+            .extend(write(self.client, &self.imported, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
         self.findings.have_ambiguous.update(|have| have || flawed.iter().any(|(_, flaw)| flaw.is_ambiguous()));
         dead_letters.send(&flawed).await?;
         flawed.iter().for_each(|(record, _)| progress_of(partitions, record.partition()).note_letter());

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_client::Client;
 use tidewater_model::{Batch, Change, Edge, Fields, Source, Update};
 
+use crate::imported::ImportedCalls;
 use crate::{Error, persist};
 
 /// A call, its id, and whatever the caller knows it by.
@@ -18,7 +19,12 @@ pub(crate) struct Insert<T> {
 
 /// Returns the origins of those that the cluster will not take. All that it can object to in one call is a time too
 /// far ahead, and then it would object to every later time too.
-pub(crate) async fn write<T>(client: &Client, mut inserts: Vec<Insert<T>>) -> Result<Vec<T>, Error> {
+pub(crate) async fn write<T>(
+    client: &Client,
+    imported: &ImportedCalls<'_>,
+    mut inserts: Vec<Insert<T>>,
+) -> Result<Vec<T>, Error> {
+    imported.screen(&mut inserts).await?;
     let mut refused = Vec::new();
     while !inserts.is_empty() {
         let batch = batch(&inserts);

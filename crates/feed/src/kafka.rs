@@ -1,5 +1,7 @@
 //! The user's Kafka, which need not be the one that holds the cluster's logs.
 
+use std::ffi::CStr;
+use std::ptr::{null, null_mut};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +20,7 @@ use tidewater_storage::kafka::{KafkaSpec, contact_all_brokers};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
-use crate::Error;
+use crate::{Error, gzip, prefetch};
 
 /// How long a question to Kafka may take.
 pub(crate) const QUESTION_LIMIT: Duration = Duration::from_secs(30);
@@ -33,8 +35,10 @@ const CONSUMER_FIXED: &[(&str, &str)] =
 /// The library unpacks all that a fetch brings at once, and zstd can unpack to 32,768 times the size. A first batch comes
 /// whole however large it is.
 const CONSUMER_TUNED: &[(&str, &str)] = &[("check.crcs", "true"), ("fetch.max.bytes", "16384")];
-/// Records are taken from a consumer until their keys and values pass this.
+/// Records are taken from a consumer until their keys, values and headers pass this.
 const ARRIVAL_BYTES_MAX: usize = 32 << 20;
+/// What the library takes for a header besides its name and value.
+const HEADER_OVERHEAD_BYTES: usize = 64;
 /// A feed gives its consumer all its partitions' places at once, which only these protocols allow. The library must
 /// never choose a place by itself: it would pass over deleted records, and can do so even after it has been given one.
 const GROUP_MEMBER_FIXED: &[(&str, &str)] =
@@ -66,7 +70,7 @@ impl Kafka {
         // A feed that was killed keeps its partitions from its successor for as long as its session lasts.
         let tuned = [CONSUMER_TUNED, &[("session.timeout.ms", "10000")]].concat();
         let fixed = [CONSUMER_FIXED, GROUP_MEMBER_FIXED, &[("group.id", group)]].concat();
-        Ok(with_failover(self.config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
+        Ok(with_failover(self.consumer_config(&tuned, &fixed).create_with_context(context)?, StreamConsumer::client))
     }
 
     /// A consumer that is assigned its partitions, and tells when it reaches the end of one. It never joins its group.
@@ -82,12 +86,15 @@ impl Kafka {
     fn assigned_consumer(&self, tuned: &[(&str, &str)], reset: &str) -> Result<Arc<StreamConsumer<Reports>>, Error> {
         let tuned = [CONSUMER_TUNED, &[("group.id", &*self.nominal_group)], tuned].concat();
         let fixed = [CONSUMER_FIXED, &[("enable.partition.eof", "true"), ("auto.offset.reset", reset)]].concat();
-        Ok(with_failover(self.config(&tuned, &fixed).create_with_context(Reports::default())?, StreamConsumer::client))
+        Ok(with_failover(
+            self.consumer_config(&tuned, &fixed).create_with_context(Reports::default())?,
+            StreamConsumer::client,
+        ))
     }
 
     /// A consumer that hands over one record or marker at a time, and shows aborted records too. It has no group.
     pub(crate) fn stepping_consumer(&self) -> Result<Arc<BaseConsumer>, Error> {
-        let mut config = self.config(CONSUMER_TUNED, &[CONSUMER_FIXED, STEPPING_FIXED].concat());
+        let mut config = self.consumer_config(CONSUMER_TUNED, &[CONSUMER_FIXED, STEPPING_FIXED].concat());
         config.set("isolation.level", "read_uncommitted").remove("group.id");
         Ok(with_failover(config.create()?, BaseConsumer::client))
     }
@@ -151,6 +158,12 @@ impl Kafka {
 
     pub(crate) fn admin(&self) -> Result<AdminClient<DefaultClientContext>, Error> {
         Ok(self.config(&[], &[]).create()?)
+    }
+
+    fn consumer_config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
+        let config = self.config(tuned, &[fixed, prefetch::fixed_settings()].concat());
+        gzip::limit_as(&config);
+        config
     }
 
     pub(crate) fn config(&self, tuned: &[(&str, &str)], fixed: &[(&str, &str)]) -> ClientConfig {
@@ -250,13 +263,31 @@ pub(crate) async fn next_arrivals<C: ConsumerContext, T>(
 ) -> Vec<T> {
     let (mut arrived, mut bytes, mut next) = (Vec::new(), 0, stream.next().await);
     while let Some(arrival) = next.take() {
-        bytes += arrival.as_ref().map_or(0, |record| record.key_len() + record.payload_len());
+        bytes += arrival.as_ref().map_or(0, |record| record.key_len() + record.payload_len() + header_bytes(record));
         arrived.push(keep(arrival));
         if arrived.len() < BATCH_UPDATES_MAX && bytes < ARRIVAL_BYTES_MAX {
             next = stream.next().now_or_never().flatten();
         }
     }
     arrived
+}
+
+/// The Rust binding panics at a header's name that is not UTF-8, so this asks the C library.
+#[allow(unsafe_code)]
+fn header_bytes(record: &BorrowedMessage<'_>) -> usize {
+    use rdkafka::bindings::{rd_kafka_header_get_all, rd_kafka_message_headers};
+    let is_found = |code| RDKafkaErrorCode::from(code) == RDKafkaErrorCode::NoError;
+    let (mut headers, mut name, mut value, mut length) = (null_mut(), null(), null(), 0);
+    let (mut count, mut bytes) = (0, 0);
+    // SAFETY: the record owns its headers, whose names end in a zero. No pointer is followed after an error.
+    unsafe {
+        if is_found(rd_kafka_message_headers(record.ptr(), &raw mut headers)) {
+            while is_found(rd_kafka_header_get_all(headers, count, &raw mut name, &raw mut value, &raw mut length)) {
+                (count, bytes) = (count + 1, bytes + CStr::from_ptr(name).count_bytes() + length);
+            }
+        }
+    }
+    bytes + count * HEADER_OVERHEAD_BYTES
 }
 
 /// The id of the broker from which a record was fetched.

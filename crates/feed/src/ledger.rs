@@ -12,6 +12,7 @@
 //! | `kafka:NAME:PARTITION:skip` | An operator had the feed skip records up to here, and their ids are closed |
 //! | `kafka:NAME:PARTITION:from` | The same, for all that was skipped before the first record |
 //! | `kafka:NAME:PARTITION:redo` | The records that this skipped position of the log may have held have been read again |
+//! | `kafka:NAME:PARTITION:used` | An operator has accepted that another writer used ids below here |
 //! | `kafka:NAME:CLUSTER:fed` | It exists if a feed ran while the cluster had an identity that begins so |
 //! | `kafka:NAME` | The lowest open id is the topic's own, by which one that is made anew is known |
 //!
@@ -54,6 +55,8 @@ pub(crate) struct Standing {
     pub marked_below: u64,
     /// No id from here on has been seen.
     pub seen_below: u64,
+    /// Whether ids are used beyond all that the marks say a feed has read, and no skipped position can have held a mark.
+    pub has_unmarked_ids: bool,
     /// That of the last record.
     pub leader_epoch: Option<u32>,
     /// `None` while a feed that kept no such mark may have left dead letters after the last record.
@@ -134,6 +137,11 @@ impl<'a> Ledger<'a> {
         self.source(partition, ":read")
     }
 
+    /// The source that says how far another writer's use of a partition's ids has been accepted.
+    pub fn used_mark(&self, partition: i32) -> Source {
+        self.source(partition, ":used")
+    }
+
     fn last_mark(&self, partition: i32) -> Source {
         self.source(partition, ":last")
     }
@@ -177,6 +185,10 @@ impl<'a> Ledger<'a> {
             self.ensure_unused(partitions, &self.list_from(announced).await?)?;
         }
         let claims = stream::iter(partitions).map(Ok).try_for_each_concurrent(CLOSINGS_AT_ONCE, async |&partition| {
+            let highest = listed.get(&self.calls(partition)).and_then(|status| status.highest);
+            if let Some(accepted) = highest.filter(|_| !self.is_claimed(partition, &listed)) {
+                self.close_below(self.used_mark(partition), accepted.saturating_add(1)).await?;
+            }
             let skip_mark = Some(self.skip_mark(partition));
             let skip_mark = skip_mark.filter(|mark| listed.contains_key(mark) || !self.is_claimed(partition, &listed));
             let first = [Self::calls, Self::lost_mark, Self::last_mark, Self::term_mark].map(|it| it(self, partition));
@@ -295,13 +307,23 @@ impl<'a> Ledger<'a> {
         let closed_below = |source| listed.get(&source).map(|status| status.lowest_open.unwrap_or(u64::MAX));
         let (lowest_open, calls) = (|source| closed_below(source).unwrap_or(0), listed.get(&self.calls(partition)));
         let marked_below = lowest_open(self.read_mark(partition));
+        let above_highest = |source| Some(listed.get(&source)?.highest?.saturating_add(1));
+        let seen_below = above_highest(self.calls(partition)).unwrap_or(0);
+        // In a cluster that has gone back to a copy, a mark may have a gap.
+        let noted_below = above_highest(self.last_mark(partition)).map(|last| Fingerprint(last).offset() + 1);
+        let marks =
+            [Self::void_mark, Self::read_mark, Self::used_mark].map(|mark| above_highest(mark(self, partition)));
+        let passed = marks.into_iter().fold(noted_below, Ord::max);
+        let was_skipped = calls.is_some_and(|status| status.read_again.is_some())
+            || ReadAgain::mark_of(&self.calls(partition)).is_some_and(|mark| listed.contains_key(&mark));
         Standing {
             read_below: lowest_open(self.calls(partition)).max(marked_below),
             gaps: calls.map_or(0, |status| status.gaps),
             last_record: Some(lowest_open(self.last_mark(partition))).filter(|&it| it > 0).map(Fingerprint),
             void_below: lowest_open(self.void_mark(partition)),
             marked_below,
-            seen_below: calls.and_then(|status| status.highest).map_or(0, |highest| highest.saturating_add(1)),
+            seen_below,
+            has_unmarked_ids: seen_below > passed.unwrap_or(0) && !was_skipped,
             leader_epoch: listed.get(&self.term_mark(partition)).and_then(|status| status.highest?.try_into().ok()),
             skipped_below: closed_below(self.skip_mark(partition)),
             beginning: lowest_open(self.beginning_mark(partition)),
@@ -332,6 +354,7 @@ impl<'a> Ledger<'a> {
                     Some(topic) => topic.offsets(partition).await?.start < skipped.end,
                     None => continue,
                 };
+                tracing::warn!("passing over the offsets {skipped:?} of partition {partition}, as its :read mark says");
                 if is_history {
                     self.close_gaps(partition, &[skipped.start..=skipped.end - 1]).await?;
                 }
@@ -435,7 +458,7 @@ impl<'a> Ledger<'a> {
 
 /// A topic of such a name would keep its own id among the ids of that partition, or of its mark.
 fn ends_like_a_partition(name: &str) -> bool {
-    let unmarked = [":read", ":lost", ":last", ":void", ":term", ":skip", ":from", ":redo"]
+    let unmarked = [":read", ":lost", ":last", ":void", ":term", ":skip", ":from", ":redo", ":used"]
         .iter()
         .find_map(|mark| name.strip_suffix(mark));
     unmarked.unwrap_or(name).rsplit_once(':').is_some_and(|(_, partition)| partition.parse::<u32>().is_ok())

@@ -11,12 +11,15 @@ mod figures;
 mod fingerprint;
 mod follower;
 mod group;
+mod gzip;
 mod holes;
+mod imported;
 mod inserts;
 mod kafka;
 mod ledger;
 mod mapping;
 mod matches;
+mod prefetch;
 mod probe;
 mod progress;
 mod record_ids;
@@ -29,6 +32,7 @@ mod walker;
 pub use alerts::AlertFeed;
 pub use calls::CallFeed;
 pub use figures::Figures;
+pub use imported::EqualCalls;
 pub use kafka::Kafka;
 pub use mapping::Mapping;
 use rdkafka::error::KafkaError;
@@ -60,6 +64,11 @@ impl Error {
 
     fn is_over_budget(&self) -> bool {
         matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 422 && problem.detail.contains("gaps"))
+    }
+
+    /// The cluster's marks are behind what the feed was closing, so it has gone back or another feed has come between.
+    fn is_overtaken(&self) -> bool {
+        matches!(self, Self::Cluster(tidewater_client::Error::Refused(problem)) if problem.status == 409 && problem.detail.contains("belongs to a feed"))
     }
 
     fn is_foreign(&self) -> bool {

@@ -63,6 +63,31 @@ impl<'a> RecordIds<'a> {
     }
 }
 
+/// Stops the feed at ids that are used beyond its marks, unless a dead letter can have been applied there.
+pub(crate) async fn ensure_used_by_letters(
+    feed: &CallFeed,
+    ledger: &Ledger<'_>,
+    partition: i32,
+    below: u64,
+) -> Result<(), Error> {
+    let mut has_letter = false;
+    let note = |origin: Origin, _: &OwnedMessage| {
+        let last = origin.points_to.map_or(origin.offset, |(_, last)| last);
+        has_letter |= origin.partition == partition && last >= below - 1;
+    };
+    for_each_letter(feed, note).await?;
+    if has_letter {
+        return Ok(());
+    }
+    let (calls, mark) = (ledger.calls(partition), ledger.used_mark(partition));
+    Err(Error::Stuck(format!(
+        "something other than this feed has used ids of {calls}, up to {}, so records would be taken for repeats. Give \
+         the feed a new --source, and have that skip what this one has read. Or to go on without the records that have \
+         those ids, run:\n  tidewater sources close {mark} --below {below}",
+        below - 1
+    )))
+}
+
 fn checksum_of(record: &OwnedMessage) -> u64 {
     checksum(0, record.payload().unwrap_or_default())
 }

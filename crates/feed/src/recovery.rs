@@ -16,10 +16,12 @@ use tidewater_client::{Client, ClusterId};
 use tidewater_model::{BATCH_UPDATES_MAX, Source};
 
 use crate::dead_letters::Origin;
+use crate::imported::{EqualCalls, ImportedCalls};
 use crate::inserts::{Insert, write};
 use crate::kafka::{RETRY_PAUSE, Reports, next_arrivals, sift};
 use crate::ledger::{Ledger, Standing};
 use crate::mapping::{Call, Flaw};
+use crate::prefetch::within_memory;
 use crate::probe::{Found, Probe};
 use crate::topic::{Topic, TopicId};
 use crate::{CallFeed, Error, Kafka, Mapping};
@@ -48,9 +50,17 @@ impl Recovered {
 }
 
 /// Tries every letter in a topic once, with a mapping that need not be their feed's.
-pub async fn recover(kafka: &Kafka, topic: &str, mapping: &Mapping, client: &Client) -> Result<Recovered, Error> {
+pub async fn recover(
+    kafka: &Kafka,
+    topic: &str,
+    mapping: &Mapping,
+    client: &Client,
+    equal_calls: EqualCalls,
+) -> Result<Recovered, Error> {
     tracing::info!("trying the letters in {topic}");
-    Recovery::open(kafka, topic, mapping, &client.for_feed(), None).await?.catch_up().await
+    let client = client.for_feed();
+    within_memory(async || Recovery::open(kafka, topic, mapping, &client, equal_calls, None).await?.catch_up().await)
+        .await
 }
 
 enum Arrival {
@@ -117,6 +127,7 @@ pub(crate) struct Recovery<'a> {
     places: BTreeMap<i32, Offset>,
     mapping: &'a Mapping,
     client: &'a Client,
+    imported: ImportedCalls<'a>,
     /// If it is given, only the letters of this feed's source are tried, and those of the sources that it succeeds.
     only: Option<&'a CallFeed>,
     /// What the cluster makes of each name and topic that have come up.
@@ -136,6 +147,7 @@ impl<'a> Recovery<'a> {
         topic: &'a str,
         mapping: &'a Mapping,
         client: &'a Client,
+        equal_calls: EqualCalls,
         only: Option<&'a CallFeed>,
     ) -> Result<Self, Error> {
         let unfinished = BTreeSet::from_iter((0..).take(kafka.existing_partitions(topic).await?));
@@ -146,6 +158,7 @@ impl<'a> Recovery<'a> {
             places: unfinished.iter().map(|&partition| (partition, Offset::Beginning)).collect(),
             mapping,
             client,
+            imported: ImportedCalls::new(client, equal_calls),
             only,
             bindings: BTreeMap::new(),
             kin: BTreeMap::new(),
@@ -198,7 +211,7 @@ impl<'a> Recovery<'a> {
         }
         while !inserts.is_empty() {
             let batch = inserts.drain(..inserts.len().min(BATCH_UPDATES_MAX)).collect();
-            for is_doubtful in write(self.client, batch).await? {
+            for is_doubtful in write(self.client, &self.imported, batch).await? {
                 *self.recovered.count_of(is_doubtful) -= 1;
                 self.recovered.unreadable += 1;
             }

@@ -66,6 +66,7 @@ use crate::state::GatewayState;
 ///     insecure: false,
 ///     numbering: "GB".parse()?,
 ///     imports_in_store_only: false,
+///     imports_have_communities: false,
 /// };
 /// let no_shadows = std::sync::Arc::new(|_: &[_], _| Err("no other programs can be tried".to_owned()));
 /// let gateway = Gateway::new(host, None, &config, no_shadows, Scorers::default())?;

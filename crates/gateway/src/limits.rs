@@ -147,6 +147,10 @@ pub const ORDER_BYTES: usize = 16 << 10;
 pub const UNLOGGED_CHUNKS_MAX: usize = 64;
 /// How long one counts.
 pub const UNLOGGED_CHUNK_SECONDS: u32 = 24 * 3600;
+/// The index that a token may have stored for rows that it has not sent. `tidewater import` is a tenth of that ahead.
+pub const UNSENT_INDEX_BYTES_MAX: u64 = 2 << 30;
+/// The least that one of its nodes counts as.
+pub const NODE_BYTES_MIN: u64 = 128 << 10;
 
 /// Connections that have shown no token.
 pub const ANONYMOUS_CONNECTIONS_MAX: usize = 4096;

@@ -67,12 +67,7 @@ impl GatewayState {
         let (cluster, metrics) = (Arc::new(Cluster::new(host)), Arc::new(Metrics::new()));
         let timeline = Arc::new(Timeline::new(metrics.freshness()));
         Self(Arc::new(Owners {
-            writes: Arc::new(Writes::new(
-                cluster.clone(),
-                timeline.clone(),
-                metrics.clone(),
-                config.imports_in_store_only,
-            )),
+            writes: Arc::new(Writes::new(cluster.clone(), timeline.clone(), metrics.clone(), config)),
             pins: Arc::new(Pins::new(cluster.clone())),
             past: Arc::new(Past::new(past)),
             security: Arc::new(security),

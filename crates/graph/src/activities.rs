@@ -12,6 +12,7 @@ use tidewater_model::MarkNote;
 
 pub(crate) use self::parts::{ActivityEncoder, decode_part};
 pub(crate) use self::patch::ActivityPatch;
+use crate::note_counts::NoteCounts;
 use crate::{Slot, check, ensure_parity, prefetch, prefetch_all};
 
 /// A page of about a kilobyte is quick to copy, and its allocation costs each slot only a few bytes.
@@ -19,8 +20,6 @@ const PAGE_SLOTS: usize = 8;
 const GROUP_PAGES: usize = 126;
 const GROUP_SLOTS: usize = GROUP_PAGES * PAGE_SLOTS;
 const HEADER_BYTES: usize = PAGE_SLOTS * size_of::<u16>();
-/// A shorter note fits in the memory that is budgeted for its mark.
-const LONG_NOTE_BYTES: usize = 128;
 
 /// The length of each slot's entry, and then the entries. An entry is empty, or a checksum and an activity.
 type Page = Option<Arc<[u8]>>;
@@ -31,7 +30,7 @@ type Group = Option<Arc<[Page; GROUP_PAGES]>>;
 pub(crate) struct Activities {
     groups: Vec<Group>,
     is_used: bool,
-    long_notes: u64,
+    note_counts: NoteCounts,
 }
 
 /// One slot's bytes, with their checksum.
@@ -58,8 +57,8 @@ impl Activities {
         self.is_used
     }
 
-    pub(crate) fn long_notes(&self) -> u64 {
-        self.long_notes
+    pub(crate) fn note_counts(&self) -> &NoteCounts {
+        &self.note_counts
     }
 
     #[inline]
@@ -79,9 +78,12 @@ impl Activities {
     #[inline]
     pub(crate) fn set(&mut self, slot: Slot, activity: StoredActivity<'_>) {
         if !activity.bytes.is_empty() || self.has(slot) {
-            let is_long = |stored: &[u8]| u64::from(MarkNote::split(stored).0.len() >= LONG_NOTE_BYTES);
             let old = self.page(slot).and_then(|page| page[entry_range(page, slot)].get(size_of::<u32>()..));
-            self.long_notes = (self.long_notes + is_long(activity.bytes)).saturating_sub(old.map_or(0, is_long));
+            let (old_note, note) = (MarkNote::split(old.unwrap_or_default()).0, MarkNote::split(activity.bytes).0);
+            if old_note.len() + note.len() > 0 && old_note != note {
+                let old_note = old_note.to_vec();
+                self.note_counts.replace(&old_note, note);
+            }
             self.is_used |= !MarkNote::split(activity.bytes).1.is_empty();
             let page = self.page_mut(slot);
             *page = with_entry(page.as_deref().unwrap_or(&[0; HEADER_BYTES]), slot, activity);

@@ -24,6 +24,7 @@ mod lists;
 mod marks;
 mod mirrors;
 mod neighbour;
+mod note_counts;
 mod order;
 mod pages;
 mod parity;

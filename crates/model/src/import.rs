@@ -204,6 +204,11 @@ impl KnownFile {
         Source::new(format!("lost:{file}")).ok()
     }
 
+    /// Whether a source is one of a file's two.
+    pub fn is_source_of_rows(source: &Source) -> bool {
+        source.as_str().trim_start_matches("lost:").starts_with(Self::SOURCE_PREFIX)
+    }
+
     /// The longest name.
     pub const NAME_BYTES_MAX: usize = 100;
     /// The most versions that are kept of one file.

@@ -34,10 +34,10 @@ pub use inserts::{FieldColumn, Inserts};
 pub use leap::{Dating, Sender, TimeBasis};
 pub use mark_note::MarkNote;
 pub use omission::Omission;
-pub use read_again::ReadAgain;
+pub use read_again::{FINGERPRINT_HASH_BITS, ReadAgain};
 pub use record::{Attributed, BulkChunk, Record};
 pub use row_index::{IndexEntry, IndexNode, IndexRun, NodeRef};
-pub use source_change::{RESERVED_IDS_MAX, SourceChange, reserved_ids};
+pub use source_change::{RESERVED_IDS_MAX, RESERVED_PREFIX, SourceChange, reserved_ids};
 pub use update::{BATCH_UPDATES_MAX, Batch, Change, Edge, InvalidSource, Mark, Source, Update, Weights};
 pub use window::Window;
 

@@ -6,6 +6,8 @@ use crate::format::{append, take};
 
 /// No activity begins so, since its second byte would then have a bit for its first bucket.
 const PREFIX: [u8; 2] = [0, 0];
+/// A shorter note fits in the memory that is budgeted for its mark.
+const LONG_NOTE_BYTES: usize = 128;
 
 /// What a gateway notes on a batch with marks. A vertex keeps the note of the mark that it has, packed in front of its
 /// [activity](crate::Activity), so that whatever moves, saves or checks those bytes does the same for the note.
@@ -53,6 +55,16 @@ impl MarkNote {
     /// A checksum of the whole note.
     pub fn checksum(&self) -> u64 {
         crate::hash::checksum(0, &self.pack())
+    }
+
+    /// As how many marks one with this packed note counts.
+    pub fn weight(packed: &[u8]) -> u64 {
+        1 + u64::from(packed.len() >= LONG_NOTE_BYTES)
+    }
+
+    /// What budgets know its token by.
+    pub fn token_hash(&self) -> Option<u64> {
+        self.token.as_ref().map(|name| crate::hash::checksum(0, name.as_bytes()))
     }
 
     /// The size of its texts.

@@ -7,10 +7,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::format::{Format, FormatError};
 use crate::hash::Digest;
-use crate::{Source, Time};
+use crate::{Edge, Source, Time};
 
 const LEAF: Format = Format { name: "leaf of a file's index", tag: *b"TWil", version: 1 };
 const BRANCH: Format = Format { name: "branch of a file's index", tag: *b"TWib", version: 1 };
@@ -47,6 +48,23 @@ pub struct IndexEntry {
     pub row: u32,
 }
 
+impl IndexEntry {
+    const TIME_SHIFT: u32 = u128::BITS - Time::BITS;
+
+    /// A call's time, and then 96 bits of a hash of its ends, so that an index is in the order of time. It leaves the
+    /// weight out, since `--ignore-weights` does not make it another call. Keys are stored, so this must never change.
+    #[inline]
+    pub fn key_of(Edge { src, dst, time, .. }: Edge) -> u128 {
+        u128::from(time) << Self::TIME_SHIFT | xxh3_128([src, dst].map(u64::to_le_bytes).as_flattened()) >> Time::BITS
+    }
+
+    /// The time of the call that has this key.
+    #[inline]
+    pub fn time_of(key: u128) -> Time {
+        (key >> Self::TIME_SHIFT) as Time
+    }
+}
+
 /// One object of an index.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum IndexNode {
@@ -76,9 +94,16 @@ impl IndexNode {
     /// The most entries that a leaf has.
     pub const ENTRIES_MAX: usize = 1 << 15;
     /// The most leaves that a branch has.
-    pub const LEAVES_MAX: usize = IndexRun::ROWS as usize / Self::ENTRIES_MAX;
+    pub const LEAVES_MAX: usize = Self::leaves_max(IndexRun::ROWS);
     /// No object is larger.
     pub const BYTES_MAX: usize = 1 << 20;
+
+    /// The most leaves that so many rows take. Calls are cut at each step of the window too, so that they leave with it.
+    pub const fn leaves_max(rows: u64) -> usize {
+        const CUTS_MAX: u64 = 10;
+        let leaves = rows.div_ceil(Self::ENTRIES_MAX as u64) + CUTS_MAX;
+        (if rows < leaves { rows } else { leaves }) as usize
+    }
 
     /// Its object, and the reference to that. A node is never empty.
     pub fn encode(&self) -> (NodeRef, Bytes) {

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Import, KnownFile, Position, Source};
 
+/// What the names of the sources under which ids are reserved begin with.
+pub const RESERVED_PREFIX: &str = "reserved:";
 /// The most ids that one reservation may hold.
 pub const RESERVED_IDS_MAX: u32 = 1_000_000;
 /// Each position of the log stands for a block of this many ids. It leaves room for 2^44 positions.

@@ -12,10 +12,11 @@ use tidewater_graph::pieces::{FoldedPiece, Piece};
 use tidewater_graph::{IdIndex, Partition};
 use tidewater_host::Runtime;
 use tidewater_model::leap::{WAITING_CALLS_MAX, stride};
-use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, Record, SourceChange, Time, Window};
+use tidewater_model::{BATCH_UPDATES_MAX, Change, Edge, MarkNote, Record, SourceChange, Time, Window};
 use tidewater_placement::LoadReport;
+use tidewater_programs::Schema;
 
-pub use self::first_import::first_import_bytes_each;
+pub use self::first_import::{GraphShape, first_import_bytes_each};
 use crate::error::EpochError;
 use crate::limits::memory::MIRRORS_PER_VERTEX_MAX;
 use crate::results::Summary;
@@ -24,6 +25,14 @@ use crate::results::Summary;
 const EDGE_BYTES: u64 = 224;
 /// Likewise a new vertex, with its results.
 const VERTEX_BYTES: u64 = 320;
+/// Edges and vertices are charged for programs that keep this much for each slot, as one score does. More costs extra.
+pub const SCORE_SLOT_BYTES: u64 = 192;
+/// What any program keeps for a slot besides its values and its rows: margins, sets and routes.
+const PROGRAM_SLOT_BYTES: u64 = 32;
+/// The values of a program that has no fixed rounds: a short history, or counts of triangles.
+const UNFIXED_VALUE_BYTES: u64 = 80;
+/// The copies of a row at the peak: at its home and its backup, and on its way there.
+const ROW_COPIES: u64 = 3;
 /// A new contact of a hub, on the hub's owner, with its mirror. No number of workers divides this.
 const HUB_END_BYTES: u64 = 256;
 /// An edge that leaves the window in an incremental superstep, with what the programs then compute.
@@ -129,6 +138,8 @@ const EXPIRY_PERCENT: u64 = 10;
 pub const QUERIES_PERCENT: u64 = 10;
 /// Marks never leave the window, so they may take only this share.
 const MARKS_PERCENT: u64 = 12;
+/// For each so many marks that a token holds, it must leave room for one of another's.
+const MARKS_PER_MARK_LEFT: u64 = 15;
 /// Nor do sources and their gaps. Beyond this share of the leader's limit, each token may have only a few.
 const IDS_PERCENT: u64 = 20;
 /// A program whose long histories take more is switched off. They can grow with the square of the calls that were
@@ -155,6 +166,10 @@ pub struct Demand {
     pub call_records: u64,
     /// Its flags and clears.
     pub marks: u64,
+    /// The same, where one with a long note counts twice.
+    pub weighed_marks: u64,
+    /// [The hash](MarkNote::token_hash) of the token that sets them.
+    pub marking_token: Option<u64>,
     /// Its unflags.
     pub unflags: u64,
     /// Its expiries.
@@ -169,6 +184,8 @@ pub struct Demand {
     hub_ends: u64,
     /// What the notes of its marks would take.
     note_bytes: u64,
+    /// What the programs keep for each slot beyond what one score does.
+    extra_slot_bytes: u64,
     /// What the leader alone would hold.
     leader_bytes: u64,
     /// What one worker needs for a moment to read it.
@@ -198,6 +215,8 @@ impl Demand {
                 demand.call_records = batch.fields.iter().count() as u64;
                 demand.note_bytes =
                     batch.note.as_ref().map_or(0, |note| note.heap_bytes() as u64) * demand.marks * NOTE_COPIES;
+                demand.weighed_marks = demand.marks * batch.note.as_ref().map_or(1, |it| MarkNote::weight(&it.pack()));
+                demand.marking_token = batch.note.as_ref().and_then(|note| note.token_hash());
                 demand = demand.with_ends(&ends);
             }
             Record::Bulk(chunk) => {
@@ -242,6 +261,11 @@ impl Demand {
         Self { makes_room: ends_every_call || (lead > stride(window) && has_some_room), ..self }
     }
 
+    /// The same on the workers of `summary`, with the programs that they run.
+    pub fn with_programs_of(self, summary: &Summary) -> Self {
+        Self { extra_slot_bytes: extra_slot_bytes(summary), ..self }
+    }
+
     /// The same, with so many more gaps.
     pub fn with_gaps(self, gaps: u64) -> Self {
         Self { leader_bytes: self.leader_bytes + gaps * GAP_BYTES, ..self }
@@ -256,7 +280,10 @@ impl Demand {
     pub fn bytes_each(&self, workers: u64) -> u64 {
         let graph_bytes = self.inserts * EDGE_BYTES + self.vertices * VERTEX_BYTES + self.marks * MARK_BYTES;
         let graph_bytes = graph_bytes + self.call_records * CALL_RECORD_BYTES + self.note_bytes;
-        graph_bytes.div_ceil(workers.max(1)).max(self.hub_ends * HUB_END_BYTES) + self.leader_bytes
+        let mirrors = if workers > 1 { 2 * self.inserts } else { 0 };
+        let graph_bytes = graph_bytes + (self.vertices + mirrors + self.marks) * self.extra_slot_bytes;
+        let hub_bytes = self.hub_ends * (HUB_END_BYTES + self.extra_slot_bytes);
+        graph_bytes.div_ceil(workers.max(1)).max(hub_bytes) + self.leader_bytes
     }
 
     /// The same without its edges and vertices, for a record that is in the sketch of a [first import](first_import_bytes_each).
@@ -359,6 +386,23 @@ pub fn room_in_slots(summary: &Summary) -> u64 {
 /// How many flags and clears so many workers with this limit may hold.
 pub fn marks_max(limit_bytes: u64, workers: u64) -> u64 {
     limit_bytes / 100 * MARKS_PERCENT / MARK_BYTES * workers
+}
+
+/// Whether a token may hold so many marks, if the budget then has room for so many more. None can take the last of it,
+/// and the others need not be counted.
+pub fn is_fair_share_of_marks(held: u64, left: u64) -> bool {
+    held / MARKS_PER_MARK_LEFT <= left
+}
+
+/// What a program keeps for each slot, given the bytes of its values in all rounds, if their number is fixed.
+pub fn program_slot_bytes(value_bytes: Option<usize>, schema: &Schema) -> u64 {
+    value_bytes.map_or(UNFIXED_VALUE_BYTES, |bytes| bytes as u64)
+        + PROGRAM_SLOT_BYTES
+        + schema.row_bytes() as u64 * ROW_COPIES
+}
+
+fn extra_slot_bytes(summary: &Summary) -> u64 {
+    summary.program_slot_bytes().saturating_sub(SCORE_SLOT_BYTES)
 }
 
 /// What more marks may take of each of some workers that have no limit.

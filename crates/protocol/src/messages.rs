@@ -68,6 +68,8 @@ requests! {
         LookUp { position: Position } -> Option<RecordId>;
         /// The coordinators that its own settings list.
         Listed -> std::collections::BTreeSet<tidewater_host::Address>;
+        /// A gateway says how much of each worker's memory it has given to unlogged writes, and hears the others' sum.
+        Book { gateway: u64, revision: u64, bytes: u64 } -> u64;
     }
 }
 
@@ -240,6 +242,10 @@ requests! {
         Reach { member: Member, limit: Duration } -> bool;
         /// Whether the leader has seen each of these updates' ids, and as of which position. `None` after a while.
         HasSeen { ids: Vec<(tidewater_model::Source, u64)> } -> Option<(Position, Vec<bool>)>;
+        /// What the leader knows of a write's ids, as of this position or a later one. `None` after a while.
+        CountRepeats { position: Position, intent: Intent } -> Option<(Position, crate::sources::Repeats)>;
+        /// Likewise where files and other writers could have the same calls.
+        Overlap { position: Position } -> Option<(Position, crate::sources::Overlap)>;
     }
 }
 

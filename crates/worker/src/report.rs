@@ -7,6 +7,7 @@ use tidewater_compute::exchange::{Aggregate, Channel, Inbox, Outbox, Peers};
 use tidewater_compute::migrate::Moves;
 use tidewater_compute::protect::Protection;
 use tidewater_compute::shard::{Checksums, CompactionVotes};
+use tidewater_graph::Partition;
 use tidewater_placement::LoadReport;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
@@ -42,7 +43,8 @@ impl Reporter {
         &self,
         peers: &Peers,
         load: LoadReport,
-        marks: u64,
+        partition: &Partition,
+        program_slot_bytes: u64,
         waited_as_leader: Duration,
         outbox: &mut Outbox,
     ) {
@@ -50,12 +52,16 @@ impl Reporter {
         let resident_bytes = runtime.resident_bytes();
         let memory_limit = peers.memory().limit_bytes();
         let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
+        let mut by_token = Vec::from_iter(partition.marks_by_token());
+        by_token.sort_by_key(|&(_, count)| count);
         let report = WorkerReport {
             share: load,
             resident_mebibytes: resident_bytes >> 20,
             limit_mebibytes: memory_limit.map(|limit| limit >> 20),
-            marks,
+            marks: partition.mark_count() + partition.long_notes(),
             busy_milliseconds: busy.as_millis() as u64,
+            most_marks: std::array::from_fn(|_| by_token.pop().unwrap_or_default()),
+            program_slot_bytes,
         };
         outbox.broadcast(Channel::Reports, &report);
         let is_full = are_slots_full(&load)

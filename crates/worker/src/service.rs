@@ -12,6 +12,7 @@ use tidewater_model::Superstep;
 use tidewater_protocol::messages::{Pulse, ToWorker};
 use tidewater_protocol::results::{News, PinnedQuery, Proof};
 use tidewater_protocol::rpc::serve;
+use tidewater_protocol::sources::Sources;
 
 use crate::WorkerState;
 use crate::alert_searches::AlertSearches;
@@ -127,6 +128,13 @@ impl WorkerService {
                     ids.iter().map(|(source, seq)| !sources.repeats_among(source, &(*seq..=*seq)).is_empty()).collect()
                 });
                 reply.with(host.runtime.within(WATCH_HOLD, seen).await)
+            }
+            ToWorker::CountRepeats { position, intent, reply } => {
+                let repeats = leader_requests.consult(position, |sources| sources.repeats_in(&intent));
+                reply.with(host.runtime.within(WATCH_HOLD, repeats).await)
+            }
+            ToWorker::Overlap { position, reply } => {
+                reply.with(host.runtime.within(WATCH_HOLD, leader_requests.consult(position, Sources::overlap)).await)
             }
             ToWorker::SkippedIn { positions, reply } => {
                 let marks = leader_requests.consult(*positions.end(), |it| it.skipped_marks().part(&positions));

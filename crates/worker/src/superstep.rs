@@ -292,7 +292,8 @@ impl<'a> Driver<'a> {
         reporter.report(
             peers,
             shard.load(migrator.signal()),
-            shard.partition().mark_count() + shard.partition().long_notes(),
+            shard.partition(),
+            programs.slot_bytes(),
             waited_as_leader,
             &mut outbox,
         );

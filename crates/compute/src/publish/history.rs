@@ -23,7 +23,7 @@ use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
 
 use self::changes::ProgramHistory;
-use crate::limits::publish_history::{GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX, TURN_WORK_MAX};
+use crate::limits::publish_history::{CROSSINGS_MAX, GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX, TURN_WORK_MAX};
 
 #[derive(Clone)]
 pub struct History {
@@ -122,6 +122,7 @@ impl History {
         let mut found = Crossings { after, through, crossings: Vec::new() };
         let (mut work, mut work_before_turn, terms) = (0, 0, watched.terms());
         let rows = (TURN_WORK_MAX / terms).clamp(Batch::ROWS / 16, Batch::ROWS);
+        let mut previous = None;
         for changes in self.programs[program].between(after, through) {
             for items in changes.items.chunks(rows * item_bytes(schema)) {
                 if work - work_before_turn >= TURN_WORK_MAX {
@@ -149,7 +150,14 @@ impl History {
                         });
                     }
                 }
+                if found.crossings.len() * self.layout.epoch.members.len() > CROSSINGS_MAX {
+                    // The supersteps before this one are told first, and then it has a run to itself.
+                    let Some(through) = previous else { return Some(Crossings::gap(changes.stamp.superstep)) };
+                    found.crossings.retain(|crossing| crossing.stamp.superstep <= through);
+                    return Some(Crossings { through, ..found });
+                }
             }
+            previous = Some(changes.stamp.superstep);
             let is_full = found.crossings.len() * self.layout.epoch.members.len() >= self.limits().page_items_max;
             if is_full || work >= SEARCH_WORK_MAX {
                 found.through = changes.stamp.superstep;
@@ -247,6 +255,12 @@ mod tests {
         let [(short, few), (long, many)] = [1, 1000].map(|terms| search(&history, &rule(terms), 4));
         assert_eq!([outline(&short), outline(&long)], [(4, 5, 10_001); 2]);
         assert!(few == 1 && many >= 50, "{few} and {many} turns");
+    }
+
+    #[test]
+    fn a_superstep_with_more_crossings_than_a_gateway_should_hold_is_a_gap_and_no_other_is() {
+        let history = history(&[1, 2, 1_100_000, 4], Limits { history_bytes_max: 1 << 30, ..Limits::default() });
+        assert_eq!([1, 3, 4].map(|after| outline(&ask(&history, after))), [(1, 3, 3), (4, 4, 0), (4, 5, 4)]);
     }
 
     fn outline(found: &Crossings) -> (Superstep, Superstep, usize) {

@@ -295,6 +295,11 @@ impl<P: Program> Computation for Incremental<P> {
         self.writer.schema()
     }
 
+    fn slot_bytes(&self) -> u64 {
+        let value_bytes = self.rounds * size_of::<P::Value>() + size_of::<P::Outcome>();
+        tidewater_protocol::memory::program_slot_bytes(Some(value_bytes), self.schema())
+    }
+
     fn triangle_limit(&self) -> Option<TriangleLimit> {
         P::READS_COMMON_NEIGHBOURS.then(|| self.program.triangle_limit())
     }

@@ -95,6 +95,11 @@ trait Computation: Send {
         u8::MAX.into()
     }
 
+    /// About what it keeps for each slot, with its results.
+    fn slot_bytes(&self) -> u64 {
+        tidewater_protocol::memory::program_slot_bytes(None, self.schema())
+    }
+
     /// `None` unless it reads counts of common neighbours.
     fn triangle_limit(&self) -> Option<TriangleLimit> {
         None

@@ -122,6 +122,11 @@ impl Programs {
         Ok(results)
     }
 
+    /// About what they keep between them for each slot.
+    pub fn slot_bytes(&self) -> u64 {
+        self.computations.iter().map(|computation| computation.slot_bytes()).sum()
+    }
+
     /// The programs that reached their limits on rounds in the last run, while values were still changing.
     pub fn unconverged(&self) -> ProgramSet {
         let numbers = (0..).filter(|number| !self.switched_off.contains(number));

@@ -35,7 +35,9 @@ use tidewater_protocol::homes::RANKING_BUCKET;
 use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Digests, Layout, PinMoment, Stamp, Summary, VertexResult};
 use tidewater_protocol::rpc::Request;
-use tidewater_protocol::sources::{Intent, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict};
+use tidewater_protocol::sources::{
+    Intent, Overlap, Repeats, SkippedMarks, SourceBudgets, SourcePage, SourceReport, Verdict,
+};
 
 use self::common_floor::{CommonFloor, keep_up_with_completions};
 use self::lookups::Lookups;
@@ -342,6 +344,21 @@ impl Reader {
         wait: Duration,
     ) -> Result<Vec<bool>, ReadError> {
         Ok(self.ask_leader(to_worker::HasSeen { ids }, wait).await?.1)
+    }
+
+    /// What the leader knows of a write's ids, and the position that it is as of: this one or a later one.
+    pub async fn repeats_in(
+        &self,
+        intent: Intent,
+        position: Position,
+        wait: Duration,
+    ) -> Result<(Position, Repeats), ReadError> {
+        self.ask_leader(to_worker::CountRepeats { position, intent }, wait).await
+    }
+
+    /// Likewise where files and other writers could have the same calls.
+    pub async fn overlap(&self, position: Position, wait: Duration) -> Result<(Position, Overlap), ReadError> {
+        self.ask_leader(to_worker::Overlap { position }, wait).await
     }
 
     /// A page of the list of sources, and the position that it is as of: this one or a later one.

@@ -6,18 +6,20 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewater_api::{Acknowledgement, ImportBeginning, ImportEnd, ImportTimes, ImportedFiles};
+use serde::Deserialize;
+use tidewater_api::{Acknowledgement, ImportBeginning, ImportEnd, ImportOverlap, ImportTimes, ImportedFiles};
 use tidewater_model::{Import, KnownFile, SourceChange};
-use tidewater_protocol::sources::Intent;
+use tidewater_protocol::sources::{Intent, Overlap};
+use utoipa::IntoParams;
 
 use super::sources::change_source;
 use crate::cluster::Cluster;
-use crate::http::Upload;
+use crate::http::{Query, Upload};
 use crate::limits::{BATCH_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::indexes::{FILES_PER_PAGE, Indexes, ensure_within_budget, known_files};
-use crate::writes::{Writes, stream_counts};
+use crate::writes::{LEADER_LIMIT, UnsentNodes, Writes, stream_counts};
 
 const CHECKS_AT_ONCE: usize = 8;
 
@@ -74,6 +76,30 @@ pub async fn times(
     Ok(Json(ImportTimes { counts: stream_counts(&cluster).await? }))
 }
 
+/// How much of the log an answer must reflect.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AsOf {
+    /// The answer reflects the log at least up to this position.
+    #[serde(default)]
+    min_cutoff: u64,
+}
+
+/// See where files and other writers could have the same calls
+///
+/// For `tidewater import` and `tidewater feed`, so that neither brings a call of the other's unasked.
+#[utoipa::path(get, path = "/v1/imports/overlap", tag = "Writes", params(AsOf),
+    responses((status = OK, description = "What the leader knows", body = ImportOverlap)),
+)]
+pub async fn overlap(
+    State(cluster): State<Arc<Cluster>>,
+    Query(AsOf { min_cutoff }): Query<AsOf>,
+) -> Result<Json<ImportOverlap>, Refusal> {
+    let (position, Overlap { files_changed_at, streamed }) =
+        cluster.reader(LEADER_LIMIT).await?.overlap(min_cutoff, LEADER_LIMIT).await?;
+    Ok(Json(ImportOverlap { position, files_changed_at, streamed }))
+}
+
 /// Say which files some sources stand for
 ///
 /// For `tidewater import`, which compares its files with those in `/v1/sources`. The record has no effect if any file
@@ -99,10 +125,11 @@ pub async fn files(
     caller.account.scans.admit(SOURCE_PAGE_COST * (known.len() / FILES_PER_PAGE) as u32).await;
     ensure_within_budget(&known, caller.name.as_deref(), &files)?;
     let indexes = Indexes::of(&cluster).await?;
-    let checks = files
-        .iter()
-        .map(|(source, file)| indexes.ensure_stored(source, file, known.get(source).map(|(_, old)| &**old)));
+    let checks =
+        files.iter().map(|(source, file)| indexes.ensure_stored(source, file, known.get(source).map(|old| &*old.file)));
     stream::iter(Vec::from_iter(checks)).buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
+    // This record may replace runs whose rows have come, and nothing would show that afterwards.
+    UnsentNodes::of(&caller, &cluster).await?.settle(&indexes, &known).await?;
     let intent = Intent::without_ids(caller.name.as_deref(), files.keys().cloned());
     change_source(&writes, &caller, intent, SourceChange::Files { based_on, files: files.into_iter().collect() }).await
 }

@@ -18,8 +18,8 @@ use crate::http::{Query, Upload};
 use crate::limits::{INDEX_BODY, Resource};
 use crate::refusal::Refusal;
 use crate::security::Caller;
-use crate::writes::Writes;
 use crate::writes::indexes::Indexes;
+use crate::writes::{UnsentNodes, Writes};
 
 /// Which file.
 #[derive(Deserialize, IntoParams)]
@@ -40,13 +40,16 @@ pub struct FileId {
 pub async fn store(
     State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
+    Extension(caller): Extension<Caller>,
     Query(FileId { source }): Query<FileId>,
     body: Upload,
 ) -> Result<Json<()>, Refusal> {
     let body = body.receive(INDEX_BODY).await?;
     let bytes = body.bytes.clone();
     let (node, _) = writes.parse(move || IndexNode::decode(&bytes)).await?.map_err(Refusal::malformed)?;
-    let key = Indexes::of(&cluster).await?.key(&node.name(&source));
+    let name = node.name(&source);
+    UnsentNodes::add(&caller, &cluster, &source, &name, body.bytes.len()).await?;
+    let key = Indexes::of(&cluster).await?.key(&name);
     Ok(Json(cluster.store().await?.put(&key, body.bytes.clone()).await?))
 }
 

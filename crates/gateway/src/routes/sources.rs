@@ -19,7 +19,7 @@ use crate::limits::{LOOKUP_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, announce_handover, reserved_source};
+use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, announce_handover, await_closing, reserved_source};
 
 const PAGE_SOURCES: usize = 1_000;
 /// How much of the log a handover reads, before it asks the leader instead.
@@ -66,6 +66,7 @@ pub async fn list(
     responses((status = OK, description = "Durable", body = Acknowledgement)),
 )]
 pub async fn close(
+    State(cluster): State<Arc<Cluster>>,
     State(writes): State<Arc<Writes>>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
@@ -75,24 +76,26 @@ pub async fn close(
     let (token, runs) = (caller.name.as_deref(), Vec::from_iter(runs.into_iter().map(|[first, last]| first..=last)));
     let (intent, change) = match below {
         Some(below) if runs.is_empty() => {
-            (Intent::without_ids(token, [source.clone()]), SourceChange::Close { source, below })
+            (Intent::to_close_below(token, &source, below), SourceChange::Close { source, below })
         }
-        // Runs can open gaps as well as fill them, so they are held to the budget as updates are.
-        None if (1..=BATCH_UPDATES_MAX).contains(&runs.len()) && !runs.iter().any(|run| run.is_empty()) => (
-            Intent::new(token, runs.iter().map(|run| (&source, run.clone()))),
-            SourceChange::CloseRuns { source, runs },
-        ),
+        None if (1..=BATCH_UPDATES_MAX).contains(&runs.len()) && !runs.iter().any(|run| run.is_empty()) => {
+            (Intent::to_close_runs(token, &source, &runs), SourceChange::CloseRuns { source, runs })
+        }
         _ => {
             let detail = format!("give either `below`, or up to {BATCH_UPDATES_MAX} `runs` that are not empty");
             return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
         }
     };
-    change_source(&writes, &caller, intent, change).await
+    let logged = change_source(&writes, &caller, intent, change).await?;
+    if !caller.is_feed {
+        await_closing(&cluster, logged.position).await;
+    }
+    Ok(logged)
 }
 
 /// Get ids that nothing else has had
 ///
-/// For a writer that keeps no count of its own. However often it asks, it uses up one source in each epoch, and no gaps.
+/// For a writer that keeps no count of its own. However often it asks, it takes one source and no gaps, as long as it uses the ids.
 #[utoipa::path(post, path = "/v1/sources/reserve", tag = "Writes", request_body = IdsWanted,
     responses((status = OK, description = "The ids", body = ReservedIds)),
 )]

@@ -10,8 +10,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::{
-    Acknowledgement, BatchAcknowledgement, CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, MarkReason, PartOfImport,
-    StoredChunk,
+    BatchAcknowledgement, CHUNK_ROWS_MAX, CHUNK_ROWS_WITH_FIELDS_MAX, MarkReason, PartOfImport, StoredChunk,
 };
 use tidewater_frontend::Writer;
 use tidewater_host::{Store, StoreError};
@@ -95,9 +94,10 @@ pub async fn updates(
     caller.ensure_role(if demand.is_only_marks() && import.is_none() { Role::Analyst } else { Role::Writer })?;
     ensure_in_graph(&cluster, &pins, &caller.account, &doubts).await?;
     writes.take_census().await?;
-    dates.admit(&cluster).await?;
+    dates.admit(&cluster, write.intent()).await?;
     let kind = if writes.note_import(import, &mut write).await? { Kind::Import } else { Kind::Batch };
     let admitted = writes.admit(&caller, kind, write).await?;
+    let skipped = admitted.skipped();
     let mut awaited = None;
     if let Some(marks) = marks {
         let after = cluster.reader(START_WAIT).await?.control().read(|state| state.declared().cutoff);
@@ -110,7 +110,7 @@ pub async fn updates(
     }
     writes.note_late(dates.late);
     let (late, early) = (dates.late, dates.count_early(&cluster, position).await);
-    Ok((anchored::header_of(record), Json(BatchAcknowledgement { position, late, early })))
+    Ok((anchored::header_of(record), Json(BatchAcknowledgement { position, late, early, skipped })))
 }
 
 /// The id of a chunk's first row. The other rows count up from it.
@@ -160,7 +160,7 @@ pub async fn store_chunk(
 ///
 /// This applies those of its rows whose ids are new. Workers read them from the store, and the log keeps a copy.
 #[utoipa::path(post, path = "/v1/imports", tag = "Writes", params(PartOfImport), request_body = StoredChunk,
-    responses((status = OK, description = "Durable", body = Acknowledgement)),
+    responses((status = OK, description = "Durable", body = BatchAcknowledgement)),
 )]
 pub async fn log_chunk(
     State(cluster): State<Arc<Cluster>>,
@@ -169,7 +169,7 @@ pub async fn log_chunk(
     Query(PartOfImport { import, trust_times }): Query<PartOfImport>,
     headers: HeaderMap,
     body: Upload,
-) -> Result<Json<Acknowledgement>, Refusal> {
+) -> Result<Json<BatchAcknowledgement>, Refusal> {
     let stored: StoredChunk = body.json(&headers).await?;
     let _permit = writes.begin_chunk_check().await;
     // A record that named a missing or wrongly described object would stop every superstep after it, for ever.
@@ -193,13 +193,14 @@ pub async fn log_chunk(
     let mut write = write.with_rows(&ends, call_records);
     writes.note_import(import, &mut write).await?;
     let admitted = writes.admit(&caller, Kind::Import, write).await?;
+    let skipped = admitted.skipped();
     let last_piece = writes.keep_chunk(writer, &chunk, &copy).await?;
     let position = admitted.with_piece(last_piece).append().await?;
     if !in_time(writer.is_chunk_kept(&chunk)).await? {
         return Err(Refusal::unavailable("the chunk was stored too long ago"));
     }
     UnloggedChunks::of(&caller, &cluster, clock.now).await?.remove(chunk.digest).await?;
-    Ok(Json(Acknowledgement { position }))
+    Ok(Json(BatchAcknowledgement { position, late: 0, early: 0, skipped }))
 }
 
 /// Looks for a stored chunk in the generations that are open.

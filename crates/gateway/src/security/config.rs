@@ -26,4 +26,8 @@ pub struct GatewayConfig {
     /// a call. It is off because the rows are then only as safe as the store, as after trimming. Turn it on for an import
     /// that those disks cannot hold. See `journal/drill.md`.
     pub imports_in_store_only: bool,
+    /// Charge a first import as a graph that divides well. Up to three times as much is then placed as a whole, which saves
+    /// a very large one hours. It is off because any other graph would be acknowledged and not fit. Turn it on for real
+    /// calls that fill over a third of the workers. See `journal/full-size-import.md`.
+    pub imports_have_communities: bool,
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use tidewater_frontend::Reader;
 use tidewater_model::leap::{CallTimes, Strays, StreamCounts, WAITING_CALLS_MAX, late_calls_max, stride};
-use tidewater_model::{Batch, BulkChunk, Change, Dating, Position, Sender, Source, Time, TimeBasis};
+use tidewater_model::{Batch, BulkChunk, Change, Dating, Position, Sender, Time, TimeBasis};
 use tidewater_protocol::results::StreamTime;
-use tidewater_protocol::sources::SourcePage;
+use tidewater_protocol::sources::Intent;
 use tokio::time::timeout;
 
 use super::LEADER_LIMIT;
@@ -43,7 +43,6 @@ pub struct BatchDates {
     /// Where the others take stream time. `None` if no call is known to have come before the batch.
     reached: Option<Time>,
     objection: Option<Refusal>,
-    last_id: Option<(Source, u64)>,
 }
 
 impl BatchDates {
@@ -51,9 +50,8 @@ impl BatchDates {
         let Some(dating) = dating else { return Self::default() };
         let StreamTime { time, is_live, reach, waiting, .. } = stream_time(cluster);
         let (late, mut objection) = late_calls.judge(cluster, batch, dating.sender == Sender::Importer);
-        let last_id = batch.updates.last().map(|last| (batch.sources[usize::from(last.source)].clone(), last.seq));
         if !dating.may_wait(is_live) {
-            return Self { late, objection, last_id, ..Self::default() };
+            return Self { late, objection, ..Self::default() };
         }
         let rows = (1..).zip(&batch.updates).filter_map(|(row, update)| match update.change {
             Change::Insert(call) if call.src != call.dst => Some((row, call.time)),
@@ -76,12 +74,12 @@ impl BatchDates {
         let is_unused = |reader: &Reader| reader.control().read(|state| state.declared().record_id.is_none());
         let is_first = time == 0 && (cluster.latest().is_some() || cluster.connected().is_some_and(is_unused));
         let reached = (!is_first).then(|| times.clone().filter(|&time| time <= reach).fold(time, Time::max));
-        Self { late, early: times.filter(|&time| time > reach).collect(), reached, objection, last_id }
+        Self { late, early: times.filter(|&time| time > reach).collect(), reached, objection }
     }
 
-    /// Refuses too long a run of late calls, and stray dates that would add to many waiting calls. A batch that may have
-    /// been applied before is never refused.
-    pub async fn admit(&mut self, cluster: &Cluster) -> Result<(), Refusal> {
+    /// Refuses too long a run of late calls, and stray dates that would add to many waiting calls. A batch whose ids have
+    /// all been seen is never refused, since it may be a retry.
+    pub async fn admit(&mut self, cluster: &Cluster, intent: &Intent) -> Result<(), Refusal> {
         // A trial call may have come so lately that no superstep has told of it.
         if self.reached.is_none()
             && self.early.len() as u64 > late_calls_max(0)
@@ -92,11 +90,10 @@ impl BatchDates {
             self.objection =
                 times.voided_by(&counts).map(|late| late_calls::refusal(late, counts.time, counts.counted));
         }
-        let Some((refusal, (source, seq))) = self.objection.take().zip(self.last_id.take()) else { return Ok(()) };
-        let page = SourcePage { prefix: Some(source.clone()), after: None, owner: None, limit: 1 };
+        let Some(refusal) = self.objection.take() else { return Ok(()) };
         let end = cluster.update_log().await?.end_hint().await?;
-        let (_, reports) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
-        if reports.iter().any(|it| it.source == source && it.highest >= Some(seq)) { Ok(()) } else { Err(refusal) }
+        let (_, repeats) = cluster.reader(LEADER_LIMIT).await?.repeats_in(intent.clone(), end, LEADER_LIMIT).await?;
+        if repeats.count == intent.id_count() { Ok(()) } else { Err(refusal) }
     }
 
     /// How many calls wait, now that they are logged at `position`. Only the leader knows. Without its answer, it is

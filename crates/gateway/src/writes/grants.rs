@@ -12,11 +12,12 @@ use axum::http::StatusCode;
 use parking_lot::Mutex;
 use tidewater_frontend::Reader;
 use tidewater_host::Log;
-use tidewater_model::{Position, Record, Source, SourceChange, Superstep};
+use tidewater_model::{Position, RESERVED_PREFIX, Record, Source, SourceChange, Superstep};
 use tidewater_protocol::sources::{Intent, SourceBudgets, SourceFigures, Verdict};
 
 use super::handovers::Handovers;
-use super::reserved::{RESERVED_PREFIX, reserved_prefix};
+use super::logged_gaps::LoggedGaps;
+use super::reserved::reserved_prefix;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::limits::{JUDGED_RUN_COST, JUDGED_SOURCE_COST};
 use crate::refusal::Refusal;
@@ -28,11 +29,14 @@ pub const LEADER_LIMIT: Duration = Duration::from_secs(4);
 const HEADROOM: u64 = 10;
 /// Between two supersteps, a gateway lets a token open one part in so many of its budget of gaps without asking.
 const TRUSTED_SHARES_OF_GAPS: u64 = 4;
+/// Beyond one part in so many of either budget, it first counts what other gateways have logged.
+const UNCOUNTED_SHARES_OF_GAPS: u64 = 16;
 
 #[derive(Default)]
 pub struct SourceGrants {
     cache: Mutex<Cache>,
     handovers: Handovers,
+    logged_gaps: LoggedGaps,
 }
 
 #[derive(Default)]
@@ -105,7 +109,15 @@ impl SourceGrants {
         let horizon = self.horizon(intent, reader, log).await?.unwrap_or(0);
         self.cache.lock().note_horizon(horizon);
         let latest = reader.latest().map(|latest| latest.value).unwrap_or_default();
-        let outcome = self.cache.lock().consider(intent, latest.stamp.superstep, &latest.sources, budgets);
+        let mut outcome = self.cache.lock().consider(intent, latest.stamp.superstep, &latest.sources, budgets);
+        if outcome != LocalCheck::TooFarAhead && self.cache.lock().must_count(intent, budgets) {
+            // A gateway that has heard of no superstep must not read the log from its start.
+            let declared = reader.control().read(|state| state.declared().cutoff);
+            let cutoff = reader.latest().map_or(declared, |latest| latest.stamp.cutoff);
+            if self.logged_gaps.pass_budget(intent, budgets, cutoff, log).await? {
+                outcome = LocalCheck::TooFarAhead;
+            }
+        }
         let declared = || reader.control().read(|state| state.declared().cutoff).max(horizon);
         if outcome == LocalCheck::Allowed {
             // A feed may claim a source at any time, and no figure reports that.
@@ -142,6 +154,11 @@ impl SourceGrants {
         }
         let token = intent.token().map(Into::into);
         Ok(Some(Record::Source(SourceChange::Claim { token, sources, sources_max: budgets.sources_per_token })))
+    }
+
+    /// Drops what is known of the records up to a superstep's cutoff.
+    pub fn forget_until(&self, cutoff: Position) {
+        self.logged_gaps.forget_until(cutoff);
     }
 
     /// Refuses a write unless the claim at `position` has won its sources.
@@ -193,10 +210,14 @@ async fn judge(
     position: Position,
     budgets: SourceBudgets,
 ) -> Result<Verdict, Refusal> {
-    let cost = intent.sources().map(|(_, runs)| JUDGED_SOURCE_COST + JUDGED_RUN_COST * runs as u32).sum();
-    caller.account.uploads.admit(cost).await;
+    charge_for_judging(caller, intent).await;
     let verdict = reader.judge(intent.clone(), budgets, position, LEADER_LIMIT).await;
     verdict.map_err(|_| Refusal::unavailable("the workers cannot check this source just now; try again"))
+}
+
+pub async fn charge_for_judging(caller: &Caller, intent: &Intent) {
+    let cost = intent.sources().map(|(_, runs)| JUDGED_SOURCE_COST + JUDGED_RUN_COST * runs as u32).sum();
+    caller.account.uploads.admit(cost).await;
 }
 
 fn is_refusal(caller: &Caller, verdict: &Verdict) -> bool {
@@ -231,6 +252,13 @@ fn explain(caller: &Caller, intent: &Intent, verdict: Verdict, budgets: SourceBu
                  name. To have a feed pass over records, close the partition's `:read` mark with `tidewater sources close`"
             );
             return Err(Refusal::new(StatusCode::FORBIDDEN, detail));
+        }
+        Verdict::Unread { source, below } => {
+            let detail = format!(
+                "the source {source} belongs to a feed, which may need its ids from {below} on and would drop their \
+                 calls. To have it pass over records, close {source}:read with `tidewater sources close`"
+            );
+            return Err(Refusal::new(StatusCode::CONFLICT, detail));
         }
         Verdict::TooManySources { .. } | Verdict::TooManyGapsInAll { .. } if intent.is_rationed() => {
             let (sources, gaps) = intent.token_budgets(budgets);
@@ -289,8 +317,11 @@ impl Cache {
             return LocalCheck::TooFarAhead;
         }
         let is_over_budget = figures.tokens_over_budget.iter().any(|token| token.as_deref() == intent.token());
-        let mut outcome =
-            if is_over_budget || intent.is_rationed() { LocalCheck::AskLeader } else { LocalCheck::Allowed };
+        let mut outcome = if is_over_budget || intent.is_rationed() || intent.closes_a_partition() {
+            LocalCheck::AskLeader
+        } else {
+            LocalCheck::Allowed
+        };
         for (source, gaps) in intent.sources() {
             if needs_no_grant && !self.by_source.contains_key(source) {
                 self.by_source.insert(source.clone(), Grant::default());
@@ -303,6 +334,18 @@ impl Cache {
             }
         }
         outcome
+    }
+
+    /// Whether a write that has been [considered](Self::consider) takes this gateway past what it may leave uncounted.
+    fn must_count(&self, intent: &Intent, budgets: SourceBudgets) -> bool {
+        let is_past = |unreported: &Unreported, budget: u64| unreported.gaps > budget / UNCOUNTED_SHARES_OF_GAPS;
+        let of_token = self.by_token.get(intent.token().unwrap_or_default());
+        let mut grants = intent.sources().filter_map(|(source, _)| self.by_source.get(source));
+        of_token.is_some_and(|all| {
+            is_past(all, intent.token_budgets(budgets).1)
+                || (is_past(all, budgets.gaps_per_source)
+                    && grants.any(|it| is_past(&it.unreported, budgets.gaps_per_source)))
+        })
     }
 
     fn grant(&mut self, intent: &Intent, handovers: u64, as_of: Position) {

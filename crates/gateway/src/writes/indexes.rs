@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{FileIndex, IndexNode, IndexRun, IndexSegment, KnownFile, NodeRef, Source, Time, Window};
-use tidewater_protocol::sources::SourcePage;
+use tidewater_protocol::sources::{SourcePage, SourceReport};
 
 use super::LEADER_LIMIT;
 use crate::cluster::Cluster;
@@ -26,8 +26,16 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 /// The leader keeps about 200 bytes for each run of a file's index. So many runs stand for 500 billion rows.
 const RUNS_PER_TOKEN_MAX: usize = 250_000;
 
-/// Each with the name of the token that owns it.
-pub type KnownFiles = BTreeMap<Source, (Option<Arc<str>>, Arc<KnownFile>)>;
+pub type KnownFiles = BTreeMap<Source, OwnedFile>;
+
+pub struct OwnedFile {
+    /// The name of its token.
+    pub owner: Option<Arc<str>>,
+    pub file: Arc<KnownFile>,
+    pub rows_sent: u64,
+    /// How many of its runs take the leader's memory.
+    pub runs_kept: usize,
+}
 
 /// The files that importers know, as of the log's end.
 pub async fn known_files(cluster: &Cluster) -> Result<KnownFiles, Refusal> {
@@ -39,7 +47,11 @@ pub async fn known_files(cluster: &Cluster) -> Result<KnownFiles, Refusal> {
         let page = SourcePage { prefix: prefix.clone(), after, owner: None, limit: FILES_PER_PAGE };
         let (_, reports) = cluster.reader(LEADER_LIMIT).await?.sources(page, end, LEADER_LIMIT).await?;
         after = reports.get(FILES_PER_PAGE - 1).map(|last| last.source.clone());
-        files.extend(reports.into_iter().filter_map(|report| Some((report.source, (report.owner, report.file?)))));
+        files.extend(reports.into_iter().filter_map(
+            |SourceReport { source, owner, file, rows_sent, runs_kept, .. }| {
+                Some((source, OwnedFile { owner, file: file?, rows_sent, runs_kept }))
+            },
+        ));
         if after.is_none() {
             return Ok(files);
         }
@@ -57,10 +69,10 @@ pub fn ensure_within_budget(
         let detail = format!("only a source that begins with `{}` may have an index", KnownFile::SOURCE_PREFIX);
         return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
-    let owned = || known.iter().filter(|(_, (owner, _))| token.is_none() || owner.as_deref() == token);
-    let before: usize = owned().map(|(_, (_, file))| file.runs().len()).sum();
-    let unchanged = owned().filter(|(source, _)| !files.contains_key(source)).map(|(_, (_, file))| &**file);
-    let after: usize = unchanged.chain(files.values()).map(|file| file.runs().len()).sum();
+    let owned = || known.iter().filter(|(_, it)| token.is_none() || it.owner.as_deref() == token);
+    let before: usize = owned().map(|(_, it)| it.runs_kept).sum();
+    let unchanged = owned().filter(|(source, _)| !files.contains_key(source)).map(|(_, it)| it.runs_kept);
+    let after: usize = unchanged.chain(files.values().map(|file| file.runs().len())).sum();
     if after > before.max(RUNS_PER_TOKEN_MAX) {
         let detail = format!(
             "this token's files would pass their budget of {RUNS_PER_TOKEN_MAX} runs, each of which is the index of up to \
@@ -143,7 +155,7 @@ impl<'a> Indexes<'a> {
     }
 
     /// `None` if the root is missing or damaged.
-    async fn leaves(&self, source: &Source, root: NodeRef) -> Result<Option<Vec<NodeRef>>, StoreError> {
+    pub(super) async fn leaves(&self, source: &Source, root: NodeRef) -> Result<Option<Vec<NodeRef>>, StoreError> {
         if root.is_leaf {
             return Ok(Some(vec![root]));
         }
@@ -172,7 +184,7 @@ impl<'a> Indexes<'a> {
         suspects: &BTreeSet<String>,
     ) -> Result<BTreeSet<String>, StoreError> {
         let mut unneeded = BTreeSet::from_iter(names);
-        for (source, (_, file)) in files {
+        for (source, OwnedFile { file, .. }) in files {
             if file.index.is_some_and(|index| Some(index.latest) <= self.expired) {
                 continue;
             }
@@ -239,6 +251,10 @@ mod tests {
 
     use super::*;
 
+    fn owned(file: KnownFile) -> OwnedFile {
+        OwnedFile { owner: Some("ann".into()), runs_kept: file.runs().len(), file: file.into(), rows_sent: 0 }
+    }
+
     #[test]
     fn a_token_has_a_budget_of_runs_and_may_always_give_some_up() {
         let file = |runs| {
@@ -246,8 +262,7 @@ mod tests {
             KnownFile { name: "calls".into(), versions: Vec::new(), samples: None, index: None, claim }
         };
         let source = |name: &str| Source::new(name).unwrap();
-        let known =
-            KnownFiles::from([(source("import:old"), (Some("ann".into()), file(RUNS_PER_TOKEN_MAX + 2).into()))]);
+        let known = KnownFiles::from([(source("import:old"), owned(file(RUNS_PER_TOKEN_MAX + 2)))]);
         let is_taken =
             |token, name, runs| ensure_within_budget(&known, Some(token), &[(source(name), file(runs))].into()).is_ok();
         assert!(!is_taken("ann", "import:new", 1) && is_taken("ann", "import:old", RUNS_PER_TOKEN_MAX + 1));
@@ -279,7 +294,7 @@ mod tests {
         };
         let runs = vec![IndexRun { calls: Some(root), ..IndexRun::default() }];
         let new = KnownFile { claim: Some(RowClaim { rows: 2, runs, ..RowClaim::default() }), ..old.clone() };
-        let files = KnownFiles::from([(source.clone(), (None, new.into())), (released, (None, old.into()))]);
+        let files = KnownFiles::from([(source.clone(), owned(new)), (released, owned(old))]);
         let mut kept = BTreeSet::from([segment, root.name(&source), live.name(&source), unclaimed.name(&source)]);
         let mut suspects = BTreeSet::new();
         for _ in 0..3 {

@@ -5,23 +5,28 @@
 //!
 //! No gateway knows what the others have taken, but the log does. A gateway takes a share of the room on trust, and
 //! counts what is in the log before it takes more. A stream that leaves plenty of room therefore never reads the log.
+//! What other gateways are about to log, it learns from their [bookings](super::bookings).
 //!
 //! A first import must be taken whole to be placed, and most of its rows repeat an edge. So it is charged for the graph
 //! that all waiting rows make together.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tidewater_host::{Log, LogReader};
+use tidewater_cluster::control::Control;
+use tidewater_host::Log;
 use tidewater_model::{BATCH_UPDATES_MAX, Position, Record};
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::{
-    ASSUMED_LIMIT_BYTES, CHARGE_PER_SLOT, Demand, first_import_bytes_each, marks_max, room_for_marks, room_in_slots,
+    ASSUMED_LIMIT_BYTES, CHARGE_PER_SLOT, Demand, GraphShape, first_import_bytes_each, is_fair_share_of_marks,
+    marks_max, room_for_marks, room_in_slots,
 };
 use tidewater_protocol::results::Summary;
 
-use crate::cluster::entries::next_entry;
+use super::bookings::{Booking, Bookings};
+use super::log_tail::LogTail;
 use crate::limits::{TRUSTED_SHARES_OF_ROOM, UNSEEN_WRITES_ASSUMED};
 use crate::refusal::Refusal;
 
@@ -29,8 +34,8 @@ use crate::refusal::Refusal;
 #[derive(Default)]
 pub struct MemoryAdmission {
     ledger: Mutex<Ledger>,
-    /// Kept while records wait, since more are sure to follow. It is at the position that has been counted.
-    reader: tokio::sync::Mutex<Option<(Position, Box<dyn LogReader>)>>,
+    tail: tokio::sync::Mutex<LogTail>,
+    bookings: OnceLock<Bookings>,
 }
 
 /// What is known to be on its way to the workers.
@@ -65,22 +70,24 @@ pub struct Reservation<'a> {
     room: &'a MemoryAdmission,
     charge: Charge,
     sketch: Option<GraphSketch>,
+    booking: Option<Booking>,
 }
 
 impl MemoryAdmission {
     /// Sets room aside, if the workers of `summary` have it beside all that was logged after it. There is no
-    /// reservation if the write takes nothing that is bounded. `is_placed` says that it is part of an import
+    /// reservation if the write takes nothing that is bounded. It has a `shape` if it is part of an import
     /// which the workers will place as a whole.
     pub async fn reserve(
         &self,
         demand: Demand,
         sketch: Option<GraphSketch>,
-        is_placed: bool,
+        shape: Option<GraphShape>,
         summary: &Summary,
         log: &dyn Log,
         sketch_key: u64,
     ) -> Result<Option<Reservation<'_>>, Refusal> {
         let workers = summary.workers.len() as u64;
+        let demand = demand.with_programs_of(summary);
         let demand = sketch.as_ref().map_or(demand, |sketch| demand.with_vertices(sketch.vertices()));
         let (room, limit) = match demand.room_in(summary).zip(summary.limit_bytes()) {
             Some(limited) => limited,
@@ -124,63 +131,59 @@ impl MemoryAdmission {
             self.count(log, summary, sketch_key).await?;
         }
 
-        let mut ledger = self.ledger.lock();
-        let charge = ledger.charge(demand, sketch.as_ref(), summary);
-        let (marks, marks_max) = (summary.marks() + ledger.waiting.marks, marks_max(limit, workers));
-        if charge.marks > 0 && marks + charge.marks > marks_max {
-            return Err(Refusal::busy(format!(
-                "{marks} numbers are flagged or cleared, and {} more would pass the budget of {marks_max} marks that \
-                 memory_limit allows (4GiB if none is set, and a long reason counts twice); \
-                 unflag some, add workers, or raise the limit",
-                charge.marks
-            )));
+        let mut reservation = {
+            let mut ledger = self.ledger.lock();
+            let charge = ledger.charge(demand, sketch.as_ref(), summary);
+            ensure_room_for_marks(demand, ledger.waiting.marks, summary, limit)?;
+            let bytes = ledger.bytes_with(charge, sketch.as_ref().zip(shape), summary);
+            if summary.limit_bytes().is_some() {
+                ensure_room(bytes, room)?;
+            }
+            if bytes > slot_room(&ledger) {
+                return Err(Refusal::busy(
+                    "this write and those that wait for a superstep may give one worker more vertices and mirrors than \
+                     it can number, whatever its memory_limit",
+                ));
+            }
+            ledger.waiting.add(charge);
+            ledger.on_trust += charge.bytes;
+            Reservation { room: self, charge, sketch, booking: None }
+        };
+        if let Some(bookings) = self.bookings.get().filter(|_| !is_trusted && summary.limit_bytes().is_some()) {
+            let (booking, booked_elsewhere) = bookings.book(reservation.charge.bytes).await;
+            reservation.booking = Some(booking);
+            // A write that is booked no longer may have been logged since the last look.
+            self.count(log, summary, sketch_key).await?;
+            let bytes =
+                self.ledger.lock().bytes_with(Charge::default(), reservation.sketch.as_ref().zip(shape), summary);
+            ensure_room(bytes + booked_elsewhere, room)?;
         }
-        let mut bytes = ledger.waiting.bytes + charge.bytes;
-        if is_placed && let Some(sketch) = &sketch {
-            let graph_bytes = first_import_bytes_each(&ledger.waiting_graph.union(sketch), workers, limit);
-            bytes = bytes.min(graph_bytes + ledger.waiting.bytes_beside_sketch + charge.bytes_beside_sketch);
-        }
-        if bytes > room && summary.limit_bytes().is_some() {
-            return Err(Refusal::busy(format!(
-                "this write and those that wait for a superstep may take {} KiB of each worker, and the workers' \
-                 memory has room for {} (memory_limit)",
-                bytes >> 10,
-                room >> 10
-            )));
-        }
-        if bytes > slot_room(&ledger) {
-            return Err(Refusal::busy(
-                "this write and those that wait for a superstep may give one worker more vertices and mirrors than it \
-                 can number, whatever its memory_limit",
-            ));
-        }
-        ledger.waiting.add(charge);
-        ledger.on_trust += charge.bytes;
-        Ok(Some(Reservation { room: self, charge, sketch }))
+        Ok(Some(reservation))
+    }
+
+    /// From now on, it books large writes with the coordinators of this control log.
+    pub fn connect(&self, control: &Control) {
+        self.bookings.get_or_init(|| Bookings::new(control));
     }
 
     /// Drops what is known of the records up to a superstep's cutoff.
     pub fn forget_until(&self, cutoff: Position) {
         self.ledger.lock().forget_until(cutoff);
-        if let Ok(mut reader) = self.reader.try_lock() {
-            reader.take_if(|(position, _)| *position <= cutoff);
+        if let Ok(mut tail) = self.tail.try_lock() {
+            tail.forget_until(cutoff);
         }
     }
 
     /// Reads the log to its end, and charges what other gateways have put there.
     async fn count(&self, log: &dyn Log, summary: &Summary, sketch_key: u64) -> Result<(), Refusal> {
-        let mut kept = self.reader.lock().await;
+        let mut tail = self.tail.lock().await;
         let end = log.end_hint().await?;
         loop {
             let counted = self.ledger.lock().counted;
             if counted >= end {
                 return Ok(());
             }
-            // It is put back only if all went well.
-            let usable = kept.take().filter(|(position, _)| *position == counted);
-            let mut reader = usable.map_or_else(|| log.read_after(counted), |(_, reader)| reader);
-            let entry = next_entry(&mut *reader).await?;
-            *kept = Some((entry.position, reader));
+            let entry = tail.entry_after(counted, log).await?;
             let is_own = self.ledger.lock().logged.contains_key(&entry.position);
             // One that cannot be read is never applied.
             let record = if is_own { None } else { Record::decode(&entry.payload).ok() };
@@ -193,9 +196,53 @@ impl MemoryAdmission {
     }
 }
 
+fn ensure_room(bytes: u64, room: u64) -> Result<(), Refusal> {
+    if bytes <= room {
+        return Ok(());
+    }
+    Err(Refusal::busy(format!(
+        "this write and those that wait for a superstep may take {} KiB of each worker, and the workers' memory has room \
+         for {} (memory_limit)",
+        bytes >> 10,
+        room >> 10
+    )))
+}
+
+/// Those marks that are `waiting` for a superstep are all taken to be this token's.
+fn ensure_room_for_marks(demand: Demand, waiting: u64, summary: &Summary, limit: u64) -> Result<(), Refusal> {
+    let (new, marks) = (demand.weighed_marks, summary.marks() + waiting);
+    let marks_max = marks_max(limit, summary.workers.len() as u64);
+    if new == 0 {
+        return Ok(());
+    }
+    let Some(left) = marks_max.checked_sub(marks + new) else {
+        return Err(Refusal::busy(format!(
+            "{marks} numbers are flagged or cleared, and {new} more would pass the budget of {marks_max} marks that \
+             memory_limit allows (4GiB if none is set, and a long reason counts twice); unflag some, add workers, or \
+             raise the limit"
+        )));
+    };
+    match demand.marking_token.map(|token| summary.marks_of(token) + waiting + new) {
+        Some(held) if !is_fair_share_of_marks(held, left) => Err(Refusal::busy(format!(
+            "this token would have set {held} of the budget of {marks_max} marks that memory_limit allows, and the last \
+             of them are kept for other tokens; unflag some, add workers, or raise the limit"
+        ))),
+        _ => Ok(()),
+    }
+}
+
 impl Ledger {
+    /// What each worker would hold for all that waits and one more write, which may be part of a first import.
+    fn bytes_with(&self, charge: Charge, first_import: Option<(&GraphSketch, GraphShape)>, summary: &Summary) -> u64 {
+        let bytes = self.waiting.bytes + charge.bytes;
+        let Some((sketch, shape)) = first_import else { return bytes };
+        let graph_bytes = first_import_bytes_each(&self.waiting_graph.union(sketch), shape, summary);
+        bytes.min(graph_bytes + self.waiting.bytes_beside_sketch + charge.bytes_beside_sketch)
+    }
+
     fn charge(&self, demand: Demand, sketch: Option<&GraphSketch>, summary: &Summary) -> Charge {
-        let (workers, marks) = (summary.workers.len() as u64, demand.marks);
+        let (workers, marks) = (summary.workers.len() as u64, demand.weighed_marks);
+        let demand = demand.with_programs_of(summary);
         let Some(sketch) = sketch else {
             return Charge {
                 bytes: demand.bytes_each(workers),
@@ -329,18 +376,18 @@ mod tests {
     }
 
     async fn write(room: &MemoryAdmission, record: &Record, summary: &Summary, log: &dyn Log) -> Result<(), Refusal> {
-        write_as(false, room, record, summary, log).await
+        write_as(None, room, record, summary, log).await
     }
 
     async fn write_as(
-        is_placed: bool,
+        shape: Option<GraphShape>,
         room: &MemoryAdmission,
         record: &Record,
         summary: &Summary,
         log: &dyn Log,
     ) -> Result<(), Refusal> {
         let sketch = GraphSketch::of_record(record, KEY);
-        let reservation = room.reserve(Demand::of(record, 0), sketch, is_placed, summary, log, KEY).await?;
+        let reservation = room.reserve(Demand::of(record, 0), sketch, shape, summary, log, KEY).await?;
         let position = log.append(record.encode()).await?;
         reservation.into_iter().for_each(|reservation| reservation.logged_at(position));
         Ok(())
@@ -410,7 +457,7 @@ mod tests {
 
     /// The full size is 400M subscribers and 2.4 billion pairs of them, on 56 workers of 4 GiB.
     #[tokio::test]
-    async fn a_first_import_is_charged_for_its_graph_and_only_large_workers_count_on_its_being_placed() {
+    async fn a_first_import_is_charged_for_its_graph_and_is_taken_to_divide_only_on_an_operators_word() {
         // Every chunk has the whole graph's sketch, and a thousandth of its calls.
         let sketch_of = |vertices: u64, pairs: u64| {
             let rank = |count: u64, register: u64| {
@@ -420,22 +467,28 @@ mod tests {
             let ranks = [vertices, pairs].into_iter().flat_map(|count| (0..4096).map(move |it| rank(count, it)));
             Vec::from_iter(ranks.chain(8_000_000_u64.to_le_bytes()).chain([0; 128 * size_of::<u64>()]))
         };
-        let chunks_taken = async |scale: u64, pairs: u64, is_placed: bool| {
+        let chunks_taken = async |scale: u64, pairs: u64, shape| {
             let (log, rooms) = (MemoryCluster::default().host().updates, <[MemoryAdmission; 2]>::default());
             let mut summary = summary(56, 25, 0);
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(4096 / scale));
             let Record::Bulk(chunk) = chunk(0, 1 << 20, None) else { unreachable!() };
             let record = Record::Bulk(BulkChunk { sketch: sketch_of(400_000_000 / scale, pairs / scale), ..chunk });
             let mut taken = 0;
-            while taken < 1_000 && write_as(is_placed, &rooms[taken % 2], &record, &summary, &*log).await.is_ok() {
+            while taken < 1_000 && write_as(shape, &rooms[taken % 2], &record, &summary, &*log).await.is_ok() {
                 taken += 1;
             }
             taken
         };
-        assert_eq!(chunks_taken(1, 2_400_000_000, true).await, 1_000);
-        assert!(chunks_taken(1, 5_000_000_000, true).await < 400, "it would not fit");
-        assert!(chunks_taken(1, 2_400_000_000, false).await < 400, "it would not be placed");
-        assert!(chunks_taken(4, 2_400_000_000, true).await < 100, "it would not fit by hash");
+        let [communities, unknown] = [GraphShape::Communities, GraphShape::Unknown].map(Some);
+        assert_eq!(chunks_taken(1, 2_400_000_000, communities).await, 1_000);
+        assert!(chunks_taken(1, 5_000_000_000, communities).await < 400, "it would not fit");
+        assert!(chunks_taken(1, 2_400_000_000, None).await < 400, "it would not be placed");
+        for scale in [1, 2, 4] {
+            assert!(
+                chunks_taken(scale, 2_400_000_000, unknown).await < 400 / scale as usize,
+                "it would not fit by hash"
+            );
+        }
     }
 
     #[tokio::test]
@@ -452,7 +505,10 @@ mod tests {
                 let Record::Bulk(chunk) = chunk(0, 16 * LEAVES, None) else { unreachable!() };
                 let record =
                     Record::Bulk(BulkChunk { sketch: GraphSketch::of_edges(calls, KEY).into_bytes(), ..chunk });
-                if write_as(true, &rooms[taken as usize % 2], &record, &summary, &*log).await.is_err() {
+                if write_as(Some(GraphShape::Unknown), &rooms[taken as usize % 2], &record, &summary, &*log)
+                    .await
+                    .is_err()
+                {
                     return taken;
                 }
             }
@@ -477,7 +533,7 @@ mod tests {
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = limit_mebibytes);
             summary.workers[1].share.mirrors = mirrors;
             let mut contacts = mirrors;
-            while let Ok(reservation) = room.reserve(demand, None, false, &summary, &*log, KEY).await {
+            while let Ok(reservation) = room.reserve(demand, None, None, &summary, &*log, KEY).await {
                 let position = log.append(record.encode()).await.unwrap();
                 reservation.into_iter().for_each(|reservation| reservation.logged_at(position));
                 contacts += ROWS;
@@ -509,7 +565,10 @@ mod tests {
             summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(1 << 20));
             for (record, room) in records.iter().zip(rooms[..gateways].iter().cycle()) {
                 let (demand, sketch) = (Demand::of(record, 0).with_ends(&ends), GraphSketch::of_record(record, KEY));
-                let Ok(reservation) = room.reserve(demand, sketch, is_placed, &summary, &*log, KEY).await else {
+                let Ok(reservation) = room
+                    .reserve(demand, sketch, is_placed.then_some(GraphShape::Communities), &summary, &*log, KEY)
+                    .await
+                else {
                     break;
                 };
                 reservation.unwrap().logged_at(log.append(record.encode()).await.unwrap());
@@ -528,10 +587,10 @@ mod tests {
             for (workers, resident_mebibytes) in (1..=8).flat_map(|workers| (90..=102).map(move |it| (workers, it))) {
                 let (room, mut summary) = (MemoryAdmission::default(), summary(workers, resident_mebibytes, 0));
                 summary.workers.iter_mut().for_each(|worker| worker.limit_mebibytes = Some(128));
-                let first = room.reserve(demand, None, false, &summary, &*log, KEY).await;
+                let first = room.reserve(demand, None, None, &summary, &*log, KEY).await;
                 assert!(first.is_ok(), "{demand:?} on {workers} workers with {resident_mebibytes} MiB");
                 if (workers, resident_mebibytes) == (1, 102) {
-                    assert!(room.reserve(demand, None, false, &summary, &*log, KEY).await.is_err());
+                    assert!(room.reserve(demand, None, None, &summary, &*log, KEY).await.is_err());
                 }
             }
         }
@@ -559,7 +618,7 @@ mod tests {
             let record = Record::Batch(Batch::numbered(Source::new("a").unwrap(), 0, calls));
             let demand = Demand::of(&record, 0).with_window(Some(700), &full);
             let log = MemoryCluster::default().host().updates;
-            MemoryAdmission::default().reserve(demand, None, false, &full, &*log, KEY).await.is_ok()
+            MemoryAdmission::default().reserve(demand, None, None, &full, &*log, KEY).await.is_ok()
         };
         assert!(is_taken(850, [71, 71]).await && !is_taken(850, [70, 9000]).await);
         assert!(is_taken(950, [800, 800]).await && !is_taken(950, [799, 9000]).await);

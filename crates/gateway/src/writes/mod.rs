@@ -5,18 +5,21 @@
 //! An [order](Writes::admit_order) is spared the backlog, and pays more of the allowance.
 
 mod admission;
+mod bookings;
 mod census;
+mod closed_ids;
 mod dating;
 mod declared;
 mod grants;
 mod handovers;
 pub mod indexes;
 mod late_calls;
+mod log_tail;
+mod logged_gaps;
 mod memory_admission;
-#[cfg(test)]
-mod open_bug;
 mod reserved;
 mod unlogged;
+mod unsent_nodes;
 
 use std::convert::Infallible;
 use std::num::NonZero;
@@ -36,13 +39,15 @@ use tidewater_model::{
 };
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::graph_sketch::GraphSketch;
-use tidewater_protocol::memory::{Demand, EndCounts, are_ids_over_share};
+use tidewater_protocol::memory::{Demand, EndCounts, GraphShape, are_ids_over_share};
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::Intent;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::admission::Admission;
 pub use self::admission::Kind;
+use self::closed_ids::ClosedIds;
+pub use self::closed_ids::await_closing;
 pub use self::dating::{BatchDates, dating, ensure_timely, stream_counts};
 use self::declared::Declarations;
 pub use self::grants::LEADER_LIMIT;
@@ -53,6 +58,8 @@ use self::memory_admission::{MemoryAdmission, Reservation};
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
 pub use self::unlogged::UnloggedChunks;
+pub use self::unsent_nodes::UnsentNodes;
+use crate::GatewayConfig;
 use crate::cluster::{Cluster, START_WAIT};
 use crate::http::offload;
 use crate::limits::{Allowance, CHUNK_CHECKS_MAX, ORDER_BYTES, RECORD_OVERHEAD_BYTES};
@@ -106,6 +113,10 @@ impl Write {
     pub fn demand(&self) -> Demand {
         self.demand
     }
+
+    pub fn intent(&self) -> &Intent {
+        &self.intent
+    }
 }
 
 /// A write that has met every budget, and has its room until it is logged or dropped.
@@ -119,6 +130,7 @@ pub struct Admitted<'a> {
     horizon: Option<Position>,
     /// Its ids, if a feed may take their sources first.
     yielding: Option<Intent>,
+    skipped: u64,
 }
 
 impl Admitted<'_> {
@@ -127,6 +139,11 @@ impl Admitted<'_> {
         let Some(piece) = piece else { return self };
         let record = Attributed::decode(&self.record).expect("this gateway has encoded it");
         Self { record: piece.encode_after(record), ..self }
+    }
+
+    /// How many of its updates are known to have no effect, because their ids are closed or used.
+    pub fn skipped(&self) -> u64 {
+        self.skipped
     }
 
     /// What will be logged.
@@ -142,7 +159,7 @@ impl Admitted<'_> {
 
     /// Logs it. It is durable when this returns, and neither a handover nor a feed has shut its writer out before it.
     pub async fn append(self) -> Result<Position, Refusal> {
-        let Self { writes, kind, record, updates, reservation, horizon, yielding } = self;
+        let Self { writes, kind, record, updates, reservation, horizon, yielding, .. } = self;
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
         let position = writes.cluster.writer(START_WAIT).await?.append(record).await?;
         if let Some(reservation) = reservation {
@@ -173,6 +190,7 @@ pub struct Writes {
     chunk_checks: Semaphore,
     admission: Mutex<Admission>,
     grants: SourceGrants,
+    closed_ids: ClosedIds,
     declarations: Declarations,
     room: MemoryAdmission,
     late_calls: LateCalls,
@@ -181,15 +199,11 @@ pub struct Writes {
     /// Whether the store has refused the last chunk's marker.
     is_marker_refused: AtomicBool,
     imports_in_store_only: bool,
+    import_shape: GraphShape,
 }
 
 impl Writes {
-    pub fn new(
-        cluster: Arc<Cluster>,
-        timeline: Arc<Timeline>,
-        metrics: Arc<Metrics>,
-        imports_in_store_only: bool,
-    ) -> Self {
+    pub fn new(cluster: Arc<Cluster>, timeline: Arc<Timeline>, metrics: Arc<Metrics>, config: &GatewayConfig) -> Self {
         Self {
             cluster,
             timeline,
@@ -198,12 +212,14 @@ impl Writes {
             chunk_checks: Semaphore::new(CHUNK_CHECKS_MAX),
             admission: Mutex::default(),
             grants: SourceGrants::default(),
+            closed_ids: ClosedIds::default(),
             declarations: Declarations::default(),
             room: MemoryAdmission::default(),
             late_calls: LateCalls::default(),
             taken_unheard: AtomicU64::new(0),
             is_marker_refused: AtomicBool::new(false),
-            imports_in_store_only,
+            imports_in_store_only: config.imports_in_store_only,
+            import_shape: if config.imports_have_communities { GraphShape::Communities } else { GraphShape::Unknown },
         }
     }
 
@@ -253,9 +269,11 @@ impl Writes {
             self.grants.confirm(caller, &intent, reader, position, budgets).await?;
         }
         spend_allowance(caller, &record)?;
+        let skipped =
+            if demand.updates > 0 { self.closed_ids.count_skipped(&self.cluster, caller, &intent).await } else { 0 };
         let yielding = intent.may_meet_a_feed().then_some(intent);
         let record = if yielding.is_some() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
-        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, yielding })
+        Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, yielding, skipped })
     }
 
     /// Has the store keep an admitted chunk, and logs all of any copy but the last piece, which is returned.
@@ -314,6 +332,7 @@ impl Writes {
             reservation,
             horizon: None,
             yielding: None,
+            skipped: 0,
         })
     }
 
@@ -356,6 +375,7 @@ impl Writes {
             reservation: None,
             horizon: None,
             yielding: None,
+            skipped: 0,
         }
         .append()
         .await
@@ -410,6 +430,7 @@ impl Writes {
     pub fn forget_applied(&self) {
         if let Some((summary, _)) = self.cluster.memory() {
             self.room.forget_until(summary.stamp.cutoff);
+            self.grants.forget_until(summary.stamp.cutoff);
         }
     }
 
@@ -451,7 +472,9 @@ impl Writes {
         let outcome = if !is_at_work && demand.inserts + demand.marks > 0 && self.cluster.is_out_of_memory() {
             Err(Refusal::busy("no replica is in step, and one has run out of memory (memory_limit); add workers"))
         } else {
-            self.room.reserve(demand, sketch, is_placed, &summary, self.cluster.update_log().await?, sketch_key).await
+            self.room.connect(self.cluster.reader(START_WAIT).await?.control());
+            let shape = is_placed.then_some(self.import_shape);
+            self.room.reserve(demand, sketch, shape, &summary, self.cluster.update_log().await?, sketch_key).await
         };
         let is_refused = outcome.as_ref().is_err_and(|refusal| refusal.status == StatusCode::TOO_MANY_REQUESTS);
         if is_refused && (summary.is_memory_full || (is_limited && demand.inserts > 0 && !is_at_work)) {

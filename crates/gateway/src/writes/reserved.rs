@@ -7,12 +7,10 @@ use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
 use tidewater_model::hash::Digest;
-use tidewater_model::{Record, Source, SourceChange, reserved_ids};
+use tidewater_model::{RESERVED_PREFIX, Record, Source, SourceChange, reserved_ids};
 
 use crate::cluster::Cluster;
 use crate::refusal::Refusal;
-
-pub(super) const RESERVED_PREFIX: &str = "reserved:";
 
 /// The source under which ids are reserved for the token of this name.
 ///

@@ -1,15 +1,22 @@
 //! What the graph of a first import will take, as far as its sketch tells.
 //!
-//! No sketch tells how well a graph will divide, and that can triple its size. Small workers allow for the worst, and
-//! lose little if their import then comes in pieces. For large ones the pieces would take hours, so they are trusted to
-//! have been sized for a call graph. Whatever the sketch shows beyond a call graph's proportions is charged in full.
+//! No sketch tells how well a graph will divide, and that can triple its size. So the worst is allowed for, and an import
+//! that then finds no room comes in pieces. For large workers those take hours, so an operator may vouch for a call graph.
+//! Whatever the sketch shows beyond a call graph's proportions is charged in full even then.
 
-use super::VERTEX_BYTES;
+use super::{VERTEX_BYTES, extra_slot_bytes};
 use crate::graph_sketch::GraphSketch;
 use crate::limits::memory_first_import::PAIR_BYTES_MAX;
+use crate::results::Summary;
 
-/// Workers are large if their limit is at least this.
-const LARGE_LIMIT_BYTES: u64 = 2 << 30;
+/// What may be assumed of a first import's graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GraphShape {
+    /// Nothing.
+    Unknown,
+    /// That it has communities, and divides as a call graph does.
+    Communities,
+}
 
 /// A placed call graph is charged for so many mirrors for every hundred vertices. The full size on 56 workers has 186,
 /// and yet these prices come to what it takes.
@@ -30,12 +37,13 @@ const HEAVY_EDGE_BYTES: u64 = 112;
 /// and it takes so many calls to make one: eight on each of two days.
 const CALLS_PER_HEAVY_EDGE: u64 = 16;
 
-/// What each of so many workers with this limit would hold, once an empty cluster had placed and loaded these edges.
-pub fn first_import_bytes_each(sketch: &GraphSketch, workers: u64, limit_bytes: u64) -> u64 {
+/// What each of the workers of `summary` would hold, once an empty cluster had placed and loaded these edges.
+pub fn first_import_bytes_each(sketch: &GraphSketch, shape: GraphShape, summary: &Summary) -> u64 {
+    let workers = summary.workers.len() as u64;
     let (vertices, pairs) = (sketch.vertices(), sketch.pairs());
     let mut mirrors = (2 * pairs).min(vertices * workers.saturating_sub(1));
     let mut usual_pairs = 0;
-    if limit_bytes >= LARGE_LIMIT_BYTES {
+    if shape == GraphShape::Communities {
         mirrors = mirrors.min(vertices * USUAL_MIRRORS_PERCENT / 100);
         usual_pairs = pairs.min(vertices * USUAL_PAIRS_PER_VERTEX);
     }
@@ -45,9 +53,11 @@ pub fn first_import_bytes_each(sketch: &GraphSketch, workers: u64, limit_bytes: 
         + heavy_edges.min(2 * pairs) * HEAVY_EDGE_BYTES;
     let settled = vertices * SETTLED_VERTEX_BYTES + mirrors * MIRROR_BYTES + pair_bytes;
     // No number of workers divides a hub, so its owner has a mirror for each neighbour beyond an even share.
-    let hub_bytes = sketch.hub_degree().saturating_sub(pairs / workers.max(1)) * MIRROR_BYTES;
+    let hub_bytes =
+        sketch.hub_degree().saturating_sub(pairs / workers.max(1)) * (MIRROR_BYTES + extra_slot_bytes(summary));
+    let program_bytes = (vertices + mirrors) * extra_slot_bytes(summary);
     // With few edges for its vertices, a graph's full run takes more than the share that is left for it.
-    settled.max(vertices * VERTEX_BYTES + pair_bytes / 2).div_ceil(workers.max(1)) + hub_bytes
+    (settled.max(vertices * VERTEX_BYTES + pair_bytes / 2) + program_bytes).div_ceil(workers.max(1)) + hub_bytes
 }
 
 #[cfg(test)]
@@ -67,7 +77,7 @@ mod tests {
                     Edge { src, dst, weight, time: 0 }
                 })
             });
-            first_import_bytes_each(&GraphSketch::of_edges(edges, 1), 1, 128 << 20)
+            first_import_bytes_each(&GraphSketch::of_edges(edges, 1), GraphShape::Unknown, &Summary::default())
         };
         let light = bytes(&[(0, false)]);
         let heavy = 19_900 * HEAVY_EDGE_BYTES;

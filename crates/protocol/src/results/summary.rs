@@ -23,6 +23,10 @@ pub struct WorkerReport {
     pub marks: u64,
     /// How long it has worked in this epoch, not counting waits for others, in milliseconds.
     pub busy_milliseconds: u64,
+    /// The tokens that have set most of its marks: [the hash](tidewater_model::MarkNote::token_hash) of each, and its count.
+    pub most_marks: [(u64, u64); 4],
+    /// What its programs keep for each vertex or mirror.
+    pub program_slot_bytes: u64,
 }
 
 /// The time from which the window is counted.
@@ -116,6 +120,17 @@ impl Summary {
     /// How many numbers are flagged or cleared.
     pub fn marks(&self) -> u64 {
         self.workers.iter().map(|worker| worker.marks).sum()
+    }
+
+    /// How many of those the token with this hash has set, as far as it is among those that have set most.
+    pub fn marks_of(&self, token: u64) -> u64 {
+        let counts = self.workers.iter().flat_map(|worker| worker.most_marks);
+        counts.filter(|(hash, _)| *hash == token).map(|(_, count)| count).sum()
+    }
+
+    /// What the programs keep for each vertex or mirror.
+    pub fn program_slot_bytes(&self) -> u64 {
+        self.workers.first().map_or(0, |worker| worker.program_slot_bytes)
     }
 
     /// The lowest memory limit, if any worker has one.

@@ -7,11 +7,14 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Record, Source};
+use tidewater_model::{FINGERPRINT_HASH_BITS, Record, Source};
+
+use super::seen::Seen;
+use super::verdict::Closing;
 
 const MARKS: [&str; 4] = [":read", ":last", ":void", ":lost"];
 /// Only gateways keep other writers off these, since a stored log may have records that use such names.
-const ADMITTED_MARKS: [&str; 5] = [":term", ":skip", ":fed", ":from", ":redo"];
+const ADMITTED_MARKS: [&str; 6] = [":term", ":skip", ":fed", ":from", ":redo", ":used"];
 /// A feed closes the first before it looks for used ids, and the second when it has found none.
 const SIGNS: [&str; 2] = [":0:lost", ":0:read"];
 
@@ -65,4 +68,23 @@ pub(super) fn signs_barring(source: &Source) -> impl Iterator<Item = Source> {
     let topic = unmarked.and_then(|it| it.rsplit_once(':')).map(|it| it.0).filter(|it| it.starts_with("kafka:"));
     let signs = topic.into_iter().flat_map(|topic| SIGNS.map(|sign| Source::new(format!("{topic}{sign}"))));
     signs_of_a_feed(source).chain(signs.flatten())
+}
+
+/// The `kafka:NAME` of the topic, if this is the source of a partition's calls.
+pub(super) fn topic_of_partition(source: &Source) -> Option<&str> {
+    let (topic, partition) = source.as_str().rsplit_once(':')?;
+    (topic.starts_with("kafka:") && partition.parse::<u32>().is_ok()).then_some(topic)
+}
+
+/// The id that a closing must stay below, if the source is a partition of a topic that a feed has begun to read.
+///
+/// A feed closes only what its marks say that it has passed, and a whole range only where they say that it has given the
+/// dead letters up. Any other closing would have it drop calls, whoever sends that.
+pub(super) fn closable_below<'a>(source: &Source, closing: Closing, seen_of: impl Fn(&str) -> &'a Seen) -> Option<u64> {
+    topic_of_partition(source).filter(|topic| seen_of(topic).lowest_open() != Some(0))?;
+    let mark = |suffix: &str| seen_of(&format!("{source}{suffix}")).highest().map(|it| it.saturating_add(1));
+    let after_last_record = mark(":last").map(|fingerprint| (fingerprint >> FINGERPRINT_HASH_BITS) + 1);
+    let passed = after_last_record.max(mark(":void")).max(mark(":read"));
+    let marked = if closing.is_from_zero { passed.min(mark(":lost")) } else { passed };
+    Some(marked.unwrap_or(0).max(seen_of(source.as_str()).lowest_open()?))
 }

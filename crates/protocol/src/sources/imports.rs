@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Import, KnownFile, Position, RowClaim, Source, Time};
+use tidewater_model::{Import, IndexRun, KnownFile, Position, RowClaim, Source, Time};
 
 use crate::limits::sources_imports::OPEN_MAX;
 
@@ -111,8 +111,29 @@ impl Imports {
         self.files.get(source)?.claim.as_ref()
     }
 
+    /// The runs that have been [forgotten](Self::expire_indexes) are given as empty ones.
     pub(super) fn file(&self, source: &Source) -> Option<Arc<KnownFile>> {
-        self.files.get(source).cloned()
+        let mut file = Arc::clone(self.files.get(source)?);
+        if file.index.is_some()
+            && file.runs().is_empty()
+            && let Some(claim) = &mut Arc::make_mut(&mut file).claim
+        {
+            claim.runs =
+                vec![IndexRun::default(); claim.rows.div_ceil(IndexRun::ROWS).min(RowClaim::RUNS_MAX as u64) as usize];
+        }
+        Some(file)
+    }
+
+    pub(super) fn files_changed_at(&self) -> Position {
+        self.files_changed_at
+    }
+
+    pub(super) fn expire_indexes(&mut self, expired: Time) {
+        for file in self.files.values_mut() {
+            if file.index.is_some_and(|index| index.latest <= expired) && !file.runs().is_empty() {
+                Arc::make_mut(file).claim.iter_mut().for_each(|claim| claim.runs = Vec::new());
+            }
+        }
     }
 }
 

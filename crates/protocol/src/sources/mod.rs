@@ -3,6 +3,7 @@
 //! This is a pure function of the log, and part of every checkpoint. It refuses nothing that may have been
 //! acknowledged. Gateways do the refusing, from the [`SourceFigures`] of each superstep and from [`Verdict`]s.
 
+mod closed;
 mod feeds;
 mod imports;
 mod losses;
@@ -11,6 +12,8 @@ mod owner_history;
 mod sealed;
 mod seen;
 mod skipped_marks;
+mod spent;
+mod streamed;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -20,16 +23,26 @@ use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{BATCH_UPDATES_MAX, KnownFile, Position, ReadAgain, Record, Source, SourceChange, reserved_ids};
+use tidewater_model::{
+    BATCH_UPDATES_MAX, KnownFile, Position, ReadAgain, Record, Source, SourceChange, Time, reserved_ids,
+};
 
-use self::feeds::{AnnouncedFeeds, partition_of_read_mark, signs_of_a_feed, topic_of_sign};
+use self::closed::{ClosedIds, count_ids};
+use self::feeds::{
+    AnnouncedFeeds, closable_below, partition_of_read_mark, signs_barring, signs_of_a_feed, topic_of_sign,
+};
 pub use self::imports::{Imports, OpenImport};
 pub use self::losses::Losses;
 use self::name::Name;
 use self::owner_history::OwnerHistory;
 use self::seen::Seen;
 pub use self::skipped_marks::SkippedMarks;
-pub use self::verdict::{Intent, Verdict};
+use self::spent::{SpentSources, token_prefix};
+use self::streamed::StreamedTimes;
+pub use self::verdict::{Intent, Repeats, Verdict};
+
+/// A reservation looks at no more of its token's reserved sources than this, since a writer can make any number of them.
+const PREDECESSORS_MAX: usize = 256;
 
 /// What writers may make the leader remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +86,8 @@ pub struct SourceFigures {
     pub over_budget: Vec<Source>,
     /// The tokens that have passed theirs. `None` stands for all writers without one.
     pub tokens_over_budget: Vec<Option<Arc<str>>>,
+    /// The position at which unused ids were last closed, those of feeds apart. It is 0 if none ever was.
+    pub last_closing: Position,
 }
 
 /// One source.
@@ -98,6 +113,19 @@ pub struct SourceReport {
     pub lost_rows: Option<Range<u64>>,
     /// What the feed of this partition has yet to read again.
     pub read_again: Option<ReadAgain>,
+    /// How many rows of its file have come. Unlike its ids, no closing raises this.
+    pub rows_sent: u64,
+    /// How many runs of that file's index the leader keeps, which is none once it has left the window.
+    pub runs_kept: usize,
+}
+
+/// Where the calls of files and those of other writers could be the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overlap {
+    /// The position at which what is known of files last changed.
+    pub files_changed_at: Position,
+    /// Every call that came from no file is dated within one of these spans, which are in order.
+    pub streamed: Vec<[Time; 2]>,
 }
 
 /// A page of the list of sources, which is in the order of their names.
@@ -131,6 +159,22 @@ pub struct Sources {
     /// A checkpoint has these at its end, where an earlier build's has nothing.
     #[serde(skip)]
     losses: Losses,
+    #[serde(skip)]
+    appendix: Appendix,
+}
+
+/// What a checkpoint has of the sources after their [`Losses`]. One of an earlier build lacks it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Appendix {
+    closed: ClosedIds,
+    streamed: StreamedTimes,
+    spent: SpentSources,
+}
+
+impl Appendix {
+    fn new_entry(&mut self, source: &Source) -> Entry {
+        Entry { seen: Seen::up_to(self.spent.remove(source)), ..Entry::default() }
+    }
 }
 
 /// What one token has.
@@ -154,10 +198,11 @@ impl Sources {
     }
 
     /// Every run of ids that has been applied or closed, with its source.
-    pub fn seen(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>)> {
-        self.entries.iter().flat_map(|(source, entry)| {
-            entry.seen.runs_down_from(u64::MAX).map(move |(first, last)| (source.get(), first..=last))
-        })
+    pub fn seen(&self) -> impl Iterator<Item = (Source, RangeInclusive<u64>)> {
+        let listed = self.entries.iter().flat_map(|(source, entry)| {
+            entry.seen.runs_down_from(u64::MAX).map(move |(first, last)| (source.get().clone(), first..=last))
+        });
+        listed.chain(self.appendix.spent.iter().map(|(source, highest)| (source, 0..=highest)))
     }
 
     /// The handovers that still decide whose records count: the source, the position, the token, and whether the earlier
@@ -208,20 +253,21 @@ impl Sources {
         match change {
             SourceChange::Close { source, below } => {
                 self.revoke_claim(position, &source, below);
-                self.edit(&source, |entry| below.checked_sub(1).map(|last| entry.seen.insert(0..=last)));
+                self.close(position, &source, below.checked_sub(1).map(|last| 0..=last));
                 self.feeds.note_closing(&source);
             }
-            SourceChange::CloseRuns { source, runs } => self.edit(&source, |Entry { seen, .. }| {
-                runs.into_iter().filter(|run| !run.is_empty()).for_each(|run| _ = seen.insert(run));
-            }),
-            SourceChange::Reserve { source, count } => self.edit(&source, |Entry { seen, .. }| {
-                let ids = reserved_ids(position, count);
-                let above_highest = seen.highest().map_or(0, |highest| highest.saturating_add(1));
-                if above_highest < ids.start {
-                    seen.insert(above_highest..=ids.start - 1);
-                }
-                seen.insert(ids.end..=ids.end);
-            }),
+            SourceChange::CloseRuns { source, runs } => self.close(position, &source, runs),
+            SourceChange::Reserve { source, count } => {
+                self.edit(&source, |Entry { seen, .. }| {
+                    let ids = reserved_ids(position, count);
+                    let above_highest = seen.highest().map_or(0, |highest| highest.saturating_add(1));
+                    if above_highest < ids.start {
+                        seen.insert(above_highest..=ids.start - 1);
+                    }
+                    seen.insert(ids.end..=ids.end);
+                });
+                self.put_away_predecessors(&source);
+            }
             SourceChange::Claim { token, sources, sources_max } => {
                 if let Some(Verdict::Unclaimed(_)) = self.judge_ownership(token.as_deref(), &sources, sources_max) {
                     sources.iter().for_each(|source| self.give(source, token.as_deref()));
@@ -251,6 +297,57 @@ impl Sources {
                 self.imports.note_files(position, based_on, files);
             }
         }
+    }
+
+    fn close(&mut self, position: Position, source: &Source, runs: impl IntoIterator<Item = RangeInclusive<u64>>) {
+        self.give(source, None);
+        // A feed closes ids with every batch, and no other writer may use them.
+        let is_fed = signs_barring(source).any(|sign| self.entries.contains_key(&sign));
+        for run in runs.into_iter().filter(|run| !run.is_empty()) {
+            let seen = self.edit(source, |entry| entry.seen.insert(run.clone()));
+            if !is_fed {
+                self.appendix.closed.note(position, source, &run, &seen);
+            }
+        }
+    }
+
+    /// Frees a token's other reserved sources, if it has used all that it reserved there.
+    fn put_away_predecessors(&mut self, source: &Source) {
+        let Some(prefix) = token_prefix(source) else { return };
+        let names = self.entries.range::<Source, _>(&prefix..).map(|(name, _)| name.get());
+        let others = names.take_while(|name| name.as_str().starts_with(prefix.as_str())).filter(|name| *name != source);
+        for other in Vec::from_iter(others.take(PREDECESSORS_MAX).cloned()) {
+            let Entry { owner, seen, .. } = &self.entries[&other];
+            if seen.gaps() == 0
+                && self.owner_history.last_handover(&other).is_none()
+                && self.imports.file(&other).is_none()
+                && self.appendix.closed.of(&other).is_none()
+                && seen.highest().is_some_and(|highest| {
+                    highest >= reserved_ids(1, 0).start && self.appendix.spent.insert(&other, highest)
+                })
+            {
+                if let Some(holdings) = owner.as_ref().and_then(|owner| self.by_token.get_mut(owner)) {
+                    holdings.sources = holdings.sources.saturating_sub(1);
+                }
+                self.entries.remove(&other);
+            }
+        }
+    }
+
+    /// Takes note of calls from no file, which are dated from `first` to `last`.
+    #[inline]
+    pub fn note_streamed(&mut self, first: Time, last: Time) {
+        self.appendix.streamed.add(first, last);
+    }
+
+    /// What importers and feeds need, so that neither brings a call of the other's.
+    pub fn overlap(&self) -> Overlap {
+        Overlap { files_changed_at: self.imports.files_changed_at(), streamed: self.appendix.streamed.spans().into() }
+    }
+
+    /// Forgets the index of each file that has no call after this time, which has left the window.
+    pub fn expire_indexes(&mut self, expired: Time) {
+        self.imports.expire_indexes(expired);
     }
 
     /// Whether a source has been handed to another token after this position.
@@ -285,9 +382,14 @@ impl Sources {
         &self.losses
     }
 
-    /// Takes that in again.
-    pub fn restore_losses(&mut self, losses: Losses) {
-        self.losses = losses;
+    /// What it must store after those.
+    pub fn appendix(&self) -> &Appendix {
+        &self.appendix
+    }
+
+    /// Takes both in again.
+    pub fn restore(&mut self, losses: Losses, appendix: Appendix) {
+        (self.losses, self.appendix) = (losses, appendix);
     }
 
     fn seen_of(&self, source: Option<Source>) -> &Seen {
@@ -301,7 +403,19 @@ impl Sources {
 
     /// What [`admit`](Self::admit) would return, without taking note of anything.
     pub fn repeats_among(&self, source: &Source, seqs: &RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
-        self.entries.get(source).map_or_else(Vec::new, |entry| entry.seen.among(seqs))
+        match self.entries.get(source) {
+            Some(entry) => entry.seen.among(seqs),
+            None => Seen::up_to(self.appendix.spent.highest(source)).among(seqs),
+        }
+    }
+
+    /// How many of a write's ids would not be new.
+    pub fn repeats_in(&self, intent: &Intent) -> Repeats {
+        let runs = intent.runs().iter().flat_map(|(source, runs)| runs.iter().map(move |run| (source, run)));
+        Repeats {
+            count: runs.map(|(source, run)| count_ids(&self.repeats_among(source, run))).fold(0, u64::saturating_add),
+            closed_through: intent.runs().keys().map(|it| self.appendix.closed.of(it).map(|it| it.through)).collect(),
+        }
     }
 
     /// The totals that the status shows, measured against these budgets.
@@ -318,6 +432,7 @@ impl Sources {
             handovers: self.handovers,
             over_budget: over_budget.cloned().collect(),
             tokens_over_budget: tokens_over_budget.collect(),
+            last_closing: self.appendix.closed.changed_at(),
         }
     }
 
@@ -335,6 +450,7 @@ impl Sources {
             let Entry { owner, seen, repeats } = entry.clone();
             let (lowest_open, highest) = (seen.lowest_open(), seen.highest());
             let file = self.imports.file(source);
+            let unused = self.appendix.closed.of(source).map_or(0, |unused| unused.count);
             SourceReport {
                 source: source.clone(),
                 owner,
@@ -346,6 +462,8 @@ impl Sources {
                 file,
                 lost_rows: self.losses.rows(source, || self.seen_of(KnownFile::source_of_lost_rows(source))),
                 read_again: self.losses.reading(source, || self.seen_of(ReadAgain::mark_of(source))),
+                rows_sent: lowest_open.unwrap_or(u64::MAX).saturating_sub(unused),
+                runs_kept: self.imports.claim(source).map_or(0, |claim| claim.runs.len()),
             }
         });
         reports.take(*limit).collect()
@@ -360,6 +478,12 @@ impl Sources {
         let ownership = self.judge_ownership(intent.token(), intent.runs().keys(), sources_max);
         if let Some(refusal @ (Verdict::Foreign(_) | Verdict::TooManySources { .. })) = ownership {
             return refusal;
+        }
+        if let Some((source, closing)) = intent.closing()
+            && let Some(below) = closable_below(source, closing, |name| self.seen_of(Source::new(name).ok()))
+            && closing.last >= below
+        {
+            return Verdict::Unread { source: source.clone(), below };
         }
         let token_gaps = self.held_by(intent.token()).gaps;
         let too_many_gaps = intent.runs().iter().find_map(|(source, runs)| {
@@ -437,7 +561,7 @@ impl Sources {
 
     /// Creates the source if need be. Without a token, it keeps any owner that it has.
     fn give(&mut self, source: &Source, token: Option<&str>) {
-        let entry = self.entries.entry(Name::new(source.clone())).or_default();
+        let entry = self.entries.entry(Name::new(source.clone())).or_insert_with(|| self.appendix.new_entry(source));
         let Some(token) = token else { return };
         let (holdings, gaps) = (self.by_token.entry(token.into()), entry.seen.gaps());
         let previous = entry.owner.replace(Arc::clone(holdings.key()));
@@ -455,7 +579,7 @@ impl Sources {
     fn edit<T>(&mut self, source: &Source, change: impl FnOnce(&mut Entry) -> T) -> T {
         let entry = match self.entries.get_mut(source) {
             Some(entry) => entry,
-            None => self.entries.entry(Name::new(source.clone())).or_default(),
+            None => self.entries.entry(Name::new(source.clone())).or_insert_with(|| self.appendix.new_entry(source)),
         };
         let before = entry.seen.gaps();
         let outcome = change(entry);

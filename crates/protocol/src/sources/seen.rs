@@ -22,6 +22,11 @@ pub(super) enum Seen {
 }
 
 impl Seen {
+    /// Every number up to this one, if there is one.
+    pub(super) fn up_to(highest: Option<u64>) -> Self {
+        highest.map_or(Self::Nothing, |highest| Self::Run(CrossChecked::new(0), CrossChecked::new(highest)))
+    }
+
     /// Returns the numbers that are not new, in order.
     pub(super) fn insert(&mut self, seqs: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
         let (mut first, mut last, mut repeats) = (*seqs.start(), *seqs.end(), Vec::new());

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Source;
 
 use super::SourceBudgets;
-use super::feeds::signs_barring;
+use super::closed::count_ids;
+use super::feeds::{signs_barring, topic_of_partition};
 
 const RATIONED_SOURCES: u64 = 1_000;
 
@@ -19,6 +20,24 @@ pub struct Intent {
     runs: BTreeMap<Source, Vec<RangeInclusive<u64>>>,
     is_rationed: bool,
     keeps_off_feeds: bool,
+    closing: Option<Closing>,
+}
+
+/// Says that the ids of an intent's one source are to be closed, and not used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Closing {
+    pub last: u64,
+    /// Whether all below that are meant, and not just some runs.
+    pub is_from_zero: bool,
+}
+
+/// What the leader knows of the ids of an [`Intent`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Repeats {
+    /// How many have been used or closed.
+    pub count: u64,
+    /// For each source in order, an id above which none was closed unused, if any was.
+    pub closed_through: Vec<Option<u64>>,
 }
 
 /// What the leader says to an [`Intent`].
@@ -39,6 +58,8 @@ pub enum Verdict {
     TooManyGapsInAll { gaps: u64 },
     /// This one is a feed's, and the writer is no feed.
     Fed(Source),
+    /// This one is a feed's, which has accounted only for the ids below this, and the write would close others.
+    Unread { source: Source, below: u64 },
 }
 
 impl Intent {
@@ -49,13 +70,56 @@ impl Intent {
             by_source.entry(source).or_default().push(seqs);
         }
         let runs = by_source.into_iter().map(|(source, runs)| (source.clone(), merged(runs)));
-        Self { token: token.map(Into::into), runs: runs.collect(), is_rationed: false, keeps_off_feeds: false }
+        Self {
+            token: token.map(Into::into),
+            runs: runs.collect(),
+            is_rationed: false,
+            keeps_off_feeds: false,
+            closing: None,
+        }
     }
 
     /// Of something that only a source's owner may do, and that opens no gap.
     pub fn without_ids(token: Option<&str>, sources: impl IntoIterator<Item = Source>) -> Self {
         let runs = sources.into_iter().map(|source| (source, Vec::new()));
-        Self { token: token.map(Into::into), runs: runs.collect(), is_rationed: false, keeps_off_feeds: false }
+        Self {
+            token: token.map(Into::into),
+            runs: runs.collect(),
+            is_rationed: false,
+            keeps_off_feeds: false,
+            closing: None,
+        }
+    }
+
+    /// Of closing all ids below this one.
+    pub fn to_close_below(token: Option<&str>, source: &Source, below: u64) -> Self {
+        let closing = below.checked_sub(1).map(|last| Closing { last, is_from_zero: true });
+        Self { closing, ..Self::without_ids(token, [source.clone()]) }
+    }
+
+    /// Of closing these runs. They can open gaps as well as fill them, so they are held to the budget as updates are.
+    pub fn to_close_runs(token: Option<&str>, source: &Source, runs: &[RangeInclusive<u64>]) -> Self {
+        let closing = runs.iter().map(|run| *run.end()).max().map(|last| Closing { last, is_from_zero: false });
+        Self { closing, ..Self::new(token, runs.iter().map(|run| (source, run.clone()))) }
+    }
+
+    /// Whether it closes ids of a source that is named like a feed's partition.
+    pub fn closes_a_partition(&self) -> bool {
+        self.closing().is_some_and(|(source, _)| topic_of_partition(source).is_some())
+    }
+
+    pub(super) fn closing(&self) -> Option<(&Source, Closing)> {
+        self.runs.keys().next().zip(self.closing)
+    }
+
+    /// How many different ids it has.
+    pub fn id_count(&self) -> u64 {
+        count_ids(self.runs.values().flatten())
+    }
+
+    /// Each source, with its lowest id if it has any.
+    pub fn lowest_ids(&self) -> impl Iterator<Item = (&Source, Option<u64>)> {
+        self.runs.iter().map(|(source, runs)| (source, runs.first().map(|run| *run.start())))
     }
 
     /// Holds it to the least budgets, because the leader is short of memory for ids.

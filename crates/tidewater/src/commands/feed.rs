@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use tidewater_client::{Interest, Subscription};
-use tidewater_feed::{AlertFeed, CallFeed, Figures, Kafka, Mapping, Recovered};
+use tidewater_feed::{AlertFeed, CallFeed, EqualCalls, Figures, Kafka, Mapping, Recovered};
 use tidewater_storage::KafkaSpec;
 
 use crate::call_fields::CallFields;
@@ -43,6 +43,12 @@ pub struct Calls {
     /// Apply records even if the cluster has them from another --source of this topic, so that they count once for each
     #[arg(long)]
     count_again: bool,
+    /// Calls that an imported file has too are the same calls. Leave them out
+    #[arg(long, conflicts_with = "anyway")]
+    same_calls: bool,
+    /// Calls that an imported file has too are different calls. Count them again, and read no file's index
+    #[arg(long)]
+    anyway: bool,
     /// The topic holds dead letters that their own feed's mapping cannot read. Apply those that this one can, and exit
     #[arg(long, conflicts_with_all = ["dead_letters", "source", "give_up_after", "accept_holes_below", "count_again"])]
     recover: bool,
@@ -148,6 +154,8 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
         give_up_after,
         accept_holes_below,
         count_again,
+        same_calls,
+        anyway,
         recover,
         mut fields,
         call_fields,
@@ -161,8 +169,13 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
         tracing::warn!("waiting for the cluster: {error}");
     }
     let mapping = Mapping(fields.decoder()?);
+    let equal_calls = match (same_calls, anyway) {
+        (true, _) => EqualCalls::LeaveOut,
+        (_, true) => EqualCalls::CountAgain,
+        _ => EqualCalls::Stop,
+    };
     if recover {
-        return recover_letters(&ends, &mapping).await;
+        return recover_letters(&ends, &mapping, equal_calls).await;
     }
     let feed = CallFeed {
         kafka: ends.kafka(),
@@ -173,15 +186,16 @@ async fn follow_calls(calls: Calls, figures: &Arc<Figures>) -> Result<()> {
         topic: ends.topic,
         give_up_after,
         count_again,
+        equal_calls,
         accept_holes_below: accept_holes_below.into_iter().collect(),
     };
     match feed.run(&ends.connection.client()?, figures).await? {}
 }
 
-async fn recover_letters(ends: &Ends, mapping: &Mapping) -> Result<()> {
+async fn recover_letters(ends: &Ends, mapping: &Mapping, equal_calls: EqualCalls) -> Result<()> {
     let kafka = Kafka { nominal_group: ends.group.clone().unwrap_or("tidewater-feed".into()), ..ends.kafka() };
     let Recovered { calls, doubtful, unreadable, ambiguous, needless, foreign } =
-        tidewater_feed::recover(&kafka, &ends.topic, mapping, &ends.connection.client()?).await?;
+        tidewater_feed::recover(&kafka, &ends.topic, mapping, &ends.connection.client()?, equal_calls).await?;
     println!("{calls} letters are calls, and the cluster has each of them once.");
     if needless > 0 {
         println!(

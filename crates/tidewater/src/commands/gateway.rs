@@ -95,6 +95,7 @@ fn config(settings: settings::Gateway, insecure: bool, imports_in_store_only: bo
         audit_file,
         insecure,
         imports_in_store_only,
+        imports_have_communities: settings.imports_have_communities == Some(true),
         numbering: settings.region.as_deref().copied().unwrap_or_default(),
     })
 }

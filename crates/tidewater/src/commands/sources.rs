@@ -58,9 +58,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             output.print(&connection.client()?.sources(prefix, 0).await?, |sources| by_source(sources))
         }
         Arguments::Close { source, below, output, connection } => {
-            // That mark is how an operator has a feed pass over records.
+            // Those marks are how an operator has a feed pass over records.
             let client = connection.client()?;
-            let client = if source.as_str().ends_with(":read") { client.for_feed() } else { client };
+            let is_mark = [":read", ":used"].iter().any(|mark| source.as_str().ends_with(mark));
+            let client = if is_mark { client.for_feed() } else { client };
             let position = client.close(source.clone(), below).await?;
             output.print(&Acknowledgement { position }, |_| format!("The ids of {source} below {below} are closed."))
         }

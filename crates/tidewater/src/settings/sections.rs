@@ -269,6 +269,10 @@ pub struct Gateway {
     /// as the store, as after trimming [default: false]
     #[arg(long, env = "TIDEWATER_IMPORTS_IN_STORE_ONLY", value_name = "BOOL")]
     pub imports_in_store_only: Option<bool>,
+    /// Take a first import whole even if it fits only because it divides as a call graph does. One that does not then stops
+    /// the workers until there are more [default: false]
+    #[arg(long, env = "TIDEWATER_IMPORTS_HAVE_COMMUNITIES", value_name = "BOOL")]
+    pub imports_have_communities: Option<bool>,
     /// Has no effect
     #[arg(long, env = "TIDEWATER_POLL_FOR_FLOOR", value_name = "BOOL", hide = true)]
     pub poll_for_floor: Option<bool>,

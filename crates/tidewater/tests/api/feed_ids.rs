@@ -81,3 +81,25 @@ async fn a_handover_that_was_held_up_undoes_no_later_one() {
     send().await.assert_refused(409, "another token since");
     cluster.client().hand_over(source("switch"), "stand-in").await.unwrap();
 }
+
+#[tokio::test]
+async fn not_even_a_feeds_own_token_closes_ids_that_the_feed_has_not_passed() {
+    let cluster = start(&["--workers", "1"]).await;
+    let (feed, calls) = (cluster.client().for_feed(), source("kafka:calls:0"));
+    // The feed has read up to the record at offset 9, which like all before it was a dead letter.
+    for (mark, below) in [(":0:lost", 0), (":0:read", 0), ("", 77), (":0:last", 9 << 20 | 5)] {
+        feed.close(source(&format!("kafka:calls{mark}")), below).await.unwrap();
+    }
+    for closing in [
+        feed.close(calls.clone(), 1_000).await,
+        feed.close(calls.clone(), 5).await,
+        feed.close_runs(calls.clone(), &[3..=3, 10..=10]).await,
+    ] {
+        let refusal = closing.unwrap_err().to_string();
+        assert!(refusal.contains("belongs to a feed"), "{refusal}");
+    }
+    feed.close_runs(calls.clone(), &[7..=8]).await.unwrap();
+    feed.close(source("kafka:calls:0:lost"), 1_000).await.unwrap();
+    assert!(feed.close(calls.clone(), 11).await.is_err());
+    feed.close(calls, 10).await.unwrap();
+}

@@ -1,6 +1,9 @@
 //! `tidewater feed`, between a real cluster and a real Kafka.
 
+mod foreign_ids;
 mod histories;
+mod imported;
+mod large_records;
 mod losses;
 mod neighbours;
 mod odd_records;

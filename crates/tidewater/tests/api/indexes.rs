@@ -266,3 +266,30 @@ async fn a_false_file_keeps_no_import_out() {
     }
     assert_eq!(total_weight(&cluster).await, 400);
 }
+
+#[tokio::test]
+async fn no_key_of_a_call_outlasts_it_by_more_than_a_step_in_the_store_or_by_a_window_in_the_leader() {
+    const DAY: u32 = 86_400;
+    let cluster = start(&[&OPTIONS[..], &["--window=7d"]].concat()).await;
+    write_busy(&cluster, "month", (0..30 * 24).map(|hour| u64::from(100 * DAY) + hour * 3_600));
+    assert_imported(&cluster, &["month"]);
+    let earliest_key = || {
+        let nodes = objects(&cluster).into_iter().filter_map(|path| IndexNode::decode(&fs::read(path).ok()?).ok());
+        nodes.filter(|(node, _)| node.is_leaf).map(|(node, _)| (node.first[0] >> 32) as u32).min()
+    };
+    eventually("the keys of the first three weeks to go", async || earliest_key() >= Some(121 * DAY)).await;
+    let runs = async || {
+        let files = cluster.client().sources(Source::new("import:").ok(), 0).await.unwrap();
+        files.iter().filter_map(|it| it.file.as_ref()).find(|file| file.name == "month").unwrap().runs().to_vec()
+    };
+    assert!(runs().await[0].calls.is_some());
+
+    write_busy(&cluster, "later", (0..10 * 24).map(|hour| u64::from(130 * DAY) + hour * 3_600));
+    assert_imported(&cluster, &["later"]);
+    assert_eq!(runs().await, [IndexRun::default()]);
+    assert!(assert_imported(&cluster, &["month"]).contains("Imported 0 rows"));
+    assert!(assert_imported(&cluster, &["month", "--reindex"]).contains("Imported 0 rows"));
+    let grown = (0..30 * 24).map(|hour| u64::from(100 * DAY) + hour * 3_600).chain([u64::from(139 * DAY + 1)]);
+    write_busy(&cluster, "month", grown);
+    assert!(assert_imported(&cluster, &["month"]).contains("Imported 1 rows"));
+}

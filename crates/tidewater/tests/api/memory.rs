@@ -14,7 +14,7 @@ const PEAK_MEBIBYTES_MAX: u64 = 160;
 const ROWS: u64 = BATCH_UPDATES_MAX as u64;
 
 /// Calls between numbers that have no others, which take the most memory.
-fn strangers(batch: u64, time: u32) -> Batch {
+pub fn strangers(batch: u64, time: u32) -> Batch {
     let calls = (batch * ROWS..).take(BATCH_UPDATES_MAX).map(|row| insert(100 + 2 * row, 101 + 2 * row, 1, time));
     Batch::numbered(Source::new("switch").unwrap(), batch * ROWS, calls)
 }
@@ -128,10 +128,10 @@ async fn most_of_a_large_graph_leaves_the_window_at_once_within_the_limit_and_th
 
 #[tokio::test]
 async fn a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_until_it_has_them_again() {
-    let options = ["--workers", "8", "--replicas", "2", "--placement", "hash"];
+    let options = ["--workers", "12", "--replicas", "2", "--placement", "hash"];
     let cluster = start(&[&options[..], &LIMIT].concat()).await;
     let client = cluster.client();
-    shrink_to_one(&cluster, 8).await;
+    shrink_to_one(&cluster, 12).await;
     let await_replica = async |is_so: &dyn Fn(&Value) -> bool| {
         let began = Instant::now();
         loop {
@@ -144,7 +144,7 @@ async fn a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_
         }
     };
 
-    // One worker cannot hold these, and eight have room to spare.
+    // One worker cannot hold these, and twelve have room to spare.
     let mut position = 0;
     for batch in 0..70 {
         position = client.write(&strangers(batch, 0)).await.unwrap();
@@ -156,13 +156,13 @@ async fn a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_
     assert_eq!(reply.status, 200, "{}", reply.text());
     assert_within_limit(&cluster);
 
-    let roomy = Vec::from_iter((0..8).map(|number| cluster.node(&format!("worker-{number}"))));
+    let roomy = Vec::from_iter((0..12).map(|number| cluster.node(&format!("worker-{number}"))));
     roomy.iter().for_each(|worker| worker.freeze());
     let is_refused = async || post_rows(&cluster, "a,1,insert,1,2,1,0").await.text().contains("no replica is in step");
     eventually("inserts are refused while the only replica that is left cannot take them", is_refused).await;
     roomy.iter().for_each(|worker| worker.thaw());
 
-    for number in 9..16 {
+    for number in 13..24 {
         client.retire(&format!("worker-{number}"), false).await.unwrap();
     }
     await_replica(&|replica| replica["in_step"] == true && replica["cutoff"].as_u64() > Some(position)).await;

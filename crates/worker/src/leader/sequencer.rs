@@ -8,14 +8,14 @@ use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::leap::{LeapState, StreamCounts};
 use tidewater_model::{
-    Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Sender, Source, SourceChange, Time,
-    Window,
+    Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, KnownFile, Position, Record, Sender, Source, SourceChange,
+    Time, Window,
 };
 use tidewater_protocol::log_mismatch::running_checksum;
 use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::results::StreamTime;
 use tidewater_protocol::settings::Settings;
-use tidewater_protocol::sources::{Losses, OpenImport, Sources};
+use tidewater_protocol::sources::{Appendix, Losses, OpenImport, Sources};
 
 use super::leap_guard::LeapGuard;
 use super::read_ahead::Logged;
@@ -100,18 +100,19 @@ pub struct Sequencer {
 
 /// The layout of a checkpoint's object. What was added after a release comes last.
 #[derive(Serialize, Deserialize)]
-struct Stored(#[serde(with = "Sequencer")] Sequencer, Option<Losses>);
+struct Stored(#[serde(with = "Sequencer")] Sequencer, Option<Losses>, Option<Appendix>);
 
 impl Serialize for Sequencer {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Stored(self.clone(), Some(self.sources.losses().clone())).serialize(serializer)
+        Stored(self.clone(), Some(self.sources.losses().clone()), Some(self.sources.appendix().clone()))
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sequencer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Stored(mut sequencer, losses) = Stored::deserialize(deserializer)?;
-        Arc::make_mut(&mut sequencer.sources).restore_losses(losses.unwrap_or_default());
+        let Stored(mut sequencer, losses, appendix) = Stored::deserialize(deserializer)?;
+        Arc::make_mut(&mut sequencer.sources).restore(losses.unwrap_or_default(), appendix.unwrap_or_default());
         Ok(sequencer)
     }
 }
@@ -120,8 +121,8 @@ impl Sequencer {
     /// Reads the contents of a checkpoint's object.
     pub(crate) fn decode(mut bytes: Vec<u8>) -> Result<Self, FormatError> {
         // Version 7 ends before the leap guard, and version 8 before that guard's last field. These bytes say `None` for
-        // either, and for the losses, and are otherwise left unread.
-        bytes.extend([0, 0]);
+        // either, for the losses and for the appendix, and are otherwise left unread.
+        bytes.extend([0; 3]);
         take(&mut &*bytes)
     }
 
@@ -147,7 +148,7 @@ impl Sequencer {
     }
 
     /// Every id that has been seen, as runs.
-    pub fn seen(&self) -> impl Iterator<Item = (&Source, RangeInclusive<u64>)> {
+    pub fn seen(&self) -> impl Iterator<Item = (Source, RangeInclusive<u64>)> {
         self.sources.seen()
     }
 
@@ -327,7 +328,16 @@ impl Sequencer {
             }
             self.stream_time = CrossChecked::new(judge.finish(apply).into());
         }
+        self.expire_indexes(time_before, settings.window.map(Window::new));
         admitted.map(|(_, chunk)| chunk)
+    }
+
+    /// That takes a pass over all files, so it is done once for each step of the window.
+    fn expire_indexes(&mut self, time_before: Time, window: Option<Window>) {
+        let has_stepped = |window: &Window| self.stream_time() / window.step() > time_before / window.step();
+        if let Some(expired) = window.filter(has_stepped).and_then(|it| it.latest_expired(self.stream_time())) {
+            Arc::make_mut(&mut self.sources).expire_indexes(expired);
+        }
     }
 
     fn admit_batch(
@@ -345,10 +355,17 @@ impl Sequencer {
         let mut skipped_marks = Vec::new();
         for (source, seqs, run) in batch.runs() {
             let repeats = sources.admit(source, seqs);
+            let is_streamed = !KnownFile::is_source_of_rows(source);
             for (update, index) in run.iter().zip(&mut indexes) {
                 if is_among(&repeats, update.seq) {
                     skipped_marks.extend(update.change.is_mark().then_some(index));
                     continue;
+                }
+                if is_streamed
+                    && let Change::Insert(call) = update.change
+                    && call.src != call.dst
+                {
+                    sources.note_streamed(call.time, call.time);
                 }
                 let fields = batch.fields.get(index as usize);
                 match update.change {
@@ -372,6 +389,10 @@ impl Sequencer {
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
             self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
+            // A chunk's record does not have its earliest time.
+            if let Some(latest) = chunk.latest.filter(|_| !KnownFile::is_source_of_rows(&chunk.source)) {
+                Arc::make_mut(&mut self.sources).note_streamed(0, latest);
+            }
             let chunk = chunk.without_sketch();
             AdmittedChunk { chunk, position: self.position(), repeats, horizon: Horizon::default() }
         })

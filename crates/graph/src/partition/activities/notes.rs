@@ -12,7 +12,12 @@ impl Graph {
 
     /// How many marks have a note so long that they take the memory of two.
     pub fn long_notes(&self) -> u64 {
-        self.activities().long_notes()
+        self.activities().note_counts().long()
+    }
+
+    /// How many marks each token has set, by [its hash](MarkNote::token_hash). Those with long notes count twice.
+    pub fn marks_by_token(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.activities().note_counts().by_token()
     }
 }
 

@@ -35,6 +35,14 @@ impl std::ops::AddAssign for Counts {
     }
 }
 
+/// Which calls the cluster keeps.
+#[derive(Clone, Copy, Default)]
+pub struct Horizon {
+    pub window: Option<Time>,
+    /// The latest time whose calls have all left the window.
+    pub expired: Option<Time>,
+}
+
 /// The rows of one claim: a run of one file, or those of several small files.
 #[derive(Default)]
 struct Group {
@@ -53,12 +61,12 @@ pub async fn claim_all(
     known: &mut KnownFiles,
     targets: &[Target],
     shared: Vec<SharedRows>,
-    expired: Option<Time>,
+    horizon: Horizon,
     counts: &mut Counts,
     outbox: &mut Outbox,
 ) -> Result<()> {
     let (sender, mut groups) = mpsc::channel(1);
-    let mut grouper = Grouper { client: client.clone(), expired, group: Group::default(), rows: 0, sender };
+    let mut grouper = Grouper { client: client.clone(), horizon, group: Group::default(), rows: 0, sender };
     let work = Vec::from_iter(targets.iter().cloned().zip(shared));
     let reading = spawn_blocking(move || {
         work.iter().enumerate().try_for_each(|(number, (target, shared))| grouper.read(target, shared, number > 0))?;
@@ -115,7 +123,7 @@ pub async fn note(
 /// Reads the targets, on a thread of its own, and makes the groups.
 struct Grouper {
     client: Client,
-    expired: Option<Time>,
+    horizon: Horizon,
     group: Group,
     /// How many the group has.
     rows: u64,
@@ -135,7 +143,8 @@ impl Grouper {
         );
         let mut builder = RunBuilder::default();
         if let Some(&run) = claim.runs.get((claim.rows / IndexRun::ROWS) as usize) {
-            let resuming = RunBuilder::resume(&self.client, source, run, claim.rows % IndexRun::ROWS, self.expired);
+            let resuming =
+                RunBuilder::resume(&self.client, source, run, claim.rows % IndexRun::ROWS, self.horizon.expired);
             builder = Handle::current().block_on(resuming)?;
         }
         let mut calls = Inserts::default();
@@ -152,7 +161,7 @@ impl Grouper {
                 row.add_to(&mut calls, omission.is_none());
                 let end = row.number + 1;
                 if end.is_multiple_of(IndexRun::ROWS) || end == target.rows() {
-                    let (run, objects) = std::mem::take(&mut builder).finish();
+                    let (run, objects) = std::mem::take(&mut builder).finish(self.horizon.window);
                     let first_seq = claim.rows + claim.seq_offset;
                     claim.runs.truncate((claim.rows / IndexRun::ROWS) as usize);
                     claim.runs.push(run);
@@ -205,7 +214,12 @@ impl Grouper {
 ///
 /// Only the index says which rows were left out. So a run with such rows is kept if it is whole, and otherwise the new
 /// one has them too.
-pub async fn reindex(client: &Client, known: &KnownFiles, target: &Target, expired: Option<Time>) -> Result<KnownFile> {
+pub async fn reindex(
+    client: &Client,
+    known: &KnownFiles,
+    target: &Target,
+    Horizon { window, expired }: Horizon,
+) -> Result<KnownFile> {
     let entry = &known.entries[&target.source];
     let file = target.file.clone();
     let rows = entry.claimed();
@@ -217,7 +231,7 @@ pub async fn reindex(client: &Client, known: &KnownFiles, target: &Target, expir
                 builder.add(row, None);
                 if (row.number + 1).is_multiple_of(IndexRun::ROWS) || row.number + 1 == rows {
                     sender
-                        .blocking_send(std::mem::take(&mut builder).finish())
+                        .blocking_send(std::mem::take(&mut builder).finish(window))
                         .ok()
                         .context("the import has stopped")?;
                 }

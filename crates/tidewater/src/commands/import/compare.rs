@@ -16,13 +16,13 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use rayon::prelude::*;
 use tidewater_client::Client;
-use tidewater_model::{FileIndex, IndexRun, IndexSegment, NodeRef, Source, Time};
+use tidewater_model::{FileIndex, IndexEntry, IndexRun, IndexSegment, NodeRef, Source, Time};
 use tokio::task::block_in_place;
 
 use super::index::{Omission, leaves};
 use super::known::{Entry, KnownFiles, Target};
 use super::released;
-use super::row::{GoodRow, Sketch, time_of};
+use super::row::{GoodRow, Sketch};
 use super::sorter::{Occurrence, Sorter};
 
 /// The times of new rows are noted to within so many seconds, which takes 13 MiB.
@@ -295,7 +295,9 @@ impl Files<'_> {
             return if needs_calls { self.read_released(client, number, index, gathered).await } else { Ok(()) };
         }
         let Gathered { sorters, times, ids } = gathered;
-        let has_times = |keys: RangeInclusive<u128>| times.has_any(time_of(*keys.start()), time_of(*keys.end()));
+        let has_times = |keys: RangeInclusive<u128>| {
+            times.has_any(IndexEntry::time_of(*keys.start()), IndexEntry::time_of(*keys.end()))
+        };
         let has_ids = |keys: RangeInclusive<u128>| {
             ids.as_ref().is_some_and(|ids| ids.start() <= keys.end() && keys.start() <= ids.end())
         };

@@ -5,10 +5,10 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use tidewater_client::{Client, Error};
-use tidewater_model::{IndexEntry, IndexNode, IndexRun, NodeRef, Source, Time};
+use tidewater_model::{IndexEntry, IndexNode, IndexRun, NodeRef, Source, Time, Window};
 
 use super::known::Entry;
-use super::row::{GoodRow, time_of};
+use super::row::GoodRow;
 
 pub const REQUESTS_AT_ONCE: usize = 8;
 
@@ -91,10 +91,10 @@ impl RunBuilder {
     }
 
     /// The run, and the objects that must be in the store before it is claimed.
-    pub fn finish(self) -> (IndexRun, Vec<Bytes>) {
+    pub fn finish(self, window: Option<Time>) -> (IndexRun, Vec<Bytes>) {
         let mut objects = Vec::new();
-        let calls = tree(self.calls, |last| time_of(last.key), &mut objects);
-        let ids = tree(self.ids, |_| self.latest, &mut objects);
+        let calls = tree(self.calls, |entry| IndexEntry::time_of(entry.key), window, &mut objects);
+        let ids = tree(self.ids, |_| self.latest, None, &mut objects);
         (IndexRun { calls, ids, has_left_out: self.has_left_out }, objects)
     }
 }
@@ -137,6 +137,7 @@ impl SentRows {
 fn tree(
     mut entries: Vec<IndexEntry>,
     latest: impl Fn(&IndexEntry) -> Time + Sync,
+    window: Option<Time>,
     objects: &mut Vec<Bytes>,
 ) -> Option<NodeRef> {
     entries.par_sort_unstable();
@@ -144,8 +145,8 @@ fn tree(
         latest: latest(&entries[entries.len() - 1]),
         entries: entries.into(),
     };
-    let (leaves, encoded): (Vec<_>, Vec<_>) =
-        entries.par_chunks(IndexNode::ENTRIES_MAX).map(|entries| leaf(entries).encode()).unzip();
+    let parts = by_step(&entries, window).into_par_iter().flat_map(|step| step.par_chunks(IndexNode::ENTRIES_MAX));
+    let (leaves, encoded): (Vec<_>, Vec<_>) = parts.map(|entries| leaf(entries).encode()).unzip();
     objects.extend(encoded);
     if leaves.len() <= 1 {
         return leaves.first().copied();
@@ -153,6 +154,23 @@ fn tree(
     let (root, object) = IndexNode::Branch(leaves).encode();
     objects.push(object);
     Some(root)
+}
+
+/// Cuts sorted calls at each step of the window, since a leaf is deleted only once its latest call has left. Those that
+/// the latest of all takes out of the window stay together.
+fn by_step(mut calls: &[IndexEntry], window: Option<Time>) -> Vec<&[IndexEntry]> {
+    let mut steps = Vec::new();
+    if let Some((length, latest)) = window.zip(calls.last().map(|last| IndexEntry::time_of(last.key))) {
+        let step = Window::new(length).step();
+        for end in (1..=length.div_ceil(step) + 1).map_while(|count| latest.checked_sub(count.checked_mul(step)?)) {
+            let (earlier, later) = calls.split_at(calls.partition_point(|call| IndexEntry::time_of(call.key) <= end));
+            steps.push(later);
+            calls = earlier;
+        }
+    }
+    steps.push(calls);
+    steps.reverse();
+    steps
 }
 
 pub async fn store(client: &Client, objects: Vec<(Source, Bytes)>) -> Result<()> {

@@ -22,6 +22,7 @@ mod send;
 mod session;
 mod sorter;
 mod stray_times;
+mod streamed;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -87,6 +88,9 @@ pub struct Arguments {
     /// No other file's index is then read, except for the ids of --id.
     #[arg(long)]
     anyway: bool,
+    /// No feed or other writer has sent these calls, though it has sent others of the same times
+    #[arg(long)]
+    not_streamed: bool,
     /// Make the index of these files again, if they were imported before and the store has lost or damaged it
     #[arg(long)]
     reindex: bool,
@@ -122,6 +126,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         corrected_numbers,
         same_calls,
         anyway,
+        not_streamed,
         reindex,
         trust_times,
         connection,
@@ -178,7 +183,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let rows: u64 = files.iter().map(|file| file.summary().rows).sum();
     let bulk = bulk || (status.edges == 0 && rows >= BULK_ROWS_MIN);
-    let options = Options { equal_rows, corrected_numbers, bulk, reindex };
+    let options = Options { equal_rows, corrected_numbers, not_streamed, bulk, reindex };
     let (counts, position) = Session::new(client, options, known, files.clone()).run().await?;
 
     let seconds = began.elapsed().as_secs_f64();

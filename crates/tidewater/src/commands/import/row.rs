@@ -5,11 +5,9 @@
 use std::num::NonZero;
 
 use tidewater_model::hash::mix;
-use tidewater_model::{Edge, Fields, FileVersion, Inserts, SampledLine, Time};
+use tidewater_model::{Edge, Fields, FileVersion, IndexEntry, Inserts, SampledLine, Time};
 use tidewater_records::Place;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
-
-const TIME_SHIFT: u32 = u128::BITS - Time::BITS;
 
 #[derive(Clone, Copy)]
 pub struct GoodRow {
@@ -27,12 +25,10 @@ pub struct GoodRow {
 }
 
 impl GoodRow {
-    /// The call's time, and then 96 bits of a hash of its ends, so that an index is in the order of time. It leaves the
-    /// weight out, since `--ignore-weights` does not make it another call.
+    /// Its call's key in an index.
     #[inline]
     pub fn key(&self) -> u128 {
-        let Edge { src, dst, time, .. } = self.call;
-        u128::from(time) << TIME_SHIFT | xxh3_128([src, dst].map(u64::to_le_bytes).as_flattened()) >> Time::BITS
+        IndexEntry::key_of(self.call)
     }
 
     /// A row that is left out becomes a call from a number to itself. That has no effect but to use up the row's `seq`, so
@@ -61,11 +57,6 @@ impl GoodRow {
     }
 }
 
-/// The time of the call that has this [key](GoodRow::key).
-pub fn time_of(key: u128) -> Time {
-    (key >> TIME_SHIFT) as Time
-}
-
 /// A few bits each of a call's time and of its ends, by which to tell two calls apart. It is not stored.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Sketch(pub u32);
@@ -77,8 +68,8 @@ impl Sketch {
     /// Of the call with this [key](GoodRow::key), whatever its lowest bits are.
     #[inline]
     pub fn of(key: u128, expired: Option<Time>) -> Self {
-        let bits = 1 << 31 | (mix(time_of(key).into()) as u32) << 16 | u32::from((key >> 16) as u16);
-        if Some(time_of(key)) <= expired { Self::EXPIRED } else { Self(bits) }
+        let bits = 1 << 31 | (mix(IndexEntry::time_of(key).into()) as u32) << 16 | u32::from((key >> 16) as u16);
+        if Some(IndexEntry::time_of(key)) <= expired { Self::EXPIRED } else { Self(bits) }
     }
 
     pub fn has_other_time(self, other: Self) -> bool {

@@ -12,16 +12,16 @@ use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tidewater_client::{Client, Error, Wanted};
-use tidewater_model::{FileSamples, FileVersion, KnownFile, Position, Source, Time, Window};
+use tidewater_model::{FileSamples, FileVersion, KnownFile, Position, Source, Window};
 use tokio::task::block_in_place;
 
-use super::claims::{self, Counts};
+use super::claims::{self, Counts, Horizon};
 use super::compare::{SharedRows, compare};
 use super::file::CheckedFile;
 use super::index::{self, Unusable};
 use super::known::{Entry, KnownFiles, Target};
 use super::search::Probes;
-use super::{PATIENCE, refusals, released, send, turns};
+use super::{PATIENCE, refusals, released, send, streamed, turns};
 
 pub const NOTHING_IMPORTED: &str = "nothing was imported";
 
@@ -49,6 +49,8 @@ pub struct Options {
     pub equal_rows: EqualRows,
     /// Whether a record may come again with other numbers.
     pub corrected_numbers: bool,
+    /// Whether the user has said that no other writer has sent these calls.
+    pub not_streamed: bool,
     pub bulk: bool,
     /// Whether the index of each known file is to be made again.
     pub reindex: bool,
@@ -71,8 +73,7 @@ pub struct Session {
     silent: BTreeSet<(Source, u64)>,
     /// Until when to let other imports go first.
     courtesy_ends: Instant,
-    /// The latest time whose calls have all left the window.
-    expired: Option<Time>,
+    horizon: Horizon,
     counts: Counts,
     /// By which all that has been sent is durable.
     position: Position,
@@ -92,7 +93,7 @@ impl Session {
             reindexed: BTreeSet::new(),
             silent: BTreeSet::new(),
             courtesy_ends: Instant::now() + PATIENCE,
-            expired: None,
+            horizon: Horizon::default(),
             counts: Counts::default(),
             position: 0,
         }
@@ -144,7 +145,7 @@ impl Session {
             return Ok(true);
         }
         if !self.let_others_finish(&new).await? {
-            self.expired = self.latest_expired().await?;
+            self.horizon = self.read_horizon().await?;
             if let Err(error) = self.import(&new).await {
                 self.recover(error, &targets).await?;
             }
@@ -173,7 +174,7 @@ impl Session {
 
     /// Sends the rows that an earlier import of these files has claimed. They were compared then.
     async fn finish_claimed(&mut self, targets: &[Target]) -> Result<()> {
-        let expired = self.latest_expired().await?;
+        let expired = self.read_horizon().await?.expired;
         for Target { source, entry, .. } in targets {
             // Without a record of the rows that were left out, the rest must be claimed anew.
             if !index::tells_left_out(&self.client, source, entry, expired).await? {
@@ -198,7 +199,7 @@ impl Session {
     }
 
     async fn reindex(&mut self, target: &Target) -> Result<()> {
-        let file = claims::reindex(&self.client, &self.known, target, self.latest_expired().await?).await?;
+        let file = claims::reindex(&self.client, &self.known, target, self.read_horizon().await?).await?;
         let files = BTreeMap::from([(target.source.clone(), file)]);
         let is_done = match claims::note(&self.client, &mut self.known, files, std::slice::from_ref(target)).await {
             Ok(outcome) => outcome.has_effect,
@@ -230,19 +231,20 @@ impl Session {
         Ok(true)
     }
 
-    async fn latest_expired(&self) -> Result<Option<Time>> {
+    async fn read_horizon(&self) -> Result<Horizon> {
         let status = self.client.status(Wanted::LATEST).await?.value;
-        Ok(status.window_s.and_then(|length| Window::new(length).latest_expired(status.stream_time)))
+        let expired = status.window_s.and_then(|length| Window::new(length).latest_expired(status.stream_time));
+        Ok(Horizon { window: status.window_s, expired })
     }
 
     /// Compares the targets' new rows with the cluster's, and claims and sends as many as no other importer gets in the
     /// way of.
     async fn import(&mut self, targets: &[Target]) -> Result<()> {
         let Some(shared) = self.shared_rows(targets).await? else { return Ok(()) };
-        let Self { client, known, counts, expired, .. } = self;
+        let Self { client, known, counts, horizon, .. } = self;
         let rows = targets.iter().map(|target| target.rows() - target.entry.claimed()).sum();
         let claim = async |mut outbox| {
-            claims::claim_all(client, known, targets, shared, *expired, counts, &mut outbox).await?;
+            claims::claim_all(client, known, targets, shared, *horizon, counts, &mut outbox).await?;
             // Only the list shows that no claim was revoked. Once the import has ended, the leader may compute for
             // minutes before it answers.
             outbox.drain().await?;
@@ -265,7 +267,7 @@ impl Session {
             }
             refusals::ensure_read_alike(&self.known, targets)?;
         }
-        let comparison = compare(&self.client, &self.known, targets, only_ids, self.expired).await?;
+        let comparison = compare(&self.client, &self.known, targets, only_ids, self.horizon.expired).await?;
         block_in_place(|| {
             refusals::ensure_no_reused_ids(&self.known, targets, &comparison, self.options.corrected_numbers)
         })?;
@@ -281,7 +283,19 @@ impl Session {
                 self.known.entries[&source].describe()
             );
         }
-        let Some(rival) = comparison.rival else { return Ok(Some(comparison.shared)) };
+        let Some(rival) = comparison.rival else {
+            if !only_ids && !self.options.not_streamed {
+                streamed::ensure_none(
+                    &self.client,
+                    self.known.position,
+                    targets,
+                    &comparison.shared,
+                    self.horizon.expired,
+                )
+                .await?;
+            }
+            return Ok(Some(comparison.shared));
+        };
         self.position =
             self.position.max(turns::settle(&self.client, &rival, &self.known.entries[&rival], PATIENCE).await?);
         Ok(None)
@@ -293,7 +307,7 @@ impl Session {
         let before = self.recalled.len();
         for (source, entry) in &self.known.entries {
             let is_forgotten = entry.file.claim.is_none() && entry.file.samples.is_none();
-            let has_index = entry.file.index.is_some_and(|index| Some(index.latest) > self.expired);
+            let has_index = entry.file.index.is_some_and(|index| Some(index.latest) > self.horizon.expired);
             if is_forgotten && has_index && targets.iter().any(|own| own.meets(entry)) {
                 let first = pin!(released::segments(&self.client, source, &entry.file, 1)).try_next().await?;
                 self.recalled.insert(source.clone(), first.and_then(|segment| segment.samples));
@@ -307,7 +321,8 @@ impl Session {
         let Some(Unusable { file: source, flaw }) = error.downcast_ref() else { return Err(error) };
         let entry = self.known.entries.get(source).context("an index is read only of a known file")?;
         let now = KnownFiles::read_under(&self.client, source.clone(), 0).await?;
-        if now.changed_since(&self.known).next().is_some() || self.latest_expired().await? > self.expired {
+        if now.changed_since(&self.known).next().is_some() || self.read_horizon().await?.expired > self.horizon.expired
+        {
             return Ok(());
         }
         if let Some(target) = targets.iter().find(|target| target.source == *source && self.may_reindex(target)) {

@@ -112,6 +112,6 @@ fn times_of<'a>(files: impl Iterator<Item = &'a CheckedFile>) -> Option<CallTime
     files.filter_map(CheckedFile::call_times).cloned().reduce(CallTimes::merge)
 }
 
-fn date(time: Time) -> humantime::Rfc3339Timestamp {
+pub(super) fn date(time: Time) -> humantime::Rfc3339Timestamp {
     humantime::format_rfc3339(SystemTime::UNIX_EPOCH + Duration::from_secs(time.into()))
 }

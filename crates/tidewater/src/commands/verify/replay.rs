@@ -80,7 +80,12 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
     spawn_blocking(move || {
         let sequencer = portable::read_sequencer(&checkpoint, &objects[&checkpoint.sequencer_name()])?;
         let mut graph = Graph::new(window);
-        graph.skip_to(checkpoint.cutoff, sequencer.stream_time(), sequencer.seen());
+        let seen = Vec::from_iter(sequencer.seen());
+        graph.skip_to(
+            checkpoint.cutoff,
+            sequencer.stream_time(),
+            seen.iter().map(|(source, run)| (source, run.clone())),
+        );
         graph.note_leap_state(sequencer.leap_state());
         for (source, position, token, is_completed) in sequencer.handovers() {
             graph.note_handover(source, position, token, is_completed);

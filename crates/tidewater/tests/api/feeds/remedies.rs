@@ -232,6 +232,8 @@ async fn none_is_needed_for_markers_that_a_killed_feed_left_open(kafka: &Kafka) 
     await_read(2).await;
     drop(killed);
     let (client, source) = (cluster.client().for_feed(), Source::new("kafka:unsettled:0").unwrap());
+    // A real feed would have noted its last record, which Kafka does not have yet.
+    client.close(Source::new("kafka:unsettled:0:used").unwrap(), 21).await.unwrap();
     for offset in (2..22).step_by(2) {
         client.write(&Batch::numbered(source.clone(), offset, [insert(offset, 0, 1, 1)])).await.unwrap();
     }

@@ -167,12 +167,21 @@ fn an_operator_ends_the_hold_only_by_confirming_a_time_that_bears_the_leap_out()
     assert_eq!(log.kept_leap(), None);
 }
 
+/// A sequencer as builds stored it before its sources had an appendix.
+fn without_appendix(sequencer: &Sequencer) -> Vec<u8> {
+    let [mut bytes, mut appendix] = [Vec::new(), Vec::new()];
+    append(&mut bytes, sequencer);
+    append(&mut appendix, &Some(sequencer.sources().appendix()));
+    assert_eq!(bytes.split_off(bytes.len() - appendix.len()), appendix);
+    assert!(Sequencer::decode(bytes.clone()).unwrap().seen().eq(sequencer.seen()));
+    bytes
+}
+
 #[test]
 fn a_graph_from_before_records_were_dated_is_guarded_too() {
     let mut log = Log::default();
     log.send(None, calls(0..1000, LAST_MONTH));
-    let mut released_layout = Vec::new();
-    append(&mut released_layout, &log.sequencer);
+    let mut released_layout = without_appendix(&log.sequencer);
     assert_eq!(released_layout.split_off(released_layout.len() - 4), [0, 1, 0, 0]);
     log.sequencer = Sequencer::decode(released_layout).unwrap();
     log.send(Some(WRITER), calls(0..1, PRESENT).chain(calls(0..1, LAST_MONTH + 6 * DAY)));
@@ -231,8 +240,7 @@ fn an_earlier_builds_log_and_checkpoint_keep_their_rule_until_this_build_writes(
     let (released, start) = (Some(Dating { sender: Sender::ReleasedWriter, ..WRITER }), LAST_MONTH - 100 * DAY);
     let mut log = Log::default();
     log.send(released, week(start));
-    let mut released_layout = Vec::new();
-    append(&mut released_layout, &log.sequencer);
+    let mut released_layout = without_appendix(&log.sequencer);
     assert_eq!(released_layout.split_off(released_layout.len() - 4), [0, 1, 0, 0]);
     log.sequencer = Sequencer::decode(released_layout).unwrap();
     log.send(released, scattered(start).chain(scattered(start)));

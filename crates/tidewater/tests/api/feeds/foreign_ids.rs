@@ -1,0 +1,27 @@
+//! A writer that poses as the feed, and closes or uses its ids, does not make it drop calls in silence.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_gets_every_call_in_or_stops_though_another_holder_of_its_token_takes_its_ids() {
+    let (kafka, cluster) = (Kafka::start(), start(&["--workers", "1"]).await);
+    kafka.create("calls", PARTITIONS).await;
+    let follow = || kafka.feed(&cluster, "calls --topic calls --src from.number --dst to");
+    let (impostor, ids) = (cluster.client().for_feed(), Source::new("kafka:calls:0").unwrap());
+    let mut feed = follow();
+    kafka.send("calls", "none", calls(0..30)).await;
+    await_calls(&cluster, 30).await;
+    assert!(impostor.close(ids.clone(), 15).await.is_err());
+    kafka.send("calls", "none", calls(30..60)).await;
+    await_calls(&cluster, 60).await;
+
+    impostor.write(&Batch::numbered(ids, 24, [Change::Unflag(1)])).await.unwrap();
+    assert_eq!(feed.wait().code(), Some(78));
+    kafka.send("calls", "none", calls(60..90)).await;
+    let mut feed = follow();
+    assert_eq!(feed.wait().code(), Some(78));
+    assert!(feed.output().contains("sources close kafka:calls:0:used --below 25"), "{}", feed.output());
+    run(&cluster, &["sources", "close", "kafka:calls:0:used", "--below", "25"]).unwrap();
+    let _feed = follow();
+    assert_eq!(await_calls(&cluster, 89).await, 89);
+}
