@@ -12,6 +12,7 @@ mod storm;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_model::hash::mix_all;
 
@@ -23,10 +24,14 @@ use crate::load::Load;
 use crate::world::World;
 use crate::{Campaign, Report};
 
+/// No script takes this long unless what it waits for never comes.
+const DEADLINE: Duration = Duration::from_secs(3600);
+
 impl Scenario {
     /// Runs one seed. If `is_traced`, it prints every fault and every line that a node logs.
     pub fn run(self, seed: u64, is_traced: bool) -> Report {
         let world = World::new(mix_all([seed, self as u64]), is_traced);
+        world.set_deadline(DEADLINE);
         Report::of(&world, self.play(&world))
     }
 

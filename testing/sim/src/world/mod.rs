@@ -96,6 +96,11 @@ impl World {
         tracing::subscriber::with_default(Arc::clone(&self.observer), || self.scheduler.run(self.rng(), main))
     }
 
+    /// Fails the run if it is still going at this virtual time.
+    pub(crate) fn set_deadline(&self, deadline: Duration) {
+        self.scheduler.set_deadline(deadline);
+    }
+
     /// Stops everything, which frees it. Returns a hash of all that happened.
     pub(crate) fn end(&self) -> u64 {
         self.scheduler.kill_all();

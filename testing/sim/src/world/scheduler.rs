@@ -34,6 +34,7 @@ type ReadyList = Arc<Mutex<Vec<u64>>>;
 #[derive(Default)]
 struct State {
     now: Duration,
+    deadline: Option<Duration>,
     /// The last number that was given to a task or a timer.
     serial: u64,
     timers: BTreeMap<(Duration, u64), Waker>,
@@ -81,6 +82,10 @@ impl Alarm {
 impl Scheduler {
     pub(crate) fn now(&self) -> Duration {
         self.state.lock().now
+    }
+
+    pub(crate) fn set_deadline(&self, deadline: Duration) {
+        self.state.lock().deadline = Some(deadline);
     }
 
     pub(crate) fn digest(&self) -> u64 {
@@ -157,6 +162,7 @@ impl Scheduler {
         let mut state = self.state.lock();
         while self.ready.lock().is_empty() {
             let ((time, _), waker) = state.timers.pop_first().expect("every task waits for another");
+            assert!(state.deadline.is_none_or(|deadline| time < deadline), "the script waits for ever");
             state.now = time;
             waker.wake();
         }
