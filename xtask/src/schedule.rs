@@ -31,7 +31,14 @@ pub fn run(shell: &Shell, checker: Option<&Path>, graphs: Option<&Path>) -> Resu
         ("console", &console::test),
         ("python", &python::check),
     ];
-    failures.extend(side_by_side(&timed, CORES_PER_TIMED_STAGE, scratch::folder()?.path())?);
+    let folder = scratch::folder()?;
+    let timed_failures = side_by_side(&timed, CORES_PER_TIMED_STAGE, folder.path())?;
+    if !timed_failures.is_empty()
+        && let Err(error) = scratch::keep(shell, folder)
+    {
+        eprintln!("the failed tests' files could not be moved: {error}");
+    }
+    failures.extend(timed_failures);
 
     // Each of the rest fills the machine by itself, and has the disk to itself.
     failures.extend(failure_of(("open bugs", &|shell| open_bugs::run(shell, false))));

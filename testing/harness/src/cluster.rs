@@ -7,10 +7,9 @@ use std::process::Command;
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
-use tempfile::TempDir;
 use tidewater_client::Client;
 
-use crate::{PATIENCE, Ports, Process, S3_CREDENTIALS, post_mortem, wait_for};
+use crate::{Folder, PATIENCE, Ports, Process, S3_CREDENTIALS, post_mortem, wait_for};
 
 /// How much of each node's log a failing test shows.
 const TAIL_LINES: usize = 15;
@@ -22,7 +21,7 @@ pub struct Cluster {
     gateways: Vec<String>,
     binary: PathBuf,
     ports: Ports,
-    folder: TempDir,
+    folder: Folder,
 }
 
 /// One process of a cluster, as `cluster.json` lists it.
@@ -45,12 +44,12 @@ struct Report {
 impl Cluster {
     /// Runs `binary up` with these further options, and returns once the gateways listen.
     pub fn start(binary: impl AsRef<Path>, options: &[&str]) -> Self {
-        Self::start_in(TempDir::with_prefix("tidewater-test-").expect("a temporary folder"), binary, options)
+        Self::start_in(Folder::default(), binary, options)
     }
 
     /// Like [`Cluster::start`], in a folder that may hold an earlier cluster's data.
-    pub fn start_in(folder: TempDir, binary: impl AsRef<Path>, options: &[&str]) -> Self {
-        let (binary, ports) = (binary.as_ref().to_owned(), Ports::reserve());
+    pub fn start_in(folder: impl Into<Folder>, binary: impl AsRef<Path>, options: &[&str]) -> Self {
+        let (folder, binary, ports) = (folder.into(), binary.as_ref().to_owned(), Ports::reserve());
         let supervisor = up(&binary, folder.path(), &ports, options);
         let mut cluster = Self { supervisor, gateways: Vec::new(), binary, ports, folder };
         cluster.await_report();

@@ -18,6 +18,7 @@
 //! ```
 
 mod cluster;
+mod folder;
 mod ports;
 mod post_mortem;
 mod process;
@@ -28,6 +29,7 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Node};
+pub use folder::Folder;
 pub use ports::Ports;
 pub use post_mortem::post_mortem;
 pub use process::Process;
