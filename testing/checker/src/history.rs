@@ -14,6 +14,8 @@ use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Batch, Edge, Time, VertexId};
 
+use crate::Scoring;
+
 /// Microseconds since the recorder started, by its own steady clock.
 pub type Micros = u64;
 
@@ -34,6 +36,8 @@ pub enum Event {
     /// What the cluster held before the first batch. This alone is taken on the cluster's word.
     Start {
         gateways: Vec<String>,
+        #[serde(default)]
+        scoring: Scoring,
         window: Option<u32>,
         /// How many there are must not change during a history.
         replicas: usize,
@@ -42,6 +46,8 @@ pub enum Event {
         cutoff: u64,
         edges: Vec<Edge>,
         flagged: Vec<VertexId>,
+        #[serde(default)]
+        cleared: Vec<VertexId>,
     },
     /// A batch is about to be sent for the first time.
     Sending {
@@ -165,7 +171,12 @@ pub struct Tables {
 pub struct Scores {
     pub id: VertexId,
     pub community: VertexId,
+    /// Only `fraud` has this.
+    #[serde(default)]
     pub risk: u64,
+    /// Only `suspicion` has this.
+    #[serde(default)]
+    pub level: u64,
     pub score: u64,
 }
 

@@ -17,10 +17,12 @@
 pub mod history;
 mod judge;
 mod record;
+mod scoring;
 mod verdict;
 
 pub use judge::Judge;
 pub use record::{Plan, Progress, Recorder};
+pub use scoring::Scoring;
 pub use verdict::{Check, Service, Verdict};
 
 /// Why there is no verdict.

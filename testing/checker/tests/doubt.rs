@@ -2,7 +2,7 @@
 #![cfg(test)]
 
 use tidewater_checker::history::{Answer, Attempt, BatchName, Event, Failure, Question, Read, Scores, Tables, Tag};
-use tidewater_checker::{Check, Judge};
+use tidewater_checker::{Check, Judge, Scoring};
 use tidewater_model::{Batch, Change, Edge, Source};
 
 const NAME: BatchName = BatchName { writer: 0, index: 0 };
@@ -22,11 +22,13 @@ fn broken(first_attempt: Failure, weights: &[(u64, u32)]) -> Vec<Check> {
         cutoff: STARTING_CUTOFF,
         edges: vec![call(1)],
         flagged: vec![],
+        cleared: vec![],
+        scoring: Scoring::Fraud,
     });
     send(&mut judge, [Change::Insert(call(1))], first_attempt);
 
     for &(cutoff, weight) in weights {
-        let subscribers = [1, 2].map(|id| (Scores { id, community: 1, risk: 0, score: 0 }, 0)).into();
+        let subscribers = [1, 2].map(|id| (Scores { id, community: 1, risk: 0, level: 0, score: 0 }, 0)).into();
         let tables = Tables { subscribers, edges: vec![call(weight)], owners: vec![(1, 0), (2, 0)], rings: vec![] };
         judge.observe(read(cutoff, Question::Tables, Answer::Tables(tables)));
     }
@@ -83,6 +85,8 @@ impl Stalled {
             cutoff: STARTING_CUTOFF,
             edges: vec![old],
             flagged: vec![],
+            cleared: vec![],
+            scoring: Scoring::Fraud,
         });
         let batch = Batch::numbered(Source::new("switch").unwrap(), 0, [Change::Insert(new)]);
         judge.observe(Event::Sending { name: NAME, at: 0, batch });

@@ -5,7 +5,7 @@ use tidewater_checker::{Check, Judge, Plan};
 use tidewater_harness::Cluster;
 
 use crate::BINARY;
-use crate::fixture::Clients;
+use crate::fixture::{Clients, FRAUD, SUSPICION};
 
 type Falsifier = fn(&mut Vec<Event>);
 
@@ -86,7 +86,16 @@ const LIES: &[(&str, Check, Falsifier)] = &[
 
 #[test]
 fn each_lie_is_caught_by_its_check() {
-    let (cluster, file) = (Cluster::start(BINARY, &["--workers=3"]), tempfile::NamedTempFile::new().unwrap());
+    tell_lies(FRAUD);
+}
+
+#[test]
+fn each_lie_about_the_learned_score_is_caught() {
+    tell_lies(SUSPICION);
+}
+
+fn tell_lies(programs: &str) {
+    let (cluster, file) = (Cluster::start(BINARY, &["--workers=3", programs]), tempfile::NamedTempFile::new().unwrap());
     let clients = Clients::start(Plan { history: Some(file.path().into()), ..Plan::new(cluster.gateways()) });
     clients.carry_on("the start");
     cluster.node("gateway-0").kill();

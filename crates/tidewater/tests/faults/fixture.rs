@@ -19,6 +19,10 @@ pub const WHOLE_RECOVERIES: &str = "--repairs=false";
 /// Short enough that edges are leaving all through a test.
 pub const WINDOW: &str = "--window=12s";
 
+pub const FRAUD: &str = "--programs=fraud";
+/// What users have by default. The harness asks for `fraud` unless it is told otherwise.
+pub const SUSPICION: &str = "--programs=suspicion";
+
 /// The load on a cluster, however that was started.
 pub struct Clients {
     recorder: Recorder,

@@ -3,20 +3,22 @@
 //! Clients can always reach both gateways, so that whatever a cut-off side believes comes out.
 
 mod stale_leader;
+mod three_coordinators;
 
 use std::process::Command;
 
-use tempfile::TempDir;
 use tidewater_checker::Plan;
-use tidewater_harness::{Process, post_mortem, wait_for};
+use tidewater_harness::{Folder, Process, post_mortem, wait_for};
 
 use crate::BINARY;
-use crate::fixture::{ALWAYS_CHECKPOINTING, Clients, WINDOW};
+use crate::fixture::{ALWAYS_CHECKPOINTING, Clients, FRAUD, WINDOW};
 use crate::site::{in_namespaces, shell};
 
 const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 const BROKERS: [&str; 4] = ["broker-0", "broker-1", "broker-2", "broker-3"];
 const COORDINATORS: [&str; 2] = ["coordinator-0", "coordinator-1"];
+/// Its machine is idle in a cluster of two.
+const THIRD_COORDINATOR: &str = "coordinator-2";
 const WORKERS: [&str; 4] = ["worker-0", "worker-1", "worker-2", "worker-3"];
 const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
 /// At 80 batches a second, several times what any node takes to give up on another.
@@ -109,7 +111,7 @@ fn brokers_are_cut_off_one_way() {
 }
 
 fn everyone() -> Vec<&'static str> {
-    [&CONTROLLERS[..], &BROKERS, &COORDINATORS, &WORKERS, &GATEWAYS].concat()
+    [&CONTROLLERS[..], &BROKERS, &COORDINATORS, &WORKERS, &GATEWAYS, &[THIRD_COORDINATOR]].concat()
 }
 
 fn number(name: &str) -> usize {
@@ -144,29 +146,30 @@ fn heal() {
 /// The nodes, in the order of [`everyone`], and their disks.
 struct Machines {
     nodes: Vec<Process>,
-    disks: TempDir,
+    disks: Folder,
 }
 
 impl Drop for Machines {
-    /// The disks outlast a test that fails, since only Kafka's own logs can tell why it took no writes.
     fn drop(&mut self) {
         if !std::thread::panicking() {
             return;
         }
-        self.disks.disable_cleanup(true);
         let mut endings = Vec::new();
         for (name, node) in everyone().into_iter().zip(&mut self.nodes) {
             let said = node.show_output();
             let restarts = said.lines().filter(|line| line.contains("starting it again")).map(String::from);
             endings.extend(restarts.chain(node.last_words()).map(|line| format!("{name}: {line}")));
         }
-        eprintln!("the nodes' folders, with Kafka's logs, are kept in {}", self.disks.path().display());
         post_mortem(self.disks.path(), &endings);
     }
 }
 
-/// Wires up the machines, starts each one's node, and puts them under load.
 fn start() -> (Machines, Clients) {
+    start_with(&COORDINATORS, FRAUD)
+}
+
+/// Wires up the machines, starts each one's node, and puts them under load.
+fn start_with(coordinators: &[&str], programs: &str) -> (Machines, Clients) {
     shell("mount -t tmpfs tmpfs /run; ip link add hub up type bridge; ip address add 10.99.0.254/24 dev hub");
     for name in everyone() {
         shell(&format!(
@@ -179,18 +182,19 @@ fn start() -> (Machines, Clients) {
             address = address(name),
         ));
     }
-    let disks = tempfile::tempdir().unwrap();
+    let disks = Folder::default();
     let launch = |name, arguments: String| {
         let script = format!("PATH=$PATH:/usr/sbin; exec ip netns exec {name} '{BINARY}' {arguments}");
         Process::spawn(Command::new("sh").args(["-c", &script]).current_dir(&disks))
     };
-    let nodes = everyone().into_iter().map(|name| launch(name, arguments(name))).collect();
+    let used = everyone().into_iter().filter(|name| *name != THIRD_COORDINATOR || coordinators.contains(name));
+    let nodes = used.map(|name| launch(name, arguments(name, coordinators, programs))).collect();
     let mut machines = Machines { nodes, disks };
     wait_for("every node to start", || {
         let nodes = &mut machines.nodes;
         assert!(nodes.iter_mut().all(|node| node.ended().is_none()), "a node has ended");
         let listens = |name: &&str| nodes[number(name) - 1].output().contains("INFO listening");
-        COORDINATORS.iter().chain(&GATEWAYS).all(listens).then_some(())
+        coordinators.iter().chain(&GATEWAYS).all(listens).then_some(())
     });
     let urls = GATEWAYS.map(|name| format!("http://{}:7400", address(name)));
     let clients = Clients::start(Plan::new(urls));
@@ -198,16 +202,16 @@ fn start() -> (Machines, Clients) {
     (machines, clients)
 }
 
-fn arguments(name: &str) -> String {
+fn arguments(name: &str, coordinators: &[&str], programs: &str) -> String {
     let (host, (role, _)) = (address(name), name.split_once('-').unwrap());
     let controllers = list(&CONTROLLERS, |name| format!("{}@{}:9092", number(name), address(name)));
     let cluster = format!(
         "--insecure --listen={host}:7400 --store=store --coordinators={} --log=kafka://{}",
-        list(&COORDINATORS, |name| format!("{}:7400", address(name))),
+        list(coordinators, |name| format!("{}:7400", address(name))),
         list(&BROKERS, |name| format!("{}:9092", address(name))),
     );
     match role {
-        "coordinator" => format!("coordinator {cluster} --programs=fraud --workers=4 {WINDOW} {ALWAYS_CHECKPOINTING}"),
+        "coordinator" => format!("coordinator {cluster} {programs} --workers=4 {WINDOW} {ALWAYS_CHECKPOINTING}"),
         "worker" => format!("worker {cluster} --name={name} --machine={name} --dir={name}"),
         "gateway" => format!("gateway {cluster} --audit={name}"),
         _ => format!(

@@ -3,7 +3,7 @@
 use serde_json::Value;
 use tidewater_harness::Node;
 
-use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW};
+use crate::fixture::{ALWAYS_CHECKPOINTING, FRAUD, Fixture, SUSPICION, WINDOW};
 use crate::resizing::await_status;
 
 fn await_protected(fixture: &Fixture, workers: u64) -> Value {
@@ -12,7 +12,16 @@ fn await_protected(fixture: &Fixture, workers: u64) -> Value {
 
 #[test]
 fn workers_and_leaders_that_die_or_freeze_are_repaired_in_place() {
-    let fixture = Fixture::start(&["--workers=4", WINDOW, ALWAYS_CHECKPOINTING]);
+    lose_workers(FRAUD);
+}
+
+#[test]
+fn the_learned_score_is_repaired_in_place() {
+    lose_workers(SUSPICION);
+}
+
+fn lose_workers(programs: &str) {
+    let fixture = Fixture::start(&["--workers=4", programs, WINDOW, ALWAYS_CHECKPOINTING]);
     let epoch = await_protected(&fixture, 4)["epoch"].clone();
     for (position, is_killed) in [(2, true), (0, true), (3, false), (0, false)] {
         let before = await_protected(&fixture, 4)["repairs"]["completed"].as_u64();

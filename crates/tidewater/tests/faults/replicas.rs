@@ -4,7 +4,7 @@ use tidewater_checker::history::{self, Event, Notice};
 use tidewater_checker::{Check, Judge, Plan};
 use tidewater_harness::{Node, wait_for};
 
-use crate::fixture::{Fixture, WINDOW, get};
+use crate::fixture::{FRAUD, Fixture, SUSPICION, WINDOW, get};
 
 fn await_both_in_step(fixture: &Fixture) {
     wait_for("both replicas to be in step", || {
@@ -16,8 +16,17 @@ fn await_both_in_step(fixture: &Fixture) {
 
 #[test]
 fn each_replica_is_killed_frozen_and_wiped_and_alerts_are_right_at_their_own_cutoffs() {
+    harm_each_replica(FRAUD);
+}
+
+#[test]
+fn each_replica_is_harmed_under_the_learned_score() {
+    harm_each_replica(SUSPICION);
+}
+
+fn harm_each_replica(programs: &str) {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let fixture = Fixture::start_with(&["--workers=2", "--replicas=2", WINDOW], |cluster| Plan {
+    let fixture = Fixture::start_with(&["--workers=2", "--replicas=2", programs, WINDOW], |cluster| Plan {
         history: Some(file.path().into()),
         ..Plan::new(cluster.gateways())
     });

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 use tidewater_harness::Node;
 
-use crate::fixture::{ALWAYS_CHECKPOINTING, Fixture, WINDOW};
+use crate::fixture::{ALWAYS_CHECKPOINTING, FRAUD, Fixture, SUSPICION, WINDOW};
 
 const SEED: u64 = 1;
 const ROUNDS: u64 = 20;
@@ -15,9 +15,18 @@ const ROLES: [&str; 8] = ["worker", "worker", "worker", "worker", "coordinator",
 
 #[test]
 fn two_nodes_fail_at_a_time() {
+    storm(FRAUD);
+}
+
+#[test]
+fn two_nodes_fail_at_a_time_under_the_learned_score() {
+    storm(SUSPICION);
+}
+
+fn storm(programs: &str) {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let mut rng = Rng::with_seed(number("STORM_SEED", SEED));
-    let fixture = Fixture::start(&["--workers=5", "--spares=1", WINDOW, ALWAYS_CHECKPOINTING]);
+    let fixture = Fixture::start(&["--workers=5", "--spares=1", programs, WINDOW, ALWAYS_CHECKPOINTING]);
     for _ in 0..number("STORM_ROUNDS", ROUNDS) {
         let (mut frozen, mut story) = (Vec::new(), Vec::new());
         for _ in 0..2 {

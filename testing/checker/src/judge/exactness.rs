@@ -3,21 +3,28 @@
 use std::fmt::Debug;
 
 use tidewater_model::VertexId;
-use tidewater_reference::{Snapshot, fraud};
+use tidewater_reference::Snapshot;
 
 use super::positions::Positions;
 use super::replay::Replay;
 use crate::history::{Answer, Held, Question, Read, Ring, Scores, Tables};
-use crate::{Check, Verdict};
+use crate::{Check, Scoring, Verdict};
 
 type Judgements = Vec<(Check, Result<(), String>)>;
 
 /// Holds all these reads of one cutoff against a single graph. Of the graphs that it may have, the closest is taken.
-pub fn check(replay: &mut Replay, positions: &mut Positions, cutoff: u64, reads: &[Read], verdict: &mut Verdict) {
+pub fn check(
+    scoring: Scoring,
+    replay: &mut Replay,
+    positions: &mut Positions,
+    cutoff: u64,
+    reads: &[Read],
+    verdict: &mut Verdict,
+) {
     let mut closest: Option<(usize, Judgements, Vec<_>, _)> = None;
     let seen = reads.iter().map(|read| read.answered).min().unwrap_or(0);
     for possibility in replay.possibilities(positions, cutoff, seen) {
-        let truth = Truth::of(&possibility.graph);
+        let truth = Truth::of(&possibility.graph, scoring);
         let mut distance = 0;
         let judgements: Judgements = reads.iter().flat_map(|read| truth.judge(read, &mut distance)).collect();
         if closest.as_ref().is_none_or(|(least, ..)| distance < *least) {
@@ -47,13 +54,9 @@ struct Truth<'a> {
 }
 
 impl<'a> Truth<'a> {
-    fn of(graph: &'a Snapshot) -> Self {
-        let found = fraud(graph);
-        let scores = graph.vertices().iter().zip(&found.subscribers);
-        let scores = scores.map(|(&id, of)| Scores { id, community: of.community, risk: of.risk, score: of.score });
-        let rings =
-            found.rings.iter().map(|of| Ring { label: of.label, score: of.score, size: of.size, flagged: of.flagged });
-        Self { graph, scores: scores.collect(), rings: rings.collect() }
+    fn of(graph: &'a Snapshot, scoring: Scoring) -> Self {
+        let (scores, rings) = scoring.run(graph);
+        Self { graph, scores, rings }
     }
 
     fn find(&self, id: VertexId) -> Option<Scores> {

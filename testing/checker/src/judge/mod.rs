@@ -28,7 +28,7 @@ use self::progress::Progress;
 use self::replay::Replay;
 use self::tags::Tags;
 use crate::history::{Answer, Event, Micros, Notice, Question, Read, Tables, Tag};
-use crate::{Check, Service, Verdict};
+use crate::{Check, Scoring, Service, Verdict};
 
 /// Between two exports, this many of the most read cutoffs are recomputed, and the one after each.
 const PAUSES_RECOMPUTED: usize = 2;
@@ -48,8 +48,8 @@ const EDGES_RECOMPUTED_FOR_ALERTS: usize = 1_000_000;
 ///
 /// let mut judge = Judge::default();
 /// let gateways = vec!["http://ash:7400".into()];
-/// let (edges, flagged) = Default::default();
-/// judge.observe(Event::Start { gateways, window: None, replicas: 1, unix_time: 0, cutoff: 5, edges, flagged });
+/// let (scoring, window, unix_time, edges, flagged, cleared) = Default::default();
+/// judge.observe(Event::Start { gateways, scoring, window, replicas: 1, unix_time, cutoff: 5, edges, flagged, cleared });
 ///
 /// // The log had reached position 5, and yet a new batch is told that it is at 3.
 /// let name = BatchName { writer: 0, index: 0 };
@@ -60,6 +60,7 @@ const EDGES_RECOMPUTED_FOR_ALERTS: usize = 1_000_000;
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub struct Judge {
+    scoring: Scoring,
     positions: Positions,
     replay: Replay,
     tags: Tags,
@@ -81,8 +82,9 @@ pub struct Judge {
 impl Default for Judge {
     fn default() -> Self {
         Self {
+            scoring: Scoring::default(),
             positions: Positions::default(),
-            replay: Replay::new(None, 0, 0, &[], &[]),
+            replay: Replay::new(None, 0, 0, &[], &[], &[]),
             tags: Tags::default(),
             monotonic: Monotonic::default(),
             alerts: Alerts::default(),
@@ -101,11 +103,12 @@ impl Judge {
     /// Takes the history's next event.
     pub fn observe(&mut self, event: Event) {
         match event {
-            Event::Start { gateways, window, replicas, unix_time, cutoff, edges, flagged } => {
+            Event::Start { gateways, scoring, window, replicas, unix_time, cutoff, edges, flagged, cleared } => {
+                self.scoring = scoring;
                 self.alerts = Alerts::new(replicas > 1);
-                self.own_cutoffs = (replicas > 1).then(OwnCutoffs::default);
+                self.own_cutoffs = (replicas > 1).then(|| OwnCutoffs::new(scoring));
                 self.positions = Positions::starting_at(cutoff);
-                self.replay = Replay::new(window, unix_time, cutoff, &edges, &flagged);
+                self.replay = Replay::new(window, unix_time, cutoff, &edges, &flagged, &cleared);
                 self.progress = Progress::new(gateways.len());
             }
             Event::Sending { name, at, batch } => {
@@ -182,7 +185,8 @@ impl Judge {
         let due: Vec<_> = self.reads.extract_if(..=last, |_, _| true).collect();
         for read in due.iter().flat_map(|(_, reads)| reads) {
             if let (Question::Receipt(name, id), &Ok((tag, Answer::Subscriber(seen)))) = (read.question, &read.answer) {
-                self.verdict.note(Check::Durability, receipts::check(&mut self.positions, name, id, tag, seen));
+                let scores = self.scoring.of_lone_flag(id);
+                self.verdict.note(Check::Durability, receipts::check(&mut self.positions, name, scores, tag, seen));
             }
         }
         let due = &due[due.partition_point(|(cutoff, _)| *cutoff < self.replay.cutoff())..];
@@ -196,7 +200,7 @@ impl Judge {
             .unwrap_or_default();
         for cutoff in BTreeSet::from_iter(read.keys().chain(&told).copied()) {
             if let Some(reads) = read.get(&cutoff) {
-                exactness::check(&mut self.replay, &mut self.positions, cutoff, reads, &mut self.verdict);
+                exactness::check(self.scoring, &mut self.replay, &mut self.positions, cutoff, reads, &mut self.verdict);
             }
             if let Some(own) = &mut self.own_cutoffs
                 && told.contains(&cutoff)

@@ -7,14 +7,15 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidewater_model::VertexId;
-use tidewater_reference::{Snapshot, fraud};
+use tidewater_reference::Snapshot;
 
 use super::replay::Possibility;
 use crate::history::{ALERT_THRESHOLD, Crossing, Notice, replica_of};
-use crate::{Check, Verdict};
+use crate::{Check, Scoring, Verdict};
 
 #[derive(Default)]
 pub struct OwnCutoffs {
+    scoring: Scoring,
     /// The alerts and gaps that have not been judged.
     waiting: VecDeque<Notice>,
     /// Who the client takes to be above the threshold, if that is known.
@@ -22,6 +23,10 @@ pub struct OwnCutoffs {
 }
 
 impl OwnCutoffs {
+    pub fn new(scoring: Scoring) -> Self {
+        Self { scoring, ..Self::default() }
+    }
+
     pub fn notice(&mut self, notice: &Notice) {
         if !matches!(notice, Notice::Progress { .. }) {
             self.waiting.push_back(notice.clone());
@@ -86,7 +91,7 @@ impl OwnCutoffs {
 
     /// Who is above the threshold in this graph, if the alerts and the client agree with it.
     fn compare(&self, alerts: &[Crossing], graph: &Snapshot) -> Result<BTreeSet<VertexId>, String> {
-        let results = fraud(graph).subscribers;
+        let (results, _) = self.scoring.run(graph);
         let score = |id| graph.vertices().binary_search(&id).map_or(0, |number| results[number].score);
         if let Some(alert) = alerts.iter().find(|alert| alert.score != score(alert.id)) {
             return Err(format!("the feed told of {alert:?}, whose score was {}", score(alert.id)));

@@ -8,11 +8,11 @@ use crate::history::{BatchName, RECEIPT_BATCHES, Scores, Tag};
 pub fn check(
     positions: &mut Positions,
     name: BatchName,
-    id: u64,
+    due: Scores,
     tag: Tag,
     seen: Option<Scores>,
 ) -> Result<(), String> {
-    if let Some(scores) = seen.filter(|&scores| scores != Scores { id, community: id, risk: 1000, score: 1000 }) {
+    if let Some(scores) = seen.filter(|&scores| scores != due) {
         return Err(format!("at {tag:?} the receipt of {name:?}, a lone flagged subscriber, has {scores:?}"));
     }
     let lapse = BatchName { index: name.index + RECEIPT_BATCHES, ..name };

@@ -28,10 +28,18 @@ pub struct Possibility {
 }
 
 impl Replay {
-    pub fn new(window: Option<u32>, unix_time: Time, cutoff: u64, edges: &[Edge], flagged: &[VertexId]) -> Self {
+    pub fn new(
+        window: Option<u32>,
+        unix_time: Time,
+        cutoff: u64,
+        edges: &[Edge],
+        flagged: &[VertexId],
+        cleared: &[VertexId],
+    ) -> Self {
         let mut graph = Graph::new(window);
         edges.iter().for_each(|&edge| graph.change(Change::Insert(edge)));
         flagged.iter().for_each(|&id| graph.change(Change::Flag(id)));
+        cleared.iter().for_each(|&id| graph.change(Change::Clear(id)));
         let advance = Advance::new(unix_time, graph.stream_time());
         Self { graph, window, advance, cutoff, waiting: BTreeMap::new() }
     }

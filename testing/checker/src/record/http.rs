@@ -10,6 +10,7 @@ use ureq::http::Response;
 use ureq::{Agent, Body};
 
 use super::reply::Reply;
+use crate::Scoring;
 use crate::history::{ALERT_THRESHOLD, Answer, Failure, Notice, Question, Ring, Scores, Tables, Tag};
 
 /// Short, so that writers often give up on a batch that the cluster goes on to take.
@@ -19,6 +20,8 @@ const EXPORT_PATIENCE: Duration = Duration::from_secs(60);
 /// A feed is dropped this soon, so that resuming it is tried all the time.
 const FEED_PATIENCE: Duration = Duration::from_secs(2);
 const WAIT_MS: u64 = 2000;
+
+type Contents = (Vec<Edge>, Vec<VertexId>, Vec<VertexId>);
 
 /// One gateway.
 pub struct Gateway {
@@ -104,10 +107,10 @@ impl Gateway {
             }
             Question::Tables => self.pinned(at_least, |pin| {
                 Ok(Answer::Tables(Tables {
-                    subscribers: pin("subscribers", "")?.subscribers()?,
-                    edges: pin("edges", "")?.rows()?,
-                    owners: pin("owners", "")?.rows()?,
-                    rings: pin("rings", "")?.rows()?,
+                    subscribers: pin("subscribers")?.subscribers()?,
+                    edges: pin("edges")?.rows()?,
+                    owners: pin("owners")?.rows()?,
+                    rings: pin("rings")?.rows()?,
                 }))
             }),
         }
@@ -136,35 +139,35 @@ impl Gateway {
         })
     }
 
-    /// The cluster's window in seconds, and how many replicas it has.
-    pub fn settings(&self) -> Result<(Option<u32>, usize), Failure> {
+    /// The cluster's score, its window in seconds, and how many replicas it has.
+    pub fn settings(&self) -> Result<(Scoring, Option<u32>, usize), Failure> {
         #[derive(Deserialize)]
         struct Status {
             window_s: Option<u32>,
             replicas: Vec<serde::de::IgnoredAny>,
+            programs: Vec<serde_json::Value>,
         }
         let status: Status = self.request("GET", "/v1/status", "", READ_PATIENCE)?.accepted()?.json()?;
-        Ok((status.window_s, status.replicas.len()))
+        let first = status.programs.first().and_then(|program| Scoring::deserialize(&program["name"]).ok());
+        let scoring = first.ok_or(Failure::Garbled("the first program is neither suspicion nor fraud".into()))?;
+        Ok((scoring, status.window_s, status.replicas.len()))
     }
 
-    /// The edges and the flagged subscribers.
-    pub fn graph(&self, at_least: Tag) -> Result<(Tag, Vec<Edge>, Vec<VertexId>), Failure> {
+    /// The edges, the flagged subscribers and the cleared ones.
+    pub fn graph(&self, at_least: Tag) -> Result<(Tag, Contents), Failure> {
         #[derive(Deserialize)]
         struct Row {
             id: VertexId,
-            flagged: u64,
         }
-        let (tag, (edges, rows)) = self.pinned(Some(at_least), |pin| {
-            Ok((pin("edges", "")?.rows()?, pin("subscribers", "&raw=true")?.rows::<Row>()?))
-        })?;
-        Ok((tag, edges, rows.iter().filter(|row| row.flagged != 0).map(|row| row.id).collect()))
+        let ids = |reply: Reply| Ok(reply.rows()?.into_iter().map(|Row { id }| id).collect());
+        self.pinned(Some(at_least), |pin| Ok((pin("edges")?.rows()?, ids(pin("flags")?)?, ids(pin("cleared")?)?)))
     }
 
     /// Pins a superstep, and lends `take` a way to export its tables.
     fn pinned<T>(
         &self,
         at_least: Option<Tag>,
-        take: impl FnOnce(&dyn Fn(&str, &str) -> Result<Reply, Failure>) -> Result<T, Failure>,
+        take: impl FnOnce(&dyn Fn(&str) -> Result<Reply, Failure>) -> Result<T, Failure>,
     ) -> Result<(Tag, T), Failure> {
         #[derive(Deserialize)]
         struct Pin {
@@ -172,7 +175,7 @@ impl Gateway {
         }
         let reply = self.request("POST", &format!("/v1/pins?{}", query(at_least)), "", READ_PATIENCE)?.accepted()?;
         let (tag, Pin { pin }) = (reply.tag_twice()?, reply.json()?);
-        let taken = take(&|table, options| match self.export(table, &format!("pin={pin}{options}")) {
+        let taken = take(&|table| match self.export(table, &format!("pin={pin}")) {
             Ok(reply) if reply.tag != Some(tag) => {
                 Err(Failure::Garbled(format!("a pin of {tag:?} gave {table} of {:?}", reply.tag)))
             }

@@ -19,6 +19,8 @@ use tidewater_model::{Change, Edge, Time, VertexId};
 use crate::history::{BatchName, RECEIPT_BATCHES};
 
 const CIRCLE: u64 = 24;
+const RING: u64 = 6;
+const RING_MEMBERS: u64 = 12 * RING;
 const CONTACTS: u64 = 8;
 /// The shortest window in which a tally lasts long enough to be seen.
 pub const WINDOW_MIN: u32 = 8;
@@ -33,6 +35,8 @@ pub struct Load {
     pub subscribers: u64,
     pub writers: usize,
     pub window: Option<u32>,
+    /// Whether a few small groups call mostly each other, and are often flagged. `suspicion` finds no ring among circles.
+    pub has_rings: bool,
 }
 
 /// What a batch is allowed to do.
@@ -76,6 +80,9 @@ impl Load {
 
     /// A change, unless the one drawn is not this batch's to make.
     fn draw(&self, scope: BatchScope, rng: &mut Rng) -> Option<Change> {
+        if self.has_rings && rng.u8(..10) == 0 {
+            return self.draw_in_ring(scope, rng);
+        }
         let caller = rng.u64(..self.subscribers);
         let src = self.id(caller);
         if rng.u8(..100) == 0 {
@@ -102,6 +109,19 @@ impl Load {
             Right::Anything | Right::Insert if !is_expiry => Some(Change::Insert(Edge { src, dst, weight, time })),
             _ => None,
         }
+    }
+
+    fn draw_in_ring(&self, scope: BatchScope, rng: &mut Rng) -> Option<Change> {
+        let member = rng.u64(..RING_MEMBERS);
+        let [src, dst] = [member, member / RING * RING + rng.u64(..RING)].map(|number| self.id(1 << 61 | number));
+        let (mark, edge) = (scramble(src), scramble(scramble(src) ^ dst));
+        let (key, change) = match rng.u8(..20) {
+            0..3 => (mark, Change::Flag(src)),
+            3 => (mark, Change::Clear(src)),
+            4..8 => (edge, Change::Expire { src, dst }),
+            _ => (edge, Change::Insert(Edge { src, dst, weight: rng.u32(1..=5), time: scope.time })),
+        };
+        matches!(self.right(scope, key), Right::Anything).then_some(change)
     }
 
     fn right(&self, scope: BatchScope, key: u64) -> Right {

@@ -84,7 +84,7 @@ impl Recorder {
         let gateways: Vec<_> = plan.gateways.iter().map(|url| Gateway::new(url, plan.token.clone())).collect();
         let transcript = plan.history.as_deref().map(Transcript::create).transpose()?;
         let start = await_start(&plan, &gateways)?;
-        let Event::Start { window, unix_time, edges, .. } = &start else {
+        let Event::Start { scoring, window, unix_time, edges, .. } = &start else {
             unreachable!("a history begins with its start")
         };
         if let Some(short) = window.filter(|&window| window < load::WINDOW_MIN) {
@@ -96,7 +96,7 @@ impl Recorder {
         let now = edges.iter().map(|edge| edge.time).fold(*unix_time, Time::max);
 
         let (events, history) = mpsc::channel();
-        let state = Arc::new(RecorderState::new(plan, gateways, *window, now, events));
+        let state = Arc::new(RecorderState::new(plan, gateways, *scoring, *window, now, events));
         state.record(start);
         let writers = (0..state.plan().writers)
             .map(|number| spawn(&state, move |state, rng| writer::write(state, number, rng)))
@@ -173,10 +173,20 @@ fn await_start(plan: &Plan, gateways: &[Gateway]) -> Result<Event, Error> {
     let ask = |gateway: &Gateway| -> Result<Event, Failure> {
         // A call to oneself changes nothing, but its position comes after all that was acknowledged before.
         let cutoff = gateway.write("source,seq,op,src,dst,weight,time\nchecker,0,insert,0,0,1,1\n")?;
-        let (Tag { cutoff, .. }, edges, flagged) = gateway.graph(Tag { superstep: 0, cutoff })?;
-        let (window, replicas) = gateway.settings()?;
+        let (Tag { cutoff, .. }, (edges, flagged, cleared)) = gateway.graph(Tag { superstep: 0, cutoff })?;
+        let (scoring, window, replicas) = gateway.settings()?;
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as Time;
-        Ok(Event::Start { gateways: plan.gateways.clone(), window, replicas, unix_time, cutoff, edges, flagged })
+        Ok(Event::Start {
+            gateways: plan.gateways.clone(),
+            scoring,
+            window,
+            replicas,
+            unix_time,
+            cutoff,
+            edges,
+            flagged,
+            cleared,
+        })
     };
     let deadline = Instant::now() + plan.patience;
     for gateway in gateways.iter().cycle() {

@@ -1,10 +1,11 @@
 //! Taking a gateway's answer apart. Whatever is not in the documented shape is garbled, which is a violation.
 
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use ureq::Body;
 use ureq::http::Response;
 
-use crate::history::{Failure, Held, Scores, Tag};
+use crate::history::{Failure, Held, Tag};
 
 /// An answer that arrived whole.
 pub struct Reply {
@@ -57,7 +58,10 @@ impl Reply {
     }
 
     pub fn subscribers(&self) -> Result<Vec<Held>, Failure> {
-        let held = |(id, community, risk, score, worker)| (Scores { id, community, risk, score }, worker);
-        Ok(self.rows()?.into_iter().map(held).collect())
+        #[derive(Deserialize)]
+        struct Holder {
+            worker: u32,
+        }
+        Ok(self.rows()?.into_iter().zip(self.rows()?.into_iter().map(|Holder { worker }| worker)).collect())
     }
 }

@@ -14,6 +14,7 @@ use super::http::Gateway;
 use super::load::Load;
 use super::writer::SentUpdates;
 use crate::Judge;
+use crate::Scoring;
 use crate::history::{Answer, Attempt, BatchName, Event, Failure, Micros, Question, Read, Tag};
 
 /// While this many events wait for the judge, no export is added to them.
@@ -66,11 +67,24 @@ pub struct RecorderState {
 }
 
 impl RecorderState {
-    pub fn new(plan: Plan, gateways: Vec<Gateway>, window: Option<u32>, now: Time, events: Sender<Event>) -> Self {
+    pub fn new(
+        plan: Plan,
+        gateways: Vec<Gateway>,
+        scoring: Scoring,
+        window: Option<u32>,
+        now: Time,
+        events: Sender<Event>,
+    ) -> Self {
         let run = fastrand::u64(..);
         let source = |writer| Source::new(format!("checker:{run:x}:{writer}")).expect("a valid name");
         Self {
-            load: Load { run, subscribers: plan.subscribers, writers: plan.writers, window },
+            load: Load {
+                run,
+                subscribers: plan.subscribers,
+                writers: plan.writers,
+                window,
+                has_rings: scoring == Scoring::Suspicion,
+            },
             sources: (0..plan.writers).map(source).collect(),
             clock: Mutex::new(Clock::new(now, plan.writers)),
             relay_lock: Mutex::default(),
