@@ -5,6 +5,8 @@
 mod clocks;
 #[cfg(target_os = "linux")]
 mod exits;
+#[cfg(target_os = "linux")]
+mod power_cuts;
 mod rebuild;
 mod roles;
 mod secrets;
