@@ -248,8 +248,20 @@ fn scene(seed: u64) -> (Vec<Change>, Vec<u64>) {
     changes.extend(flags.into_iter().map(Change::Flag));
 
     // Groups whose members all call each other, and each call some strangers or are called by them.
-    let shapes =
-        [(1, 0), (1, 1), (1, 40), (3, 0), (4, 9), (12, 20), (12, 200), (200, 3), (1, 1_100), (4, 1_100), (12, 1_100)];
+    let shapes = [
+        (1, 0),
+        (1, 1),
+        (1, 40),
+        (3, 0),
+        (4, 9),
+        (12, 20),
+        (12, 200),
+        (200, 3),
+        (1, 1_100),
+        (4, 1_100),
+        (12, 1_100),
+        (135, 3),
+    ];
     let groups = shapes.into_iter().flat_map(|shape| [(shape, true), (shape, false)]);
     let mut small_ring = Vec::new();
     for (((size, strangers), is_calling), number) in groups.zip(1_u64..) {
