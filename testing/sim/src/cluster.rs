@@ -16,6 +16,7 @@ use tidewater_protocol::site::Site;
 use tidewater_worker::{PieceInspector, Worker, WorkerConfig};
 
 use crate::brittle::{Brittle, Crack};
+use crate::checks::HINDERED_COORDINATORS;
 use crate::echo::{Echo, Flaw};
 use crate::history::History;
 use crate::poll::Poll;
@@ -190,6 +191,7 @@ impl Cluster {
 
     pub(crate) fn crash(&self, number: usize) {
         let node = self.node(number);
+        self.world.observer.count(HINDERED_COORDINATORS, node.role == Role::Coordinator);
         self.nodes.lock()[number] = Node { process: None, frontend: None, ..node.clone() };
         node.process.inspect(|process| process.kill());
     }

@@ -14,6 +14,7 @@ use futures::future::{BoxFuture, Either, LocalBoxFuture, join, join_all, select}
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::route::Route;
 
+use crate::checks::{DAMAGED_WITNESSES, HINDERED_COORDINATORS};
 use crate::client;
 use crate::cluster::{Cluster, MEMORY_LIMIT, Role, name};
 use crate::setup::{Setup, pick};
@@ -134,6 +135,10 @@ impl Fault {
     async fn last_through<T>(self, cluster: &Arc<Cluster>, meanwhile: impl Future<Output = T>) -> T {
         tracing::info!("FAULT  {self:?}");
         cluster.world.observer.count(self.kind(), 1_u64);
+        cluster
+            .world
+            .observer
+            .count(HINDERED_COORDINATORS, self.hindered().meets(Parties::nodes(cluster.coordinators())));
         let processes =
             |nodes: &[usize]| nodes.iter().filter_map(|&node| cluster.node(node).process).collect::<Vec<_>>();
         let output = match self.clone() {
@@ -243,6 +248,17 @@ impl Fault {
         self.during(cluster, end).boxed_local()
     }
 
+    /// Whom it freezes, slows or cuts off.
+    fn hindered(&self) -> Parties {
+        match self {
+            Self::Freeze(nodes) | Self::Stall(nodes) | Self::Stutter(nodes, _) | Self::Starve(nodes) => {
+                Parties::nodes(nodes.clone())
+            }
+            Self::Network(conditions) => conditions.iter().fold(Parties::NONE, |all, it| all | it.from | it.to),
+            _ => Parties::NONE,
+        }
+    }
+
     fn kind(&self) -> &'static str {
         match self {
             Self::Crash(_, Disk::Intact) => "fault: crash",
@@ -310,8 +326,13 @@ fn crash(cluster: &Cluster, node: usize, fate: Disk) {
         Disk::Intact => {}
         Disk::Lost => witness_disk.empty(),
         Disk::Stale => witness_disk.contents.replace_with(witness_disk.at_last_start.clone()),
-        Disk::Corrupt => witness_disk.is_damaged.store(true, Ordering::Relaxed),
+        Disk::Corrupt => damage_witness(cluster, node),
     }
+}
+
+pub(crate) fn damage_witness(cluster: &Cluster, node: usize) {
+    cluster.world.observer.count(DAMAGED_WITNESSES, cluster.coordinators().contains(&node));
+    cluster.node(node).witness_disk.is_damaged.store(true, Ordering::Relaxed);
 }
 
 /// Once the log is trimmed, checkpoints are the only copy. All that is promised then is to outlive one bad object.

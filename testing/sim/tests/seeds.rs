@@ -687,6 +687,18 @@ fn stream_time_leaps_only_on_evidence_and_alike_after_any_crash() {
 }
 
 #[test]
+fn a_full_store_log_or_workers_disk_costs_only_time() {
+    passes(Scenario::FullStore, 40, &["stores that filled"]);
+    passes(Scenario::FullLogs, 40, &["logs that filled"]);
+    passes(Scenario::FullWorkers, 20, &["workers' disks that filled"]);
+}
+
+#[test]
+fn a_machine_that_has_slept_shows_nothing_stale() {
+    passes(Scenario::SuspendedMachine, 40, &[]);
+}
+
+#[test]
 fn no_one_wrong_clock_costs_a_punctual_call() {
     passes(Scenario::WrongClock, 60, &["fault: wrong clock", "clocks that were wrong from the start"]);
 }

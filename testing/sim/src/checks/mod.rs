@@ -18,7 +18,7 @@ use self::promises::{durable, exact, forwards, kept, numbered, once, one_owner, 
 use self::replicas::{gated, one_definition, without_void_records};
 use crate::cluster::{Cluster, GATEWAYS};
 use crate::faults::{DAMAGED_CHECKPOINTS, PRIVATE_STORE};
-use crate::world::CHECKPOINTS;
+use crate::world::{CHECKPOINTS, FAILED_STORE_REQUESTS};
 
 pub(crate) const FOREIGN_STORE: &str = "store is not the cluster's";
 
@@ -48,6 +48,17 @@ const EXCUSES: &[(&str, &str)] = &[
     ("could not collect old imports", "collections of imports put off"),
     ("nothing is trimmed or collected", "collections put off for the store"),
     ("could not trim the logs", "trims of the logs put off"),
+];
+
+pub(crate) const DAMAGED_WITNESSES: &str = "witnesses' disks damaged";
+pub(crate) const HINDERED_COORDINATORS: &str = "coordinators that were stopped, slowed or cut off";
+
+/// These excuses hold only in a run that has had one of their causes.
+const CAUSES: &[(&str, &[&str])] = &[
+    (FOREIGN_STORE, &[DAMAGED_CHECKPOINTS, PRIVATE_STORE]),
+    ("this coordinator's disk is damaged", &[DAMAGED_WITNESSES]),
+    ("waits for more witnesses", &[HINDERED_COORDINATORS, FAILED_STORE_REQUESTS, PRIVATE_STORE]),
+    ("nothing is trimmed or collected", &[FAILED_STORE_REQUESTS]),
 ];
 
 /// A check that failed.
@@ -122,12 +133,12 @@ pub(crate) fn present(cluster: &Cluster) -> Verdict {
 pub(crate) fn consistent(cluster: &Cluster) -> Verdict {
     let observer = &cluster.world.observer;
     let is_store_damaged = observer.times(DAMAGED_CHECKPOINTS) > 0;
-    let had_private_store = observer.times(PRIVATE_STORE) > 0;
+    let had_any = |causes: &[&str]| causes.iter().any(|cause| observer.times(cause) > 0);
     for warning in &observer.warnings() {
         let excuse = EXCUSES.iter().find(|(words, _)| warning.contains(words));
         let is_unexplained_fallback =
             warning.contains("falling back") && !is_store_damaged && !warning.contains("the store is unavailable");
-        let is_false_alarm = warning.contains(FOREIGN_STORE) && !is_store_damaged && !had_private_store;
+        let is_false_alarm = CAUSES.iter().any(|(words, causes)| warning.contains(words) && !had_any(causes));
         require!("consistent", !is_false_alarm, "{warning}");
         require!("consistent", excuse.is_some() && !is_unexplained_fallback, "{warning}");
         excuse.inspect(|(_, what)| observer.count(what, 1_u64));

@@ -320,4 +320,12 @@ pub enum Scenario {
     DeposedBroker,
     /// The store loses the bases of a running epoch, which saves new ones
     LostBases,
+    /// A store that fills costs no epoch, and checkpoints resume once it has room
+    FullStore,
+    /// Logs that fill lose nothing, and writes resume once they have room
+    FullLogs,
+    /// Workers' disks that fill stop nothing
+    FullWorkers,
+    /// A machine sleeps, and wakes with steady clocks that have not counted the time
+    SuspendedMachine,
 }

@@ -37,6 +37,7 @@ impl Scenario {
             Self::FullWitnesses | Self::SparedWitnesses | Self::DamagedWitnesses | Self::LostBases => {
                 return full_disks::setup(rng);
             }
+            Self::FullStore | Self::FullLogs | Self::FullWorkers => return small_disks::setup(rng),
             Self::DeposedBroker => return deposed_broker::setup(rng),
             Self::StormRepairs => return repairs::setup(Self::ImportStorm.setup(rng), rng),
             Self::RepairedLosses
@@ -209,6 +210,7 @@ impl Scenario {
             Self::FalseCrossing => {
                 (settings.programs, settings.limits, setup.replicas) = (vec![Echo::NAME.into()], Limits::default(), 3)
             }
+            Self::SuspendedMachine => (setup.coordinators, setup.machines) = (3, setup.machines.max(3)),
             Self::StaleSettings => setup.replicas = 2,
             Self::ReturningCoordinator | Self::AbandonedCoordinator => setup.coordinators = 3,
             Self::SwitchWithoutAReplica | Self::CutOffZone => {

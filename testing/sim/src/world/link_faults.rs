@@ -30,7 +30,7 @@ impl Parties {
         numbers.into_iter().map(Self::node).fold(Self::NONE, BitOr::bitor)
     }
 
-    pub(super) fn meets(self, other: Self) -> bool {
+    pub(crate) fn meets(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
 }

@@ -11,9 +11,10 @@ use tidewater_host::{Entry, Log, LogError, LogReader};
 use tidewater_model::Position;
 
 use super::observer::copy_for_record;
-use super::{Parties, World};
+use super::{NO_SPACE, Parties, World};
 
 pub(crate) const RECORDS_READ: &str = "records read from the update log";
+pub(crate) const REFUSED_APPENDS: &str = "records that found no room";
 /// How long a record takes to reach a reader, besides the network. It leaves time to react to what was appended.
 const FETCH_TIME: Duration = Duration::from_millis(2);
 const LATE_RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_secs(8));
@@ -32,12 +33,14 @@ pub(crate) struct SimLog {
     trimmed_before: Mutex<Position>,
     trimmed_at: Mutex<Duration>,
     grown: Event,
+    /// How many bytes of untrimmed records it has room for. `None` is without end.
+    pub size: Mutex<Option<u64>>,
 }
 
 impl SimLog {
     pub(super) fn new(party: Parties) -> Self {
-        let (records, trimmed_before, trimmed_at, grown) = Default::default();
-        Self { party, records, trimmed_before, trimmed_at, grown }
+        let (records, trimmed_before, trimmed_at, grown, size) = Default::default();
+        Self { party, records, trimmed_before, trimmed_at, grown, size }
     }
 
     /// The first so many records, kept apart from now on.
@@ -61,6 +64,20 @@ impl SimLog {
     /// How many records a real log would still hold.
     pub(crate) fn untrimmed(&self) -> u64 {
         self.end() - self.trimmed_before.lock().saturating_sub(1)
+    }
+
+    /// Their size.
+    pub(crate) fn bytes(&self) -> u64 {
+        let untrimmed = self.untrimmed() as usize;
+        self.records.lock().iter().rev().take(untrimmed).map(|record| record.payload.len() as u64).sum()
+    }
+
+    fn append(&self, world: &World, payload: &[u8]) -> Result<Position, LogError> {
+        if self.size.lock().is_some_and(|size| self.bytes() + payload.len() as u64 > size) {
+            world.observer.count(REFUSED_APPENDS, 1_u64);
+            return Err(LogError::Unavailable(NO_SPACE.into()));
+        }
+        Ok(self.push(world, payload))
     }
 
     /// Waits for a record, as only the simulator can: with no delay and through any partition.
@@ -112,7 +129,7 @@ impl LogClient {
             world.sleep_between(LATE_RETRY_DELAYS.0, LATE_RETRY_DELAYS.1).await;
             if world.travel(party, log.party).await {
                 world.observer.count("failed appends that landed later", 1_u64);
-                log.push(&world, &payload);
+                drop(log.append(&world, &payload));
             }
         });
     }
@@ -125,7 +142,7 @@ impl Log for LogClient {
             return self.request(|_, _| Err(LogError::Unavailable("it refuses appends".into()))).await?;
         }
         let copy = payload.clone();
-        let outcome = self.request(move |log, world| log.push(world, &copy)).await;
+        let outcome = self.request(move |log, world| log.append(world, &copy)).await.and_then(|outcome| outcome);
         if outcome.is_err() && self.world.rng().u8(..3) == 0 {
             self.retry_late(payload);
         }

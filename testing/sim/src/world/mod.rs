@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 
 use self::link_faults::LinkFaults;
 pub(crate) use self::link_faults::{Condition, Effect, Parties};
-pub(crate) use self::log::{Logged, RECORDS_READ, SimLog};
+pub(crate) use self::log::{Logged, RECORDS_READ, REFUSED_APPENDS, SimLog};
 use self::mutator::Mutator;
 pub use self::mutator::{Channel, Fuzz, Mutation};
 use self::network::Sockets;
@@ -32,11 +32,13 @@ pub use self::observer::{Coverage, is_in_node};
 pub(crate) use self::observer::{Observer, attributing_to};
 pub(crate) use self::process::{BACKGROUND_JOBS, Process};
 use self::scheduler::{Scheduler, Thread};
-pub(crate) use self::store::{ANCHORS, Bucket, CHECKPOINTS};
+pub(crate) use self::store::{ANCHORS, Bucket, CHECKPOINTS, FAILED_STORE_REQUESTS, REFUSED_PUTS};
 pub(crate) use self::witness_disk::SimDisk;
 
 /// How long a log or a store tries before it reports that it is unavailable.
 const REQUEST_LIMIT: Duration = Duration::from_secs(3);
+
+pub(crate) const NO_SPACE: &str = "no space is left";
 
 /// The Unix time at which every run begins.
 const BEGINNING: Duration = Duration::from_secs(1_800_000_000);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Runtime, Service};
 
 use super::log::LogClient;
@@ -27,6 +28,8 @@ pub(crate) struct Process {
     networking: Thread,
     /// No two processes' clocks agree.
     clock_offset: Duration,
+    /// How long its machine has slept, which its steady clock and its timers do not count.
+    slept: Arc<Mutex<Duration>>,
     resident_bytes: AtomicU64,
     /// How many other programs share its processor.
     rivals: AtomicU32,
@@ -40,6 +43,7 @@ impl Process {
             computing: world.scheduler.new_thread(),
             networking: world.scheduler.new_thread(),
             clock_offset: Duration::from_millis(world.rng().u64(..10_000_000) * u64::from(world.rng().bool())),
+            slept: Arc::default(),
             resident_bytes: AtomicU64::new(0),
             rivals: AtomicU32::new(0),
         })
@@ -89,6 +93,13 @@ impl Process {
         FreezeGuard { world: Arc::clone(&self.world), threads }
     }
 
+    /// Has its machine sleep for so long.
+    pub(crate) async fn suspend(&self, duration: Duration) {
+        let _frozen = self.freeze(true);
+        self.world.sleep(duration).await;
+        *self.slept.lock() += duration;
+    }
+
     pub(crate) fn kill(&self) {
         self.world.sockets.hang_up(Parties::node(self.node));
         self.world.scheduler.kill(&[self.computing, self.networking]);
@@ -101,7 +112,7 @@ impl Process {
 
 impl Runtime for Process {
     fn now(&self) -> Duration {
-        self.world.now() + self.clock_offset
+        self.world.now() + self.clock_offset - *self.slept.lock()
     }
 
     fn unix_time(&self) -> Duration {
@@ -109,7 +120,15 @@ impl Runtime for Process {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.world.sleep(duration).boxed()
+        let (world, slept) = (Arc::clone(&self.world), Arc::clone(&self.slept));
+        let (sleeping, due) = (world.sleep(duration), (world.now() - *slept.lock()).saturating_add(duration));
+        Box::pin(async move {
+            sleeping.await;
+            let left = || due.saturating_sub(world.now() - *slept.lock());
+            while !left().is_zero() {
+                world.sleep(left()).await;
+            }
+        })
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -12,10 +12,12 @@ use parking_lot::Mutex;
 use tidewater_host::{Store, StoreError};
 
 use super::observer::{attributing_to, copy_for_record};
-use super::{Channel, Parties, World};
+use super::{Channel, NO_SPACE, Parties, World};
 
 pub(crate) const CHECKPOINTS: &str = "checkpoints/";
 pub(crate) const ANCHORS: &str = "anchors/";
+pub(crate) const REFUSED_PUTS: &str = "objects that found no room";
+pub(crate) const FAILED_STORE_REQUESTS: &str = "requests that the store failed";
 const DISK_TIMES: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(10));
 
 /// The objects themselves.
@@ -24,6 +26,8 @@ pub(crate) struct Bucket {
     /// Faults and scenarios change these at will, behind the nodes' backs.
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     pub flaws: Mutex<Flaws>,
+    /// How many bytes of objects it has room for. `None` is without end.
+    pub size: Mutex<Option<u64>>,
     /// While there are any, everything fails.
     outages: AtomicUsize,
     /// Everything that was ever put, and when, in order.
@@ -42,6 +46,21 @@ pub(crate) struct Flaws {
 }
 
 impl Bucket {
+    pub(crate) fn bytes(&self) -> u64 {
+        self.objects.lock().values().map(|object| object.len() as u64).sum()
+    }
+
+    /// A new object takes the place of an old one only when it is whole, so it needs room beside it.
+    fn put(&self, key: String, object: Bytes, world: &World) -> Result<(), StoreError> {
+        if self.size.lock().is_some_and(|size| self.bytes() + object.len() as u64 > size) {
+            world.observer.count(REFUSED_PUTS, 1_u64);
+            return Err(StoreError::Unavailable(NO_SPACE.into()));
+        }
+        self.past.lock().push((world.now(), key.clone(), object.clone()));
+        self.objects.lock().insert(key.clone(), object);
+        Ok(())
+    }
+
     fn look_up(&self, key: &str, world: &World) -> Result<Option<Bytes>, StoreError> {
         let flaws = self.flaws.lock();
         if flaws.unreadable.contains(key) {
@@ -120,6 +139,9 @@ impl StoreClient {
             Some(party) => self.world.request((party, Parties::STORE), act).await.flatten(),
             None => attributing_to(None, || act(&self.world)),
         };
+        if outcome.is_none() && self.remote_for.is_some() {
+            self.world.observer.count(FAILED_STORE_REQUESTS, 1_u64);
+        }
         outcome.ok_or_else(|| StoreError::Unavailable("no answer".into()))
     }
 }
@@ -132,11 +154,7 @@ impl Store for StoreClient {
         }
         let (key, world) = (key.to_owned(), Arc::clone(&self.world));
         let object = copy_for_record(&object);
-        let put = move |bucket: &Bucket| {
-            bucket.past.lock().push((world.now(), key.clone(), object.clone()));
-            bucket.objects.lock().insert(key.clone(), object);
-        };
-        self.request(put).await
+        self.request(move |bucket| bucket.put(key, object, &world)).await?
     }
 
     async fn get(&self, key: &str) -> Result<Bytes, StoreError> {

@@ -1,7 +1,6 @@
 //! Witnesses' disks that have a size, and what they and the store must keep so that the logs can always be rebuilt.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -16,7 +15,7 @@ use super::{A_WHILE, warm_up};
 use crate::checks::{PATIENCE, Verdict, recovery, require};
 use crate::client;
 use crate::cluster::{Cluster, GATEWAYS};
-use crate::faults::{DAMAGED_CHECKPOINTS, Disk, Fault};
+use crate::faults::{DAMAGED_CHECKPOINTS, Disk, Fault, damage_witness};
 use crate::load::Load;
 use crate::setup::{Setup, pick};
 use crate::stream::{Shape, Write};
@@ -123,7 +122,7 @@ pub(crate) async fn damaged_witnesses(load: &Load) -> Verdict {
     *world.read_only.lock() = Some(Parties::nodes(all_workers(cluster)));
     write_bytes(cluster, DISK_BYTES / 20).await?;
     for node in cluster.coordinators() {
-        cluster.node(node).witness_disk.is_damaged.store(true, Ordering::Relaxed);
+        damage_witness(cluster, node);
         client::write(cluster, &GATEWAYS, &large_write()).await;
         world.sleep(A_WHILE).await;
         rebuildable(cluster)?;

@@ -22,7 +22,15 @@ pub(crate) async fn hidden_floor(load: &Load) -> Verdict {
     warm_up(load).await?;
     shown_without_the_leader(load).await?;
     beside_one_witness(load).await?;
-    beside_witnesses_that_may_have_been_replaced(load).await
+    beside_witnesses_that_may_have_been_replaced(load).await?;
+    on_a_broker_that_takes_no_appends(load).await
+}
+
+/// It still tells where its log ends, as one that has been deposed does.
+async fn on_a_broker_that_takes_no_appends(load: &Load) -> Verdict {
+    let cluster = &load.cluster;
+    Fault::Mute(Parties::node(BEHIND), Parties::CONTROL).during(cluster, ensure_unconfirmed(cluster)).await?;
+    recovery(load).await
 }
 
 /// Only one gateway reads that a superstep is complete, and it reaches the leader's backup but not the leader.

@@ -21,6 +21,7 @@ pub(super) mod reloads;
 pub(super) mod repairs;
 pub(super) mod replicas;
 pub(super) mod sickness;
+pub(super) mod small_disks;
 pub(super) mod stops;
 pub(super) mod storage;
 pub(super) mod terms;

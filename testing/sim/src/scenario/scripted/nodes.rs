@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::future::{Either, join, select};
 use tidewater_frontend::Wanted;
+use tidewater_placement::Strategy;
 use tidewater_protocol::epoch::Epoch;
 
 use super::turns::until;
@@ -232,23 +233,41 @@ pub(crate) async fn crash_loop(load: &Load) -> Verdict {
 /// The active coordinator dies or freezes. That costs no epoch, and the standby handles the next failure.
 pub(crate) async fn lost_coordinator(load: &Load) -> Verdict {
     let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
-    let epoch = warm_up(load).await?.layout.epoch.number;
+    let first = warm_up(load).await?.layout.epoch.number;
     let active = vec![COORDINATORS[usize::from(cluster.control().coordinator() != Some(&address(COORDINATORS[0], 0)))]];
     let fault = if rng.bool() { Fault::Crash(active, Disk::Lost) } else { Fault::Freeze(active) };
     let worker = any(&cluster.workers(), &mut rng);
     let epoch = fault.during(cluster, async {
-        undisturbed(load, epoch).await?;
+        undisturbed(load, first).await?;
         Fault::Crash(vec![worker], Disk::Intact).during(cluster, async {}).await;
         Ok(progress(load, GATEWAYS[0]).await?.layout.epoch.number)
     });
     let epoch = epoch.await?;
-    if !cluster.setup.lock().repairs {
+    if !cluster.setup.lock().repairs || epoch > first {
         return undisturbed(load, epoch).await;
     }
     // After a repair the worker has yet to join again, which under hash placement takes an epoch.
     until(cluster, "rejoins", "the worker was back", |it| it.members().count() == cluster.workers().len()).await?;
-    stays_in_epoch(load, cluster.control().epoch_number().min(epoch + 1)).await?;
+    let is_hashed = cluster.setup.lock().settings.placement == Strategy::Hash;
+    stays_in_epoch(load, first + u64::from(is_hashed)).await?;
     holds_still(load).await
+}
+
+/// Unlike frozen nodes, they cannot tell on waking that any time has passed, so no timeout warns them.
+pub(crate) async fn suspended_machine(load: &Load) -> Verdict {
+    let (cluster, mut rng) = (&load.cluster, load.cluster.world.rng());
+    warm_up(load).await?;
+    let machine = cluster.node(any(&cluster.nodes_where(|_| true), &mut rng)).machine;
+    // A simulated gateway reads on its client's thread, which would see the clock go back.
+    let nodes = cluster.nodes_where(|node| node.machine == machine && node.role != Role::Gateway);
+    let processes = Vec::from_iter(nodes.into_iter().filter_map(|node| cluster.node(node).process));
+    let duration = A_WHILE * rng.u32(1..=10);
+    let sleeping = async {
+        futures::future::join_all(processes.iter().map(|process| process.suspend(duration))).await;
+        cluster.world.sleep(A_WHILE).await;
+    };
+    load.during(sleeping).await;
+    recovery(load).await
 }
 
 /// Full memory is reported while it lasts, a pause stops all moves, and a retired worker is left out.

@@ -130,7 +130,8 @@ pub(crate) async fn nobody_sick(load: &Load) -> Verdict {
         1 => Fault::Stutter(workers.clone(), 200),
         2 => Fault::between(everyone, everyone, Effect::Delay(200)),
         3 => Fault::between(everyone, Parties::STORE, Effect::Lose(100)),
-        4 => Fault::between(one, other, Effect::Delay(50)),
+        // There and back, it stays just short of a slow link.
+        4 => Fault::between(one, other, Effect::Delay(75)),
         _ => Fault::between(one, Parties::nodes(GATEWAYS), Effect::Lose(100)),
     };
     // Whatever else happens, one worker holds everyone up for seconds at a time, as one with a hub would.
