@@ -41,7 +41,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A stale epoch's declaration is accepted",
-        caught_in: "zombie-epoch",
+        caught_in: "protocol",
         file: "crates/protocol/src/control/replica.rs",
         find: "is_later && self.is_running(epoch)",
         replace: "is_later && epoch <= self.epoch_number()",
@@ -118,7 +118,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A migrating vertex leaves its mark's note behind",
-        caught_in: "calm",
+        caught_in: "graph",
         file: "crates/graph/src/graph.rs",
         find: "let activity = self.activities.get(slot).bytes.to_vec();",
         replace: "let activity = self.activity_bytes(slot).to_vec();",
@@ -153,7 +153,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A restarted gateway forgets its floor",
-        caught_in: "storm",
+        caught_in: "lagging-replica",
         file: "crates/frontend/src/read/selector.rs",
         find: "first_floor = control.read(|state| state.declared())",
         replace: "first_floor = Declaration::default()",
@@ -203,7 +203,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A node takes its own store's word that an object is gone",
-        caught_in: "storm",
+        caught_in: "private-store",
         file: "crates/cluster/src/store/mod.rs",
         find: "self.compare(key, false, &self.voters().await).await?;",
         replace: "",
@@ -238,7 +238,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A change of weights is judged with a starting value that a backfill has replaced",
-        caught_in: "calm",
+        caught_in: "hubs",
         file: "crates/compute/src/rounds/incremental.rs",
         find: "self.active.extend(self.visible.slots());\n        let neighbours",
         replace: "let neighbours",
@@ -357,7 +357,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A slow machine's workers vouch for each other",
-        caught_in: "sick-worker",
+        caught_in: "worker",
         file: "crates/worker/src/checks.rs",
         find: "machines.retain(is_elsewhere);",
         replace: "",
@@ -427,7 +427,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A late claim brings the old programs back",
-        caught_in: "replicated-storm",
+        caught_in: "protocol",
         file: "crates/protocol/src/control/claims.rs",
         find: "&& (is_role_right(false) || is_role_right(true))",
         replace: "&& (is_role_right(false) || !epoch.is_shadow)",
@@ -526,7 +526,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A starting witness ignores the anchors in the store",
-        caught_in: "late-store",
+        caught_in: "changed-witnesses",
         file: "crates/coordinator/src/witness/catch_up.rs",
         find: "self.require_stored(control, &stored);",
         replace: "self.require_stored(control, &stored[..0]);",
@@ -540,7 +540,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A superstep is shown before it is anchored",
-        caught_in: "short-rollback",
+        caught_in: "empty-witness",
         file: "crates/cluster/src/quorum.rs",
         find: "on_updates(updates, Depth::Disk)",
         replace: "on_updates(updates, Depth::Read)",
@@ -557,7 +557,7 @@ pub const BUGS: &[Bug] = &[
         caught_in: "remembering-gateway",
         file: "crates/frontend/src/write/last_write.rs",
         find: "Some(*anchors)",
-        replace: "None",
+        replace: "self.anchors.take().and(None)",
     },
     Bug {
         name: "Numbers never leap",
@@ -743,14 +743,14 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A store that fails several machines has their workers left out",
-        caught_in: "patchy-store",
+        caught_in: "coordinator",
         file: "crates/coordinator/src/worker_pool.rs",
         find: "!failing.map(|heartbeat| &heartbeat.member.machine).all_equal()",
         replace: "failing.count() > 99",
     },
     Bug {
         name: "A store that has lost a machine has its readers left out",
-        caught_in: "patchy-store",
+        caught_in: "coordinator",
         file: "crates/coordinator/src/worker_pool.rs",
         find: "self.detector.is_silent(&heartbeat.member.name, now)",
         replace: "heartbeat.epoch == u64::MAX",
@@ -771,14 +771,14 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "A machine whose place a spare has taken stands in for no other replica",
-        caught_in: "short-replica",
+        caught_in: "returning-machine",
         file: "crates/coordinator/src/roster.rs",
         find: "lenders.contains(&lender)",
         replace: "lenders.contains(&lender) && false",
     },
     Bug {
         name: "A borrowed machine is never given back",
-        caught_in: "short-replica",
+        caught_in: "returning-machine",
         file: "crates/coordinator/src/roster.rs",
         find: "borrowed: Reverse(borrowed)",
         replace: "borrowed: Reverse(borrowed * 0)",

@@ -4,10 +4,11 @@ mod bugs;
 mod planting;
 mod undo_bugs;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use heck::ToKebabCase;
@@ -23,6 +24,8 @@ const COPY: &str = "target/mutants/source";
 const SEEDS: &str = "testing/sim/tests/seeds.rs";
 /// `crates/builtin/tests/repairs`, which lose workers at every hop.
 const REPAIR_TESTS: &str = "the tests of repairs";
+/// Their unit tests are for rules that other rules back up, so that no simulated cluster shows a break in one.
+const UNIT_TESTED: [&str; 4] = ["graph", "protocol", "worker", "coordinator"];
 
 fn all_bugs() -> impl Iterator<Item = &'static Bug> {
     BUGS.iter().chain(UNDO_BUGS)
@@ -85,6 +88,7 @@ fn errors<T>(outcomes: &[Result<T>]) -> Vec<String> {
 /// Something that `cargo test` runs too, so what is caught here would be caught there.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Trial {
+    UnitTests(&'static str),
     Seed { seed: u64, scenario: String },
     RepairTests,
 }
@@ -94,6 +98,7 @@ impl Trial {
     fn all(shell: &Shell) -> Result<BTreeSet<Self>> {
         let tests = String::from_iter(shell.read_file(SEEDS)?.split_whitespace());
         let mut trials = BTreeSet::from([Self::RepairTests]);
+        trials.extend(UNIT_TESTED.map(Self::UnitTests));
         for call in tests.split("passes(Scenario::").skip(1) {
             let mut arguments = call.split(',');
             let (variant, seeds) = arguments.next().zip(arguments.next()).context(SEEDS)?;
@@ -107,6 +112,7 @@ impl Trial {
     fn name(&self) -> &str {
         match self {
             Self::Seed { scenario, .. } => scenario,
+            Self::UnitTests(name) => name,
             Self::RepairTests => REPAIR_TESTS,
         }
     }
@@ -116,16 +122,14 @@ impl fmt::Display for Trial {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Seed { seed, scenario } => write!(formatter, "{scenario}, seed {seed}"),
+            Self::UnitTests(name) => write!(formatter, "the unit tests of {name}"),
             Self::RepairTests => formatter.write_str(REPAIR_TESTS),
         }
     }
 }
 
-/// The programs that were built from the copy with all the bugs.
-struct Build {
-    simulator: PathBuf,
-    repair_tests: PathBuf,
-}
+/// The programs that were built from the copy with all the bugs, by their targets' names.
+struct Build(BTreeMap<String, PathBuf>);
 
 impl Build {
     fn new(shell: &Shell) -> Result<Self> {
@@ -143,31 +147,47 @@ impl Build {
                 copy.write_file(path, wanted)?;
             }
         }
-        let targets = "-p tidewater-sim --bin tidewater-sim -p tidewater-builtin --test repairs".split(' ');
-        let options = "--config profile.dev.debug=false --message-format json-render-diagnostics".split(' ');
-        let build = cmd!(copy, "cargo build --quiet --keep-going --target-dir .. {targets...} {options...}");
-        let messages = build.env("RUSTFLAGS", "--cap-lints allow").read()?;
-        let executable = |name: &str| {
-            let messages = messages.lines().filter_map(|line| line.parse::<Value>().ok());
-            let mut about_it = messages.filter(|message| message["target"]["name"] == name);
-            about_it.find_map(|message| message["executable"].as_str().map(PathBuf::from)).context("nothing was built")
+        let packages = UNIT_TESTED.iter().chain(&["sim", "builtin"]).map(|name| format!("--package=tidewater-{name}"));
+        let options =
+            "--quiet --target-dir .. --config profile.dev.debug=false --message-format json-render-diagnostics";
+        // Cargo builds a package's binaries along with its integration tests.
+        let arguments = options.split(' ').chain(["--lib", "--test=repairs", "--test=seeds"]);
+        let messages = cmd!(copy, "cargo test --no-run {arguments...} {packages...}")
+            .env("RUSTFLAGS", "--cap-lints allow")
+            .read()?;
+        let executable = |line: &str| {
+            let message: Value = line.parse().ok()?;
+            Some((message["target"]["name"].as_str()?.into(), message["executable"].as_str()?.into()))
         };
-        Ok(Self { simulator: executable("tidewater-sim")?, repair_tests: executable("repairs")? })
+        Ok(Self(messages.lines().filter_map(executable).collect()))
     }
 
-    /// Names the check or the test that fails, if any does.
+    /// Names the first check or test that fails, if any does.
     fn failure(&self, trial: &Trial, bug: Option<&Bug>) -> Result<Option<String>> {
-        let (program, arguments) = match trial {
-            Trial::Seed { seed, scenario } => (&self.simulator, format!("{scenario} --seed={seed} --count=1")),
-            Trial::RepairTests => (&self.repair_tests, "--test-threads=1".into()),
+        let (target, arguments) = match trial {
+            Trial::Seed { seed, scenario } => ("tidewater-sim".into(), format!("{scenario} --seed={seed} --count=1")),
+            Trial::UnitTests(name) => (format!("tidewater_{name}"), "--test-threads=1".into()),
+            Trial::RepairTests => ("repairs".into(), "--test-threads=1".into()),
         };
-        let output =
-            Command::new(program).args(arguments.split(' ')).env(SWITCH, bug.map_or("", |bug| bug.name)).output()?;
-        let report = String::from_utf8_lossy(&output.stdout);
-        let name = report.lines().find_map(|line| match trial {
-            Trial::Seed { .. } => line.strip_prefix("seed ")?.split(['[', ']']).nth(1),
-            Trial::RepairTests => line.strip_prefix("test ")?.strip_suffix(" ... FAILED"),
-        });
-        Ok((!output.status.success()).then(|| name.map_or(output.status.to_string(), |name| format!("`{name}`"))))
+        let mut command = Command::new(self.0.get(&target).with_context(|| format!("{target} was not built"))?);
+        command.args(arguments.split(' ')).env(SWITCH, bug.map_or("", |bug| bug.name));
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        for line in BufReader::new(child.stdout.take().context("it has no output")?).lines() {
+            if let Some(name) = failed_check(&line?) {
+                child.kill().and_then(|()| child.wait())?;
+                return Ok(Some(format!("`{name}`")));
+            }
+        }
+        let status = child.wait()?;
+        Ok((!status.success()).then(|| status.to_string()))
+    }
+}
+
+/// Reads a line of the simulator's report, or of a test binary's.
+fn failed_check(line: &str) -> Option<&str> {
+    match line.split_once(' ')? {
+        ("seed", rest) => rest.split(['[', ']']).nth(1),
+        ("test", rest) => rest.strip_suffix(" ... FAILED"),
+        _ => None,
     }
 }

@@ -11,7 +11,7 @@ const IS_ON: &str = "IS_ON";
 
 pub struct Bug {
     pub name: &'static str,
-    /// The scenario that is tried first, or the tests of repairs.
+    /// What is tried first: a scenario, the crate with the unit tests, or the tests of repairs.
     pub caught_in: &'static str,
     pub file: &'static str,
     /// It must occur once in the file, within a function.
