@@ -15,7 +15,7 @@ use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::record_id::RecordId;
-use tidewater_protocol::rpc::ask;
+use tidewater_protocol::rpc::{ask, ask_all};
 
 use crate::control::Control;
 use crate::limits::quorum::{CALL_LIMIT, STORE_DELAY, WATCH_PAUSE};
@@ -83,6 +83,14 @@ pub async fn put_to_vote(control: &Control, motion: Motion) -> Result<Majority, 
         None => first_success(by_coordinator, by_store).await,
     };
     outcome.map(|()| majority)
+}
+
+/// Whether any witness that answers is short of room on its disk. A majority's votes may not include that one's.
+pub async fn is_any_witness_filling(control: &Control) -> bool {
+    let motion = Motion { ranges: PerLog::default(), ..Motion::on_updates(LogRange::empty(0), Depth::Read) };
+    let witnesses = control.read(ControlState::witnesses);
+    let votes = ask_all(control.host(), &witnesses, &to_coordinator::Attest { motion }, CALL_LIMIT).await;
+    votes.into_iter().flatten().flatten().any(|vote| vote.room > Room::Ample)
 }
 
 /// Asks until a majority votes for the motion, through any outage. It fails if a witness has read other records.

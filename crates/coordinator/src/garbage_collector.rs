@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tidewater_cluster::control::Control;
+use tidewater_cluster::log::Spilled;
 use tidewater_cluster::quorum::put_to_vote;
-use tidewater_host::{Host, Log, RECORD_BYTES_MAX, StoreError};
+use tidewater_host::{Host, Log, RECORD_BYTES_MAX, Room, StoreError};
 use tidewater_model::Position;
 use tidewater_protocol::anchor::{Depth, Motion};
 use tidewater_protocol::control::{Checkpoint, ControlRecord, ControlState};
@@ -131,9 +132,13 @@ impl<'a> GarbageCollector<'a> {
         // A store that an earlier release has filled must get room for a new checkpoint, so no count of parts is required.
         let has_successor =
             state.carrying_replicas().any(|it| it.checkpoints.iter().any(|kept| state.may_be_whole_in(kept, &keys)));
+        let saved = state.witnessed_after(Room::Low, |kept| state.is_whole_in(kept, &keys));
         keys.retain(|key| Origin::of(key).is_some_and(|origin| origin.is_garbage(state)));
         if !has_successor && !keys.is_empty() {
             return Err(StoreError::Unavailable("it lacks some object of every newer checkpoint".into()));
+        }
+        if let Some(cluster) = state.cluster() {
+            keys.extend(Spilled::keys_before(&*self.host.store, cluster, saved).await?);
         }
         let deletions = stream::iter(keys).map(|key| async move { self.host.store.delete(&key).await });
         deletions.buffered(DELETES_AT_ONCE).fold(Ok(()), async |outcome, next| outcome.and(next)).await

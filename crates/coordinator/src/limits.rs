@@ -187,6 +187,10 @@ pub(crate) mod witness_disk {
     pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
     /// How much of what it has had to read again goes into one sync.
     pub(crate) const BACKFILL_BYTES: usize = 16 << 20;
+    /// That shrinks to this while the disk refuses it.
+    pub(crate) const SLICE_BYTES_MIN: usize = 64 << 10;
+    /// So much is moved to the store at a time, which is sure to free a whole segment.
+    pub(crate) const SPILL_BYTES: usize = 128 << 20;
     pub(crate) const ROOM_INTERVAL: Duration = Duration::from_secs(1);
     pub(crate) const TRIM_INTERVAL: Duration = Duration::from_secs(5);
 }
@@ -196,6 +200,8 @@ pub(crate) mod witness_follower {
 
     /// A witness stops reading while its disk is this far behind.
     pub(crate) const UNSYNCED_BYTES_MAX: usize = 64 << 20;
+    /// The same, in records whose payloads it has let go of.
+    pub(crate) const DROPPED_RECORDS_MAX: usize = 1 << 20;
     /// A log's end may seem to go back for some seconds. One that is short at so many looks in a row has lost records.
     pub(crate) const SHORT_LOOKS_MAX: usize = 10;
     pub(crate) const LOOK_PAUSE: Duration = Duration::from_secs(1);
@@ -207,6 +213,17 @@ pub(crate) mod witness_follower {
 pub(crate) mod witness_last_writes {
     /// More than a cluster has gateways.
     pub(crate) const OLD_ANCHORS_MAX: usize = 1024;
+}
+
+pub(crate) mod witness_scrubbing {
+    use super::Duration;
+
+    /// A witness rests so many times as long as each read of its disk took, and as each whole pass took.
+    pub(crate) const REST_PER_READ: u32 = 10;
+    pub(crate) const PAUSE_PER_PASS: u32 = 10;
+    pub(crate) const PAUSE_MIN: Duration = Duration::from_secs(10);
+    pub(crate) const PAUSE_MAX: Duration = Duration::from_secs(3600);
+    pub(crate) const PATCH_BYTES: usize = 4 << 20;
 }
 
 pub(crate) mod witness {

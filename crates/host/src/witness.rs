@@ -106,7 +106,7 @@ pub enum Room {
     /// The witness keeps all that any checkpoint could need.
     #[default]
     Ample,
-    /// Under twice the margin is free. The witness keeps only what the newest whole checkpoints need.
+    /// Under twice the margin is free. The witness keeps only what the two newest independent checkpoints need.
     Low,
     /// Under the margin is free. That is left to supersteps, since only they lead to a checkpoint, and so to more room.
     Margin,
@@ -127,7 +127,8 @@ impl Room {
 
 /// An append-only copy of both logs, with one writer. It may come back old, empty or damaged.
 ///
-/// Each log's positions may start anywhere and have gaps. Damage is [`LogError::Untrustworthy`].
+/// Each log's positions may start anywhere and have gaps. Damage to the last batch is [`LogError::Untrustworthy`], and
+/// damage to any other leaves a gap.
 #[async_trait]
 pub trait WitnessDisk: Send + Sync {
     /// What is durable. It waits for an append that is under way, even one whose future was dropped.
@@ -141,6 +142,9 @@ pub trait WitnessDisk: Send + Sync {
     /// Some of the first records that the disk has after `position`, in order, or none if it has none.
     async fn read_after(&self, log: LogName, position: Position) -> Result<Vec<WitnessedRecord>, LogError>;
 
+    /// Adds consecutive records that belong in a gap of a log's copy.
+    async fn fill_gap(&self, log: LogName, records: Vec<WitnessedRecord>) -> Result<(), LogError>;
+
     /// Allows all other records to be deleted. The summary stays.
     async fn keep_only(&self, kept: KeptRecords) -> Result<(), LogError>;
 
@@ -149,6 +153,11 @@ pub trait WitnessDisk: Send + Sync {
 
     /// Begins again as an empty disk, even if it was damaged. A real disk sets what it had aside, and deletes nothing.
     async fn reset(&self) -> Result<(), LogError>;
+
+    /// Deletes each copy that a reset has set aside, if its last note shows that it `is_superseded`.
+    async fn delete_set_aside(&self, _is_superseded: &(dyn Fn(Bytes) -> bool + Sync)) -> Result<(), LogError> {
+        Ok(())
+    }
 }
 
 /// A witness's disk in memory. A clone is a separate copy, with which a test can take the disk back in time.
@@ -207,6 +216,14 @@ impl WitnessDisk for MemoryWitnessDisk {
         let records = &lock(&self.0).records[log];
         let first = records.partition_point(|record| record.anchor.position <= position);
         Ok(records[first..].iter().take(Self::READ_RECORDS_MAX).cloned().collect())
+    }
+
+    async fn fill_gap(&self, log: LogName, records: Vec<WitnessedRecord>) -> Result<(), LogError> {
+        let copy = &mut lock(&self.0).records[log];
+        copy.extend(records);
+        copy.sort_by_key(|record| record.anchor.position);
+        copy.dedup_by_key(|record| record.anchor.position);
+        Ok(())
     }
 
     async fn keep_only(&self, kept: KeptRecords) -> Result<(), LogError> {

@@ -15,6 +15,9 @@ const NOTE: Format = Format { name: "witness's anchors", tag: *b"TWan", version:
 const FOLDER: &str = "anchors";
 const NO_CLUSTER: &str = "new";
 
+/// A witness's anchor covers at least this many records, since the last few may be ones that any log could have.
+pub const ANCHORED_RECORDS_MIN: Position = 64;
+
 /// Consecutive records of a log, known by their checksums.
 ///
 /// The running checksum is a sum, so two nodes can compare a range wherever each of them began to read.

@@ -3,7 +3,9 @@
 mod appends;
 mod ends;
 mod restored;
+mod spilled;
 
 pub use self::appends::{Appends, find_fault, is_free_of};
 pub use self::ends::WitnessedEnds;
 pub use self::restored::{Prefix, Segment, with_whole_log};
+pub use self::spilled::Spilled;

@@ -6,13 +6,12 @@
 
 use bytes::Bytes;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Anchor, Entry, LogError, LogName, PerLog, RETRY_PAUSE, WitnessedRecord};
+use tidewater_host::{Anchor, Entry, LogError, LogName, PerLog, RETRY_PAUSE, Room, WitnessSummary, WitnessedRecord};
 use tidewater_model::Position;
 use tidewater_protocol::record_id::RecordId;
 
-use super::disk::Damaged;
-use super::{Followed, Known, Witness, disk, log_of, never_trimmed_after};
-use crate::limits::witness_disk::BACKFILL_BYTES;
+use super::{Followed, Known, Witness, anchored_after, disk, log_of, never_trimmed_after};
+use crate::limits::witness_disk::{BACKFILL_BYTES, ROOM_INTERVAL};
 use crate::limits::witness_follower::LOOK_LIMIT;
 
 /// A record that has been read and not synced, without its payload.
@@ -23,8 +22,11 @@ pub(super) struct Dropped {
 }
 
 impl Followed {
-    /// Makes room for reading on.
-    pub(super) fn drop_payloads(&mut self) {
+    /// Leaves the unsynced records to be read again, if they have reached this size.
+    pub(super) fn drop_payloads_over(&mut self, bytes: usize) {
+        if self.unsynced_bytes < bytes {
+            return;
+        }
         self.dropped.extend(std::mem::take(&mut self.unsynced).into_iter().map(
             |WitnessedRecord { anchor, payload }| Dropped {
                 anchor,
@@ -51,7 +53,7 @@ impl Followed {
 
     /// Passes over what the disk has from a backfill that a restart cut short, if its copy `ends` with a record that
     /// has been read again. To write those twice would begin the copy anew.
-    pub(super) fn resume_at(&mut self, ends: Anchor) {
+    fn resume_at(&mut self, ends: Anchor) {
         let mut anchors = self.dropped.iter().map(|it| it.anchor).chain(self.unsynced.iter().map(|it| it.anchor));
         if anchors.any(|anchor| anchor == ends) {
             self.note_written(ends.position);
@@ -60,8 +62,50 @@ impl Followed {
 }
 
 impl Witness {
-    /// Writes some of the dropped records of a log. The disk keeps its old `note`, so it vouches for nothing more.
-    pub(super) async fn backfill(&self, control: &Control, log: LogName, note: &Bytes) -> Result<(), Damaged> {
+    /// Writes a slice of the dropped records. The disk keeps its old note, so it vouches for nothing more.
+    ///
+    /// The control log goes first. A rebuild from this disk then knows of the newest checkpoints, so the updates that those
+    /// stand in for can be left out or trimmed with no vote, for which this witness may itself be needed.
+    pub(super) async fn write_backlog(
+        &self,
+        control: &Control,
+        WitnessSummary { anchors, note }: WitnessSummary,
+        slice_bytes: usize,
+    ) -> Result<(), LogError> {
+        let host = control.host();
+        self.copy_records_before_leap(control, anchors.updates.position, &note).await?;
+        self.known.update(|known| LogName::BOTH.map(|log| known.logs[log].resume_at(anchors[log])));
+        let first_dropped = |log| self.known.with(|known| Some(known.logs[log].dropped.front()?.anchor.position));
+        if first_dropped(LogName::Control).is_some() {
+            return self.backfill(control, LogName::Control, &note, slice_bytes).await;
+        }
+        let Some(first) = first_dropped(LogName::Updates) else { return Ok(()) };
+        let at_hand = self.known.with(|known| known.logs.control.unsynced.clone());
+        if let Some(last) = at_hand.last().map(|last| last.anchor.position) {
+            disk::append(host, PerLog { updates: Vec::new(), control: at_hand }, note.clone()).await?;
+            self.known.update(|known| known.logs.control.note_written(last));
+        }
+        let (saved, end) = self.known.with(|known| (known.saved, known.logs.updates.chain.end()));
+        let needless = control.read(|state| saved.min(anchored_after(state, LogName::Updates, end)));
+        if first <= needless {
+            self.known.update(|known| known.logs.updates.note_written(needless));
+            return Ok(());
+        }
+        self.backfill(control, LogName::Updates, &note, slice_bytes).await?;
+        // Trimming has to keep up.
+        if host.witness.room() > Room::Ample && first < control.read(|it| it.witnessed_after(Room::Low, |_| true)) {
+            host.runtime.sleep(ROOM_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn backfill(
+        &self,
+        control: &Control,
+        log: LogName,
+        note: &Bytes,
+        slice_bytes: usize,
+    ) -> Result<(), LogError> {
         let host = control.host();
         let dropped = |index: usize| self.known.with(|known| known.logs[log].dropped.get(index).copied());
         let Some(first) = dropped(0) else { return Ok(()) };
@@ -70,7 +114,7 @@ impl Witness {
         let mut done = first.anchor.position - 1;
         while let Some(Dropped { anchor, checksum }) = dropped(records[log].len())
             && anchor.position == done + 1
-            && bytes < BACKFILL_BYTES
+            && bytes < slice_bytes
         {
             let has_changed = |known: &mut Known| (known.logs[log].dropped.front() != Some(&first)).then_some(None);
             match tidewater_host::race(async { Some(reader.next().await) }, self.known.until(has_changed)).await {
@@ -105,12 +149,7 @@ impl Witness {
 
     /// Writes the records from before a leap of stream time that lie between the disk's `end` and the first that this
     /// witness has read. No anchor covers them, so they get no running checksum.
-    pub(super) async fn copy_records_before_leap(
-        &self,
-        control: &Control,
-        end: Position,
-        note: &Bytes,
-    ) -> Result<(), Damaged> {
+    async fn copy_records_before_leap(&self, control: &Control, end: Position, note: &Bytes) -> Result<(), LogError> {
         let (host, Some(wanted)) = (control.host(), control.read(|state| state.records_before_leap())) else {
             return Ok(());
         };

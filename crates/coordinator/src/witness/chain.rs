@@ -50,7 +50,11 @@ impl Chain {
 
     /// Passes over the records up to `position`, which are trimmed or damaged.
     pub(super) fn skip_to(&mut self, position: Position) {
-        let sum = self.sum_at(self.end());
+        self.skip_to_anchor(Anchor { position, checksum: self.sum_at(self.end()) });
+    }
+
+    /// The same, for records after which the running checksum is known.
+    pub(super) fn skip_to_anchor(&mut self, Anchor { position, checksum: sum }: Anchor) {
         if position.saturating_sub(self.end()) >= RECORDS_MAX as Position {
             *self = Self::after(Anchor { position, checksum: sum });
         }

@@ -11,7 +11,7 @@ use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
 use super::{Known, Witness, anchored_after};
-use crate::limits::witness_disk::FAILURE_PAUSE;
+use crate::limits::witness_disk::{BACKFILL_BYTES, FAILURE_PAUSE, SLICE_BYTES_MIN};
 
 /// The disk has lost or changed what it had synced.
 pub(super) struct Damaged;
@@ -45,7 +45,9 @@ impl Witness {
     /// Syncs all that has been read since the last sync, so that writes which come together share one.
     pub(super) async fn keep_syncing(&self, control: &Control, losses_accepted: usize) -> Result<Infallible, Damaged> {
         let host = control.host();
-        let mut is_first = true;
+        // After a start or a failure, the disk may have more than its anchors say.
+        let mut is_in_doubt = true;
+        let mut slice_bytes = BACKFILL_BYTES;
         loop {
             let has_news = |known: &Known, log: LogName| {
                 known.logs[log].chain.end() > known.on_disk.map_or(0, |anchors| anchors.ranges[log].until)
@@ -56,13 +58,14 @@ impl Witness {
                 .until(|known| is_due(known).then(|| PerLog::from_fn(|log| known.logs[log].chain.end())))
                 .await;
             let has_dropped = |log: &LogName| self.known.with(|known| !known.logs[*log].dropped.is_empty());
-            if std::mem::take(&mut is_first) || LogName::BOTH.iter().any(has_dropped) {
-                let WitnessSummary { anchors, note } = await_summary(host).await?;
-                self.copy_records_before_leap(control, anchors.updates.position, &note).await?;
-                for log in LogName::BOTH {
-                    self.known.update(|known| known.logs[log].resume_at(anchors[log]));
-                    self.backfill(control, log, &note).await?;
+            let has_backlog = LogName::BOTH.iter().any(has_dropped);
+            if is_in_doubt || has_backlog {
+                is_in_doubt = self.write_backlog(control, await_summary(host).await?, slice_bytes).await.is_err();
+                if has_backlog {
+                    self.known.with(|known| known.is_stuck = is_in_doubt && slice_bytes == SLICE_BYTES_MIN);
                 }
+                slice_bytes = (if is_in_doubt { slice_bytes / 4 } else { slice_bytes * 2 })
+                    .clamp(SLICE_BYTES_MIN, BACKFILL_BYTES);
                 continue;
             }
             let (cluster, starts) =
@@ -72,9 +75,17 @@ impl Witness {
                 (ranges, PerLog::from_fn(|log| known.logs[log].unsynced.clone()))
             });
             let anchors = Anchors { cluster, losses_accepted, ranges };
-            append(host, records, anchors.note()).await?;
+            if append(host, records, anchors.note()).await.is_err() && await_summary(host).await?.note != anchors.note()
+            {
+                // A large batch may never fit, so it becomes a backlog.
+                self.known.update(|known| LogName::BOTH.map(|log| known.logs[log].drop_payloads_over(SLICE_BYTES_MIN)));
+                let is_small = !LogName::BOTH.iter().any(has_dropped);
+                self.known.with(|known| known.is_stuck = is_small);
+                is_in_doubt = true;
+                continue;
+            }
             self.known.update(|known| {
-                (known.on_disk, known.remembered) = (Some(anchors), None);
+                (known.on_disk, known.remembered, known.is_stuck) = (Some(anchors), None, false);
                 LogName::BOTH.into_iter().for_each(|log| known.logs[log].note_written(ranges[log].until));
             });
         }
@@ -92,10 +103,11 @@ pub(super) async fn load_chain(host: &Host, log: LogName, anchor: LogRange) -> C
         }
         for WitnessedRecord { anchor: Anchor { position, checksum }, payload } in records {
             let record = RecordId::new(position, &payload);
+            let before = Anchor { position: position - 1, checksum: checksum.wrapping_sub(LogRange::of(record).sum) };
             if chain.end() == chain.start() {
-                let before = checksum.wrapping_sub(LogRange::of(record).sum);
-                chain = Chain::after(Anchor { position: position - 1, checksum: before });
+                chain = Chain::after(before);
             }
+            chain.skip_to_anchor(before);
             chain.push(record);
         }
     }
@@ -111,20 +123,13 @@ async fn await_summary(host: &Host) -> Result<WitnessSummary, Damaged> {
     }
 }
 
-/// Returns once the disk has these records, and this note of its anchors.
-pub(super) async fn append(host: &Host, records: PerLog<Vec<WitnessedRecord>>, note: Bytes) -> Result<(), Damaged> {
-    let has_them = |summary: &WitnessSummary| {
-        LogName::BOTH.iter().all(|&log| records[log].last().is_none_or(|last| last.anchor == summary.anchors[log]))
-    };
-    while let Err(error) = host.witness.append(records.clone(), note.clone()).await {
+/// Syncs these records, and this note of its anchors.
+pub(super) async fn append(host: &Host, records: PerLog<Vec<WitnessedRecord>>, note: Bytes) -> Result<(), LogError> {
+    let outcome = host.witness.append(records, note).await;
+    if let Err(error) = &outcome {
         pause_after_failure(host, &error.to_string()).await;
-        match host.witness.summary().await {
-            Ok(summary) if summary.note == note && has_them(&summary) => break,
-            Err(LogError::Untrustworthy(_)) => return Err(Damaged),
-            _ => {}
-        }
     }
-    Ok(())
+    outcome
 }
 
 async fn pause_after_failure(host: &Host, reason: &str) {

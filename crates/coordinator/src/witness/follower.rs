@@ -16,7 +16,9 @@ use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
 use super::{Followed, Trust, Witness, anchored_after, log_of, never_trimmed_after};
-use crate::limits::witness_follower::{LOOK_LIMIT, LOOK_PAUSE, REREAD_INTERVAL, SHORT_LOOKS_MAX, UNSYNCED_BYTES_MAX};
+use crate::limits::witness_follower::{
+    DROPPED_RECORDS_MAX, LOOK_LIMIT, LOOK_PAUSE, REREAD_INTERVAL, SHORT_LOOKS_MAX, UNSYNCED_BYTES_MAX,
+};
 use crate::witness::disk;
 
 pub(super) const THIS_WITNESS: &str = "this coordinator";
@@ -98,7 +100,8 @@ impl Follower<'_> {
     async fn read_on(self, mut reader: Box<dyn LogReader>) -> Result<Infallible, Loss> {
         let mut failed_at = None;
         loop {
-            let has_room = |followed: &Followed| followed.unsynced_bytes < UNSYNCED_BYTES_MAX;
+            let has_room =
+                |it: &Followed| it.unsynced_bytes < UNSYNCED_BYTES_MAX && it.dropped.len() < DROPPED_RECORDS_MAX;
             self.witness.known.until(|it| (has_room(&it.logs[self.log]) || !it.is_sound()).then_some(())).await;
             let error = match reader.next().await {
                 Ok(entry) => {
@@ -122,9 +125,7 @@ impl Follower<'_> {
     fn take(self, Entry { position, payload }: Entry) {
         let record = RecordId::new(position, &payload);
         self.update(|followed| {
-            if followed.unsynced_bytes >= UNSYNCED_BYTES_MAX {
-                followed.drop_payloads();
-            }
+            followed.drop_payloads_over(UNSYNCED_BYTES_MAX);
             followed.unsynced_bytes += payload.len();
             followed.unsynced.push(WitnessedRecord { anchor: followed.chain.push(record), payload });
         });

@@ -11,6 +11,8 @@ mod follower;
 mod handover;
 mod last_writes;
 pub(crate) mod release_0_1;
+mod scrubbing;
+mod spilling;
 mod store;
 mod trimming;
 
@@ -23,7 +25,7 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::store::SharedStore;
 use tidewater_host::{Address, Host, LogName, PerLog, Room, Watched, WitnessedRecord, race};
 use tidewater_model::Position;
-use tidewater_protocol::anchor::{Anchors, Depth, LogRange, Motion, Objection, Proviso, Vote};
+use tidewater_protocol::anchor::{ANCHORED_RECORDS_MIN, Anchors, Depth, LogRange, Motion, Objection, Proviso, Vote};
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
@@ -34,9 +36,6 @@ use self::disk::Damaged;
 use self::follower::Follower;
 use self::last_writes::OldAnchors;
 use crate::limits::witness::VOTE_LIMIT;
-
-/// An anchor covers at least this many records, since the last few may be ones that any log could have.
-const ANCHORED_RECORDS_MIN: Position = 64;
 
 pub(crate) struct Witness {
     id: u64,
@@ -51,6 +50,10 @@ struct Known {
     on_disk: Option<Anchors>,
     /// What its disk held before it was damaged, until it has synced anchors again.
     remembered: Option<Anchors>,
+    /// Checkpoints stand in for the updates before this, so its disk need not have them.
+    saved: Position,
+    /// Whether its disk refuses even the smallest sync.
+    is_stuck: bool,
     /// How far its anchors in the store reach, and how far votes are waiting for them to.
     in_store: PerLog<Position>,
     wanted_in_store: PerLog<Position>,
@@ -260,6 +263,7 @@ impl Witness {
             follow(LogName::Control).boxed(),
             self.keep_storing(control, store).boxed(),
             self.keep_trimming(control, store).boxed(),
+            self.keep_scrubbing(control).boxed(),
             self.enrol(control).boxed(),
             self.keep_handing_over(control).boxed(),
         ];

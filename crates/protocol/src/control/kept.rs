@@ -35,22 +35,14 @@ impl ControlState {
         newest.or(self.replicas.iter().filter_map(ReplicaState::saved_cutoff).min()).unwrap_or(0)
     }
 
-    /// The position after which witnesses keep the update log for a rebuild. `None` unless the store's `listed` keys show
-    /// that checkpoints can stand in for the records up to there.
+    /// The position after which witnesses keep the update log for a rebuild, given which checkpoints are whole.
     ///
-    /// With room, they keep what any kept checkpoint needs. Without, they would stop all writes for the sake of older
-    /// checkpoints, or of a replica that has been away for a disk's worth of records.
-    pub fn witnessed_after(&self, room: Room, listed: &BTreeSet<String>) -> Option<Position> {
-        let newest_whole = |replica: &ReplicaState| {
-            replica.checkpoints.iter().find(|kept| self.is_whole_in(kept, listed)).map(|whole| whole.cutoff)
-        };
-        let proven = self.carrying_replicas().map(newest_whole).min()??;
-        Some(if room == Room::Ample { self.oldest_kept_cutoff() } else { proven })
-    }
-
-    /// How far [`witnessed_after`](Self::witnessed_after) can be, which says whether a listing is worth making.
-    pub fn witnessed_after_max(&self, room: Room) -> Position {
-        if room == Room::Ample { self.oldest_kept_cutoff() } else { self.carried_cutoff() }
+    /// They always keep what each carrying replica's [fallback](ReplicaState::fallback_cutoff) needs. With room, they keep
+    /// what any kept checkpoint needs. Without, that would stop all writes for the sake of a third checkpoint, or of a
+    /// replica that has been away for a disk's worth of records.
+    pub fn witnessed_after(&self, room: Room, is_whole: impl Fn(&Checkpoint) -> bool) -> Position {
+        let fallback = self.carrying_replicas().map(|it| it.fallback_cutoff(&is_whole)).min().flatten().unwrap_or(0);
+        if room == Room::Ample { self.oldest_kept_cutoff().min(fallback) } else { fallback }
     }
 
     /// The cutoff that every [carrying replica](Self::carrying_replicas) has saved, or 0.
@@ -58,12 +50,16 @@ impl ControlState {
         self.carrying_replicas().filter_map(ReplicaState::saved_cutoff).min().unwrap_or(0)
     }
 
-    /// The replicas on whose checkpoints the cluster rests: those that serve and are in step, or else all that have any.
+    /// The replicas on whose checkpoints the cluster rests: those that serve and are in step. While none is, it is all that
+    /// have any, but for those that have long been left behind.
     pub fn carrying_replicas(&self) -> impl Iterator<Item = &ReplicaState> {
         let savers = || self.replicas.iter().enumerate().filter(|(_, replica)| !replica.checkpoints.is_empty());
         let carries = |&(number, replica): &(usize, &ReplicaState)| self.is_in_step(number) && !replica.is_shadow();
         let does_any = savers().any(|saver| carries(&saver));
-        savers().filter(move |saver| !does_any || carries(saver)).map(|(_, replica)| replica)
+        let trusted = self.replicas.iter().filter(|replica| replica.dispute.is_none() && !replica.is_shadow());
+        let recent = trusted.filter_map(|replica| Some(replica.checkpoints.last()?.cutoff)).max();
+        let carrying = savers().filter(move |it| if does_any { carries(it) } else { it.1.saved_cutoff() >= recent });
+        carrying.map(|(_, replica)| replica)
     }
 
     /// Whether a listing of the store is known to have every object of a checkpoint.

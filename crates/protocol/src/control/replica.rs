@@ -180,12 +180,18 @@ impl ReplicaState {
     }
 
     /// The cutoff of the oldest kept checkpoint, if the checkpoints can stand in for the log behind it even after losing
-    /// any one object. Neighbouring ones share the deltas that were saved while the newer one's base was on its way.
+    /// any one object.
     pub fn trim_point(&self) -> Option<Position> {
         let [newest, .., oldest] = &self.checkpoints[..] else { return None };
-        let are_independent = oldest.epoch.number < newest.epoch.number || oldest.head < newest.base;
         let were_read_back = self.checkpoints.iter().all(|checkpoint| checkpoint.epoch.settings.trim_after.is_some());
-        (are_independent && were_read_back).then_some(oldest.cutoff)
+        (are_independent(oldest, newest) && were_read_back).then_some(oldest.cutoff)
+    }
+
+    /// The cutoff of the newest whole checkpoint that would be left if any object of the very newest were damaged.
+    pub fn fallback_cutoff(&self, is_whole: impl Fn(&Checkpoint) -> bool) -> Option<Position> {
+        let mut whole = self.checkpoints.iter().filter(|kept| is_whole(kept));
+        let newest = whole.next()?;
+        whole.find(|older| are_independent(older, newest)).map(|older| older.cutoff)
     }
 
     /// The cutoff of its newest checkpoint.
@@ -264,6 +270,11 @@ impl ReplicaState {
             self.checkpoints.truncate(CHECKPOINTS_KEPT);
         }
     }
+}
+
+/// Whether two checkpoints share no object. Neighbours share the deltas that were saved while the newer base was on its way.
+fn are_independent(older: &Checkpoint, newer: &Checkpoint) -> bool {
+    older.epoch.number < newer.epoch.number || older.head < newer.base
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! What nodes ask each other about the object store, and the keys of its objects.
 
 pub mod checkpoint_keys;
+pub mod checkpoint_objects;
 mod vote;
 mod voters;
 

@@ -304,22 +304,13 @@ impl Segment {
     fn in_either_file<T>(&self, read: impl Fn(&File) -> Result<T, LogError>) -> Result<T, LogError> {
         read(&self.file).or_else(|error| {
             let found = self.mirror.as_ref().and_then(|mirror| read(mirror).ok()).ok_or_else(|| error.clone())?;
-            self.warn_of_damage(&format!("its mirror is read where it fails ({error})"));
+            warn_of_damage(&self.path, &format!("its mirror is read where it fails ({error})"));
             Ok(found)
         })
     }
 
     fn warn_of_flipped_bit(&self, part: &str) {
-        self.warn_of_damage(&format!("{part} has a flipped bit, which is put right as it is read"));
-    }
-
-    /// The file is left as it is, since a reader holds no lock and someone may be putting a copy back. So the damage is
-    /// met again and again, and a process tells of each file once.
-    fn warn_of_damage(&self, what: &str) {
-        static TOLD_OF: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-        if TOLD_OF.lock().insert(self.path.clone()) {
-            tracing::warn!("{}: {what}; the disk may be failing", self.path.display());
-        }
+        warn_of_damage(&self.path, &format!("{part} has a flipped bit, which is put right as it is read"));
     }
 
     fn files(&self) -> impl Iterator<Item = &File> {
@@ -383,6 +374,15 @@ impl Segment {
     }
 }
 
+/// The file is left as it is, since a reader holds no lock and someone may be putting a copy back. So the damage is met
+/// again and again, and a process tells of each file once.
+pub(super) fn warn_of_damage(path: &Path, what: &str) {
+    static TOLD_OF: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+    if TOLD_OF.lock().insert(path.into()) {
+        tracing::warn!("{}: {what}; the disk may be failing", path.display());
+    }
+}
+
 pub(super) fn mirror_path(segment: &Path) -> PathBuf {
     segment.with_extension("mirror")
 }
@@ -395,6 +395,17 @@ pub(super) fn unavailable(path: &Path, error: &io::Error) -> LogError {
 pub(super) fn new_header(before: Position, segment_bytes: u64) -> Vec<u8> {
     let start = Place { offset: HEADER_BYTES as u64, position: before };
     encode_header(before, start.offset + segment_bytes.max(1), start)
+}
+
+/// Makes this the only record of an old segment, in place. That needs no room, but it is not atomic.
+pub(super) fn overwrite(path: &Path, before: Position, payload: Bytes) -> Result<(), LogError> {
+    let frame = encode_records(before, &[payload]);
+    let end = Place { offset: (HEADER_BYTES + frame.len()) as u64, position: before + 1 };
+    let write = |file: File| {
+        file.write_all_at(&[encode_header(before, end.offset, end), frame].concat(), 0)?;
+        file.set_len(end.offset).and_then(|()| file.sync_all())
+    };
+    File::options().write(true).open(path).and_then(write).map_err(|error| unavailable(path, &error))
 }
 
 fn encode_header(before: Position, full_at: u64, mark: Place) -> Vec<u8> {

@@ -36,18 +36,27 @@ struct Search {
 
 impl Segments {
     pub fn open(folder: &Path, layout: Layout) -> io::Result<Self> {
-        let folder = std::path::absolute(folder)?;
-        fs::create_dir_all(&folder)?;
-        let segments = Self { folder, layout };
-        if layout.is_mirrored {
-            segments.mend()?;
+        let segments = Self::at(folder, layout)?;
+        segments.prepare().map(|()| segments)
+    }
+
+    /// Unlike [`open`](Self::open), it writes nothing.
+    pub fn at(folder: &Path, layout: Layout) -> io::Result<Self> {
+        Ok(Self { folder: std::path::absolute(folder)?, layout })
+    }
+
+    /// Makes the folder and a first segment, if need be.
+    pub fn prepare(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        if self.layout.is_mirrored {
+            self.mend()?;
         }
-        if segments.numbers().map_err(io::Error::other)?.is_empty() {
+        if self.numbers().map_err(io::Error::other)?.is_empty() {
             // Any of these folders may be new. One that we may not read is not ours to sync.
-            segments.folder.ancestors().flat_map(File::open).try_for_each(|folder| folder.sync_all())?;
-            segments.create(1, 0)?;
+            self.folder.ancestors().flat_map(File::open).try_for_each(|folder| folder.sync_all())?;
+            self.create(1, 0)?;
         }
-        Ok(segments)
+        Ok(())
     }
 
     /// Makes each segment and its mirror whole again. What cannot be mended is reported by whoever needs it.

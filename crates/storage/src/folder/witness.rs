@@ -1,6 +1,9 @@
 //! A witness's disk in a folder. It is a folder log in which each record is one whole batch, so a batch takes one sync
 //! and a torn one is cut off like any other record.
 
+mod batch;
+mod patches;
+mod salvage;
 mod trimmer;
 
 use std::fs::{self, File, TryLockError};
@@ -10,22 +13,24 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidewater_host::{KeptRecords, LogError, LogName, PerLog, Room, WitnessDisk, WitnessSummary, WitnessedRecord};
+use tidewater_host::{KeptRecords, LogError, LogName, Room, WitnessDisk, WitnessSummary, WitnessedRecord};
 use tidewater_model::Position;
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 
+use self::batch::{Batches, Heading, Records, decode, encode, unreadable};
+use self::salvage::{last_sound_heading, sound_batches};
 use self::trimmer::Trimmer;
 use super::SEGMENT_BYTES;
-use super::segment::{Place, Segment, unavailable};
+use super::segment::{Segment, unavailable};
 use super::segments::{Layout, Segments};
 use super::writer::commit;
 use crate::OpenError;
 use crate::reserve::size_and_free;
 
-const VERSION: u32 = 1;
+const LOCK_FILE: &str = "lock";
 const RECORDS_FOLDER: &str = "records";
+const SET_ASIDE_PREFIX: &str = "records.old-";
 /// A read ends at the first batch that brings it to this size.
 const READ_BYTES: usize = 8 << 20;
 /// Room is made a segment at a time, so a small disk gets small segments.
@@ -41,27 +46,10 @@ pub struct FolderWitnessDisk {
     runtime: Handle,
 }
 
-/// What each batch begins with: the state of the disk once that batch is on it.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Heading {
-    summary: WitnessSummary,
-    /// How often each log's copy has begun anew.
-    generations: PerLog<u64>,
-}
-
-impl Heading {
-    /// How far a log's copy has come. Unlike the position alone, it never falls from one batch to the next.
-    fn progress(&self, log: LogName) -> (u64, Position) {
-        (self.generations[log], self.summary.anchors[log].position)
-    }
-}
-
-type Records = PerLog<Vec<WitnessedRecord>>;
-
 struct OpenCopy {
     dir: PathBuf,
     segments: Segments,
-    layout: Layout,
+    awaits_first_segment: bool,
     writing: Option<Segment>,
     /// The last batch's. It is read again after a failed append, which may yet have reached the disk.
     heading: Option<Heading>,
@@ -84,16 +72,13 @@ impl FolderWitnessDisk {
     /// [`FolderWitnessDisk::open`], choosing the size at which a segment is full.
     pub fn with_segment_bytes(dir: &Path, segment_bytes: u64, runtime: &Handle) -> Result<Option<Self>, OpenError> {
         let open = || -> io::Result<Option<OpenCopy>> {
-            fs::create_dir_all(dir)?;
-            let lock = File::options().append(true).create(true).open(dir.join("lock"))?;
-            match lock.try_lock() {
-                Err(TryLockError::WouldBlock) => return Ok(None),
-                outcome => outcome?,
-            }
+            let Some(lock) = lock(dir)? else { return Ok(None) };
             let share = Some(size_and_free(dir).0 / SEGMENTS_PER_DISK_MIN).filter(|&bytes| bytes > 0);
             let layout = Layout { segment_bytes: segment_bytes.min(share.unwrap_or(u64::MAX)), is_mirrored: false };
-            let segments = Segments::open(&dir.join(RECORDS_FOLDER), layout)?;
-            Ok(Some(OpenCopy { dir: dir.into(), segments, layout, writing: None, heading: None, lock }))
+            let segments = Segments::at(&dir.join(RECORDS_FOLDER), layout)?;
+            let mut copy =
+                OpenCopy { dir: dir.into(), segments, awaits_first_segment: false, writing: None, heading: None, lock };
+            copy.prepare().map(|()| Some(copy))
         };
         let copy = open().map_err(|error| OpenError::new(format!("the folder {}", dir.display()), error))?;
         Ok(copy.map(|copy| Self {
@@ -116,9 +101,14 @@ impl FolderWitnessDisk {
             let path = copy.seal_path();
             File::create(&path).and_then(|file| file.sync_all()).map_err(|error| unavailable(&path, &error))?;
             copy.segments.sync()?;
-            Ok(copy.heading()?.summary)
+            Ok(copy.remaining_heading()?.summary)
         })
         .await
+    }
+
+    /// How far a damaged disk can still be read. It may have had more.
+    pub async fn remains(&self) -> Result<WitnessSummary, LogError> {
+        self.in_turn(|copy| Ok(copy.remaining_heading()?.summary)).await
     }
 
     async fn on_thread<T: Send + 'static>(
@@ -156,11 +146,26 @@ impl WitnessDisk for FolderWitnessDisk {
     }
 
     async fn read_after(&self, log: LogName, position: Position) -> Result<Vec<WitnessedRecord>, LogError> {
-        let (segments, heading) = self.in_turn(|copy| Ok((copy.segments.clone(), copy.heading()?))).await?;
+        let (segments, heading) = self.in_turn(|copy| Ok((copy.segments.clone(), copy.remaining_heading()?))).await?;
         if position >= heading.summary.anchors[log].position {
             return Ok(Vec::new());
         }
-        self.on_thread(move || read_after(&segments, log, heading.generations[log], position)).await
+        let generation = heading.generations[log];
+        self.on_thread(move || {
+            let found = read_after(&segments, log, generation, position)?;
+            patches::merge_into(found, segments.folder(), log, generation, position)
+        })
+        .await
+    }
+
+    async fn fill_gap(&self, log: LogName, records: Vec<WitnessedRecord>) -> Result<(), LogError> {
+        let trimmer = Arc::clone(&self.trimmer).lock_owned().await;
+        let (segments, heading) = self.in_turn(|copy| Ok((copy.segments.clone(), copy.heading()?))).await?;
+        self.on_thread(move || {
+            let _keeps_resets_out = trimmer;
+            patches::write(segments.folder(), log, &heading, records)
+        })
+        .await
     }
 
     async fn keep_only(&self, kept: KeptRecords) -> Result<(), LogError> {
@@ -180,6 +185,21 @@ impl WitnessDisk for FolderWitnessDisk {
         *trimmer = Trimmer::default();
         self.in_turn(|copy| copy.reset().map_err(|error| unavailable(&copy.dir, &error))).await
     }
+
+    async fn delete_set_aside(&self, is_superseded: &(dyn Fn(Bytes) -> bool + Sync)) -> Result<(), LogError> {
+        let dir = self.copy.lock().await.dir.clone();
+        for (folder, note) in self.on_thread(move || set_aside(&dir).map_err(|error| unavailable(&dir, &error))).await?
+        {
+            if is_superseded(note) {
+                tracing::info!("deleting {} to make room", folder.display());
+                self.on_thread(move || fs::remove_dir_all(&folder).map_err(|error| unavailable(&folder, &error)))
+                    .await?;
+            } else {
+                tracing::warn!("this disk is filling: move or delete {}, which is another cluster's", folder.display());
+            }
+        }
+        Ok(())
+    }
 }
 
 impl OpenCopy {
@@ -187,14 +207,36 @@ impl OpenCopy {
         if let Some(heading) = &self.heading {
             return Ok(heading.clone());
         }
-        let mut heading = Heading::default();
+        let folder = self.segments.folder().display();
+        if matches!(self.segments.folder().try_exists(), Ok(false)) {
+            return Err(LogError::Untrustworthy(format!("{folder} has been removed")));
+        }
         let end = self.segments.end()?;
-        if end > 0 {
-            for batch in Batches::of(self.segments.holding(end)?.0)? {
-                heading = decode(&batch?)?.0;
-            }
+        let (position, heading) = last_sound_heading(&self.segments)?;
+        if position != end {
+            return Err(LogError::Untrustworthy(format!("the last batch in {folder} is damaged or missing")));
         }
         Ok(self.heading.insert(heading).clone())
+    }
+
+    /// The last heading, or on a damaged disk the last that can be read.
+    fn remaining_heading(&mut self) -> Result<Heading, LogError> {
+        self.heading().or_else(|error| {
+            last_sound_heading(&self.segments).ok().filter(|(position, _)| *position > 0).map(|it| it.1).ok_or(error)
+        })
+    }
+
+    /// A disk that is too full for a first segment is an empty one, so that its witness gets as far as making room.
+    fn prepare(&mut self) -> io::Result<()> {
+        let outcome = self.segments.prepare();
+        self.awaits_first_segment = outcome.is_err();
+        match outcome {
+            Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                self.heading = Some(Heading::default());
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 
     fn append(&mut self, records: &Records, note: Bytes) -> Result<(), LogError> {
@@ -204,6 +246,10 @@ impl OpenCopy {
                  logs after all, delete {}",
                 self.seal_path().display()
             )));
+        }
+        if self.awaits_first_segment {
+            self.segments.prepare().map_err(|error| unavailable(&self.dir, &error))?;
+            self.awaits_first_segment = false;
         }
         let mut heading = self.heading()?;
         for log in LogName::BOTH {
@@ -227,68 +273,51 @@ impl OpenCopy {
         self.writing = None;
         self.heading = None;
         let records = self.dir.join(RECORDS_FOLDER);
-        if records.exists() {
-            let names = (1..=u32::MAX).map(|number| self.dir.join(format!("{RECORDS_FOLDER}.old-{number}")));
+        if records.exists() && !self.awaits_first_segment {
+            let names = (1..=u32::MAX).map(|number| self.dir.join(format!("{SET_ASIDE_PREFIX}{number}")));
             let aside = names.into_iter().find(|path| !path.exists()).ok_or(io::ErrorKind::AlreadyExists)?;
             fs::rename(&records, &aside)?;
             tracing::warn!("this witness begins again; what it had is in {}, which may be deleted", aside.display());
         }
-        self.segments = Segments::open(&records, self.layout)?;
-        Ok(())
-    }
-}
-
-/// The batches of one segment that were durable when it was opened, still encoded.
-struct Batches {
-    segment: Segment,
-    next: Place,
-    end: Place,
-    read: std::vec::IntoIter<tidewater_host::Entry>,
-}
-
-impl Batches {
-    fn of(segment: Segment) -> Result<Self, LogError> {
-        Ok(Self { next: segment.start(), end: segment.header()?.mark, read: Vec::new().into_iter(), segment })
-    }
-}
-
-impl Iterator for Batches {
-    type Item = Result<Bytes, LogError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        if self.read.len() == 0 && self.next < self.end {
-            match self.segment.read_durable(self.next, self.end.offset) {
-                Ok((entries, next)) => (self.read, self.next) = (entries.into_iter(), next),
-                Err(error) => return Some(Err(error)),
-            }
+        if !self.dir.join(LOCK_FILE).exists() {
+            self.lock = lock(&self.dir)?.ok_or(io::ErrorKind::ResourceBusy)?;
         }
-        self.read.next().map(|entry| Ok(entry.payload))
+        self.prepare()
     }
 }
 
-fn encode(heading: &Heading, records: &Records) -> Bytes {
-    postcard::to_stdvec(&(VERSION, heading, records)).expect("these types always serialize").into()
-}
-
-/// A batch's heading, and its records, still encoded.
-fn decode(batch: &[u8]) -> Result<(Heading, &[u8]), LogError> {
-    match postcard::take_from_bytes(batch).map_err(unreadable)? {
-        (VERSION, rest) => postcard::take_from_bytes(rest).map_err(unreadable),
-        (version, _) => Err(unreadable(format!("it has format version {version}, and this build reads {VERSION}"))),
+/// The copies that have been set aside, each with its last note that can be read.
+fn set_aside(dir: &Path) -> io::Result<Vec<(PathBuf, Bytes)>> {
+    let mut copies = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let number = entry.file_name().to_str().and_then(|it| it.strip_prefix(SET_ASIDE_PREFIX)?.parse::<u32>().ok());
+        if number.is_some() {
+            let segments = Segments::at(&entry.path(), Layout { segment_bytes: SEGMENT_BYTES, is_mirrored: false })?;
+            let (_, heading) = last_sound_heading(&segments).map_err(io::Error::other)?;
+            copies.push((entry.path(), heading.summary.note));
+        }
     }
+    Ok(copies)
 }
 
-fn unreadable(why: impl std::fmt::Display) -> LogError {
-    LogError::Untrustworthy(format!("a batch on the witness's disk cannot be read: {why}"))
+/// Locks a witness's folder, which is made if need be. `None` while another process has it.
+fn lock(dir: &Path) -> io::Result<Option<File>> {
+    fs::create_dir_all(dir)?;
+    let lock = File::options().append(true).create(true).open(dir.join(LOCK_FILE))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => Ok(None),
+        outcome => Ok(outcome.map(|()| Some(lock))?),
+    }
 }
 
 /// The numbers of the segments, from the last one whose first batch `is_early`, or all of them if none has such a batch.
 fn segments_from_last(segments: &Segments, is_early: impl Fn(&Heading) -> bool) -> Result<Vec<u64>, LogError> {
     let mut numbers = segments.numbers()?;
-    // A segment that cannot be read counts as late, so a read meets its damage and a trim keeps what lies before it.
+    // A segment whose first batch cannot be read counts as late, so that the rest of it is not passed over.
     let begins_early = |&number: &u64| {
         let first = segments.segment(number).and_then(Batches::of).ok().and_then(|mut batches| batches.next()?.ok());
-        first.is_some_and(|batch| decode(&batch).is_ok_and(|(heading, _)| is_early(&heading)))
+        first.is_some_and(|batch| decode(&batch.payload).is_ok_and(|(heading, _)| is_early(&heading)))
     };
     let early = numbers.partition_point(begins_early);
     Ok(numbers.split_off(early.saturating_sub(1)))
@@ -304,8 +333,8 @@ fn read_after(
     let mut found = Vec::new();
     let mut found_bytes = 0;
     for number in segments_from_last(segments, is_early)? {
-        for batch in Batches::of(segments.segment(number)?)? {
-            let batch = batch?;
+        for batch in sound_batches(segments, number) {
+            let batch = batch?.payload;
             let (heading, records) = decode(&batch)?;
             if found_bytes >= READ_BYTES || heading.generations[log] > generation {
                 return Ok(found);

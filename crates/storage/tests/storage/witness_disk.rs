@@ -142,3 +142,67 @@ async fn what_is_not_kept_goes_wherever_it_lies_and_whichever_log_stands_still()
         assert!(left.len() < 45, "{} records of {log:?} are left", left.len());
     }
 }
+
+/// Each stretch of each segment is zeroed in turn, headers included.
+#[tokio::test]
+async fn damage_costs_only_the_batches_that_it_strikes_and_those_can_be_put_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, all) = (open(dir.path()), records(1..=24, "call"));
+    for record in &all {
+        disk.append(updates(vec![record.clone()]), "note".into()).await.unwrap();
+    }
+    drop(disk);
+    let files = || fs::read_dir(dir.path().join("records")).unwrap().map(|entry| entry.unwrap().path());
+    let sound = Vec::from_iter(files().map(|path| (fs::read(&path).unwrap(), path)));
+    assert!(sound.len() >= 3);
+    for (bytes, path) in &sound {
+        for offset in (0..bytes.len() - 8).step_by(7) {
+            fs::write(path, [&bytes[..offset], &[0; 8], &bytes[offset + 8..]].concat()).unwrap();
+            let disk = open(dir.path());
+            let left = all_after(&disk, LogName::Updates, 0).await;
+            assert!(left.len() >= 22 && left.iter().all(|it| all.contains(it)), "{path:?} at {offset}: {left:?}");
+            if disk.summary().await.is_ok() {
+                let lost = Vec::from_iter(all.iter().filter(|it| !left.contains(it)).cloned());
+                disk.fill_gap(LogName::Updates, lost).await.unwrap();
+                assert_eq!(all_after(&disk, LogName::Updates, 0).await, all);
+                assert_eq!(disk.summary().await.unwrap().anchors.updates.position, 24);
+            } else {
+                assert_eq!(*path, newest_segment(dir.path()));
+            }
+            files().filter(|it| it.extension().unwrap() == "patch").for_each(|it| fs::remove_file(it).unwrap());
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn records_that_fill_a_gap_are_trimmed_and_are_no_part_of_a_copy_that_begins_anew() {
+    let dir = tempfile::tempdir().unwrap();
+    for disk in [&MemoryWitnessDisk::default() as &dyn WitnessDisk, &open(dir.path())] {
+        disk.append(updates(records(9..=9, "call")), Bytes::new()).await.unwrap();
+        for gap in [5..=8, 1..=4] {
+            disk.fill_gap(LogName::Updates, records(gap, "call")).await.unwrap();
+        }
+        assert_eq!(all_after(disk, LogName::Updates, 2).await, records(3..=9, "call"));
+        disk.keep_only(PerLog { updates: vec![5..=u64::MAX], control: Vec::new() }).await.unwrap();
+        assert_eq!(all_after(disk, LogName::Updates, 0).await, records(5..=9, "call"));
+        disk.append(updates(records(7..=7, "other")), Bytes::new()).await.unwrap();
+        assert_eq!(all_after(disk, LogName::Updates, 0).await, records(7..=7, "other"));
+    }
+}
+
+#[tokio::test]
+async fn a_folder_that_is_removed_while_in_use_is_damaged_and_begins_again_with_one_user() {
+    for removed in ["witness/records", "witness"] {
+        let parent = tempfile::tempdir().unwrap();
+        let dir = parent.path().join("witness");
+        let disk = open(&dir);
+        disk.append(updates(records(1..=1, "call")), Bytes::new()).await.unwrap();
+        fs::remove_dir_all(parent.path().join(removed)).unwrap();
+        disk.append(updates(records(2..=2, "call")), Bytes::new()).await.unwrap_err();
+        assert!(matches!(disk.summary().await, Err(LogError::Untrustworthy(_))));
+        disk.reset().await.unwrap();
+        disk.append(updates(records(1..=2, "call")), Bytes::new()).await.unwrap();
+        assert!(FolderWitnessDisk::open(&dir, &Handle::current()).unwrap().is_none());
+    }
+}

@@ -1,9 +1,10 @@
-//! Disks fill up: the workers', the store's, a broker's, and the one that every node prints to.
+//! Disks fill up: the workers', the store's, a coordinator's, Kafka's, and the one that every node prints to.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use tidewater_checker::Plan;
 use tidewater_harness::{Cluster, Node, Ports, Process, wait_for};
@@ -53,6 +54,56 @@ fn workers_the_store_and_a_broker_run_out_of_disk() {
         }
         fixture.assert_promises_held();
     });
+}
+
+/// Fills one disk of a role, which stops nothing, and then all of them for longer than any node's patience or retries last.
+fn outlast_full_disks(role: &str) {
+    let mut disks = Vec::new();
+    let options = ["--workers=2", WINDOW, ALWAYS_CHECKPOINTING];
+    let fixture = Fixture::start_with(&options, |cluster| {
+        let own = cluster.nodes().into_iter().filter(|node| node.role == role).map(|node| node.dir);
+        let folders = Vec::from_iter(own.chain((role == "store").then(|| cluster.dir().join("data/store"))));
+        cluster.supervisor().stop();
+        disks.extend(folders.iter().map(|folder| SmallDisk::under(folder)));
+        cluster.resume(&on_kafka(&options));
+        Plan::new(cluster.gateways())
+    });
+    fixture.carry_on("the start");
+    disks[0].fill();
+    fixture.endure(200);
+    fixture.carry_on("filling one disk");
+    disks[1..].iter().for_each(SmallDisk::fill);
+    if role == "controller" {
+        // Idle controllers write too little to meet the end of their disks.
+        fixture.named("broker").iter().for_each(|name| fixture.node(name).kill());
+    }
+    std::thread::sleep(Duration::from_secs(65));
+    disks.iter().for_each(SmallDisk::free);
+    fixture.carry_on("freeing the disks");
+    await_checkpoints_failing(&fixture, false);
+    let is_set_aside = |disk: &SmallDisk| ["damaged", "records.old-1"].iter().any(|name| disk.0.join(name).exists());
+    assert!(!disks.iter().any(is_set_aside), "a full disk was taken for a damaged one");
+    fixture.assert_promises_held();
+}
+
+#[test]
+fn coordinators_outlast_a_minute_of_full_disks() {
+    in_namespaces(|| outlast_full_disks("coordinator"));
+}
+
+#[test]
+fn brokers_outlast_a_minute_of_full_disks() {
+    in_namespaces(|| outlast_full_disks("broker"));
+}
+
+#[test]
+fn controllers_outlast_a_minute_of_full_disks() {
+    in_namespaces(|| outlast_full_disks("controller"));
+}
+
+#[test]
+fn the_store_outlasts_a_minute_of_a_full_disk() {
+    in_namespaces(|| outlast_full_disks("store"));
 }
 
 #[test]
@@ -165,6 +216,13 @@ impl SmallDisk {
     pub fn fill(&self) {
         let mut ballast = File::create(self.0.join("ballast")).unwrap();
         while ballast.write_all(&[1; 1 << 16]).is_ok() {}
+    }
+
+    /// Fills it but for so many bytes.
+    pub fn leave(&self, bytes: u64) {
+        self.fill();
+        let ballast = File::options().write(true).open(self.0.join("ballast")).unwrap();
+        ballast.set_len(ballast.metadata().unwrap().len() - bytes).unwrap();
     }
 
     pub fn free(&self) {

@@ -1,6 +1,7 @@
 //! The witnesses' disks fill, on real file systems.
 
-use std::fs;
+mod nodes;
+mod rebuilds;
 
 use bytes::Bytes;
 use tidewater_harness::{Cluster, wait_for};
@@ -15,9 +16,7 @@ use crate::site::in_namespaces;
 
 /// Fills a disk but for its margin of 40 MiB, and so many more.
 fn leave_above_margin(disk: &SmallDisk, mebibytes: u64) {
-    disk.fill();
-    let ballast = fs::File::options().write(true).open(disk.0.join("ballast")).unwrap();
-    ballast.set_len(ballast.metadata().unwrap().len() - ((40 + mebibytes) << 20)).unwrap();
+    disk.leave((40 + mebibytes) << 20);
 }
 
 #[test]

@@ -156,8 +156,9 @@ mod tests {
     use bytes::Bytes;
     use tidewater_host::{MemoryCluster, Store};
 
+    use tidewater_protocol::store::checkpoint_objects::seal;
+
     use super::*;
-    use crate::checkpoint::seal;
 
     /// It fails every read that overlaps another.
     struct Overloaded {

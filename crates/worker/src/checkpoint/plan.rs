@@ -162,8 +162,8 @@ impl Planner {
         Some(Barrier { number: self.head, base })
     }
 
-    /// Has the next barrier begin a base, unless one has followed this, whose checkpoint the store no longer has whole.
-    pub(crate) fn note_broken_base(&mut self, base: u64) {
+    /// Has the next barrier begin a checkpoint that shares nothing with this base's, unless another base has followed it.
+    pub(crate) fn note_spent_base(&mut self, base: u64) {
         if base == self.base {
             self.last_gap = self.head + 1;
         }

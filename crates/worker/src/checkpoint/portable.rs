@@ -11,9 +11,11 @@ use tidewater_model::{Activity, Change, MarkNote, Time, VertexId, Window};
 use tidewater_protocol::control::Checkpoint;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::store::checkpoint_keys::{Kind, name};
+use tidewater_protocol::store::checkpoint_objects::{
+    OBJECT, open, open_envelope, seal_envelope, split_part, without_key,
+};
 
-use super::unpack::{Compressed, Unpacking, split_part};
-use super::{OBJECT, open, open_envelope, seal_envelope, without_key};
+use super::unpack::{Compressed, Unpacking};
 use crate::leader::Sequencer;
 
 /// Checks an object from the store. Returns it sealed under its name, and the names of any further parts.

@@ -8,11 +8,10 @@ use std::io::Read;
 use bytes::Bytes;
 use tidewater_graph::Graph;
 use tidewater_model::Rank;
-use tidewater_model::format::{FormatError, take};
+use tidewater_model::format::FormatError;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::LOADED_SLOT_BYTES;
-
-use super::{OBJECT, open_envelope, without_key};
+use tidewater_protocol::store::checkpoint_objects::{OBJECT, open_envelope, split_part, without_key};
 
 const MALFORMED: FormatError = FormatError::Malformed(OBJECT.name);
 /// How much of a delta is replayed in one step.
@@ -46,11 +45,6 @@ impl Compressed {
         let contents = Bytes::from(self.open()?);
         Ok(contents.slice_ref(split_part(&contents)?.1))
     }
-}
-
-/// How many parts a base has, and this one's bytes.
-pub(super) fn split_part(mut part: &[u8]) -> Result<(usize, &[u8]), FormatError> {
-    take(&mut part)
 }
 
 /// One worker's graph, as of the last delta that has been replayed.

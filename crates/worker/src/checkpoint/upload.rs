@@ -14,9 +14,9 @@ use tidewater_model::Rank;
 use tidewater_model::format::append;
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::store::checkpoint_keys::{Kind, key};
+use tidewater_protocol::store::checkpoint_objects::seal;
 
 use super::plan::{Barrier, Urgency};
-use super::seal;
 use crate::limits::checkpoint_upload::{REST_MAX, RESTING_SLOTS_MAX, RETRY_PAUSE_MAX};
 
 /// A base shares its links and disks with supersteps and the log. So after each part a worker rests, for long enough

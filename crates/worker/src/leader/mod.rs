@@ -324,9 +324,12 @@ impl Leader {
             return self.applier.await_first_calls().await;
         }
         self.applier.check()?;
-        while !self.control.read(|state| self.scheduler.is_due(state, self.now())) {
-            if let Some(base) = self.inventory.take_broken_base() {
-                self.scheduler.note_broken_base(base);
+        loop {
+            if let Some(base) = self.inventory.take_spent_base() {
+                self.scheduler.note_spent_base(base);
+            }
+            if self.control.read(|state| self.scheduler.is_due(state, self.now())) {
+                break;
             }
             let is_due = |superstep| self.control.read(|state| self.scheduler.is_due_to_pass(superstep, state));
             let amendment = self.control.until_claimed(|state| self.scheduler.amendment(state).map(drop));

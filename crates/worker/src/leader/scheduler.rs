@@ -238,8 +238,8 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn note_broken_base(&mut self, base: u64) {
-        self.checkpoints.note_broken_base(base);
+    pub(super) fn note_spent_base(&mut self, base: u64) {
+        self.checkpoints.note_spent_base(base);
     }
 
     fn last_duration(&self) -> Duration {

@@ -68,6 +68,12 @@ impl WitnessDisk for DiskClient {
         self.disk.contents.read_after(log, position).await
     }
 
+    async fn fill_gap(&self, log: LogName, mut records: Vec<WitnessedRecord>) -> Result<(), LogError> {
+        records.iter_mut().for_each(|record| record.payload = copy_for_record(&record.payload));
+        let filling = || self.disk.contents.fill_gap(log, records.clone()).now_or_never();
+        attributing_to(None, filling).expect("a disk in memory never waits")
+    }
+
     async fn keep_only(&self, kept: KeptRecords) -> Result<(), LogError> {
         self.disk.contents.keep_only(kept).await
     }

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 
 use tidewater_host::LogError;
 
-use super::{HEADER_BYTES, Place, Segment, encode_records};
+use super::{HEADER_BYTES, Place, Segment, encode_records, warn_of_damage};
 
 impl Segment {
     /// Gives each file the header and the durable records that only the other has.
@@ -46,7 +46,10 @@ impl Segment {
     }
 
     fn patch(&self, file: &File, bytes: &[u8], offset: u64) -> Result<(), LogError> {
-        self.warn_of_damage("one of its two files was not whole, as after a power cut, and is mended from the other");
+        warn_of_damage(
+            &self.path,
+            "one of its two files was not whole, as after a power cut, and is mended from the other",
+        );
         file.write_all_at(bytes, offset).and_then(|()| file.sync_data()).map_err(|error| self.unavailable(&error))
     }
 }

@@ -11,13 +11,16 @@ use std::ops::RangeInclusive;
 use tidewater_host::{KeptRecords, LogError, LogName, PerLog, Room};
 use tidewater_model::Position;
 
-use super::{Batches, Heading, Records, decode, encode, unreadable};
-use crate::folder::segment::{Commit, Segment, new_header, unavailable};
+use super::batch::{Batches, Heading, Records, decode_whole, encode, write_alone};
+use super::patches;
+use crate::folder::segment::{overwrite, unavailable};
 use crate::folder::segments::Segments;
 use crate::reserve::size_and_free;
 
 /// One trim reads at most so many whole segments, so that the next one comes soon.
 const COMPACTIONS_MAX: usize = 8;
+/// What a file system may need for a draft, beyond its contents.
+const DRAFT_SLACK_BYTES: u64 = 1 << 20;
 
 /// A generation of a log's copy, and a position in it.
 type Progress = (u64, Position);
@@ -40,6 +43,7 @@ impl Trimmer {
         kept: &KeptRecords,
     ) -> Result<(), LogError> {
         self.learn(segments, numbers);
+        patches::trim(segments.folder(), last, kept)?;
         let mut half_needed = Vec::new();
         let needs = Vec::from_iter(numbers.iter().filter_map(|&it| Some((it, self.needs(it, last, kept)?))));
         for (number, PerLog { updates, control }) in needs {
@@ -89,17 +93,12 @@ impl Trimmer {
 }
 
 fn beginning(segments: &Segments, number: u64) -> Option<PerLog<(Progress, Progress)>> {
-    let batch = segments.segment(number).and_then(Batches::of).ok()?.next()?.ok()?;
+    let batch = segments.segment(number).and_then(Batches::of).ok()?.next()?.ok()?.payload;
     let (heading, records) = decode_whole(&batch).ok()?;
     Some(PerLog::from_fn(|log| {
         let reach @ (generation, position) = heading.progress(log);
         ((generation, records[log].first().map_or(position + 1, |first| first.anchor.position)), reach)
     }))
-}
-
-fn decode_whole(batch: &[u8]) -> Result<(Heading, Records), LogError> {
-    let (heading, records) = decode(batch)?;
-    Ok((heading, postcard::from_bytes(records).map_err(unreadable)?))
 }
 
 /// Replaces a segment with one batch of its records of this log and generation, if that frees at least half of it.
@@ -108,7 +107,7 @@ fn compact(segments: &Segments, number: u64, log: LogName, generation: u64) -> R
     let (before, mut old_bytes) = (segment.start().position, 0);
     let (mut last, mut kept) = (Heading::default(), Records::default());
     for batch in Batches::of(segment)? {
-        let batch = batch?;
+        let batch = batch?.payload;
         let (heading, mut records) = decode_whole(&batch)?;
         kept[log].extend(records[log].drain(..).filter(|_| heading.generations[log] == generation));
         (last, old_bytes) = (heading, old_bytes + batch.len());
@@ -117,10 +116,10 @@ fn compact(segments: &Segments, number: u64, log: LogName, generation: u64) -> R
     if batch.len() > old_bytes / 2 {
         return Ok(());
     }
-    let draft = segments.folder().join("draft");
-    fs::write(&draft, new_header(before, batch.len() as u64)).map_err(|error| unavailable(&draft, &error))?;
-    match Segment::open(draft.clone(), number)?.commit(&[batch])? {
-        Commit::After(_) => fs::rename(&draft, segments.path(number)).map_err(|error| unavailable(&draft, &error)),
-        _ => Err(LogError::Unavailable(format!("another process has locked {}", draft.display()))),
-    }
+    let path = segments.path(number);
+    write_alone(&path, before, batch.clone()).or_else(|error| {
+        let is_full = size_and_free(segments.folder()).1 < batch.len() as u64 + DRAFT_SLACK_BYTES;
+        // A crash in the middle of this leaves a gap, which the witness fills from the log. No updates are put at that risk.
+        if is_full && log == LogName::Control { overwrite(&path, before, batch) } else { Err(error) }
+    })
 }

@@ -32,6 +32,7 @@ enum Request {
     Summary,
     Read { log: LogName, after: Position },
     Seal,
+    Remains,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +69,7 @@ impl DiskService {
         let outcome = match request {
             Request::Summary => self.disk.summary().await.map(summarised),
             Request::Read { log, after } => self.disk.read_after(log, after).await.map(Response::Records),
+            Request::Remains => self.disk.remains().await.map(summarised),
             Request::Seal => self.disk.seal().await.map(summarised),
         };
         outcome.unwrap_or_else(|error| match error {
@@ -107,6 +109,11 @@ pub async fn open(dir: &Path) -> Result<Option<Arc<FolderWitnessDisk>>> {
     }
 }
 
+/// A disk that cannot tell how far it had come.
+#[derive(Debug, thiserror::Error)]
+#[error("it is damaged: {0}")]
+pub struct Damaged(String);
+
 /// Where a witness's disk is.
 pub enum Disk {
     Folder { path: String, service: DiskService },
@@ -117,6 +124,11 @@ impl Disk {
     /// Its summary, and an id that no other disk gives.
     pub async fn summary(&self) -> Result<(u64, WitnessSummary)> {
         self.summarise(Request::Summary).await
+    }
+
+    /// The same for a damaged disk, as far as it can be read.
+    pub async fn remains(&self) -> Result<(u64, WitnessSummary)> {
+        self.summarise(Request::Remains).await
     }
 
     /// Has it take no more records of this cluster, and returns what it has.
@@ -140,7 +152,7 @@ impl Disk {
     async fn summarise(&self, request: Request) -> Result<(u64, WitnessSummary)> {
         match self.ask(request, SUMMARY_LIMIT).await? {
             Response::Summary { id, summary } => Ok((id, summary)),
-            Response::Damaged(why) => bail!("it is damaged: {why}"),
+            Response::Damaged(why) => bail!(Damaged(why)),
             _ => bail!("it has answered another question"),
         }
     }

@@ -8,17 +8,17 @@ use futures::future::join_all;
 use futures::stream::{self, LocalBoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use tidewater_cluster::log::Segment;
+use tidewater_cluster::log::{Segment, Spilled};
 use tidewater_cluster::site::has_trace_of_cluster;
 use tidewater_gateway::ExportedLog;
 use tidewater_host::{Entry, Host, LogName, PerLog, StoreError};
 use tidewater_model::hash::checksum;
 use tidewater_model::{ClusterId, FileIndex, Omission, Position, Record};
 use tidewater_protocol::anchor::{Anchors, LogRange};
-use tidewater_protocol::control::{ControlRecord, ControlState, Held, Inheritance, Vouched};
+use tidewater_protocol::control::{ControlState, CopiedLog, Held, Inheritance, Vouched};
 use tidewater_protocol::store::Voters;
 
-use super::disks::Disk;
+use super::disks::{Damaged, Disk};
 use super::merge::{Merge, MergedUpdates, Witness, Witnesses};
 use crate::commands::backup::Plan;
 use crate::commands::backup::archive::persist;
@@ -52,7 +52,8 @@ impl History {
                 witness.seconded = seconded(&witness.disk, &stored).await?;
             }
         }
-        let witnesses = Arc::new(Witnesses { heard, listed, accepts_loss });
+        let spilled = Spilled::of(&newest).map(|spilled| (spilled, Arc::clone(&host.store)));
+        let witnesses = Arc::new(Witnesses { heard, listed, accepts_loss, spilled });
 
         let state = fold_control_log(&witnesses).await?;
         ensure!(
@@ -183,11 +184,19 @@ async fn hear(disks: Vec<Disk>, listed: usize, accepts_loss: bool) -> Result<(An
     let mut found = Vec::new();
     let mut absences = Vec::new();
     let summaries = join_all(disks.iter().map(Disk::summary)).await;
-    for (disk, summary) in disks.into_iter().zip(summaries) {
+    for (disk, mut summary) in disks.into_iter().zip(summaries) {
+        // Such a disk is no part of a majority, but may have what damage has taken from the others.
+        let is_cut_short = summary.as_ref().is_err_and(anyhow::Error::is::<Damaged>);
+        if let (true, Err(damage)) = (is_cut_short, &summary)
+            && let Ok(remains) = disk.remains().await
+        {
+            absences.push(format!("the last records of {disk}: {damage}"));
+            summary = Ok(remains);
+        }
         match summary.map(|(id, summary)| (id, Anchors::of_note(&summary.note), summary.anchors)) {
             Ok((id, Some(anchors), last)) if anchors.cluster.is_some() => {
                 let ends = PerLog { updates: last.updates.position, control: last.control.position };
-                found.push((id, anchors, Witness { disk, ends, seconded: PerLog::default() }));
+                found.push((id, anchors, Witness { disk, ends, is_cut_short, seconded: PerLog::default() }));
             }
             Ok(_) => absences.push(format!("{disk}: it has no records")),
             Err(error) => absences.push(format!("{disk}: {error:#}")),
@@ -210,12 +219,13 @@ async fn hear(disks: Vec<Disk>, listed: usize, accepts_loss: bool) -> Result<(An
         absences.push(format!("{}: its records are of an earlier cluster, or have been given up", witness.disk));
     }
     let needed = if accepts_loss { 1 } else { listed / 2 + 1 };
-    let Some(newest) = newest.filter(|_| found.len() >= needed) else {
+    let counted = found.iter().filter(|(.., witness)| accepts_loss || !witness.is_cut_short).count();
+    let Some(newest) = newest.filter(|_| counted >= needed) else {
         bail!(
             "it takes the disks of {needed} of the {listed} coordinators to be sure of every acknowledged update, and {} \
              can be read. Nothing has been changed. Start the others, or give their folders with --witness, or if they \
              are gone for good, give --accept-loss or restore a backup{}",
-            found.len(),
+            counted,
             absences.iter().map(|absence| format!("\n  {absence}")).join("")
         );
     };
@@ -243,28 +253,11 @@ async fn seconded(disk: &Disk, stored: &[Anchors]) -> Result<PerLog<Position>> {
 /// The state at the end of the witnesses' control log, from its beginning or from its last snapshot.
 async fn fold_control_log(witnesses: &Arc<Witnesses>) -> Result<ControlState> {
     let mut merge = Merge::after(witnesses, LogName::Control, 0);
-    let mut state = ControlState::default();
-    // A snapshot is of a state some records before its own place.
-    let mut unfolded = Vec::new();
+    let mut copy = CopiedLog::default();
     while let Some(entry) = merge.next_held().await? {
-        let record = ControlRecord::of_entry(&entry)?;
-        if let ControlRecord::Snapshot(snapshot) = &record
-            && snapshot.position() > state.position()
-        {
-            state = ControlState::clone(snapshot);
-            unfolded.retain(|(position, _)| *position > state.position());
-        }
-        unfolded.push((entry.position, record));
+        copy.push(&entry)?;
     }
-    for (position, record) in unfolded {
-        ensure!(
-            position == state.position() + 1,
-            "no witness has position {} of the control log",
-            state.position() + 1
-        );
-        state.apply(position, record);
-    }
-    Ok(state)
+    copy.fold().map_err(|missing| anyhow!("no witness has position {missing} of the control log"))
 }
 
 async fn end_of_updates(witnesses: &Arc<Witnesses>, saved: Position) -> Result<Position> {
@@ -300,6 +293,8 @@ fn restored(state: &ControlState) -> std::ops::RangeInclusive<Position> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_protocol::control::ControlRecord;
+
     use super::super::merge::tests::witness;
     use super::*;
 
@@ -309,7 +304,8 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let kept = [1, 4].into_iter().map(|position| (Record::Advance(0).encode(), position));
             let heard = vec![witness(folder.path(), LogName::Updates, kept).await];
-            let updates = updates_after(&Arc::new(Witnesses { heard, listed: 1, accepts_loss }), 0, saved);
+            let updates =
+                updates_after(&Arc::new(Witnesses { heard, listed: 1, accepts_loss, spilled: None }), 0, saved);
             let is_omitted = |entry: &Entry| matches!(Record::decode(&entry.payload), Ok(Record::Omitted(_)));
             let entries = updates.try_collect::<Vec<_>>().await.ok();
             assert_eq!(entries.map(|it| it.into_iter().filter(is_omitted).map(|it| it.position).collect()), omitted);
@@ -326,7 +322,8 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let kept = records.iter().map(ControlRecord::encode).zip(10..).skip(first);
             let heard = vec![witness(folder.path(), LogName::Control, kept).await];
-            let state = fold_control_log(&Arc::new(Witnesses { heard, listed: 1, accepts_loss: false })).await;
+            let state =
+                fold_control_log(&Arc::new(Witnesses { heard, listed: 1, accepts_loss: false, spilled: None })).await;
             assert_eq!(
                 state.map(|state| state.term()).map_err(|error| error.to_string()),
                 outcome.map_err(String::from)

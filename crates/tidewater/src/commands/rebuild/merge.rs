@@ -10,7 +10,8 @@ use anyhow::{Result, bail, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
-use tidewater_host::{Entry, Log, LogError, LogName, LogReader, PerLog, WitnessedRecord};
+use tidewater_cluster::log::Spilled;
+use tidewater_host::{Entry, Log, LogError, LogName, LogReader, PerLog, Store, WitnessedRecord};
 use tidewater_model::Position;
 
 use super::disks::Disk;
@@ -20,6 +21,8 @@ pub struct Witness {
     pub disk: Disk,
     /// How far it had come when it was first asked. What it has taken since is not read.
     pub ends: PerLog<Position>,
+    /// Whether its disk is damaged at the end, so that it may have come further.
+    pub is_cut_short: bool,
     /// How far the store's anchors are of this witness's records, where the store has a vote.
     pub seconded: PerLog<Position>,
 }
@@ -30,6 +33,8 @@ pub struct Witnesses {
     pub listed: usize,
     /// Whether to guess where it cannot be told which of two records was acknowledged.
     pub accepts_loss: bool,
+    /// What they have moved to the store.
+    pub spilled: Option<(Spilled, Arc<dyn Store>)>,
 }
 
 /// Reads a log's history in order.
@@ -39,6 +44,7 @@ pub struct Merge {
     /// The last position that has been given or passed over.
     position: Position,
     copies: Vec<Copy>,
+    spilled: VecDeque<Entry>,
 }
 
 /// How far one witness's copy has been read.
@@ -62,7 +68,7 @@ enum Standing {
 impl Merge {
     pub fn after(witnesses: &Arc<Witnesses>, log: LogName, position: Position) -> Self {
         let copies = witnesses.heard.iter().map(|_| Copy::default()).collect();
-        Self { witnesses: Arc::clone(witnesses), log, position, copies }
+        Self { witnesses: Arc::clone(witnesses), log, position, copies, spilled: VecDeque::new() }
     }
 
     /// The next record that some witness has, which may come after a gap. `None` at the end.
@@ -78,6 +84,13 @@ impl Merge {
             let disk = &self.witnesses.heard[index].disk;
             bail!("only {disk} had position {} of the {}, and cannot give it", self.position + 1, self.name());
         };
+        if position > self.position + 1
+            && let Some(entry) = self.next_spilled().await?
+        {
+            self.copies.iter_mut().for_each(|copy| copy.has_last = false);
+            self.position = entry.position;
+            return Ok(Some(entry));
+        }
         let take = |copy: &mut Copy| copy.unread.pop_front_if(|record| record.anchor.position == position);
         let held = Vec::from_iter(self.copies.iter_mut().map(|copy| Some(take(copy)?.payload)));
         let payload = self.choose(position, &held)?;
@@ -101,6 +114,16 @@ impl Merge {
             self.name()
         );
         Ok(entry)
+    }
+
+    async fn next_spilled(&mut self) -> Result<Option<Entry>> {
+        let (due, spilled) = (self.position + 1, self.witnesses.spilled.as_ref());
+        let Some((spilled, store)) = spilled.filter(|_| self.log == LogName::Updates) else { return Ok(None) };
+        self.spilled.drain(..self.spilled.partition_point(|entry| entry.position < due));
+        if self.spilled.is_empty() {
+            self.spilled = spilled.get(&**store, due).await?.into();
+        }
+        Ok(self.spilled.pop_front())
     }
 
     async fn refill(&mut self) -> Result<()> {
@@ -128,10 +151,11 @@ impl Merge {
         if let [only] = variants[..] {
             return Ok(only.clone());
         }
-        let Witnesses { heard, listed, accepts_loss } = &*self.witnesses;
+        let Witnesses { heard, listed, accepts_loss, .. } = &*self.witnesses;
         let holders = |variant: &Bytes| held.iter().positions(|own| own.as_ref() == Some(variant)).collect_vec();
         let is_blank = |&index: &usize| {
-            held[index].is_none() && self.copies[index].standing != Standing::Diverged && self.reaches(index, position)
+            let may_have_had_it = self.reaches(index, position) || heard[index].is_cut_short;
+            held[index].is_none() && self.copies[index].standing != Standing::Diverged && may_have_had_it
         };
         let unknown = listed.saturating_sub(heard.len()) + (0..heard.len()).filter(is_blank).count();
         let may_be_acknowledged = |variant: &Bytes| {
@@ -227,6 +251,7 @@ pub(super) mod tests {
         Witness {
             disk: Disk::Folder { path: folder.display().to_string(), service },
             ends,
+            is_cut_short: false,
             seconded: PerLog::default(),
         }
     }
@@ -241,7 +266,8 @@ pub(super) mod tests {
             let own = witness(&folder.path().join(number.to_string()), LogName::Updates, records).await;
             heard.push(Witness { seconded: if copy.ends_with('!') { own.ends } else { own.seconded }, ..own });
         }
-        let mut merge = Merge::after(&Arc::new(Witnesses { heard, listed, accepts_loss }), LogName::Updates, 0);
+        let mut merge =
+            Merge::after(&Arc::new(Witnesses { heard, listed, accepts_loss, spilled: None }), LogName::Updates, 0);
         let mut history = String::new();
         while let Some(entry) = merge.next().await? {
             history.push(entry.payload[0].into());
