@@ -17,6 +17,7 @@ mod limits;
 mod log_watch;
 mod own_logs;
 mod recovery;
+mod release_0_1;
 mod report;
 mod scans;
 mod scrubber;
@@ -243,6 +244,8 @@ impl Worker {
         let mut tasks: Vec<Task> = state.config.coordinators.iter().map(heartbeats).collect();
         tasks.push(Task::spawn(runtime, Arc::clone(&state.pins).expire_leases()));
         tasks.push(Task::spawn(runtime, checks.run()));
+        let receipts = release_0_1::hand_in_receipts(state.host.clone(), state.config.coordinators.clone());
+        tasks.push(Task::spawn(runtime, receipts));
         tasks
     }
 

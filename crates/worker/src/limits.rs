@@ -262,3 +262,10 @@ pub(crate) mod timing {
     /// Supersteps that take longer than this are logged as information, and the others only for debugging.
     pub(crate) const SLOW: Duration = Duration::from_millis(500);
 }
+
+pub(crate) mod release_0_1 {
+    use super::Duration;
+
+    pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(3);
+    pub(crate) const PAUSE: Duration = Duration::from_secs(1);
+}

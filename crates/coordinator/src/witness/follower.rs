@@ -12,10 +12,13 @@ use tidewater_model::Position;
 use tidewater_protocol::anchor::{LogRange, Objection};
 use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::error::ControlError;
+use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::record_id::RecordId;
+use tidewater_protocol::rpc::ask_all;
 
 use super::chain::Chain;
 use super::{Followed, Trust, Witness, anchored_after, log_of, never_trimmed_after};
+use crate::limits::witness_catch_up::CALL_LIMIT;
 use crate::limits::witness_follower::{
     DROPPED_RECORDS_MAX, LOOK_LIMIT, LOOK_PAUSE, REREAD_INTERVAL, SHORT_LOOKS_MAX, UNSYNCED_BYTES_MAX,
 };
@@ -159,15 +162,34 @@ impl Follower<'_> {
     }
 
     /// Whether the log has another record at the end of an anchor that is older than the chain, as the store's may be
-    /// after an outage. A record that is trimmed or damaged is no sign of another log.
+    /// after an outage.
     async fn has_other_record(self, range: LogRange) -> bool {
         loop {
             match self.look_up(range.last_record()).await {
                 Some(Ok(is_there)) => return !is_there,
                 None | Some(Err(LogError::Unavailable(_))) => self.sleep(LOOK_PAUSE).await,
-                Some(Err(_)) => return false,
+                Some(Err(_)) => return self.had_other_record(range.last_record()).await,
             }
         }
+    }
+
+    /// Whether the log had another record at a position that is now trimmed or damaged, as far as any witness remembers.
+    async fn had_other_record(self, record: RecordId) -> bool {
+        let copies = self.control.host().witness.read_after(self.log, record.position - 1).await.unwrap_or_default();
+        let own = copies.first().map(|copy| RecordId::new(copy.anchor.position, &copy.payload));
+        match own.filter(|own| own.position == record.position) {
+            Some(own) => own != record,
+            None => self.have_others_read_another(record).await,
+        }
+    }
+
+    async fn have_others_read_another(self, record: RecordId) -> bool {
+        let others = self.control.read(ControlState::witnesses).into_iter().filter(|it| *it != self.witness.address);
+        let others = Vec::from_iter(others.filter(|_| self.log == LogName::Updates));
+        let request = to_coordinator::LookUp { position: record.position };
+        let answers = ask_all(self.control.host(), &others, &request, CALL_LIMIT).await;
+        let read = Vec::from_iter(answers.into_iter().flatten().flatten());
+        !read.is_empty() && !read.contains(&record)
     }
 
     /// A reader may not notice that records behind it have changed. A leader does, when it asks for votes on what it has
@@ -233,6 +255,11 @@ impl Follower<'_> {
                 Ok(found) if own.is_some_and(|own| own != found) => return Err(lost(false)),
                 Ok(_) => position = next,
                 Err(error) => {
+                    if let Some(last) = own.filter(|_| next == end)
+                        && self.have_others_read_another(last).await
+                    {
+                        return Err(lost(false));
+                    }
                     position += if matches!(error, LogError::Trimmed(_)) { (end - position).div_ceil(2) } else { 1 };
                     reader = self.log().read_after(position);
                 }
@@ -409,6 +436,21 @@ mod tests {
             }
             host.runtime.within(LOOK_PAUSE / 2, follower.reread(0)).await.map(|outcome| outcome.is_ok())
         })
+    }
+
+    #[test]
+    fn an_old_anchor_whose_record_the_log_cannot_give_is_compared_with_the_witnesss_own_copy() {
+        let cluster = MemoryCluster::default();
+        let host = Host { updates: Arc::new(StaleEnd(cluster.host().updates)), ..cluster.host() };
+        cluster.block_on(async {
+            let (control, witness) = (Control::connect(&host).await.unwrap(), Witness::new(1, "a".into()));
+            let copy = WitnessedRecord { anchor: Anchor { position: 2, checksum: 0 }, payload: "b".into() };
+            host.witness.fill_gap(LogName::Updates, vec![copy]).await.unwrap();
+            let follower = Follower { witness: &witness, control: &control, log: LogName::Updates };
+            for (position, anchored, is_lost) in [(2, b"b", false), (2, b"x", true), (1, b"x", false)] {
+                assert_eq!(follower.has_other_record(LogRange::of(RecordId::new(position, anchored))).await, is_lost);
+            }
+        });
     }
 
     #[test]

@@ -207,3 +207,23 @@ async fn an_import_that_the_store_cannot_give_just_now_is_read_from_the_log() {
     run(&cluster, &["backup", "--out", "backup"]).unwrap();
     assert!(run(&cluster, &["verify"]).unwrap().contains("is exact"));
 }
+
+#[tokio::test]
+async fn a_write_of_which_only_a_receipt_of_the_first_release_on_a_workers_disk_tells_is_looked_for() {
+    let mut cluster = start(&OPTIONS).await;
+    let (identity, disk) =
+        (cluster.client().status(Wanted::LATEST).await.unwrap().value.cluster, cluster.node("worker-1").dir);
+    let position = log(&cluster, "updates").append(call("a", 1).encode()).await.unwrap();
+    for (acknowledged, is_lost) in [(call("a", 1), false), (call("b", 3), true)] {
+        cluster.supervisor().stop();
+        let checksum = tidewater_model::hash::checksum(0, &acknowledged.encode());
+        let receipt = disk.join(format!("milestones/entrusted/{identity}-1-{:016x}-0-{position}_{checksum:016x}", 7));
+        fs::create_dir_all(receipt.parent().unwrap()).and_then(|()| fs::write(&receipt, "")).unwrap();
+        cluster.resume(&OPTIONS);
+        let is_judged = async || match is_lost {
+            true => get(&cluster, "/readyz").await.text().contains(&format!("acknowledged at position {position}")),
+            false => !receipt.exists(),
+        };
+        eventually("the receipt to be compared with the log", is_judged).await;
+    }
+}
