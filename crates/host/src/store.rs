@@ -32,6 +32,12 @@ pub trait Store: Send + Sync {
     /// Whether there is such an object, without reading it.
     async fn contains(&self, key: &str) -> Result<bool, StoreError>;
 
+    /// The same, but a store that can be exchanged between two looks, as a folder can, fails unless the place in which it
+    /// looks has the `neighbour` too.
+    async fn contains_beside(&self, key: &str, _neighbour: &str) -> Result<bool, StoreError> {
+        self.contains(key).await
+    }
+
     /// An object's size in bytes. A store that can tell it without reading the object does so.
     async fn size(&self, key: &str) -> Result<u64, StoreError> {
         Ok(self.get(key).await?.len() as u64)

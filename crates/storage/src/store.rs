@@ -129,7 +129,7 @@ fn local(folder: &Path, synced: bool, margin: Margin, runtime: &Handle) -> Resul
     std::fs::create_dir_all(folder).map_err(|error| OpenError::new(&what, error))?;
     let store = LocalFileSystem::new_with_prefix(folder).map_err(|error| OpenError::new(&what, error))?;
     let store: Endpoint = Arc::new(store.with_fsync(synced).with_automatic_cleanup(true));
-    let disk = Disk { reserve: Reserve::new(folder, margin), drafts: Drafts::new(folder) };
+    let disk = Disk { folder: folder.into(), reserve: Reserve::new(folder, margin), drafts: Drafts::new(folder) };
     Ok(Arc::new(Objects::over(vec![store], Some(disk), runtime)))
 }
 

@@ -97,6 +97,14 @@ impl Store for StoreProxy {
         self.forward(peer, to_worker::StoreContains { key: key.into() }).await
     }
 
+    async fn contains_beside(&self, key: &str, neighbour: &str) -> Result<bool, StoreError> {
+        if self.peer().is_some() {
+            self.contains(key).await
+        } else {
+            self.host.store.contains_beside(key, neighbour).await
+        }
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let Some(peer) = self.peer() else { return self.host.store.list(folder).await };
         self.forward(peer, to_worker::StoreList { folder: folder.into() }).await

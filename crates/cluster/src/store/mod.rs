@@ -282,6 +282,10 @@ impl Store for SharedStore {
         self.host.store.contains(key).await
     }
 
+    async fn contains_beside(&self, key: &str, neighbour: &str) -> Result<bool, StoreError> {
+        self.host.store.contains_beside(key, neighbour).await
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         self.host.store.list(folder).await
     }

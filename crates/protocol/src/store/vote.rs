@@ -36,14 +36,17 @@ pub struct Vote {
 impl Search {
     /// `None` if the store does not answer, or changes meanwhile.
     ///
-    /// A share can come or go between two looks. So the checkpoint that tells which store this is must be there both
-    /// before and after the look for the object.
+    /// A share can come or go between two looks. So the checkpoint that tells which store this is must be there
+    /// before, during and after the look for the object.
     pub async fn run(&self, store: &dyn Store) -> Option<Finding> {
         let mut lag = 0;
         while lag < self.checkpoint_keys.len() && !store.contains(&self.checkpoint_keys[lag]).await.ok()? {
             lag += 1;
         }
-        let has_object = store.contains(&self.key).await.ok()?;
+        let has_object = match self.checkpoint_keys.get(lag) {
+            Some(checkpoint_key) => store.contains_beside(&self.key, checkpoint_key).await.ok()?,
+            None => store.contains(&self.key).await.ok()?,
+        };
         if let Some(checkpoint_key) = self.checkpoint_keys.get(lag)
             && !store.contains(checkpoint_key).await.ok()?
         {

@@ -1,6 +1,7 @@
 //! The store's calls, over one or more endpoints.
 
 use std::future::ready;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -30,6 +31,7 @@ struct Shared {
 
 /// What only a store in a folder has to look after.
 pub(super) struct Disk {
+    pub folder: PathBuf,
     pub reserve: Reserve,
     pub drafts: Arc<Drafts>,
 }
@@ -63,12 +65,23 @@ impl Objects {
 impl Shared {
     async fn upload(&self, store: Endpoint, key: &Key, object: Bytes) -> Result<(), StoreError> {
         let (bytes, upload) = (object.len() as u64, self.uploader.put(&store, key, object));
-        let Some(Disk { reserve, drafts }) = &self.disk else { return upload.await };
+        let Some(Disk { reserve, drafts, .. }) = &self.disk else { return upload.await };
         in_time(reserve.ensure_room(bytes)).await?;
         tokio::select! {
             outcome = upload => outcome,
             never = drafts.keep(key) => never,
         }
+    }
+}
+
+/// Both looks go through one descriptor, which stays with its folder whatever is mounted or moved there meanwhile.
+fn look_beside(folder: &Path, key: &Key, neighbour: &Key) -> std::io::Result<bool> {
+    let folder = std::fs::File::open(folder)?;
+    let look = |key: &Key| rustix::fs::statat(&folder, key.as_ref(), rustix::fs::AtFlags::empty());
+    look(neighbour)?;
+    match look(key) {
+        Err(rustix::io::Errno::NOENT) => Ok(false),
+        outcome => Ok(outcome.map(|_| true)?),
     }
 }
 
@@ -111,6 +124,18 @@ impl Store for Objects {
             Err(StoreError::Missing(_)) => Ok(false),
             outcome => outcome.map(|_| true),
         }
+    }
+
+    async fn contains_beside(&self, key: &str, neighbour: &str) -> Result<bool, StoreError> {
+        let Some(folder) = self.shared.disk.as_ref().map(|disk| disk.folder.clone()) else {
+            return self.contains(key).await;
+        };
+        let neighbour = Key::from(neighbour);
+        self.run(key, |_, key| async move {
+            let looking = tokio::task::spawn_blocking(move || look_beside(&folder, &key, &neighbour));
+            in_time(async { Ok(looking.await?) }).await?.map_err(unavailable)
+        })
+        .await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {

@@ -3,6 +3,7 @@
 
 #[cfg(target_os = "linux")]
 mod clocks;
+mod exchanged_store;
 #[cfg(target_os = "linux")]
 mod exits;
 #[cfg(target_os = "linux")]
