@@ -37,7 +37,16 @@ async fn backed_up_with(has_delta: bool) -> Cluster {
     let mut old = start(&[&options[..], &["50ms"]].concat()).await;
     await_checkpoint(&old, apply(&old, "a", &test_vector()).await).await;
     old.supervisor().stop();
+    let store = old.dir().join("data/store");
+    let earlier = files(&store);
     old.resume(&[&options[..], &[if has_delta { "10s" } else { "1h" }]].concat());
+    // On a busy machine the epoch begins without a worker that is slow to start, and its first base lacks that one.
+    eventually("a base of all three workers", async || {
+        let epoch = format!("-{}-", old.client().status(Wanted::LATEST).await.unwrap().value.epoch);
+        let is_new_base = |file: &str| file.contains(&epoch) && file.ends_with(".base-2");
+        files(&store).iter().any(|file| !earlier.contains(file) && is_new_base(file.to_str().unwrap()))
+    })
+    .await;
     for (source, change) in [("first", Change::Flag(9)), ("c", insert(30, 31, 1, 60))] {
         let position = apply(&old, source, &[change]).await;
         if has_delta {
