@@ -9,13 +9,14 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use bytes::Bytes;
 use futures::future::{OptionFuture, try_join_all};
 use serde::Deserialize;
 use tidewater_api::{BINARY, Hold, HoldEnd};
 use tidewater_host::{Store, StoreError};
 use tidewater_model::{Record, Time};
 use tidewater_past::{case, snapshot};
-use tidewater_protocol::control::{BackupsBegun, FinishedBackup, HoldAnswer, PAST_PREFIX, Vouched};
+use tidewater_protocol::control::{BackupsBegun, FinishedBackup, HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
 use tidewater_protocol::store::checkpoint_keys;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -30,7 +31,7 @@ use crate::refusal::Refusal;
 use crate::security::Caller;
 use crate::writes::{Admitted, Writes};
 
-const PAST_FOLDERS: [&str; 2] = [case::FOLDER, snapshot::FOLDER];
+const PAST_FOLDERS: [&str; 3] = [case::FOLDER, snapshot::FOLDER, PAST_MARKS];
 
 /// Hold the newest checkpoints
 ///
@@ -73,14 +74,31 @@ pub async fn hold(
         // The log may have lost what was declared, and the rest is all that can be saved.
         held.log_end = readable.max(held.checkpoints.first().map_or(0, |newest| newest.cutoff));
     }
-    let past = OptionFuture::from(past.store().ok().map(list_past)).await;
-    let answer = HoldAnswer { held, vouched: Vouched { declared, witnessed }, backups_begun, are_repairs_off, past };
+    let past = OptionFuture::from(past.store().ok().map(|store| list_past(store, id))).await;
+    let lost_writes = control.read(|state| state.lost_writes().missing_from_copy(0));
+    let answer = HoldAnswer {
+        held,
+        vouched: Vouched { declared, witnessed },
+        backups_begun,
+        are_repairs_off,
+        lost_writes,
+        past,
+    };
     Ok(([(CONTENT_TYPE, BINARY)], answer.encode()).into_response())
 }
 
-async fn list_past(store: &dyn Store) -> Result<Vec<String>, String> {
-    let listing = timeout(ORDER_LIMIT, try_join_all(PAST_FOLDERS.map(|folder| store.list(folder)))).await;
-    Ok(listing.map_err(|_| "their place does not answer")?.map_err(|error| error.to_string())?.concat())
+/// The first hold that finds files in the place marks it with its own id.
+async fn list_past(store: &dyn Store, hold: u64) -> Result<Vec<String>, String> {
+    let listing = async {
+        let mut keys = try_join_all(PAST_FOLDERS.map(|folder| store.list(folder))).await?.concat();
+        if !keys.is_empty() && !keys.iter().any(|key| key.starts_with(PAST_MARKS)) {
+            // A place that this gateway may only read stays unmarked.
+            let mark = format!("{PAST_MARKS}/{hold:016x}");
+            keys.extend(store.put(&mark, Bytes::new()).await.ok().map(|()| mark));
+        }
+        Ok::<_, StoreError>(keys)
+    };
+    timeout(ORDER_LIMIT, listing).await.map_err(|_| "their place does not answer")?.map_err(|error| error.to_string())
 }
 
 /// End a hold

@@ -8,6 +8,7 @@ use tidewater_model::hash::Digest;
 use tidewater_model::{ClusterId, Omission, Position, Superstep, Time};
 
 use super::claims::Configuration;
+use super::lost_writes::LostWrites;
 use super::past_programs::PastPrograms;
 use super::replica::{Checkpoint, Declaration};
 use super::state::ControlState;
@@ -121,11 +122,12 @@ impl ControlState {
     }
 
     /// The same for a rebuild. Witnesses may lack the records after a replica's older checkpoints, so it is also given
-    /// those of the other replicas, disputed ones and shadows apart.
+    /// those of the other replicas, disputed ones and shadows apart, and a backup's that no epoch has taken over yet.
     pub fn held_for_rebuild(&self) -> Option<Held> {
         let mut held = self.held(0, 0)?;
         let replicas = self.replicas.iter().filter(|replica| replica.dispute.is_none() && !replica.is_shadow());
-        for checkpoint in replicas.flat_map(|replica| &replica.checkpoints) {
+        let restored = self.restoration.iter().flat_map(|restoration| &restoration.checkpoint);
+        for checkpoint in replicas.flat_map(|replica| &replica.checkpoints).chain(restored) {
             if !held.checkpoints.contains(checkpoint) {
                 held.checkpoints.push(checkpoint.clone());
             }
@@ -155,6 +157,10 @@ impl ControlState {
         self.restoration.as_ref().is_some_and(|restoration| !restoration.is_complete)
     }
 
+    pub(super) fn is_restoring(&self, cluster: ClusterId) -> bool {
+        self.restoration.as_ref().is_some_and(|begun| begun.cluster == cluster && !begun.is_complete)
+    }
+
     pub(super) fn hold(&mut self, id: u64) {
         if let Some(hold) = self.holds.get_mut(&id) {
             hold.renewed = self.position;
@@ -173,6 +179,9 @@ impl ControlState {
         let has_begun = self.restoration.as_ref().is_some_and(|begun| begun.cluster == restoration.cluster);
         if self.cluster.is_some() || (!has_begun && (restoration.is_complete || self.term > 0)) {
             return;
+        }
+        if !has_begun {
+            self.lost_writes = LostWrites::default();
         }
         if restoration.is_complete {
             self.cluster = Some(restoration.cluster);

@@ -17,6 +17,10 @@ const HOLD_ANSWER: Format = Format { name: "answer to a hold", tag: *b"TWha", ve
 /// What a backup, and a request for an object, put before the key of a case or a snapshot.
 pub const PAST_PREFIX: &str = "past/";
 
+/// The folder, among cases and snapshots, of an empty object with a random name. It outlasts them, and so tells a place
+/// from which they have been deleted from one that has been lost or is not mounted.
+pub const PAST_MARKS: &str = "identity";
+
 /// What the control log and the witnesses know of the update log's records. One broker may serve others.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Vouched {
@@ -52,6 +56,8 @@ pub struct HoldAnswer {
     pub vouched: Vouched,
     pub backups_begun: BackupsBegun,
     pub are_repairs_off: bool,
+    /// The positions at which the log has lost acknowledged writes.
+    pub lost_writes: BTreeSet<Position>,
     /// The keys of the cases and snapshots, or why they cannot be listed. `None` if the gateway has no place for them.
     pub past: Option<Result<Vec<String>, String>>,
 }

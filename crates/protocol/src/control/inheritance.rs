@@ -24,10 +24,11 @@ impl Inheritance {
             configured,
             served,
             orders,
-            // Every backup has these, from `Held`.
+            // Every backup has these.
             declared: _,
             skipped: _,
             time_note: _,
+            lost_writes: _,
             // These follow from the backup's records.
             chunks: _,
             skipped_strays: _,
@@ -52,7 +53,6 @@ impl Inheritance {
             completed: _,
             acknowledged: _,
             handover: _,
-            lost_writes: _,
             numbering: _,
             cutoffs: _,
             leap: _,

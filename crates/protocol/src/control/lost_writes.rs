@@ -12,6 +12,9 @@ use super::replica::{Dismissal, Halt};
 use super::state::ControlState;
 use crate::record_id::RecordId;
 
+/// Stands for the checksum of a write that was lost before a restore, in logs of which no anchor binds this cluster.
+const INHERITED: u64 = u64::MAX;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostWrites {
     /// Those that stop the cluster, each with what to say of it.
@@ -29,8 +32,14 @@ impl LostWrites {
         self.accepted.iter().copied()
     }
 
+    /// How many losses of this cluster's own logs have been accepted.
     pub fn accepted_count(&self) -> usize {
-        self.accepted.len()
+        self.accepted().filter(|write| write.checksum != INHERITED).count()
+    }
+
+    /// The positions of the writes that a copy of the log lacks, if it has all that witnesses had up to `witnessed`.
+    pub fn missing_from_copy(&self, witnessed: Position) -> BTreeSet<Position> {
+        self.open().filter(|write| write.position > witnessed).chain(self.accepted()).map(|it| it.position).collect()
     }
 
     pub fn is_accepted(&self, write: RecordId) -> bool {
@@ -63,6 +72,11 @@ impl ControlState {
         let running = self.replicas.iter_mut().filter(|replica| replica.is_running(replica.epoch_number()));
         running.for_each(|replica| replica.dismiss(Dismissal::WriteLost));
         self.revision += 1;
+    }
+
+    pub(super) fn inherit_losses(&mut self, positions: BTreeSet<Position>) {
+        self.lost_writes.accepted =
+            positions.into_iter().map(|position| RecordId { position, checksum: INHERITED }).collect();
     }
 
     pub(super) fn note_found(&mut self, write: RecordId) {

@@ -51,7 +51,7 @@ pub use self::copied_log::CopiedLog;
 pub use self::cutoffs::Cutoffs;
 pub use self::disputes::{Dispute, TrustError};
 pub use self::history::{EpochEvent, PastAmendment, PastEpoch};
-pub use self::hold_answer::{BackupsBegun, HoldAnswer, PAST_PREFIX, Vouched};
+pub use self::hold_answer::{BackupsBegun, HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
 pub use self::inheritance::Inheritance;
 pub use self::meetings::{Arrival, Meeting, Meetings};
 pub use self::need::Need;

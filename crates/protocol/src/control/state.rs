@@ -156,6 +156,8 @@ pub enum ControlRecord {
     Relist { revision: u64, start: Box<Start> },
     /// The programs of the automatic trial of this revision are served at once, since no replica can be their shadow.
     ServeUntried { revision: u64 },
+    /// The backup that is being restored as this cluster lacks the writes that were acknowledged at these positions.
+    InheritLosses { cluster: ClusterId, positions: BTreeSet<Position> },
 }
 
 /// Why a position may not be skipped.
@@ -448,6 +450,9 @@ impl ControlState {
                 self.replicas.iter_mut().for_each(|replica| replica.halt(epoch, halt.clone()));
             }
             ControlRecord::Lost(write) => self.note_lost(write),
+            ControlRecord::InheritLosses { cluster, positions } if self.is_restoring(cluster) => {
+                self.inherit_losses(positions)
+            }
             ControlRecord::Found(write) => self.note_found(write),
             ControlRecord::Skip { position, accepts_loss: true, .. } if self.lost_writes.is_open_at(position) => {
                 self.accept_losses()

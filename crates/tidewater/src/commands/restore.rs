@@ -15,7 +15,9 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
-use tidewater_protocol::control::{ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote};
+use tidewater_protocol::control::{
+    ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote,
+};
 use tidewater_protocol::store::checkpoint_keys;
 use tidewater_records::with_source_marked_as_id;
 use tidewater_storage::StoreSpec;
@@ -24,8 +26,8 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::backup::archive::{
-    Archive, Backup, INHERITANCE, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name, index_name,
-    persist, segment_name,
+    Archive, Backup, INHERITANCE, LOST_WRITES, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name,
+    index_name, persist, segment_name,
 };
 use crate::node;
 use crate::settings::{self, Settings, Written};
@@ -203,6 +205,11 @@ pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<S
     copy_past(backup, past).await.context("the restore stopped part way; run it again")?;
     if let Some(note) = backup.get_if_listed(TIME).await? {
         control.restore_time_note(TimeNote::decode(&note)?).await?;
+    }
+    if let Some(lost) = backup.get_if_listed(LOST_WRITES).await? {
+        let positions = serde_json::from_slice(&lost)?;
+        tracing::warn!("this backup lacks the writes that the log had lost at {positions:?}");
+        control.propose(&ControlRecord::InheritLosses { cluster, positions }).await?;
     }
     if let Some(inheritance) = backup.get_if_listed(INHERITANCE).await? {
         inherit(control, &Inheritance::decode(&inheritance)?).await?;

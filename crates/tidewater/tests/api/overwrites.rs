@@ -117,8 +117,27 @@ async fn old_snapshots_may_be_deleted_but_the_last_copy_of_a_lost_place_or_of_a_
     nightly(&cluster).unwrap();
     fs::remove_file(older).unwrap();
     nightly(&cluster).unwrap();
-    fs::remove_file(newer).unwrap();
-    assert!(nightly(&cluster).unwrap_err().contains("2-2.parquet, which this one would lack"));
+    let saved = || {
+        nightly(&cluster).unwrap();
+        let snapshots = files(&cluster.dir().join("backup"))
+            .into_iter()
+            .filter(|it| it.extension().is_some_and(|it| it == "parquet"));
+        Vec::from_iter(snapshots.map(|file| fs::read_to_string(file).unwrap()))
+    };
+    fs::remove_dir_all(newer.parent().unwrap()).unwrap();
+    assert_eq!(saved(), [""; 0]);
+    save("snapshots/3-3.parquet");
+    assert_eq!(saved(), ["snapshots/3-3.parquet"]);
+
+    let [place, unmounted] = ["past", "unmounted"].map(|name| cluster.dir().join(name));
+    fs::rename(&place, &unmounted).unwrap();
+    assert_eq!(saved(), ["snapshots/3-3.parquet"]);
+    save("snapshots/4-4.parquet");
+    for _ in 0..2 {
+        assert_eq!(saved(), ["snapshots/3-3.parquet", "snapshots/4-4.parquet"]);
+    }
+    copy(&unmounted, &place);
+    assert_eq!(saved(), ["snapshots/3-3.parquet", "snapshots/4-4.parquet"]);
 
     let [_, case] = ["snapshots/2-2.parquet", "cases/0123456789ab.json"].map(save);
     nightly(&cluster).unwrap();

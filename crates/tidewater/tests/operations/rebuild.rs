@@ -70,6 +70,28 @@ async fn coordinators_give_their_records_over_the_network_and_then_vote_for_the_
     extend_and_check(&site.client(), 2).await;
 }
 
+#[tokio::test]
+async fn rebuilt_logs_that_are_lost_before_their_first_epoch_are_rebuilt_again() {
+    let site = Site::new("");
+    let logs = ["log", "second", "third"].map(|name| site.folder.path().join(name).display().to_string());
+    let start = |log: &str| ["coordinator", "gateway", "worker"].map(|role| site.start(&[role, "--log", log]));
+    let [coordinator, gateway, worker] = start(&logs[0]);
+    let position = write(&site.client(), 0).await;
+    site.await_control(|state| state.rebuilt_cutoff() >= position).await;
+    extend_and_check(&site.client(), 1).await;
+    drop((gateway, worker));
+    succeed(&mut site.command(&["rebuild", "--into", &logs[1]]));
+    drop(coordinator);
+
+    fs::remove_dir_all(&logs[0]).and_then(|()| fs::rename(&logs[1], &logs[0])).unwrap();
+    let coordinator = site.start(&["coordinator"]);
+    site.await_control(|state| !state.enrolled_witnesses().is_empty()).await;
+    succeed(&mut site.command(&["rebuild", "--into", &logs[2]]));
+    drop(coordinator);
+    let _nodes = start(&logs[2]);
+    extend_and_check(&site.client(), 2).await;
+}
+
 /// One controller and four brokers, which are Kafka's own processes with nothing to guard their disks.
 struct PlainKafka {
     running: Vec<tidewater_kafka::Process>,

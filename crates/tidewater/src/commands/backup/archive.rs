@@ -9,6 +9,7 @@
 //! | `backup-RUN/settings.toml`, `backup-RUN/model.json` | The `[engine]` settings, and the model if there is one |
 //! | `backup-RUN/time` | With a window, the last time that the cluster's clocks agreed on |
 //! | `backup-RUN/past/` | The gateway's cases and snapshots |
+//! | `backup-RUN/lost-writes.json` | The positions at which the log has lost acknowledged writes, if it has |
 //! | `backup-RUN/inheritance` | In a rebuild's backup, what the new control log takes over |
 //!
 //! No name is ever given two contents, and the manifest with the highest number counts. So a backup that is being replaced
@@ -45,6 +46,7 @@ const UNNUMBERED_MANIFEST: &str = "manifest";
 pub const SETTINGS: &str = "settings.toml";
 pub const MODEL: &str = "model.json";
 pub const TIME: &str = "time";
+pub const LOST_WRITES: &str = "lost-writes.json";
 pub const INHERITANCE: &str = "inheritance";
 pub const OBJECTS_AT_ONCE: usize = 8;
 const ATTEMPTS: u32 = 5;
@@ -301,7 +303,7 @@ impl Archive {
             }
         }
         log.checksum = sequencer.log_checksum();
-        let is_single = |name: &str| [SETTINGS, MODEL, TIME, INHERITANCE].contains(&name);
+        let is_single = |name: &str| [SETTINGS, MODEL, TIME, LOST_WRITES, INHERITANCE].contains(&name);
         for name in manifest.objects.keys().filter(|name| is_single(name) || name.starts_with(PAST_PREFIX)) {
             self.get(manifest, name).await?;
         }
@@ -310,7 +312,7 @@ impl Archive {
         Ok(log)
     }
 
-    async fn get(&self, manifest: &Manifest, name: &str) -> Result<Bytes> {
+    pub async fn get(&self, manifest: &Manifest, name: &str) -> Result<Bytes> {
         let key = format!("{}/{name}", manifest.run);
         let digest = manifest.objects.get(name).with_context(|| format!("its manifest does not list {key}"))?;
         let object = match persist(async || self.store.get(&key).await).await {

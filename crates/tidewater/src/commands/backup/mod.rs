@@ -7,7 +7,7 @@ pub mod origin;
 mod succession;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,13 +22,13 @@ use tidewater_protocol::control::{Held, HoldAnswer, Inheritance, PAST_PREFIX, Vo
 use tidewater_storage::StoreSpec;
 
 use self::archive::{
-    Archive, INHERITANCE, MODEL, Manifest, Occupant, SETTINGS, Saved, TIME, checkpoint_name, chunk_name, index_name,
-    segment_name,
+    Archive, INHERITANCE, LOST_WRITES, MODEL, Manifest, Occupant, SETTINGS, Saved, TIME, checkpoint_name, chunk_name,
+    index_name, segment_name,
 };
 use self::checksums::Checksums;
 use self::hold::{Holding, Unusable, download};
 use self::origin::{Exported, Origin};
-use self::succession::{ensure_lacks_no_more, ensure_may_follow, ensure_same_history};
+use self::succession::{ADVICE, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots};
 use crate::connection::Connection;
 use crate::settings::{self, Written};
 
@@ -76,6 +76,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         held,
         vouched: *vouched,
         are_repairs_off: answer.are_repairs_off,
+        lost_writes: &answer.lost_writes,
         past: past.as_ref(),
         inheritance: None,
         cutoff,
@@ -117,6 +118,7 @@ pub struct Plan<'a> {
     pub held: &'a Held,
     pub vouched: Vouched,
     pub are_repairs_off: bool,
+    pub lost_writes: &'a BTreeSet<Position>,
     /// The keys of the cases and snapshots, or why they cannot be listed, if the origin has a place for them.
     pub past: Option<&'a Result<Vec<String>, String>>,
     /// Only a rebuild's backup has one.
@@ -149,8 +151,9 @@ pub async fn write(
     ensure_may_follow(archive, replaced, plan.held, plan.cutoff)?;
     let mut draft = Draft { origin, archive, run: run_name(plan.id), objects: RefCell::default() };
     let writing = async {
-        let new = draft.write(plan).await?;
-        if let Some(old) = replaced.sound_manifest(&archive.place)? {
+        let old = replaced.sound_manifest(&archive.place)?;
+        let new = draft.write(plan, old.as_ref()).await?;
+        if let Some(old) = old {
             ensure_lacks_no_more(archive, &old, &new)?;
         }
         approve(&new).await.map(|()| new.manifest)
@@ -173,7 +176,7 @@ struct Draft<'a, O> {
 }
 
 impl<O: Origin> Draft<'_, O> {
-    async fn write(&mut self, plan: Plan<'_>) -> Result<Finished> {
+    async fn write(&mut self, plan: Plan<'_>, old: Option<&Manifest>) -> Result<Finished> {
         let Plan { held, vouched, cutoff, accepts_loss, .. } = plan;
         let saved = self.copy_checkpoint(plan).await?;
         let Held { cluster, settings, superstep, mut skipped, switched_off, time_note, .. } = held.clone();
@@ -186,6 +189,11 @@ impl<O: Origin> Draft<'_, O> {
         }
         if !self.copy_past(plan).await? {
             unread_folders.push(PAST_PREFIX.into());
+        } else if let Some(old) = old {
+            self.keep_lost_snapshots(old).await?;
+        }
+        if !plan.lost_writes.is_empty() {
+            self.put(LOST_WRITES, serde_json::to_vec(plan.lost_writes)?.into()).await?;
         }
         if let Some(inheritance) = plan.inheritance {
             self.put(INHERITANCE, inheritance.encode()).await?;
@@ -303,6 +311,23 @@ impl<O: Origin> Draft<'_, O> {
             }
         }
         Ok(true)
+    }
+
+    async fn keep_lost_snapshots(&self, old: &Manifest) -> Result<()> {
+        let lost = lost_snapshots(old, &self.objects.borrow());
+        for name in &lost {
+            let file = self.archive.get(old, name).await;
+            self.put(name, file.with_context(|| format!("the old backup's snapshots cannot be kept; {ADVICE}"))?)
+                .await?;
+        }
+        if !lost.is_empty() {
+            eprintln!(
+                "The gateway's place for snapshots may have been lost, so those of the old backup are kept. Later backups \
+                 keep them too, until you copy all of {}/{PAST_PREFIX} in {} to that place.",
+                self.run, self.archive.place
+            );
+        }
+        Ok(())
     }
 
     async fn put(&self, name: &str, object: Bytes) -> Result<()> {

@@ -3,13 +3,15 @@
 //! A nightly job always says `--overwrite`. It goes on running after the cluster has been lost and started anew, or has
 //! gone back to a cold copy, and the old backup may then be the last copy of what came after.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
 use tidewater_model::Position;
 use tidewater_model::export::as_logged;
-use tidewater_model::hash::checksum;
+use tidewater_model::hash::{Digest, checksum};
 use tidewater_past::case;
-use tidewater_protocol::control::{Held, HoldAnswer, PAST_PREFIX};
+use tidewater_protocol::control::{Held, HoldAnswer, PAST_MARKS, PAST_PREFIX};
 
 use super::archive::{Archive, Manifest, Occupant};
 use super::origin::{Origin, is_trimmed};
@@ -40,18 +42,27 @@ pub fn ensure_lacks_no_more(archive: &Archive, old: &Manifest, new: &Finished) -
             "the backup in {place} has position {position}, which this one would lack; {ADVICE}"
         );
     }
-    // Operators may delete old snapshots. But a place that has none of its files left has been lost, or is not mounted.
-    let has_same_past =
-        old.objects.keys().any(|it| it.starts_with(PAST_PREFIX) && new.manifest.objects.contains_key(it));
     let must_stay = |name: &str| {
         new.unread_folders.iter().any(|folder| name.starts_with(folder))
-            || name.strip_prefix(PAST_PREFIX).is_some_and(|key| !has_same_past || key.starts_with(case::FOLDER))
+            || name.strip_prefix(PAST_PREFIX).is_some_and(|key| key.starts_with(case::FOLDER))
     };
     let is_missed = |name: &&String| must_stay(name) && !new.manifest.objects.contains_key(*name);
     match old.objects.keys().find(is_missed) {
         Some(name) => anyhow::bail!("the backup in {place} has {name}, which this one would lack; {ADVICE}"),
         None => Ok(()),
     }
+}
+
+/// The old backup's snapshots and marks that the `new` objects lack, unless an operator has deleted them from their place.
+///
+/// A place is known by its marks, or if it had none, by any file that is left.
+pub fn lost_snapshots<'a>(old: &'a Manifest, new: &BTreeMap<String, Digest>) -> Vec<&'a String> {
+    let is_in = |folder: &str, name: &str| name.strip_prefix(PAST_PREFIX).is_some_and(|key| key.starts_with(folder));
+    let past = old.objects.keys().filter(|name| name.starts_with(PAST_PREFIX));
+    let (left, mut gone): (Vec<_>, Vec<_>) = past.partition(|name| new.contains_key(*name));
+    let is_same_place = !left.is_empty() && !gone.iter().any(|name| is_in(PAST_MARKS, name));
+    gone.retain(|name| !is_same_place && !is_in(case::FOLDER, name));
+    gone
 }
 
 /// Refuses unless the cluster's log has gone on from the old backup's. The same identity does not show that.

@@ -1,5 +1,6 @@
 //! What the witnesses and the store hold of a cluster, as the makings of a backup.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -32,6 +33,7 @@ pub struct History {
     state: ControlState,
     held: Held,
     inheritance: Inheritance,
+    lost_writes: BTreeSet<Position>,
     region: Option<String>,
 }
 
@@ -81,7 +83,8 @@ impl History {
             );
         }
         let host = Host { updates: Arc::new(MergedUpdates(Arc::clone(&witnesses), end)), ..host.clone() };
-        Ok(Self { witnesses, host, held: Held { log_end: end, ..held }, state, inheritance, region })
+        let lost_writes = state.lost_writes().missing_from_copy(end);
+        Ok(Self { witnesses, host, held: Held { log_end: end, ..held }, state, inheritance, lost_writes, region })
     }
 
     /// Keeps the old logs from ever acknowledging again. Returns false if the witnesses have taken updates meanwhile.
@@ -100,6 +103,7 @@ impl History {
             held: &self.held,
             vouched: Vouched { declared: self.state.declared(), ..Vouched::default() },
             are_repairs_off: self.state.are_repairs_off(),
+            lost_writes: &self.lost_writes,
             // Cases and snapshots stay where they are.
             past: None,
             inheritance: Some(&self.inheritance),

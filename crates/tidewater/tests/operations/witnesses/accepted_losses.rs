@@ -34,4 +34,15 @@ async fn the_status_and_verify_name_a_lost_write_that_was_given_up() {
     verify.wait();
     let said = verify.output();
     assert!(said.contains(&format!("skipped in the log: position {lost}")) && !said.contains("exact"), "{said}");
+
+    let backup = cluster.path("backup");
+    let backup = backup.to_str().unwrap();
+    assert!(crate::tidewater(&["backup", "--url", &url, "--out", backup]).status().unwrap().success());
+    let mut restored = tidewater_harness::Cluster::start(crate::BINARY, &["--workers=1", "--restore", backup]);
+    assert_eq!(restored.client().status(Wanted::LATEST).await.unwrap().value.skipped, skipped);
+    restored.supervisor().stop();
+    assert!(crate::tidewater(&["rebuild", "--dir"]).arg(restored.dir()).status().unwrap().success());
+    restored.resume(&["--workers=1"]);
+    let rebuilt = restored.client().status(Wanted::including(position)).await.unwrap().value;
+    assert_eq!((rebuilt.skipped, rebuilt.edges), (skipped, status.edges));
 }
