@@ -6,11 +6,15 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tidewater_host::LogError;
 use tidewater_model::Position;
 
 use super::segment::{Commit, HEADER_BYTES, Segment, mirror_path, new_header, unavailable};
+
+/// Time for a write that was under way to reach the mirror, and for whoever is replacing both files to finish.
+const RESTORE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub(super) struct Segments {
@@ -96,7 +100,7 @@ impl Segments {
 
     /// The last segment that starts before a position, and whether it is the newest.
     pub fn holding(&self, position: Position) -> Result<(Segment, bool), LogError> {
-        let numbers = self.numbers()?;
+        let numbers = self.numbers_with_newest()?;
         let newest = *numbers.last().ok_or_else(|| self.emptied())?;
         let Search { found, unreadable_next } = self.search(&numbers, position);
         if let Some(error) = unreadable_next
@@ -200,6 +204,23 @@ impl Segments {
         self.numbers_of(".log")
     }
 
+    /// The same, once the newest segment has been copied from its mirror, if it has been deleted while in use.
+    fn numbers_with_newest(&self) -> Result<Vec<u64>, LogError> {
+        let numbers = self.numbers()?;
+        let mirrored = if self.layout.is_mirrored { self.numbers_of(".mirror")?.pop() } else { None };
+        let Some(first) = mirrored.filter(|it| Some(it) > numbers.last()).map(|it| self.path(it)) else {
+            return Ok(numbers);
+        };
+        if fs::metadata(mirror_path(&first)).is_ok_and(|mirror| mirror.len() > HEADER_BYTES as u64) {
+            std::thread::sleep(RESTORE_DELAY);
+        }
+        if !first.exists() {
+            // What is still missing is reported by whoever needs it.
+            drop(self.restore(&mirror_path(&first), &first));
+        }
+        self.numbers()
+    }
+
     fn numbers_of(&self, suffix: &str) -> Result<Vec<u64>, LogError> {
         let list = || fs::read_dir(&self.folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>();
         let names = list().map_err(|error| unavailable(&self.folder, &error))?;
@@ -214,7 +235,7 @@ impl Segments {
     }
 
     fn newest(&self) -> Result<Segment, LogError> {
-        self.segment(self.numbers()?.pop().ok_or_else(|| self.emptied())?)
+        self.segment(self.numbers_with_newest()?.pop().ok_or_else(|| self.emptied())?)
     }
 
     /// No trim takes the newest segment.

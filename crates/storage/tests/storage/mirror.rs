@@ -71,3 +71,16 @@ async fn a_writer_goes_on_when_the_first_file_is_cut_short_under_it() {
         assert_goes_on(&log, 6, harm).await;
     }
 }
+
+#[tokio::test]
+async fn a_first_file_that_is_deleted_while_in_use_comes_back_from_its_mirror() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = FolderLog::mirrored(folder.path(), &Handle::current()).unwrap();
+    let mut reader = log.read_after(0);
+    for (record, position) in ["first", "second", "third"].into_iter().zip(1..) {
+        assert_eq!(log.append(record.into()).await, Ok(position));
+        assert_eq!(reader.next().await.unwrap().payload, record);
+        fs::remove_file(folder.path().join(format!("{:020}.log", 1))).unwrap();
+    }
+    assert_eq!(log.read_after(0).next().await.unwrap().payload, "first");
+}
