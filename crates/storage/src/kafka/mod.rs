@@ -67,6 +67,8 @@ pub(crate) struct KafkaLog {
     write_right: Arc<WriteRight>,
     /// For questions about the controllers, which can hold up a connection. It is made on first use.
     admin: Arc<OnceLock<Option<AdminClient<Context>>>>,
+    controllers: Arc<controllers::Controllers>,
+    gaps: reader::Gaps,
 }
 
 impl KafkaLog {
@@ -85,6 +87,8 @@ impl KafkaLog {
             appended_at: Mutex::new(None),
             write_right: Arc::default(),
             admin: Arc::default(),
+            controllers: Arc::default(),
+            gaps: reader::Gaps::default(),
         })
     }
 
@@ -183,11 +187,12 @@ impl Log for KafkaLog {
     async fn copies(&self) -> Option<LogCopies> {
         let (producer, topic) = (self.connect().ok()?, self.topic.clone());
         let (admin, config) = (self.admin.clone(), self.spec.with_refresh(self.spec.client_config(), RARE_REFRESH));
+        let controllers = Arc::clone(&self.controllers);
         let ask = move || {
             let description = describe(producer.client(), &topic, Question::to(None))?;
             let admin = admin.get_or_init(|| config.create_with_context(Context::default()).ok()).as_ref();
             let controllers =
-                admin.zip(description.leader).and_then(|(admin, leader)| controllers::at_work(admin, leader, &topic));
+                admin.zip(description.leader).and_then(|(admin, leader)| controllers.at_work(admin, leader, &topic));
             Some(LogCopies { zones: description.zones, required: topics::IN_SYNC_MIN, controllers })
         };
         on_thread(&self.runtime, move || Ok(ask())).await.ok()?
@@ -195,7 +200,13 @@ impl Log for KafkaLog {
 
     fn read_after(&self, position: Position) -> Box<dyn LogReader> {
         let config = self.spec.with_refresh(self.spec.consumer_config(), SILENCE_LIMIT);
-        tail::follow(KafkaCursor::new(config, self.topic.clone(), self.leader_news.clone(), position))
+        tail::follow(KafkaCursor::new(
+            config,
+            self.topic.clone(),
+            self.leader_news.clone(),
+            self.gaps.clone(),
+            position,
+        ))
     }
 
     async fn trim_before(&self, position: Position) -> Result<(), LogError> {

@@ -4,13 +4,15 @@
 //! deposed leader with old news.
 //! So the reader hears other brokers, and rereads its last record to see that it is the same.
 //!
-//! An offset without a record is a loss, unless a broker shows it to be a transaction's marker. A marker is handed out
-//! as an empty record, so that positions have no gaps.
+//! An offset that stays without a record is a loss, unless a broker shows it to be a transaction's marker. A marker is
+//! handed out as an empty record, so that positions have no gaps.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
@@ -30,10 +32,25 @@ const DENIAL_LIMIT: Duration = Duration::from_secs(10);
 const SECOND_OPINIONS: usize = 4;
 const OPINION_PAUSE: Duration = Duration::from_millis(250);
 
+/// A leader whose index is damaged passes over records that it has. Its keeper finds that sooner than this, and another leads.
+const GAP_LIMIT: Duration = Duration::from_secs(60);
+
+/// When a process's readers of one log first met each gap, by its last position. One reader may not last as long.
+#[derive(Clone, Default)]
+pub(super) struct Gaps(Arc<Mutex<BTreeMap<Position, Instant>>>);
+
+impl Gaps {
+    /// Whether this gap has lasted so long that it is a loss.
+    fn has_lasted(&self, end: Position) -> bool {
+        self.0.lock().entry(end).or_insert_with(Instant::now).elapsed() > GAP_LIMIT
+    }
+}
+
 pub(super) struct KafkaCursor {
     config: ClientConfig,
     topic: String,
     leader_news: LeaderNews,
+    gaps: Gaps,
     /// The last position that the reader has, or did not want.
     delivered: Position,
     /// The last record that a broker has sent. Only markers lie between it and `delivered`.
@@ -53,11 +70,12 @@ struct Connection {
 }
 
 impl KafkaCursor {
-    pub fn new(config: ClientConfig, topic: String, leader_news: LeaderNews, delivered: Position) -> Self {
+    pub fn new(config: ClientConfig, topic: String, leader_news: LeaderNews, gaps: Gaps, delivered: Position) -> Self {
         Self {
             config,
             topic,
             leader_news,
+            gaps,
             delivered,
             last_record: None,
             connection: None,
@@ -101,7 +119,14 @@ impl KafkaCursor {
     fn pass_markers(&mut self, last: Position, entries: &mut Vec<Entry>) -> Result<(), LogError> {
         while self.delivered < last {
             if !is_marker(&self.config, &self.topic, self.delivered as i64)? {
-                return Err(self.untrustworthy("has lost the record after"));
+                return Err(match self.gaps.has_lasted(last) {
+                    true => self.untrustworthy("has lost the record after"),
+                    false => LogError::Unavailable(format!(
+                        "a broker passes over position {} of {}",
+                        self.delivered + 1,
+                        self.topic
+                    )),
+                });
             }
             self.delivered += 1;
             entries.push(Entry { position: self.delivered, payload: Bytes::new() });
@@ -215,7 +240,8 @@ mod tests {
         let refusals = vec![RDKafkaRespErr::RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED; 10_000];
         kafka.request_errors(RDKafkaApiKey::FindCoordinator, &refusals);
         let spec: KafkaSpec = format!("kafka://{}", kafka.bootstrap_servers()).parse().unwrap();
-        let mut cursor = KafkaCursor::new(spec.consumer_config(), "log".into(), LeaderNews::default(), 0);
+        let mut cursor =
+            KafkaCursor::new(spec.consumer_config(), "log".into(), LeaderNews::default(), Gaps::default(), 0);
         let is_refusal = |it: &KafkaError| it.rdkafka_error_code() == Some(RDKafkaErrorCode::GroupAuthorizationFailed);
         let began = Instant::now();
         while !cursor.deferred.as_ref().is_some_and(is_refusal) {
