@@ -23,6 +23,15 @@ pub(crate) enum Evidence {
     Log(History),
 }
 
+/// What the controllers know of the last time that a partition could acknowledge records.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LastWrites {
+    /// That leader's epoch, or 0 if it is unknown. It may have written nothing, and have acknowledged older records.
+    pub epoch: i32,
+    /// The epoch and the end of the last record that can have been acknowledged, if a leader has posted them since.
+    pub reach: Option<(i32, i64)>,
+}
+
 /// How fit a replica is to lead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fitness {
@@ -36,7 +45,7 @@ pub(crate) enum Fitness {
 ///
 /// Where logs differ and a replica is away, each may lack a record that counts if its own disk is the bad one. Once the
 /// caller `has_waited` for the absent, the last resort is the newest of those that are safe if no disk is bad.
-pub(crate) fn fitness(id: i32, replicas: &[Replica], copies: usize, has_waited: bool) -> Fitness {
+pub(crate) fn fitness(id: i32, replicas: &[Replica], copies: usize, last: LastWrites, has_waited: bool) -> Fitness {
     let logs: Vec<(&Replica, &History)> = replicas
         .iter()
         .filter_map(|replica| if let Evidence::Log(log) = &replica.evidence { Some((replica, log)) } else { None })
@@ -48,7 +57,9 @@ pub(crate) fn fitness(id: i32, replicas: &[Replica], copies: usize, has_waited: 
     let mut safe = logs.clone();
     safe.retain(|(_, log)| is_safe_without(log, None));
     let mut sure = safe.clone();
-    sure.retain(|(_, log)| logs.iter().all(|(bad, _)| is_safe_without(log, Some(bad.id))));
+    let has_last_write =
+        |log: &History| last.reach.is_some_and(|(epoch, end)| log.epoch_ends.get(&epoch).unwrap_or(&0) >= &end);
+    sure.retain(|(_, log)| has_last_write(log) || logs.iter().all(|(bad, _)| is_safe_without(log, Some(bad.id))));
 
     let awaited = replicas.iter().filter(|replica| matches!(replica.evidence, Evidence::Awaited)).count();
     let is_last_resort = sure.is_empty() && has_waited && awaited <= replicas.len().saturating_sub(copies).max(1);
@@ -58,6 +69,15 @@ pub(crate) fn fitness(id: i32, replicas: &[Replica], copies: usize, has_waited: 
         let matched = || logs.iter().filter(|(_, other)| other.reach() <= log.reach());
         matched().filter(|(replica, _)| replica.is_holder).count() >= 2
             || awaited <= 1 && matched().count() == logs.len()
+    });
+    // The newest log is no sure choice if a later leader has come and gone: that one may have acknowledged a holder's tail.
+    safe.retain(|(_, log)| {
+        let erases_from = |(replica, other): &(&Replica, &History)| {
+            replica.is_holder && log.shared_with(other).max(log.start) < other.end()
+        };
+        log.reach().0 >= last.epoch
+            || !logs.iter().any(erases_from)
+            || logs.iter().filter(|it| it.0.is_holder && !erases_from(it)).count() >= 2
     });
     let candidates = if is_last_resort { safe } else { sure };
     let furthest = candidates.iter().map(|(_, log)| log.reach()).max();
@@ -107,8 +127,12 @@ mod tests {
 
     /// A letter for each replica: `B`est, `s`afe or `.`.
     fn verdict(logs: &[&str], has_waited: bool) -> String {
+        verdict_after(LastWrites::default(), logs, has_waited)
+    }
+
+    fn verdict_after(last: LastWrites, logs: &[&str], has_waited: bool) -> String {
         let replicas = replicas(logs);
-        let letter = |id| ['.', 's', 'B'][fitness(id, &replicas, 3, has_waited) as usize];
+        let letter = |id| ['.', 's', 'B'][fitness(id, &replicas, 3, last, has_waited) as usize];
         (0..logs.len() as i32).map(letter).collect()
     }
 
@@ -153,11 +177,23 @@ mod tests {
     }
 
     /// Leader 3 wrote nothing, and acknowledged `111`. Then the third replica's disk went back to before that leader.
-    /// The same logs are left if no disk is bad and nothing past `1` counts, and then somebody has to lead.
     #[test]
-    #[should_panic = "lacks"]
-    fn open_bug_an_old_disk_and_an_absence_can_hide_what_a_later_leader_acknowledged() {
-        assert!(verdict(&["?*", "111*", "12*", "1"], true) != "..B.", "the leader lacks an acknowledged record");
+    fn an_old_disk_and_an_absence_do_not_hide_what_a_later_leader_acknowledged() {
+        let after =
+            |epoch: u8, logs: &[&str]| verdict_after(LastWrites { epoch: epoch.into(), reach: None }, logs, true);
+        assert_eq!(after(b'3', &["?*", "111*", "12*", "1"]), "....");
+        assert_eq!(after(b'3', &["?*", "?", "111*", "12*", "1"]), ".....");
+        assert_eq!(after(b'3', &["111*", "111*", "12*", "1"]), "BB..");
+        assert_eq!(after(b'3', &["?*", "1113*", "12*", "1"]), ".B..");
+        assert_eq!(after(b'2', &["?*", "111*", "12*", "1"]), "..B.");
+    }
+
+    #[test]
+    fn a_lone_holder_shows_by_the_last_leaders_note_that_its_disk_is_not_old() {
+        let last = LastWrites { epoch: b'2'.into(), reach: Some((b'2'.into(), 3)) };
+        for (holder, outcome) in [("122*", "..B.."), ("1222*", "..B.."), ("12*", "....."), ("1111*", ".....")] {
+            assert_eq!(verdict_after(last, &["?*", "?*", holder, "1", "1"], true), outcome);
+        }
     }
 
     #[test]

@@ -33,8 +33,7 @@ pub(super) struct Target {
 impl Target {
     /// `None` if the broker has no address or no log. It is reached at its first listener, unless it has the named one.
     pub fn of(image: &Image, broker: i32, listener: &str) -> Option<Self> {
-        let endpoints = image.endpoints(broker);
-        let endpoint = endpoints.iter().find(|it| it.listener.eq_ignore_ascii_case(listener)).or(endpoints.first())?;
+        let endpoint = image.endpoint(broker, listener)?;
         let logs = Vec::from_iter(image.logs(broker).map(|log| (log.topic.clone(), log.index)));
         (!logs.is_empty()).then(|| Self { broker, epoch: image.broker_epoch(broker), endpoint: endpoint.clone(), logs })
     }

@@ -17,9 +17,9 @@ use uuid::Uuid;
 use super::manifest::Manifest;
 use super::scrubber::Scrubber;
 use super::testimony::Testimony;
-use super::{Damage, Duty, Post, Restart, full_stop, registration};
+use super::{Damage, Duty, Post, Restart, full_stop, last_write, registration};
 use crate::admin::Quorum;
-use crate::election::{Evidence, Fitness, Replica, fitness};
+use crate::election::{Evidence, Fitness, LastWrites, Replica, fitness};
 use crate::ending::LogMark;
 use crate::handover::Standoff;
 use crate::history::History;
@@ -40,7 +40,7 @@ const START_KEY: &str = "start";
 const UNTRUSTED_FILES: [&str; 2] = [".kafka_cleanshutdown", "log-start-offset-checkpoint"];
 
 /// What a broker had of a partition while that had no leader.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Outline {
     epoch: i32,
     /// Nothing, if the disk is new or the log has lost files.
@@ -48,6 +48,9 @@ struct Outline {
     /// The partition's holders, for keepers that have only a later snapshot of the controllers' log.
     #[serde(default)]
     holders: BTreeSet<i32>,
+    /// The same for the last epoch in which a record could be acknowledged.
+    #[serde(default)]
+    writable_epoch: i32,
 }
 
 /// One lull of a partition, from when it has no leader. A leader who comes and goes alone, as an usher does, has nothing
@@ -176,6 +179,9 @@ impl Duty for Broker {
         self.deny_loss(&quorum)?;
 
         let image = &self.metadata.image;
+        if self.is_known() {
+            last_write::note(post, &quorum, image)?;
+        }
         // On a full disk Kafka cannot say what it has loaded.
         if image.held_by(self.id).any(|it| it.in_sync.contains(&self.id) && it.in_sync.len() >= REPLICAS_SYNCED_MIN) {
             self.manifest.settle(&post.node.folder);
@@ -407,6 +413,7 @@ impl Broker {
                 vacancy.fitness = Fitness::Unproven;
             }
             vacancy.outline.holders.extend(holders(image, partition));
+            vacancy.outline.writable_epoch = vacancy.outline.writable_epoch.max(last_writes(image, partition).epoch);
             let outline = serde_json::to_string(&vacancy.outline).expect("an outline is plain data");
             if image.note(self.id, &key) == Some(&outline) {
                 vacancy.judge(self.id, image, partition);
@@ -474,7 +481,8 @@ impl Vacancy {
         }
         // Each posts again in a new epoch, and one that has yet to is not absent.
         let has_waited = heard == self.heard.0 && self.heard.1.elapsed() > ABSENCE_LIMIT;
-        self.fitness = self.fitness.max(fitness(id, &replicas, image.copies(partition), has_waited));
+        let last = last_writes(image, partition);
+        self.fitness = self.fitness.max(fitness(id, &replicas, image.copies(partition), last, has_waited));
     }
 
     fn may_lead(&self) -> bool {
@@ -511,7 +519,7 @@ fn outline(post: &Post, image: &Image, partition: &PartitionState) -> Result<Out
     let is_new = post.node.novice_mark().exists() || post.node.refetch_mark(&partition.name()).exists();
     // No checksum covers an epoch, and one that has not come yet would outrank every true one.
     let is_true = !is_new && !is_foreign && log.reach().0 <= partition.epoch;
-    Ok(Outline { epoch: partition.epoch, log: is_true.then_some(log), holders: BTreeSet::new() })
+    Ok(Outline { epoch: partition.epoch, log: is_true.then_some(log), ..Outline::default() })
 }
 
 /// What a broker has posted since the partition last lost its leader.
@@ -524,6 +532,12 @@ fn posted(image: &Image, partition: &PartitionState, id: i32) -> Option<Outline>
 fn holders(image: &Image, partition: &PartitionState) -> BTreeSet<i32> {
     let outlines = partition.replicas.iter().filter_map(|&id| posted(image, partition, id));
     outlines.flat_map(|outline| outline.holders).chain(partition.holders.iter().copied()).collect()
+}
+
+fn last_writes(image: &Image, partition: &PartitionState) -> LastWrites {
+    let outlines = partition.replicas.iter().filter_map(|&id| posted(image, partition, id));
+    let epoch = outlines.map(|outline| outline.writable_epoch).fold(partition.writable_epoch, i32::max);
+    LastWrites { epoch, reach: last_write::reach(image, partition) }
 }
 
 fn replicas(image: &Image, partition: &PartitionState) -> Vec<Replica> {

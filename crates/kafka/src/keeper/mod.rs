@@ -7,6 +7,7 @@ mod broker;
 mod controller;
 mod demand;
 mod full_stop;
+mod last_write;
 mod manifest;
 mod registration;
 mod scrubber;

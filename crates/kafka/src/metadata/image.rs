@@ -101,6 +101,10 @@ pub(crate) struct PartitionState {
     /// Those that have synced every acknowledged record: all that have been in sync or eligible since a record could
     /// last be acknowledged. Kafka forgets each as it returns from a crash, and so does a snapshot.
     pub holders: BTreeSet<i32>,
+    /// The last epoch in which a record could be acknowledged. A snapshot forgets it, which leaves 0.
+    pub writable_epoch: i32,
+    /// No record can have been acknowledged under this version, or any later one so far.
+    pub unwritable_since: i32,
     /// Whom Kafka elects, whatever its log holds, once nobody is in sync or eligible.
     pub last_leader: Vec<i32>,
 }
@@ -121,6 +125,7 @@ impl PartitionState {
     fn note_holders(&mut self, copies: usize) {
         if self.in_sync.len() >= copies {
             self.holders.clear();
+            (self.writable_epoch, self.unwritable_since) = (self.epoch, self.version + 1);
         }
         self.holders.extend(self.in_sync.iter().chain(&self.eligible));
         self.holders.retain(|id| self.replicas.contains(id));
@@ -213,6 +218,12 @@ impl Image {
     /// Whether a broker is alive, has a process, and has not asked to shut down.
     pub fn is_serving(&self, broker: i32) -> bool {
         self.brokers.get(&broker).is_some_and(|it| it.is_alive && !it.is_leaving && it.displaced.is_none())
+    }
+
+    /// A broker's listener of this name, or else its first.
+    pub fn endpoint(&self, broker: i32, listener: &str) -> Option<&Endpoint> {
+        let endpoints = self.endpoints(broker);
+        endpoints.iter().find(|it| it.listener.eq_ignore_ascii_case(listener)).or(endpoints.first())
     }
 
     pub fn endpoints(&self, broker: i32) -> &[Endpoint] {
@@ -413,6 +424,8 @@ impl Image {
             in_sync,
             eligible,
             holders: BTreeSet::new(),
+            writable_epoch: 0,
+            unwritable_since: changes,
             last_leader,
         };
         state.note_holders(self.copies(&state));

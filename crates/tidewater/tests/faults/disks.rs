@@ -13,7 +13,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use machines::{BROKERS, CONTROLLERS, Machines};
+use machines::{BROKERS, CONTROLLERS, FIFTH_BROKER, Machines};
 use tidewater_harness::{PATIENCE, wait_for};
 use traffic::Traffic;
 
@@ -130,7 +130,7 @@ fn a_damaged_disk_erases_nothing() {
 }
 
 #[test]
-fn a_damaged_index_of_the_leader_hides_no_record_for_good() {
+fn a_damaged_index_of_the_leader_hides_no_record() {
     let kafka = Machines::found(|_| Vec::new());
     let mut traffic = Traffic::start(&kafka.url("tidewater"));
     traffic.flows("at first");
@@ -139,9 +139,28 @@ fn a_damaged_index_of_the_leader_hides_no_record_for_good() {
     // The first entry now sends a reader of the first record to a later one.
     let index = fs::File::options().write(true).open(kafka.disk(leader).join(UPDATES).join(format!("{:020}.index", 0)));
     std::os::unix::fs::FileExt::write_all_at(&index.unwrap(), &[0; 4], 0).unwrap();
+    traffic.assert_nothing_lost();
     kafka.await_words(leader, "is damaged", 1);
     kafka.await_words(leader, "is starting on", 2);
     kafka.await_whole();
+    traffic.assert_nothing_lost();
+}
+
+#[test]
+fn brokers_that_were_stopped_one_at_a_time_start_without_the_zone_of_the_last_two() {
+    let mut kafka = Machines::found_in_zones();
+    let mut traffic = Traffic::start(&kafka.url("tidewater"));
+    traffic.flows("at first");
+    let order = [BROKERS[0], BROKERS[1], FIFTH_BROKER, BROKERS[2], BROKERS[3]];
+    for (stopped, broker) in order.into_iter().enumerate() {
+        kafka.await_in_sync(BROKERS[3], order.len() - stopped);
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        kafka.kill(&[broker]);
+    }
+    kafka.kill(&CONTROLLERS);
+    kafka.start_in_zones(&CONTROLLERS[..2]);
+    kafka.start_in_zones(&order[..3]);
+    traffic.flows("without that zone");
     traffic.assert_nothing_lost();
 }
 

@@ -39,7 +39,7 @@ fn vacant() -> PartitionState {
 fn fit(partition: &PartitionState, log: History) -> Vacancy {
     Vacancy {
         fitness: Fitness::Best,
-        ..Vacancy::new(partition, Outline { epoch: 1, log: Some(log), holders: BTreeSet::new() })
+        ..Vacancy::new(partition, Outline { epoch: 1, log: Some(log), ..Outline::default() })
     }
 }
 

@@ -20,6 +20,8 @@ use crate::site::{CoreShare, shell};
 /// Each is also the offset of its machine's port.
 pub const CONTROLLERS: [u16; 3] = [1, 2, 3];
 pub const BROKERS: [u16; 4] = [11, 12, 13, 14];
+pub const FIFTH_BROKER: u16 = 15;
+const ZONES: [&[u16]; 3] = [&[1, 11, 12], &[2, FIFTH_BROKER], &[3, 13, 14]];
 /// Files that a test may put beside the settings: its clients' properties, and a library for every node to load.
 pub const CLIENT_PROPERTIES: &str = "client.properties";
 pub const PRELOADED: &str = "preloaded.so";
@@ -32,10 +34,28 @@ pub struct Machines {
 }
 
 impl Machines {
-    pub fn found(settings: fn(&Path) -> Vec<String>) -> Self {
+    fn new(settings: fn(&Path) -> Vec<String>) -> Self {
         let (cores, folder) = (CoreShare::take(), tempfile::tempdir().unwrap());
         fs::write(folder.path().join("settings"), settings(folder.path()).join("\n")).unwrap();
-        let mut machines = Self { running: BTreeMap::new(), folder, ports: Ports::reserve(), _cores: cores };
+        Self { running: BTreeMap::new(), folder, ports: Ports::reserve(), _cores: cores }
+    }
+
+    pub fn found_in_zones() -> Self {
+        let mut machines = Self::new(|_| Vec::new());
+        machines.start_in_zones(&ZONES.concat());
+        machines.await_votes(&CONTROLLERS);
+        machines
+    }
+
+    pub fn start_in_zones(&mut self, machines: &[u16]) {
+        for &machine in machines {
+            let zone = ZONES.iter().position(|zone| zone.contains(&machine)).unwrap();
+            self.start_with(machine, machine, &[&format!("--zone=zone-{zone}")]);
+        }
+    }
+
+    pub fn found(settings: fn(&Path) -> Vec<String>) -> Self {
+        let mut machines = Self::new(settings);
         machines.start(&CONTROLLERS);
         machines.start(&BROKERS);
         machines.await_votes(&CONTROLLERS);

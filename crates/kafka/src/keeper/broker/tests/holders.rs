@@ -21,7 +21,8 @@ fn partition(image: &Image) -> PartitionState {
 fn post_outline(image: &mut Image, id: i32, log: &str) {
     let partition = partition(image);
     let log = History { epoch_ends: log.bytes().map(|digit| i32::from(digit - b'0')).zip(1..).collect(), start: 0 };
-    let outline = Outline { epoch: partition.epoch, log: Some(log), holders: holders(image, &partition) };
+    let (holders, writable_epoch) = (holders(image, &partition), last_writes(image, &partition).epoch);
+    let outline = Outline { epoch: partition.epoch, log: Some(log), holders, writable_epoch };
     image.set_note(id, &outline_key(&partition), &serde_json::to_string(&outline).unwrap());
 }
 
@@ -32,7 +33,9 @@ fn the_holders_decide_though_kafka_and_its_snapshot_have_forgotten_them() {
         (2..).zip(logs).for_each(|(id, log)| post_outline(&mut image, id, log));
         let fit = |image: &Image| {
             let replicas = replicas(image, &partition(image));
-            Vec::from_iter((1..=5).filter(|&id| fitness(id, &replicas, 3, true) > Fitness::Unproven))
+            Vec::from_iter(
+                (1..=5).filter(|&id| fitness(id, &replicas, 3, LastWrites::default(), true) > Fitness::Unproven),
+            )
         };
         assert_eq!(fit(&image), leaders);
         image.add(PartitionState { holders: BTreeSet::new(), ..partition(&image) });
@@ -49,6 +52,20 @@ fn a_holder_is_forgotten_once_a_record_can_be_acknowledged_without_it() {
     image.change(3, &[3, 4, 5], &[]);
     image.change(-1, &[], &[]);
     assert_eq!(holders(&image, &partition(&image)), [3, 4, 5].into());
+}
+
+#[test]
+fn what_is_known_of_the_last_writes_outlasts_a_snapshot_but_no_later_write() {
+    let mut image = forgetful();
+    let (before, last) = (partition(&image), |image: &Image| last_writes(image, &partition(image)));
+    let note = format!(r#"{{"version":{},"reach":[2,7]}}"#, before.version);
+    image.set_note(1, &format!("acknowledged1.{}.0", before.topic_id.simple()), &note);
+    post_outline(&mut image, 2, "12");
+    image.add(PartitionState { writable_epoch: 0, ..before.clone() });
+    assert_eq!((last(&image).epoch, last(&image).reach), (before.epoch - 3, Some((2, 7))));
+    image.change(3, &[3, 4, 5], &[]);
+    image.change(-1, &[], &[]);
+    assert_eq!((last(&image).epoch, last(&image).reach), (before.epoch + 1, None));
 }
 
 #[test]
