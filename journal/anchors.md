@@ -90,13 +90,12 @@ The guards are 2,189 lines where they were 2,463, or 1,887 for 1,992 without the
 
 - Writes, supersteps and operators' orders, while most witnesses are away. They used to go on with no coordinator at all. Reads go on.
 - With two coordinators and one down, every write and superstep waits for a put and a listing. If that one is frozen, it waits a tenth of a second more.
-- A coordinator that has lost its disk does not vote while another of three is down, or, of two, while the other or the store is.
+- A coordinator that has lost its disk does not vote while another of three is down, or, of two, while the other or the store is. Those two may have been the majority for a write, so going on would make the log its own judge.
 - A coordinator's start takes a second longer while another is down, and two while the store hangs.
 
 ## What is left
 
 - Logs that go back together with every witness within reach. Only the writer can tell, by the header `Tidewater-Write`.
 - When most witnesses are new or have lost their disks, they go by the store, which is a second behind.
-- At an upgrade the logs are compared with the store's receipts and milestones, and not with those on workers' disks.
-- A late anchor whose record is trimmed or damaged counts as agreement. A sound log with that damage has the same bytes, so doubting it would halt a sound cluster for a record that a checkpoint holds.
+- A late anchor whose record is trimmed or damaged, and which no witness has either, counts as agreement. A sound log with that damage has the same bytes, so doubting it would halt a sound cluster for a record that a checkpoint holds.
 - Among replicas, a stream of over a thousand records a second outruns the clock, and a leap then raises nothing.

@@ -12,11 +12,11 @@ The two looks ran at once and in no order, and their answers were taken to be of
 ## Fix
 
 A voter finds the checkpoint, then looks for the object, and then finds the same checkpoint again. If that has gone, it gives no finding, as if its store were silent.
-A store that goes and comes back between the first look and the last would still pass.
+A store that went and came back between the first look and the last still passed, as would any further looks. So in a folder, the object and the checkpoint are now looked for through one descriptor. S3 has no such means.
 
 ## Test
 
-`one_stores_checkpoint_does_not_vouch_for_another_stores_object` in `crates/engine/src/shared_store/vote.rs` changes the store in both directions, after each number of looks. It failed without the fix.
+`one_stores_checkpoint_does_not_vouch_for_another_stores_object` in `crates/engine/src/shared_store/vote.rs` changes the store in both directions, after each number of looks. It failed without the fix. `operations/exchanged_store.rs` exchanges two real folders as fast as it can.
 
 ## Cost
 

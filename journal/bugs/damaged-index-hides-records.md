@@ -13,13 +13,15 @@ The scrubber read segments alone, one older one in each round.
 It holds each entry of an index against the batches as it reads them. Kafka leaves the entries of records that it cut off in the last segment's index, so that one is judged only if its last entry is right.
 Between rounds, inotify tells it which segments are being read. A reader that is stuck asks again and again, so one of those is taken first.
 
+A reader that met such an index before the scrubber did took the gap for a loss. It now asks again for a minute first.
+
 ## What is left
 
-A reader that meets a misleading index in the seconds before the scrubber does takes the gap for a loss. Other systems than Linux go in turn, as before.
+Other systems than Linux go in turn, as before. A record that is really gone from the middle of a topic is reported a minute later.
 
 ## Test
 
-`disks::a_damaged_index_of_the_leader_hides_no_record_for_good` in `faults`, `every_flipped_bit_of_an_index_that_would_mislead_a_reader_is_found`, and `damage_that_a_reader_keeps_meeting_is_found_however_long_the_log`.
+`disks::a_damaged_index_of_the_leader_hides_no_record` in `faults`, `every_flipped_bit_of_an_index_that_would_mislead_a_reader_is_found`, and `damage_that_a_reader_keeps_meeting_is_found_however_long_the_log`.
 
 ## Cost
 

@@ -6,6 +6,8 @@
 
 **Cause.** A missing folder counts as a passing failure, and not as damage.
 
-**Fix.** None yet.
+**Fix.** A missing folder is damage, so the witness begins again, with its anchors in memory. It takes its lock anew if that has gone too.
 
-**Test.** [Its script](../../testing/open-bugs/emptied_witness_stays_out.py), which is expected to fail.
+**Test.** `running_witnesses_whose_records_are_removed_in_turn_copy_them_again` in `faults/witness_disks/rebuilds.rs`.
+
+**Cost.** None.

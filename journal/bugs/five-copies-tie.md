@@ -18,10 +18,12 @@ in-sync set in one step, in the leader's name, and Kafka keeps all five eligible
 
 Counting all five as holders by those notes alone, with no order, was dropped on paper. A leader that is still alive can acknowledge a record at the moment that two laggards leave the set.
 
-## What is left
+## Brokers that are stopped one at a time
 
-If only three were in sync at the stop, as when brokers are stopped one at a time, and two of those stay away, the rest still wait. They cannot tell that from an old disk on the third, and going on would then lose records.
-Keepers also have only the three seconds of Kafka's session to act.
+Only the last three then have everything, and if two of those stayed away, the rest waited. Now a leader that is left with too few followers posts the epoch and offset of its last acknowledged record (`keeper/last_write.rs`).
+A log that has that record is not old. The note is void once three are in sync again. `disks::brokers_that_were_stopped_one_at_a_time_start_without_the_zone_of_the_last_two` shows it on real brokers.
+
+If only three were in sync and all end at once, no note is left. Two of them must then return: the third's disk looks just like an old one.
 
 ## Test
 

@@ -20,10 +20,13 @@ Nothing is acknowledged while fewer than three are in sync, so whoever has been 
 
 In a model by the reviewer of these bugs, electing the newest log lost records, and deleting the last resort left no leader after one fault. Asking the witnesses would tie this crate to the engine.
 
-## What is left
+## A later leader that wrote nothing
 
-With an old disk and an absent broker, `?* 111* 12*` elects `12`. That is wrong if a third leader wrote nothing, acknowledged the old `111`, and the disk with `12` went back to before that. The same logs are left by one lost machine
-alone, after which somebody must lead. The witnesses then halt the cluster. A test that is expected to fail, in `election.rs`, shows it.
+With an old disk and an absent broker, `?* 111* 12*` still elected `12`. That is wrong if a third leader wrote nothing, acknowledged the old `111`, and the disk with `12` went back to before that. One lost machine
+leaves the same logs, but not the same metadata: the image now keeps the last epoch in which a record could be acknowledged. A log from before that epoch is no last resort if it would erase a holder's records, unless it has all of two holders'.
+So the loss of a machine in the middle of two quick elections can now mean waiting for it. `an_old_disk_and_an_absence_do_not_hide_what_a_later_leader_acknowledged` tests the rule. It was not staged on real brokers.
+
+Having writers log a record in each new epoch before they acknowledge, as Raft does, was dropped: Kafka's client library does not tell a producer the epoch.
 
 ## Test
 

@@ -12,8 +12,8 @@ An older anchor was answered with `TooOld`, which counted as agreement.
 
 ## Fix
 
-The witness reads such an anchor's last record from the log. A record that is trimmed or damaged still counts as agreement. The collector compares the logs with the store before it trims.
+The witness reads such an anchor's last record from the log. If that is trimmed or damaged, it goes by its own copy, or else by what the other witnesses have read there. Only a record that nobody has any more counts as agreement. The collector compares the logs with the store before it trims.
 
 ## Test
 
-`a_loss_that_only_the_store_knows_of_halts_the_cluster_however_late_that_returns`, and a planted bug.
+`a_loss_that_only_the_store_knows_of_halts_the_cluster_however_late_that_returns`, a planted bug, and `an_old_anchor_whose_record_the_log_cannot_give_is_compared_with_the_witnesss_own_copy`.

@@ -6,6 +6,6 @@
 
 **Cause.** Such witnesses trim up to the newest checkpoints, and a rebuild is offered only one replica's.
 
-**Fix.** A rebuild tries the checkpoints of every replica that is neither disputed nor a shadow, newest first. With one replica, low room and a damaged newest checkpoint, it still fails.
+**Fix.** A rebuild tries the checkpoints of every replica that is neither disputed nor a shadow, newest first. [Witnesses now keep what a second checkpoint needs](room-is-made-behind-one-checkpoint.md) too.
 
 **Test.** `a_rebuild_tries_every_replicas_checkpoints_newest_first`. The tester's script showed the failure.

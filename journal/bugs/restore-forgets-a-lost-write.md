@@ -6,6 +6,8 @@
 
 **Cause.** A backup carries skipped records, but not the writes that the log lost.
 
-**Fix.** None yet.
+**Fix.** A backup and a rebuild list those positions in `lost-writes.json`, with any loss on which the cluster is halted at the time. A restore logs them. They cannot go among the skipped positions, since other records have taken their places.
 
-**Test.** [Its script](../../testing/open-bugs/restore_forgets_a_lost_write.py), which is expected to fail.
+**Test.** `the_status_and_verify_name_a_lost_write_that_was_given_up` goes on through a restore and a rebuild.
+
+**Cost.** One more kind of control record. A backup with `--up-to` names later losses too, since nobody knows where a loss began.
