@@ -109,6 +109,11 @@ impl Anchors {
     }
 }
 
+/// The key of the empty object which says that a rebuild has replaced this cluster's logs.
+pub fn replacement_key(cluster: ClusterId) -> String {
+    format!("{FOLDER}/{cluster}.replaced")
+}
+
 /// How durably a witness must hold a range before it votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Depth {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use tidewater_cluster::control::Control;
 use tidewater_host::{Address, RETRY_PAUSE, Watched, race};
 use tidewater_protocol::anchor::Anchors;
@@ -145,7 +145,8 @@ impl Witness {
     async fn read_store(&self, control: &Control, store: &Watched<Option<StoreAnswer>>) {
         let host = control.host();
         let (mut stored, notes) = loop {
-            match try_join(Anchors::list(&*host.store), release_0_1::Notes::list(control)).await {
+            let listing = try_join(Anchors::list(&*host.store), release_0_1::Notes::list(control));
+            match join(listing, self.look_for_replacement(control)).await.0 {
                 Ok(found) => break found,
                 Err(error) if store.update(|answer| answer.replace(StoreAnswer::Silent)).is_none() => {
                     tracing::warn!("the logs have yet to be compared with the store: {error}");

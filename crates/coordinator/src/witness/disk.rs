@@ -52,7 +52,9 @@ impl Witness {
             let has_news = |known: &Known, log: LogName| {
                 known.logs[log].chain.end() > known.on_disk.map_or(0, |anchors| anchors.ranges[log].until)
             };
-            let is_due = |known: &Known| known.is_sound() && LogName::BOTH.iter().any(|&log| has_news(known, log));
+            let is_due = |known: &Known| {
+                known.is_sound() && !known.is_replaced && LogName::BOTH.iter().any(|&log| has_news(known, log))
+            };
             let ends = self
                 .known
                 .until(|known| is_due(known).then(|| PerLog::from_fn(|log| known.logs[log].chain.end())))

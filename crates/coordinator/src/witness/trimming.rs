@@ -36,7 +36,10 @@ impl Witness {
         let mut spilled = 0;
         loop {
             let room = await_turn(control).await;
-            if room > Room::Ample && may_have_set_aside && self.is_sound() {
+            if room > Room::Ample
+                && may_have_set_aside
+                && self.known.with(|known| known.is_sound() && !known.is_replaced)
+            {
                 may_have_set_aside = !delete_set_aside(control).await;
             }
             anchored = self.anchored_state(control, anchored).await;

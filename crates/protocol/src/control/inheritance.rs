@@ -73,7 +73,10 @@ impl Inheritance {
             renumbered_epoch: _,
             kept: _,
         } = state;
-        Some(Self::new(configured.clone()?, served.programs.clone(), orders.clone()))
+        // Programs that the settings have asked for wait only for a reload, and a rebuild is one.
+        let waiting = served.trial.as_ref().filter(|trial| trial.is_automatic);
+        let programs = waiting.map_or(&served.programs, |trial| &trial.programs);
+        Some(Self::new(configured.clone()?, programs.clone(), orders.clone()))
     }
 
     /// As much as an earlier release kept of a cluster whose rebuild it had prepared.

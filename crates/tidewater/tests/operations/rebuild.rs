@@ -60,14 +60,17 @@ async fn coordinators_give_their_records_over_the_network_and_then_vote_for_the_
     drop((coordinators, others));
 
     // Whatever the old logs acknowledged now would be missing from the new ones.
+    // Their seals go with the old records once the coordinators have run on the new logs, and then only the store knows.
     copy(&newest, &log.join("updates"));
-    let nodes = start(&log);
-    await_output(&nodes.0[0], "has replaced these logs");
-    site.client().with_patience(Duration::from_secs(2)).write(&Batch::default()).await.unwrap_err();
-    drop(nodes);
+    for batch in [2, 3] {
+        let nodes = start(&log);
+        await_output(&nodes.0[0], "has replaced these logs");
+        site.client().with_patience(Duration::from_secs(2)).write(&Batch::default()).await.unwrap_err();
+        drop(nodes);
 
-    let _nodes = start(&rebuilt);
-    extend_and_check(&site.client(), 2).await;
+        let _nodes = start(&rebuilt);
+        extend_and_check(&site.client(), batch).await;
+    }
 }
 
 #[tokio::test]
@@ -90,6 +93,25 @@ async fn rebuilt_logs_that_are_lost_before_their_first_epoch_are_rebuilt_again()
     drop(coordinator);
     let _nodes = start(&logs[2]);
     extend_and_check(&site.client(), 2).await;
+}
+
+#[tokio::test]
+async fn programs_that_wait_for_their_promotion_are_served_after_a_rebuild() {
+    let site = Site::new("");
+    let [coordinator, gateway, worker] = ["coordinator", "gateway", "worker"].map(|role| site.start(&[role]));
+    extend_and_check(&site.client(), 0).await;
+    drop(coordinator);
+    let coordinator = site.start(&["coordinator", "--programs=degrees"]);
+    site.await_control(|state| state.served().trial.is_some()).await;
+    extend_and_check(&site.client(), 1).await;
+    let rebuilt = site.folder.path().join("rebuilt").display().to_string();
+    succeed(&mut site.command(&["rebuild", "--into", &rebuilt]));
+    drop((coordinator, gateway, worker));
+
+    let _coordinator = site.start(&["coordinator", "--programs=degrees", "--log", &rebuilt]);
+    let _others = ["gateway", "worker"].map(|role| site.start(&[role, "--log", &rebuilt]));
+    extend_and_check(&site.client(), 2).await;
+    assert_eq!(site.client().status(Wanted::LATEST).await.unwrap().value.programs[0].name, "degrees");
 }
 
 /// One controller and four brokers, which are Kafka's own processes with nothing to guard their disks.

@@ -15,7 +15,7 @@ use tidewater_gateway::ExportedLog;
 use tidewater_host::{Entry, Host, LogName, PerLog, StoreError};
 use tidewater_model::hash::checksum;
 use tidewater_model::{ClusterId, FileIndex, Omission, Position, Record};
-use tidewater_protocol::anchor::{Anchors, LogRange};
+use tidewater_protocol::anchor::{Anchors, LogRange, replacement_key};
 use tidewater_protocol::control::{ControlState, CopiedLog, Held, Inheritance, Vouched};
 use tidewater_protocol::store::Voters;
 
@@ -93,7 +93,20 @@ impl History {
         for Witness { disk, ends, .. } in &self.witnesses.heard {
             is_unchanged &= disk.seal().await?.anchors.updates.position == ends.updates;
         }
-        Ok(is_unchanged)
+        let store = &*self.host.store;
+        persist(async || store.put(&replacement_key(self.cluster()), Bytes::new()).await).await?;
+        if !is_unchanged {
+            return Ok(false);
+        }
+        // The disks may be copies, whose coordinators have been started again.
+        let reached = self.witnesses.heard.iter().map(|it| it.ends.updates).fold(self.held.log_end, Position::max);
+        let is_beyond = |it: &Anchors| it.binds(&self.state) && it.ranges.updates.until > reached;
+        let has_news = persist(async || Anchors::list(store).await).await?.iter().any(is_beyond);
+        ensure!(
+            !has_news || self.witnesses.accepts_loss,
+            "the coordinators have taken updates meanwhile; run this again with their newest disks"
+        );
+        Ok(true)
     }
 
     /// A backup of all of it.
@@ -110,6 +123,10 @@ impl History {
             cutoff: self.held.log_end,
             accepts_loss: self.witnesses.accepts_loss,
         })
+    }
+
+    pub fn has_operators_trial(&self) -> bool {
+        self.state.served().trial.as_ref().is_some_and(|trial| !trial.is_automatic)
     }
 
     pub fn position_before_leap(&self) -> Option<Position> {

@@ -95,6 +95,9 @@ pub async fn back_up(
         }
         keep_graph_before_leap(&history, store).await?;
         if history.seal().await? {
+            if history.has_operators_trial() {
+                println!("The shadow's trial ends with the old logs. Begin it again with `tidewater shadow start`.");
+            }
             return Ok((place, archive.read().await?, held.clone()));
         }
     }
