@@ -16,7 +16,7 @@ use tidewater_host::{Address, Host, LogName, Service, Watched};
 use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{ControlState, EpochAssignment, Need, REPLICAS_MAX, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::Member;
-use tidewater_protocol::messages::{Heartbeat, HeartbeatReply, Standing, ToCoordinator};
+use tidewater_protocol::messages::{CoordinatorClock, Heartbeat, HeartbeatReply, Standing, ToCoordinator};
 use tidewater_protocol::rpc::serve;
 use tidewater_protocol::store::{Vote, Voters};
 
@@ -342,10 +342,9 @@ impl Service for CoordinatorState {
                 ToCoordinator::Book { gateway, revision, bytes, reply } => {
                     reply.with(self.bookings.lock().book(gateway, revision, bytes, self.host.runtime.now()))
                 }
-                ToCoordinator::UnixTime { reply } => reply.with(self.host.runtime.unix_time()),
-                ToCoordinator::WorkersWanted { reply } => {
-                    let Policy { replicas, supervision } = self.policy();
-                    reply.with(replicas * supervision.workers)
+                ToCoordinator::Clock { reply } => {
+                    let (unix_time, uptime) = (self.host.runtime.unix_time(), self.host.runtime.uptime());
+                    reply.with(CoordinatorClock { machine: self.machine.clone(), unix_time, uptime })
                 }
                 ToCoordinator::Voters { reply } => reply.with(self.control().map(|control| control.read(Voters::of))),
                 ToCoordinator::Search { search, reply } => {

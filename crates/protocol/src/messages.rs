@@ -48,16 +48,14 @@ requests! {
         Standing { heard_by_asker: Option<usize> } -> crate::messages::Standing;
         /// Whether the logs work for it just now, in the way in which they have failed the asker.
         IsFreeOf { fault: LogFault } -> bool;
-        /// What its clock says, since 1970.
-        UnixTime -> Duration;
+        /// What its clocks say.
+        Clock -> CoordinatorClock;
         /// Whom to ask about the store, as of its view of the control log. `None` if it has no view yet.
         Voters -> Option<crate::store::Voters>;
         /// What is in its store. `None` if the store does not answer.
         Search { search: crate::store::Search } -> crate::store::Vote;
         /// The worker of this name sends no heartbeats, because its store is not the cluster's.
         ForeignStore { name: String } -> ();
-        /// How many workers the cluster should have, in all its replicas.
-        WorkersWanted -> usize;
         /// Its zone, if it has been given one.
         Zone -> Option<String>;
         /// Its vote as a witness. It waits a while for the records to be read and synced.
@@ -71,6 +69,17 @@ requests! {
         /// A gateway says how much of each worker's memory it has given to unlogged writes, and hears the others' sum.
         Book { gateway: u64, revision: u64, bytes: u64 } -> u64;
     }
+}
+
+/// What a coordinator's clocks say, and whose they are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct CoordinatorClock {
+    pub machine: String,
+    /// Since 1970.
+    pub unix_time: Duration,
+    /// How long its machine had then been up.
+    pub uptime: Duration,
 }
 
 /// How much a coordinator could do for the cluster. A standby takes over from one whose standing is lower.

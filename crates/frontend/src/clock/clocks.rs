@@ -1,7 +1,8 @@
 //! The present, as several machines' clocks tell it, so that no one machine decides it.
 //!
 //! Only workers are known to be on different machines. A gateway and a coordinator may share one with each other or
-//! with a worker, so their clocks can confirm a time, or put it in doubt, but never outvote a worker's.
+//! with a worker, so their clocks can confirm a time, or put it in doubt, but never outvote a worker's. A coordinator
+//! gets a vote only if its machine is shown to be another, and only where the workers' machines reach no verdict.
 //!
 //! All the machines may have one time server, too. A new gateway has nothing of its own to hold their clocks against, so
 //! it goes by the [`TimeNote`] that the gateways before it have left in the control log.
@@ -15,6 +16,8 @@ use std::time::Duration;
 
 use tidewater_model::{Time, clock_lead_max};
 use tidewater_protocol::control::TimeNote;
+
+use super::runs::Run;
 
 /// Two readings that are closer than this agree.
 const TOLERANCE_MS: u64 = 1000;
@@ -89,8 +92,10 @@ pub(super) struct Clocks {
     members: BTreeSet<Node>,
     /// Whether they have ever been on more than one machine.
     has_had_machines: bool,
-    /// How many workers there should be, if a coordinator has said since they last were.
-    workers_wanted: Option<usize>,
+    /// How many workers there should be.
+    workers_wanted: usize,
+    /// For each other node that has been read, its machine's name and run.
+    runs: BTreeMap<Node, (String, Run)>,
     agreed: Option<Reading>,
     /// What was agreed on last. Uptime carries it on, so it shows which clocks have been set since.
     precedent: Option<Precedent>,
@@ -156,20 +161,18 @@ impl Clocks {
         self.readings.extend(others.into_iter().chain([(Node::Own, own)]));
         self.boots.retain(|node, _| self.readings.contains_key(node));
         self.members = members;
-        if self.machine_count() > 1 {
-            (self.has_had_machines, self.workers_wanted) = (true, None);
-        }
+        self.runs.retain(|node, _| self.readings.contains_key(node));
+        self.has_had_machines |= self.machine_count() > 1;
         self.agreed = self.agree();
     }
 
-    /// Whether only the coordinator can say if the cluster is meant to be on the one machine that is left.
-    pub(super) fn has_shrunk(&self) -> bool {
-        self.has_had_machines && self.machine_count() == 1
+    pub(super) fn has_read(&self, node: &Node) -> bool {
+        self.readings.contains_key(node)
     }
 
     /// It counts from the next poll.
     pub(super) fn note_workers_wanted(&mut self, count: usize) {
-        self.workers_wanted = Some(count);
+        self.workers_wanted = count;
     }
 
     /// It counts from the next poll, too.
@@ -181,6 +184,11 @@ impl Clocks {
     /// To be called just before the poll that they belong to is taken in.
     pub(super) fn note_boots(&mut self, boots: impl IntoIterator<Item = (Node, Reading)>) {
         self.boots.extend(boots);
+    }
+
+    /// Likewise.
+    pub(super) fn note_runs(&mut self, runs: impl IntoIterator<Item = (Node, (String, Run))>) {
+        self.runs.extend(runs);
     }
 
     /// Takes in the control log's note. It counts from the next poll.
@@ -206,7 +214,10 @@ impl Clocks {
     /// The same if they are believed, and a new gateway that lacked one of the machines might not believe that.
     pub(super) fn due_note(&self, now: Duration) -> Option<TimeNote> {
         let (stream, agreed) = (self.stream?, self.agreed.filter(|&agreed| Some(agreed) == self.verdict())?);
-        if self.is_unproven() {
+        // What is left of several machines must not come to pass for a cluster of one.
+        let is_remnant =
+            self.may_lack_machines() && self.note.as_ref().is_some_and(|(note, _)| !note.is_of_one_machine);
+        if self.is_unproven() || is_remnant {
             return None;
         }
         let is_current = |(note, last_known): (&TimeNote, Reading)| {
@@ -327,6 +338,9 @@ impl Clocks {
 
     fn is_leap(&self, new: Reading) -> bool {
         let Some(stream) = self.stream else { return false };
+        if self.precedent().is_none() && self.may_lack_machines() && !self.is_vouched_for(new, stream) {
+            return true;
+        }
         let is_doubtful = match self.precedent() {
             Some(old) => stream.forbids_leap(old.reading, new),
             // Across a boot, wrong clocks that agree look just like a long outage. A new cluster has to believe them.
@@ -335,6 +349,13 @@ impl Clocks {
         // What this node has had from several machines outweighs what one machine has left.
         let known = if self.precedent().is_some() { self.memory() } else { self.last_known() };
         is_doubtful && !known.is_some_and(|known| self.is_borne_out(new, known))
+    }
+
+    /// Whether anything but its own word speaks for the time of a machine that may be only one of several.
+    fn is_vouched_for(&self, new: Reading, stream: Stream) -> bool {
+        let knows_machine = |note: &TimeNote| note.is_of_one_machine || self.undisturbed_since(note).next().is_some();
+        let is_at_stream = |reached| !stream.is_far_behind(reached, new) && !stream.is_far_behind(new, reached);
+        self.note.as_ref().is_some_and(|(note, _)| knows_machine(note)) || stream.reached.is_some_and(is_at_stream)
     }
 
     /// Whether the last known time, or a clock that has run on undisturbed since its note, is near a new time.
@@ -371,6 +392,26 @@ impl Clocks {
 
     /// What the latest readings agree on.
     fn verdict(&self) -> Option<Reading> {
+        self.verdict_of_workers().or_else(|| self.verdict_with_outsiders())
+    }
+
+    /// What most machines say, counting those that have only a coordinator.
+    fn verdict_with_outsiders(&self) -> Option<Reading> {
+        let mut votes = Some(self.machine_readings()).filter(|votes| !votes.is_empty())?;
+        let (workers, coordinators): (Vec<_>, Vec<_>) =
+            self.runs.iter().partition(|(node, _)| node.machine().is_some());
+        let mut counted = Vec::from_iter(workers.into_iter().map(|(_, machine)| machine));
+        for (node, machine @ (name, run)) in coordinators {
+            if counted.iter().all(|(other_name, other)| name != other_name && run.is_apart_from(*other)) {
+                counted.push(machine);
+                votes.extend(self.readings.get(node));
+            }
+        }
+        let support = |vote: Reading| votes.iter().filter(|other| other.agrees_with(vote)).count();
+        votes.iter().copied().filter(|&vote| 2 * support(vote) > votes.len().max(QUORUM)).min()
+    }
+
+    fn verdict_of_workers(&self) -> Option<Reading> {
         let votes = self.witnesses();
         if self.has_one_machine() {
             // Those that have been read may all share the machine whose clock was set.
@@ -419,17 +460,28 @@ impl Clocks {
         BTreeSet::from_iter(self.members.iter().filter_map(Node::machine)).len()
     }
 
+    fn lacks_workers(&self) -> bool {
+        self.members.iter().filter_map(Node::machine).count() < self.workers_wanted
+    }
+
     /// A machine that is merely the first to be up, or the last, is still one of several.
     fn has_one_machine(&self) -> bool {
-        let workers = self.members.iter().filter_map(Node::machine).count();
-        let is_complete = self.workers_wanted.is_some_and(|wanted| workers >= wanted);
-        self.machine_count() == 1 && (is_complete || !self.has_had_machines)
+        self.machine_count() == 1 && !(self.lacks_workers() && self.has_had_machines)
+    }
+
+    /// Whether one machine tells the time alone, though the missing workers may be on others.
+    fn may_lack_machines(&self) -> bool {
+        self.machine_count() == 1 && self.lacks_workers() && self.verdict_with_outsiders().is_none()
+    }
+
+    fn machine_readings(&self) -> Vec<Reading> {
+        let machines = self.readings.iter().filter_map(|(node, &reading)| Some((node.machine()?, reading)));
+        BTreeMap::from_iter(machines).into_values().collect()
     }
 
     /// One reading for each machine of workers, earliest first. A lone machine is held against the other nodes.
     fn witnesses(&self) -> Vec<Reading> {
-        let machines = self.readings.iter().filter_map(|(node, &reading)| Some((node.machine()?, reading)));
-        let mut votes = Vec::from_iter(BTreeMap::from_iter(machines).into_values());
+        let mut votes = self.machine_readings();
         if self.has_one_machine() && !votes.is_empty() {
             votes
                 .extend(self.readings.iter().filter(|(node, _)| node.machine().is_none()).map(|(_, &reading)| reading));

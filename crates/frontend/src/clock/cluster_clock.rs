@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
-use tidewater_host::{Host, RETRY_PAUSE, Watched};
+use tidewater_host::{Address, Host, RETRY_PAUSE, Watched};
 use tidewater_model::{Time, clock_lead_max};
-use tidewater_protocol::control::ControlRecord;
+use tidewater_protocol::control::{ControlRecord, ControlState};
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::messages::{to_coordinator, to_worker};
@@ -18,6 +18,7 @@ use tidewater_protocol::rpc::ask;
 
 use super::advance::Advance;
 use super::clocks::{Clocks, Node, Reading, WrongClock};
+use super::runs::Run;
 use crate::limits::clock_cluster_clock::{READING_INTERVAL, READING_LIMIT};
 
 /// In a larger cluster, each poll asks a different few.
@@ -32,6 +33,15 @@ pub struct Present {
     pub time_max: Time,
     /// A later time up to this one is refused only for now, since it is punctual by a machine that may be right.
     pub disputed_max: Time,
+}
+
+/// What one node has said of its clocks.
+struct Answer {
+    node: Node,
+    reading: Reading,
+    /// When its machine booted, by that clock.
+    boot: Reading,
+    machine: (String, Run),
 }
 
 /// The time that the cluster's clocks agree on, as one gateway has read them.
@@ -148,66 +158,80 @@ impl ClusterClock {
                 self.recall_note();
             }
             self.read_some_clocks(poll).await;
-            if self.clocks.with(|clocks| clocks.has_shrunk()) {
-                self.ask_workers_wanted().await;
-            }
             let is_agreed = self.clocks.with(|clocks| clocks.present(self.own_reading(), Duration::ZERO).is_some());
             self.host.runtime.sleep(if is_agreed { READING_INTERVAL } else { RETRY_PAUSE }).await;
         }
     }
 
-    async fn ask_workers_wanted(&self) {
-        let Some(coordinator) = self.control.read(|state| state.coordinator().cloned()) else { return };
-        if let Some(count) = ask(&self.host, &coordinator, &to_coordinator::WorkersWanted {}, READING_LIMIT).await {
-            self.clocks.update(|clocks| clocks.note_workers_wanted(count));
-        }
-    }
-
     async fn read_some_clocks(&self, poll: usize) {
-        let (workers, coordinator) =
-            self.control.read(|state| (Vec::from_iter(state.members().cloned()), state.coordinator().cloned()));
-        let worker = |member: &Member| Node::Worker { machine: member.machine.clone(), name: member.name.clone() };
-        let coordinator = coordinator.map(|address| (Node::Coordinator(address.to_string()), address));
-        let members: BTreeSet<Node> =
-            workers.iter().map(worker).chain(coordinator.iter().map(|(node, _)| node.clone())).collect();
+        let (workers, workers_wanted) =
+            self.control.read(|state| (Vec::from_iter(state.members().cloned()), state.workers_wanted()));
+        let active = self.control.read(|state| state.coordinator().cloned());
+        let coordinators =
+            BTreeSet::from_iter(self.control.read(ControlState::witnesses).into_iter().chain(active.clone()));
 
         // Spread over the ranks, those of one poll are unlikely to share a machine.
         let stride = workers.len().div_ceil(WORKERS_PER_POLL).max(1);
-        let asked = workers.iter().skip(poll % stride).step_by(stride);
-        let asked = asked.map(|member| self.read_worker(worker(member), member));
-        let coordinator = coordinator.iter().map(|(node, address)| {
-            self.read_clock(node.clone(), ask(&self.host, address, &to_coordinator::UnixTime {}, READING_LIMIT))
-        });
+        let asked = workers.iter().skip(poll % stride).step_by(stride).map(|member| self.read_worker(member));
         let before = self.own_reading();
-        let (readings, last) = futures::join!(join_all(asked), join_all(coordinator));
-        let (readings, boots): (Vec<_>, Vec<_>) = readings.into_iter().flatten().unzip();
+        let (first, second) =
+            join(join_all(asked), join_all(coordinators.iter().map(|it| self.read_coordinator(it)))).await;
+        let answers = || first.iter().chain(&second).flatten();
         self.clocks.update(|clocks| {
-            clocks.note_boots(boots);
-            clocks.note(before, readings.into_iter().chain(last.into_iter().flatten()), members);
+            // A standby that has never been heard is not waited for.
+            let counts = |it: &&Address| Some(*it) == active.as_ref() || clocks.has_read(&coordinator_node(it));
+            let known = workers.iter().map(worker_node).chain(coordinators.iter().filter(counts).map(coordinator_node));
+            let members = known.chain(answers().map(|it| it.node.clone())).collect();
+            clocks.note_workers_wanted(workers_wanted);
+            clocks.note_boots(first.iter().flatten().map(|it| (it.node.clone(), it.boot)));
+            clocks.note_runs(answers().map(|it| (it.node.clone(), it.machine.clone())));
+            clocks.note(before, answers().map(|it| (it.node.clone(), it.reading)), members);
         });
     }
 
-    /// Its clock, and when by that its machine booted.
-    async fn read_worker(&self, node: Node, member: &Member) -> Option<((Node, Reading), (Node, Reading))> {
-        let mut boot = None;
+    async fn read_worker(&self, member: &Member) -> Option<Answer> {
         let asking = async {
             let pulse = ask(&self.host, &member.address, &to_worker::Probe {}, READING_LIMIT).await?;
-            boot = Some(Reading::new(pulse.unix_time, pulse.uptime));
-            Some(pulse.unix_time)
+            Some((member.machine.clone(), pulse.unix_time, pulse.uptime))
         };
-        let reading = self.read_clock(node.clone(), asking).await?;
-        Some((reading, (node, boot?)))
+        self.read_clock(worker_node(member), asking).await
     }
 
-    async fn read_clock(&self, node: Node, asking: impl Future<Output = Option<Duration>>) -> Option<(Node, Reading)> {
+    async fn read_coordinator(&self, address: &Address) -> Option<Answer> {
+        let asking = async {
+            let clock = ask(&self.host, address, &to_coordinator::Clock {}, READING_LIMIT).await?;
+            Some((clock.machine, clock.unix_time, clock.uptime))
+        };
+        self.read_clock(coordinator_node(address), asking).await
+    }
+
+    /// `asking` gives the name of the node's machine, its Unix time and its uptime.
+    async fn read_clock(
+        &self,
+        node: Node,
+        asking: impl Future<Output = Option<(String, Duration, Duration)>>,
+    ) -> Option<Answer> {
         let asked = self.host.runtime.uptime();
-        let unix_time = asking.await?;
+        let (name, unix_time, uptime) = asking.await?;
         // This process may have been paused with the answer waiting.
-        let now = self.host.runtime.uptime();
-        (now - asked <= READING_LIMIT).then(|| (node, Reading::new(unix_time, now)))
+        let heard_at = self.host.runtime.uptime();
+        (heard_at - asked <= READING_LIMIT).then(|| Answer {
+            node,
+            reading: Reading::new(unix_time, heard_at),
+            boot: Reading::new(unix_time, uptime),
+            machine: (name, Run { uptime, heard_at }),
+        })
     }
 
     fn own_reading(&self) -> Reading {
         Reading::new(self.host.runtime.unix_time(), self.host.runtime.uptime())
     }
+}
+
+fn worker_node(member: &Member) -> Node {
+    Node::Worker { machine: member.machine.clone(), name: member.name.clone() }
+}
+
+fn coordinator_node(address: &Address) -> Node {
+    Node::Coordinator(address.to_string())
 }

@@ -3,6 +3,7 @@
 mod advance;
 mod clocks;
 mod cluster_clock;
+mod runs;
 
 pub use self::clocks::WrongClock;
 pub(crate) use self::cluster_clock::ClusterClock;

@@ -89,6 +89,12 @@ impl ControlState {
         self.starts.supervision
     }
 
+    /// How many workers the cluster should have in all its replicas, now that some may have been retired.
+    pub fn workers_wanted(&self) -> usize {
+        let wanted = self.configured().zip(self.supervision()).map_or(0, |(it, each)| it.replicas * each.workers);
+        wanted.saturating_sub(self.orders.retired.difference(&self.orders.retired_idle).count())
+    }
+
     /// The record that asks for a coordinator's settings, unless its last start has asked for the same.
     pub fn due_start(&self, start: &Start) -> Option<ControlRecord> {
         let is_new = !self.starts.checksums.contains(&(start.coordinator.clone(), start.checksum()));

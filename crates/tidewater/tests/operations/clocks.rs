@@ -356,3 +356,50 @@ async fn two_clocks_that_have_never_agreed_have_calls_refused_with_the_cause_and
     }
     await_calls(&site, 10, 0).await;
 }
+
+/// The first machine of a new cluster that is to have two workers, with a node of every kind.
+async fn first_of_two(site: &Site, ahead: i64) -> (Process, [Process; 2]) {
+    let nodes = (
+        worker(site, "ash", ahead),
+        [start(site, &["coordinator", "--workers=2", "--window=7d"], ahead), start(site, &["gateway"], ahead)],
+    );
+    until(async || site.client().status(Wanted::LATEST).await.unwrap().value.worker_count == 1).await;
+    nodes
+}
+
+#[tokio::test]
+async fn the_first_machine_of_a_new_cluster_dates_no_call_while_workers_are_missing() {
+    let site = Site::new("");
+    let _ash = first_of_two(&site, YEAR).await;
+    assert_a_year_ahead_is_doubted(&site).await;
+    let _others = ["birch", "cedar"].map(|machine| worker(&site, machine, 0));
+    fill(&site, 0).await;
+    until(async || is_taken(&site, 4, None).await).await;
+    await_calls(&site, 101, 0).await;
+}
+
+#[tokio::test]
+async fn an_operator_can_vouch_for_the_first_machine_of_a_new_cluster() {
+    let site = Site::new("");
+    let _ash = first_of_two(&site, 0).await;
+    until(async || site.client().confirm_time().await.is_ok()).await;
+    until(async || is_taken(&site, 1, None).await).await;
+}
+
+/// A namespace of time gives it another uptime, as a machine of its own would.
+#[tokio::test]
+async fn a_coordinator_on_a_third_machine_decides_between_two_clocks_that_have_never_agreed() {
+    for error in [-YEAR, YEAR] {
+        let site = Site::new("");
+        let plain =
+            site.command(&["coordinator", "--workers=2", "--window=7d", "--failure-timeout=3m", "--machine=cedar"]);
+        let mut apart = Command::new("unshare");
+        apart.args(["--map-root-user", "--time", "--boottime=1000", "--fork", "--kill-child"]);
+        let _cedar = Process::spawn(apart.arg(plain.get_program()).args(plain.get_args()).current_dir(&site.folder));
+        let _nodes = (worker(&site, "ash", 0), worker(&site, "birch", error), start(&site, &["gateway"], error));
+        await_both_workers(&site).await;
+        until(async || is_taken(&site, 1, None).await).await;
+        until(async || is_taken(&site, 2, Some(0)).await).await;
+        await_calls(&site, 2, 0).await;
+    }
+}

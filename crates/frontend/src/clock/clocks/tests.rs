@@ -318,3 +318,52 @@ fn a_lone_machine_is_not_believed_for_posing_as_two() {
     assert_eq!(believed(&started(Some(&note), 9, &[(YEAR, YEAR); 2]), YEAR), None);
     assert_eq!(believed(&started(Some(&note), YEAR, &[(0, -YEAR); 2]), 0), Some(TRUTH));
 }
+
+/// A gateway that has just started on the first of these machines. Each has a name, an error and an uptime.
+fn with_coordinators(workers: &[(&str, i64, u64)], coordinators: &[(&str, i64, u64)], wanted: usize) -> Option<Time> {
+    let coordinators = coordinators.iter().zip(1..).map(|(it, n)| (Node::Coordinator(format!("c{n}")), it));
+    let nodes = Vec::from_iter(workers.iter().map(|it| (worker(it.0, it.0), it)).chain(coordinators));
+    let run = |uptime| Run { uptime: Duration::from_secs(uptime), heard_at: Duration::ZERO };
+    let (mut clocks, own) = (Clocks::default(), workers[0].1);
+    clocks.note_stream(WEEK, Some(0), Duration::ZERO);
+    clocks.note_workers_wanted(wanted);
+    clocks.note_runs(nodes.iter().map(|(node, it)| (node.clone(), (it.0.into(), run(it.2)))));
+    poll(&mut clocks, own, nodes.into_iter().map(|(node, it)| (node, it.1)));
+    believed(&clocks, own)
+}
+
+#[test]
+fn a_coordinator_breaks_a_tie_only_from_a_machine_that_is_shown_to_be_another() {
+    for error in [YEAR, -YEAR] {
+        let workers = [("ash", error, 100), ("birch", 0, 200)];
+        assert_eq!(with_coordinators(&workers, &[workers[0], ("cedar", 0, 300)], 2), Some(TRUTH));
+        assert_eq!(with_coordinators(&workers, &[("container", error, 100)], 2), None);
+        assert_eq!(with_coordinators(&workers, &[("ash", error, 300)], 2), None);
+        let wrong = [("cedar", error, 300), ("container", error, 300)];
+        assert_eq!(with_coordinators(&workers[1..], &wrong, 1), None);
+        let most_wrong = [300, 400, 500].map(|uptime| (["c", "d", "e"][uptime as usize / 100 - 3], error, uptime));
+        assert_eq!(with_coordinators(&[("ash", 0, 100), workers[1]], &most_wrong, 2), Some(TRUTH));
+    }
+}
+
+#[test]
+fn the_first_machine_of_a_new_cluster_is_believed_only_if_it_has_every_worker_or_another_agrees() {
+    let (ash, cedar, damson) = (("ash", 0, 100), ("cedar", 0, 300), ("damson", 0, 400));
+    assert_eq!(with_coordinators(&[ash], &[ash], 1), Some(TRUTH));
+    assert_eq!(with_coordinators(&[ash], &[ash], 2), None);
+    assert_eq!(with_coordinators(&[ash], &[ash, cedar], 2), Some(TRUTH));
+    assert_eq!(with_coordinators(&[("ash", YEAR, 100)], &[cedar, damson], 2), Some(TRUTH));
+}
+
+#[test]
+fn the_last_of_several_machines_is_believed_only_if_it_is_undisturbed_or_at_stream_time() {
+    let last = |note, error, boot| {
+        let mut clocks = Clocks { precedent: None, workers_wanted: 2, ..started(Some(&note), 9, &[(error, boot)]) };
+        poll(&mut clocks, error, [(worker("ash", "ash"), error), (coordinator(), error)]);
+        (believed(&clocks, error), clocks.due_note(Duration::ZERO).is_some())
+    };
+    assert_eq!(last(old_note(2), 12 * 3600, 0), (None, false));
+    assert_eq!(last(old_note(2), 0, 0), (Some(TRUTH), false));
+    assert_eq!(last(old_note(2), 0, -YEAR), (Some(TRUTH), false));
+    assert_eq!(last(old_note(1), 0, 0), (Some(TRUTH), true));
+}
