@@ -157,6 +157,15 @@ pub(crate) mod roster {
     pub(crate) const DOUBTFUL_WAIT: Duration = Duration::from_secs(90);
 }
 
+pub(crate) mod sick_drains {
+    use super::Duration;
+
+    /// The largest replicas reload in about this time, so a longer drain gains nothing.
+    pub(crate) const DRAIN_MAX: Duration = Duration::from_secs(300);
+    /// With no superstep for this long, the sick worker is holding one up, as when it cannot read an import.
+    pub(crate) const STALL_MAX: Duration = Duration::from_secs(20);
+}
+
 pub(crate) mod service {
     use super::Duration;
 

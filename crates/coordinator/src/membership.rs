@@ -26,6 +26,7 @@ use crate::quarantine::Failure;
 use crate::repairing::{Plan, plan_repair};
 use crate::resizing::{Resizer, impasse, is_leaving, with_obstacle};
 use crate::roster::{Merit, Roster, Target};
+use crate::sick_drains::SickDrains;
 use crate::worker_pool::{GATHERING, WorkerPool};
 
 /// The longest wait for missing workers after a fault, in failure timeouts.
@@ -51,8 +52,9 @@ pub(crate) struct Membership {
     progress: Progress,
     /// The best that could have replaced the present epoch's workers, and when it became available.
     best_offer: Option<(Merit, Duration)>,
-    /// Whether, in the present wait, there have been too few workers to hold the graph.
-    was_short: bool,
+    /// When, in the present wait, there were first too few workers to hold the graph.
+    short_since: Option<Duration>,
+    sick_drains: SickDrains,
     /// Whether a retired member is being kept, since the others could not do without it.
     is_retirement_waiting: bool,
     /// Whether lost workers are to be repaired in place, in an epoch that has prepared for that.
@@ -114,7 +116,8 @@ impl Membership {
             last_decision: now,
             progress: Progress::default(),
             best_offer: None,
-            was_short: false,
+            short_since: None,
+            sick_drains: SickDrains::default(),
             is_retirement_waiting: false,
             repairs: false,
             resize_from: now,
@@ -184,9 +187,19 @@ impl Membership {
         let roster = Roster::new(pool, state, self.target, now);
         // Only an epoch that is needed anyway takes in a worker that has yet to finish its checks.
         let is_needed = fault.is_some() || replica.epoch.is_none();
-        let members = roster.choose(is_needed);
+        let mut members = roster.choose(is_needed, &[]);
         if pool.is_at_work(replica, now) {
             self.report_waiting_retirement(state, &members);
+        }
+        let is_to_leave = |member: &Member| pool.sickness(member).is_some() && !members.contains(member);
+        self.sick_drains.note(
+            replica.members().iter().any(is_to_leave),
+            roster.is_covered(),
+            self.progress.declared_at,
+            now,
+        );
+        if !is_needed && let Some(feasible) = self.with_fewer_retirements(pool, state, &roster, &members, now) {
+            members = feasible;
         }
         let reason = if is_halted {
             reason_to_retry(pool, state, &members, now)
@@ -201,8 +214,8 @@ impl Membership {
             return Decision::Wait;
         }
         self.waiting_since = now;
-        self.was_short = false;
-        let resizer = Resizer::new(pool, state, now);
+        self.short_since = None;
+        let resizer = Resizer::new(pool, state, self.sick_drains, now);
         let is_ready = |resizer: &Resizer| resizer.is_ready(now) && now >= self.resize_from;
         let Some(mut reason) = reason else {
             let Some(resizer) = resizer.filter(is_ready) else { return Decision::Wait };
@@ -272,14 +285,11 @@ impl Membership {
         {
             return Some(CACHES_ARE_BACK.into());
         }
-        // A worker that has restarted may have done so with an empty disk.
-        let can_load = replica.checkpoints.is_empty()
-            || !chosen.iter().any(|member| pool.lacks_store(member))
-            || regains_caches(replica, chosen, Member::eq)
-            || (self.progress.recovery_time <= REPEATED_RECOVERY_MAX && can_repeat_recovery(pool, replica, chosen));
-        let is_safe = can_load && roster.has_room(chosen.len());
+        let is_safe = self.can_load(pool, replica, chosen) && roster.has_room(chosen.len());
         let is_worth_ending = is_safe || (is_recovering && roster.can_hold(chosen.len()));
-        let mut sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
+        let sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
+        let mut sick =
+            sick.filter(|&(member, sickness)| !(self.sick_drains.allow(sickness) && is_leaving(replica, member)));
         if let Some((member, sickness)) =
             sick.find(|(member, sickness)| !chosen.contains(member) && (sickness.stops_supersteps() || is_worth_ending))
         {
@@ -289,10 +299,7 @@ impl Membership {
         let epoch = state.replica(self.replica).epoch.as_ref();
         let is_hopeless = epoch.is_some_and(|epoch| epoch.reason.contains(OUT_OF_MEMORY));
         let is_recovering = is_recovering && !is_hopeless;
-        // Terms load nothing, so they need no store.
-        let is_live =
-            |resizer: Resizer| resizer.begin(chosen, "").is_some_and(|first| resizer.obstacle(&first).is_none());
-        let can_change = can_load || Resizer::new(pool, state, now).is_some_and(is_live);
+        let can_change = self.can_change(pool, state, chosen, now);
         let mut retired = roster.members().iter().filter(|member| state.orders().retired.contains(&member.name));
         if let Some(member) = retired.find(|member| !chosen.contains(member) && !is_leaving(replica, member)) {
             return (can_change && !is_recovering).then(|| format!("{} is retired", member.name));
@@ -300,6 +307,42 @@ impl Membership {
         let is_due = self.have_gathered(pool, roster, chosen, is_recovering, now);
         let what = if chosen.len() > roster.members().len() { "are ready" } else { "can do with fewer stand-ins" };
         (is_due && can_change && roster.has_room(chosen.len())).then(|| format!("{} workers {what}", chosen.len()))
+    }
+
+    /// Whether a new epoch of `chosen` could load the graph.
+    fn can_load(&self, pool: &WorkerPool, replica: &ReplicaState, chosen: &[Member]) -> bool {
+        // A worker that has restarted may have done so with an empty disk.
+        replica.checkpoints.is_empty()
+            || !chosen.iter().any(|member| pool.lacks_store(member))
+            || regains_caches(replica, chosen, Member::eq)
+            || (self.progress.recovery_time <= REPEATED_RECOVERY_MAX && can_repeat_recovery(pool, replica, chosen))
+    }
+
+    /// Whether the workers can become `chosen` just now. Terms load nothing, so they need no store.
+    fn can_change(&self, pool: &WorkerPool, state: &ControlState, chosen: &[Member], now: Duration) -> bool {
+        let is_live =
+            |resizer: Resizer| resizer.begin(chosen, "").is_some_and(|first| resizer.obstacle(&first).is_none());
+        self.can_load(pool, state.replica(self.replica), chosen)
+            || Resizer::new(pool, state, self.sick_drains, now).is_some_and(is_live)
+    }
+
+    /// As much of the change to `chosen` as can be made, if retirements that have to wait would hold all of it up.
+    fn with_fewer_retirements(
+        &self,
+        pool: &WorkerPool,
+        state: &ControlState,
+        roster: &Roster,
+        chosen: &[Member],
+        now: Duration,
+    ) -> Option<Vec<Member>> {
+        if state.orders().retired.is_empty() || self.can_change(pool, state, chosen, now) {
+            return None;
+        }
+        let (leader, everyone) = (roster.members().get(..1)?, roster.members());
+        [leader, everyone]
+            .into_iter()
+            .map(|kept| roster.choose(false, kept))
+            .find(|it| self.can_change(pool, state, it, now))
     }
 
     /// Whether `chosen` are better than the present workers, and no more are worth waiting for.
@@ -378,11 +421,12 @@ impl Membership {
     /// Whether `chosen` are too few to hold the graph. Once they have been, the rest are likely to be on their way back
     /// too, and are waited for if another replica serves meanwhile.
     fn is_short(&mut self, roster: &Roster, chosen: &[Member], now: Duration) -> bool {
-        if roster.may_try(chosen.len()) {
-            let may_gather = self.was_short && roster.is_covered() && chosen.len() < roster.wanted();
+        if roster.may_try(chosen.len(), now - self.short_since.unwrap_or(now)) {
+            let may_gather = self.short_since.is_some() && roster.is_covered() && chosen.len() < roster.wanted();
             return may_gather && now < self.offered_since(roster.merit(chosen), now) + STRAGGLERS_WAIT;
         }
-        if !std::mem::replace(&mut self.was_short, true) {
+        if self.short_since.is_none() {
+            self.short_since = Some(now);
             let workers = chosen.len();
             tracing::error!(
                 replica = self.replica,

@@ -64,9 +64,10 @@ impl<'a> Roster<'a> {
     }
 
     /// The well workers. Slow ones too if those could not carry the graph, and even unfit ones rather than no results.
-    /// Retired members stay for as long as the rest could not do without them.
-    pub(crate) fn choose(&self, takes_unexamined: bool) -> Vec<Member> {
+    /// Retired members stay for as long as the rest could not do without them, or if they are to be `kept`.
+    pub(crate) fn choose(&self, takes_unexamined: bool, kept: &[Member]) -> Vec<Member> {
         let mut retired = BTreeSet::from_iter(self.state.orders().retired.iter().map(String::as_str));
+        retired.retain(|name| kept.iter().all(|member| member.name != *name));
         let mut last_resort = self.members().iter().map(|member| &*member.name);
         loop {
             let chosen = self.choose_without(&retired, takes_unexamined);
@@ -113,13 +114,20 @@ impl<'a> Roster<'a> {
         if self.is_covered() { self.has_room(count) } else { self.pool.has_memory(self.members(), count, 100) }
     }
 
-    /// Whether an epoch of so many workers may begin.
+    /// Whether an epoch of so many workers may begin, when they have seemed too few for some time.
     ///
-    /// After a restart of every node nothing is being served, and workers stop by themselves if the graph does not fit.
-    /// So an attempt costs little, and the logged need, which errs on the high side, prevents only a hopeless one.
-    pub(crate) fn may_try(&self, count: usize) -> bool {
-        let Some(need) = self.logged_need(count).filter(|_| !self.is_covered()) else { return self.can_hold(count) };
-        let has_waited = self.pool.detector().listened_for(self.now) >= DOUBTFUL_WAIT;
+    /// No results are being made, and workers stop by themselves if the graph does not fit. So an attempt costs little,
+    /// and the need, which errs on the high side, prevents only a hopeless one. Survivors, who have the graph loaded and
+    /// results to serve, always wait for the missing ones first.
+    pub(crate) fn may_try(&self, count: usize, short_for: Duration) -> bool {
+        if self.is_covered() || self.can_hold(count) {
+            return self.can_hold(count);
+        }
+        let (need, has_waited) = match self.logged_need(count) {
+            Some(need) => (Some(need), self.pool.detector().listened_for(self.now) >= DOUBTFUL_WAIT),
+            None => (self.pool.need(self.members()).filter(|_| short_for >= DOUBTFUL_WAIT), true),
+        };
+        let Some(need) = need else { return false };
         let room = if has_waited { count * OVERESTIMATE_MAX } else { count };
         self.pool.can_meet(need.without(self.members().len() - count), room, self.now)
     }

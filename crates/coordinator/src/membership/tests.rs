@@ -29,6 +29,8 @@ struct Scene {
     workers: BTreeMap<char, Heartbeat>,
     /// Whether supersteps are being declared.
     is_serving: bool,
+    /// Otherwise a resize never gets beyond its first term.
+    are_resizes_instant: bool,
 }
 
 impl Scene {
@@ -38,7 +40,7 @@ impl Scene {
             Membership::new(0, Target { replicas: 1, workers: expected }, Duration::ZERO),
         );
         let (state, now, workers) = Default::default();
-        Self { pool, membership, state, now, workers, is_serving: true }
+        Self { pool, membership, state, now, workers, is_serving: true, are_resizes_instant: true }
     }
 
     fn running(expected: usize, names: &str) -> Self {
@@ -100,7 +102,8 @@ impl Scene {
         let epoch = first.apply_to(replicas[0].epoch.as_ref().unwrap()).unwrap();
         let mut members = Vec::from_iter(epoch.staying_ranks().map(|rank| epoch.member(rank).clone()));
         members.sort_by(|one, other| one.name.cmp(&other.name));
-        replicas[0].epoch = Some(Arc::new(Epoch { members, term: Default::default(), ..epoch }));
+        let epoch = if self.are_resizes_instant { Epoch { members, term: Default::default(), ..epoch } } else { epoch };
+        replicas[0].epoch = Some(Arc::new(epoch));
         self.state = std::mem::take(&mut self.state).assuming_replicas(replicas);
     }
 

@@ -91,13 +91,48 @@ fn a_spare_replaces_a_lost_worker_while_a_retirement_waits() {
     assert_eq!(scene.run("bS", 60), ["Sb"]);
 }
 
-/// An open bug: the two changes are made together or not at all, and the leader's leaving takes a new epoch.
 #[test]
-#[should_panic(expected = "the newcomer stays out")]
 fn a_worker_joins_while_the_leaders_retirement_waits_for_the_store() {
     let mut scene = Scene::running(3, "abc");
     scene.state.apply(0, ControlRecord::Checkpoint { epoch: 1, term: 0, base: 1, head: 1, cutoff: 1 });
     "abcd".chars().for_each(|name| scene.worker(name).checks.store = Some(FAILED));
     scene.retire("a", true);
     assert_eq!(scene.run("abcd", 60), ["abcd"], "the newcomer stays out");
+    scene.retire("b", true);
+    assert_eq!(scene.run("abcd", 60), ["acd"]);
+    "abcd".chars().for_each(|name| scene.worker(name).checks.store = QUICK);
+    assert_eq!(scene.run("abcd", 60), ["cd"]);
+}
+
+#[test]
+fn survivors_that_may_hold_the_graph_try_after_a_wait_and_too_few_never_do() {
+    for (percent, epochs) in [(250, 1), (450, 0)] {
+        let mut scene = Scene::running(6, "abcdef");
+        for name in "abcdef".chars() {
+            let worker = scene.worker(name);
+            (worker.checks.graph_percent, worker.memory_limit) = (percent, Some(4 << 30));
+        }
+        assert!(scene.run("abcdef", 600).is_empty() && scene.run("ab", 60).is_empty());
+        assert_eq!(scene.run("ab", 600).len(), epochs, "{percent}%");
+    }
+}
+
+#[test]
+fn a_worker_without_the_store_is_drained_unless_supersteps_stand_still() {
+    for (is_serving, epoch) in [(true, 1), (false, 2)] {
+        let mut scene = Scene::running(3, "abc");
+        scene.is_serving = is_serving;
+        scene.worker('c').checks.store = Some(FAILED);
+        scene.are_resizes_instant = is_serving;
+        assert_eq!(scene.run("abc", 60).last().map(String::as_str), Some("ab"));
+        assert_eq!(scene.state.epoch_number(), epoch);
+    }
+}
+
+#[test]
+fn a_sick_workers_drain_that_does_not_end_gives_way_to_a_reload() {
+    let mut scene = Scene { are_resizes_instant: false, ..Scene::running(3, "abc") };
+    scene.worker('c').checks.store = Some(FAILED);
+    assert_eq!(scene.run("abc", 120), ["abc"]);
+    assert_eq!(scene.run("abc", 600), ["ab"]);
 }

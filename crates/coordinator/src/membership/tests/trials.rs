@@ -22,7 +22,7 @@ fn choice(scene: &mut Scene, names: &str) -> (String, bool) {
         }
     }
     let roster = Roster::new(&scene.pool, &scene.state, Target { replicas: 2, workers: 1 }, scene.now);
-    let chosen = roster.choose(true);
+    let chosen = roster.choose(true, &[]);
     (chosen.iter().map(|member| &*member.name).collect(), roster.merit(&chosen) > roster.merit(roster.members()))
 }
 

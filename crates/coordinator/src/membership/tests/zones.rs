@@ -16,7 +16,7 @@ fn chosen(replicas: usize, workers: &str) -> String {
     let mut states = vec![scene.state.replica(0).clone(); 2];
     states[1].epoch = Some(Arc::new(other));
     let state = scene.state.assuming_replicas(states);
-    let members = Roster::new(&scene.pool, &state, Target { replicas, workers: 3 }, scene.now).choose(true);
+    let members = Roster::new(&scene.pool, &state, Target { replicas, workers: 3 }, scene.now).choose(true, &[]);
     members.iter().map(|member| &*member.name).collect()
 }
 
