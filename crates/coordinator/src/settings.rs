@@ -42,6 +42,11 @@ pub(crate) async fn ask_for(control: &Control, own: &Start) -> Result<(), Coordi
         check_replicas(control, own)?;
         control.propose(&record).await?;
     }
+    if !control.read(|state| state.has_settings_of(own)) {
+        tracing::info!(
+            "another coordinator has been started with other settings since this one was given its own, so it works by those"
+        );
+    }
     Ok(())
 }
 
@@ -60,10 +65,6 @@ pub(crate) fn explain(state: &ControlState, own: &Start) {
             "this coordinator has been replaced, so its settings count for nothing. The cluster's coordinators are {}: \
              stop this one, or list it in their settings",
             state.witnesses().iter().format(", ")
-        );
-    } else if state.due_start(own).is_none() && !state.has_settings_of(own) {
-        tracing::info!(
-            "another coordinator has been started with other settings since this one was given its own, so it works by those"
         );
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
 use tidewater_programs::ProgramSpec;
 
@@ -24,6 +25,8 @@ impl Inheritance {
             configured,
             served,
             orders,
+            // Only whose are out of date is passed on.
+            starts: _,
             // Every backup has these.
             declared: _,
             skipped: _,
@@ -40,7 +43,6 @@ impl Inheritance {
             enrolled_witnesses: _,
             listed_by_workers: _,
             worker_statuses: _,
-            starts: _,
             need: _,
             // These belong to the old identity, and end with its logs and epochs.
             position: _,
@@ -76,18 +78,19 @@ impl Inheritance {
         // Programs that the settings have asked for wait only for a reload, and a rebuild is one.
         let waiting = served.trial.as_ref().filter(|trial| trial.is_automatic);
         let programs = waiting.map_or(&served.programs, |trial| &trial.programs);
-        Some(Self::new(configured.clone()?, programs.clone(), orders.clone()))
+        Some(Self::new(configured.clone()?, programs.clone(), orders.clone(), state.stale_coordinators()))
     }
 
     /// As much as an earlier release kept of a cluster whose rebuild it had prepared.
     pub fn of_held(held: Held) -> Self {
-        Self::new(held.configuration, held.settings.programs, Orders::default())
+        Self::new(held.configuration, held.settings.programs, Orders::default(), Vec::new())
     }
 
-    fn new(configuration: Configuration, served: Vec<ProgramSpec>, orders: Orders) -> Self {
+    fn new(configuration: Configuration, served: Vec<ProgramSpec>, orders: Orders, stale: Vec<Address>) -> Self {
         let records = [
             ControlRecord::Inherit { configuration: Box::new(configuration), served },
             ControlRecord::Orders(Orders { revision: 1, ..orders }),
+            ControlRecord::StaleStarts(stale),
         ];
         Self(records.iter().map(|record| record.encode().into()).collect())
     }

@@ -17,6 +17,9 @@ use super::state::{ControlRecord, ControlState};
 use crate::limits::control_starts::REMEMBERED_MAX;
 use crate::site::Site;
 
+/// In place of the checksum of a last start that is not known, but that the cluster did not go by.
+const STALE: u64 = 0;
+
 /// How the coordinators are to look after the workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Supervision {
@@ -97,8 +100,40 @@ impl ControlState {
 
     /// The record that asks for a coordinator's settings, unless its last start has asked for the same.
     pub fn due_start(&self, start: &Start) -> Option<ControlRecord> {
+        let standbys = self.standbys_of_earlier_release(start.listed());
+        if !standbys.is_empty() {
+            return Some(ControlRecord::StaleStarts(standbys));
+        }
         let is_new = !self.starts.checksums.contains(&(start.coordinator.clone(), start.checksum()));
         is_new.then(|| ControlRecord::Start { revision: self.starts.revision + 1, start: Box::new(start.clone()) })
+    }
+
+    /// The coordinators whose own settings may be older than the cluster's, if there is one whose are not.
+    pub(super) fn stale_coordinators(&self) -> Vec<Address> {
+        let Some((configuration, supervision)) = self.configured.clone().zip(self.supervision()) else {
+            return self.standbys_of_earlier_release(self.witnesses().into_iter().collect());
+        };
+        let mut current = Start { coordinator: "".into(), configuration, supervision, site: self.site.clone() };
+        let mut stale = self.starts.checksums.clone();
+        stale.retain(|(coordinator, checksum)| {
+            current.coordinator = coordinator.clone();
+            current.checksum() != *checksum
+        });
+        let is_any_current = stale.len() < self.starts.checksums.len();
+        stale.into_iter().filter(|_| is_any_current).map(|(coordinator, _)| coordinator).collect()
+    }
+
+    /// An earlier release logged no starts, and went by the settings of its active coordinator.
+    fn standbys_of_earlier_release(&self, mut listed: BTreeSet<Address>) -> Vec<Address> {
+        let is_upgrade = self.starts.revision == 0 && self.configured.is_some();
+        let has_active = self.coordinator.as_ref().is_some_and(|active| listed.remove(active));
+        listed.into_iter().filter(|_| is_upgrade && has_active).collect()
+    }
+
+    pub(super) fn note_stale_starts(&mut self, coordinators: Vec<Address>) {
+        if self.starts.checksums.is_empty() && self.starts.supervision.is_none() {
+            coordinators.into_iter().for_each(|coordinator| self.starts.remember(coordinator, STALE));
+        }
     }
 
     /// The record that makes a coordinator's list the witnesses' again.
@@ -126,7 +161,7 @@ impl ControlState {
         if revision != self.starts.revision + 1 || !self.may_configure(&start.configuration) {
             return;
         }
-        let (checksum, is_outdated) = (start.checksum(), self.is_outdated(&start));
+        let (checksum, is_outdated) = (start.checksum(), self.is_stale(&start) || self.is_outdated(&start));
         if revision == 1 {
             self.starts.inherited = self.configured.as_ref().map(checksum_of);
         }
@@ -138,10 +173,17 @@ impl ControlState {
             }
             self.starts.supervision = Some(supervision);
         }
+        self.starts.supervision.get_or_insert(supervision);
         self.starts.remember(coordinator, checksum);
     }
 
-    /// After a rebuild or an upgrade no last start is known. If another coordinator still has the inherited
+    /// Whether this start is to be taken for an unchanged one, since it lists a coordinator that knows better.
+    fn is_stale(&self, start: &Start) -> bool {
+        let is_marked = |coordinator: &Address| self.starts.checksums.contains(&(coordinator.clone(), STALE));
+        is_marked(&start.coordinator) && !start.listed().iter().all(is_marked)
+    }
+
+    /// Where not even stale starts are known, only the configurations tell. If another coordinator still has the inherited
     /// configuration, a witness's first start is taken for an unchanged one.
     fn is_outdated(&self, start: &Start) -> bool {
         self.configured.as_ref().is_some_and(|configured| self.starts.inherited == Some(checksum_of(configured)))
@@ -212,11 +254,7 @@ mod tests {
 
     #[test]
     fn inherited_settings_outlast_standbys_with_older_ones_in_any_order_of_first_starts() {
-        let with_replicas = |coordinator: char, replicas| {
-            let mut start = start(&coordinator.to_string(), 1, "abc");
-            start.configuration.replicas = replicas;
-            start
-        };
+        let with_replicas = |coordinator, replicas| with_replicas(coordinator, replicas, "abc");
         for order in ["abc", "bac", "bca"] {
             let mut state = ControlState::default();
             let configuration = Box::new(with_replicas('a', 2).configuration);
@@ -229,6 +267,59 @@ mod tests {
             let logged = Vec::from_iter(order.repeat(2).chars().map(|it| run(it, if it == 'a' { 2 } else { 1 })));
             assert_eq!(logged[2..], [2; 4], "{order}");
             assert_eq!(run('c', 3), 3);
+        }
+    }
+
+    fn with_replicas(coordinator: char, replicas: usize, listed: &str) -> Start {
+        let mut start = start(&coordinator.to_string(), 1, listed);
+        start.configuration.replicas = replicas;
+        start
+    }
+
+    /// Returns how many replicas the cluster is then to have.
+    fn run(state: &mut ControlState, start: &Start) -> usize {
+        while let Some(record) = state.due_start(start) {
+            state.apply(state.position + 1, record);
+        }
+        state.configured().unwrap().replicas
+    }
+
+    /// A cluster after a rebuild and after an upgrade, in which only `a` had asked for a second replica.
+    fn rebuilt_and_upgraded() -> [ControlState; 2] {
+        let mut old = ControlState::default();
+        for (coordinator, replicas) in [('b', 1), ('c', 1), ('a', 2)] {
+            run(&mut old, &with_replicas(coordinator, replicas, "abc"));
+        }
+        let released = vec![
+            ControlRecord::TakeOver { term: 1, coordinator: "a".into() },
+            ControlRecord::Configure { term: 1, configuration: Box::new(with_replicas('a', 2, "").configuration) },
+        ];
+        [crate::control::Inheritance::of(&old).unwrap().records().unwrap(), released].map(|records| {
+            let mut state = ControlState::default();
+            records.into_iter().for_each(|record| state.apply(state.position + 1, record));
+            state
+        })
+    }
+
+    #[test]
+    fn a_standby_with_older_settings_never_has_its_way_after_a_rebuild_or_an_upgrade() {
+        for (order, wanted) in [("bca", 2), ("bac", 3), ("abc", 3)] {
+            for mut state in rebuilt_and_upgraded() {
+                let mut due = 2;
+                for coordinator in order.repeat(2).chars() {
+                    due = if coordinator == 'a' { wanted } else { due };
+                    let own = if coordinator == 'a' { wanted } else { 1 };
+                    assert_eq!(
+                        run(&mut state, &with_replicas(coordinator, own, "abc")),
+                        due,
+                        "{coordinator} of {order}"
+                    );
+                }
+                assert_eq!(run(&mut state, &with_replicas('c', 5 - wanted, "abc")), 5 - wanted);
+            }
+        }
+        for mut state in rebuilt_and_upgraded() {
+            assert_eq!(run(&mut state, &with_replicas('b', 3, "bc")), 3, "nobody is left who knows better");
         }
     }
 

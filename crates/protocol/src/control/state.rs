@@ -158,6 +158,8 @@ pub enum ControlRecord {
     ServeUntried { revision: u64 },
     /// The backup that is being restored as this cluster lacks the writes that were acknowledged at these positions.
     InheritLosses { cluster: ClusterId, positions: BTreeSet<Position> },
+    /// Before a rebuild or an upgrade, the cluster did not go by these coordinators' settings. Void after any `Start`.
+    StaleStarts(Vec<Address>),
 }
 
 /// Why a position may not be skipped.
@@ -523,6 +525,7 @@ impl ControlState {
             }
             ControlRecord::Need { term, need } if term == self.term => self.need = need,
             ControlRecord::Start { revision, start } => self.note_start(revision, *start),
+            ControlRecord::StaleStarts(coordinators) => self.note_stale_starts(coordinators),
             ControlRecord::Relist { revision, start } => self.relist(revision, &start),
             ControlRecord::ServeUntried { revision } => self.serve_untried(revision),
             ControlRecord::BaseParts { epoch, base, parts } => self.note_base_parts(epoch, base, parts),
