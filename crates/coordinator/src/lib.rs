@@ -245,12 +245,17 @@ impl Coordinator {
         provenance::check(&self.host, control).await?;
         control.read(|state| settings::explain(state, &self.start));
         let is_replaced = control.read(|state| state.has_replaced(&self.start));
-        if !is_replaced {
+        // A witness must go on voting while it waits. A newcomer that enrolled now would pass for a replaced one.
+        if !control.read(|state| state.enrolled_witnesses().contains(&self.config.address)) {
+            recall::await_voters(control, &self.start).await;
+        }
+        let may_ask = !is_replaced && recall::could_vote(control, &self.start).await;
+        if may_ask {
             settings::ask_for(control, &self.start).await?;
         }
         self.adopt_policy(control);
         let store = &self.state.connect(control);
-        let returning = recall::keep_watching(control, &self.start, is_replaced);
+        let returning = recall::keep_watching(control, &self.start, may_ask);
         let deciding = race(Box::pin(self.decide_by_logged_policy(control)), Box::pin(returning));
         let deciding = race(deciding, race(self.notice_own_pauses(), self.try_failed_logs()));
         let is_probing = || self.state.policy().supervision.repairs && self.is_active(control);

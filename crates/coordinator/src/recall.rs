@@ -10,8 +10,8 @@ use std::convert::Infallible;
 use futures::future::join_all;
 use itertools::Itertools;
 use tidewater_cluster::control::Control;
-use tidewater_host::Address;
-use tidewater_protocol::control::Start;
+use tidewater_host::{Address, RETRY_PAUSE};
+use tidewater_protocol::control::{ControlState, Start};
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
 
@@ -51,12 +51,12 @@ fn judge(own: &List, logged: &List, answers: &BTreeMap<Address, List>) -> Findin
     }
 }
 
-/// Brings this coordinator's list back if the logged one is given up. One that `is_replaced` has yet to ask for its
-/// settings, and does so once another lists it, or its successors have all gone.
+/// Brings this coordinator's list back if the logged one is given up. One that has yet to ask for its settings does so
+/// once its list could vote. If it has been replaced, another must also list it, or its successors must all have gone.
 pub(crate) async fn keep_watching(
     control: &Control,
     own: &Start,
-    mut is_replaced: bool,
+    mut has_asked: bool,
 ) -> Result<Infallible, CoordinatorError> {
     let (runtime, listed) = (&control.host().runtime, own.listed());
     let (mut upheld_at, mut attended_at) = (None, runtime.now());
@@ -79,12 +79,35 @@ pub(crate) async fn keep_watching(
             tracing::info!("no running coordinator has the logged list of them any more, so they are again {list}");
             control.propose(&relisting).await?;
         }
-        if is_replaced && (now >= attended_at + DESERTION || !control.read(|state| state.has_replaced(own))) {
+        if !has_asked && (now >= attended_at + DESERTION || !control.read(|state| state.has_replaced(own))) {
+            await_voters(control, own).await;
             settings::ask_for(control, own).await?;
-            is_replaced = false;
+            has_asked = true;
         }
         runtime.sleep(ROLL_CALL_LIMIT).await;
     }
+}
+
+/// Waits until [`could_vote`].
+pub(crate) async fn await_voters(control: &Control, own: &Start) {
+    let runtime = &control.host().runtime;
+    let mut warning_at = Some(runtime.now() + DESERTION);
+    while !could_vote(control, own).await {
+        if warning_at.take_if(|time| runtime.now() >= *time).is_some() {
+            let list = own.listed().iter().join(", ");
+            tracing::warn!("this coordinator's settings count for nothing until most of its list run: {list}");
+        }
+        runtime.sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Whether enough of a coordinator's list run to be the witnesses. To change to it before that would stop all writes.
+pub(crate) async fn could_vote(control: &Control, own: &Start) -> bool {
+    let listed = own.listed();
+    let is_change = |state: &ControlState| {
+        state.supervision().is_some() && state.due_start(own).is_some() && List::from_iter(state.witnesses()) != listed
+    };
+    !control.read(is_change) || call_roll(control, &listed).await.len() * 2 >= listed.len()
 }
 
 async fn call_roll(control: &Control, coordinators: &List) -> BTreeMap<Address, List> {

@@ -349,3 +349,22 @@ fn coordinators_that_start_in_one_folder_have_a_disk_each_and_never_share_one() 
     await_output(&under_systemd, "listening on");
     assert!(state.path().join(dir(3)).is_dir());
 }
+
+#[tokio::test]
+async fn a_new_list_of_coordinators_takes_effect_only_once_most_of_it_run() {
+    let site = Site::new("");
+    let _nodes = ["coordinator", "worker", "gateway"].map(|role| site.start(&[role]));
+    extend_and_check(&site.client(), 0).await;
+    let list = [2, 3, 4].map(|offset| format!("127.0.0.1:{}", site.ports.at(offset)));
+    let newcomer = |number: usize| {
+        let dir = format!("--dir=newcomer-{number}");
+        site.start(&["coordinator", "--listen", &list[number], "--coordinators", &list.join(","), &dir])
+    };
+    let first = newcomer(0);
+    await_output(&first, "until most of its list run");
+    extend_and_check(&site.client(), 1).await;
+
+    let _second = newcomer(1);
+    site.await_control(|state| state.witnesses().len() == 3 && state.handover().is_none()).await;
+    extend_and_check(&site.client(), 2).await;
+}
