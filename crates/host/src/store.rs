@@ -43,6 +43,11 @@ pub trait Store: Send + Sync {
         Ok(self.get(key).await?.len() as u64)
     }
 
+    /// A hash of when and where an object was written, which a copy of it does not share. `None` if the store cannot tell.
+    async fn fingerprint(&self, _key: &str) -> Result<Option<u64>, StoreError> {
+        Ok(None)
+    }
+
     /// The full names of all objects under `folder`, at any depth, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
 

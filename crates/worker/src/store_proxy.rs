@@ -105,6 +105,10 @@ impl Store for StoreProxy {
         }
     }
 
+    async fn fingerprint(&self, key: &str) -> Result<Option<u64>, StoreError> {
+        if self.peer().is_some() { Ok(None) } else { self.host.store.fingerprint(key).await }
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let Some(peer) = self.peer() else { return self.host.store.list(folder).await };
         self.forward(peer, to_worker::StoreList { folder: folder.into() }).await

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::ClusterId;
-use tidewater_protocol::store::{Finding, Voters};
+use tidewater_protocol::store::{Finding, Voters, seal_key};
 
 /// The folder of every cluster's marks.
 pub(crate) const MARKS: &str = "clusters";
@@ -21,12 +21,18 @@ pub(crate) fn adoption_key(cluster: ClusterId) -> String {
     format!("{}.adopted", mark_key(cluster))
 }
 
-/// Marks a store that has just been found to be the cluster's.
+/// Marks a store that has just been found to be the cluster's, and seals the mark.
 pub(super) async fn mark(store: &dyn Store, voters: &Voters) -> Result<(), StoreError> {
-    match voters.cluster.map(mark_key) {
-        Some(key) if !store.contains(&key).await? => store.put(&key, Bytes::new()).await,
-        _ => Ok(()),
+    let Some(mark) = voters.cluster.map(mark_key) else { return Ok(()) };
+    ensure_present(store, &mark).await?;
+    match seal_key(store, &mark).await? {
+        Some(seal) => ensure_present(store, &seal).await,
+        None => Ok(()),
     }
+}
+
+async fn ensure_present(store: &dyn Store, key: &str) -> Result<(), StoreError> {
+    if store.contains(key).await? { Ok(()) } else { store.put(key, Bytes::new()).await }
 }
 
 /// Fails if the store on which the voters agree has taken the place of the cluster's, and no operator has said so.

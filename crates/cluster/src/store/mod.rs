@@ -17,7 +17,7 @@ use tidewater_host::{Address, Host, Store, StoreError};
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::messages::{to_coordinator, to_worker};
 use tidewater_protocol::rpc::{ask, ask_all};
-use tidewater_protocol::store::{Finding, Search, Vote, Voters, decide};
+use tidewater_protocol::store::{Finding, Search, Vote, Voters, decide, is_tied, without_copies};
 
 pub use self::marks::mark_key;
 pub(crate) use self::marks::{MARKS, adoption_key};
@@ -109,7 +109,7 @@ impl SharedStore {
     async fn ask_others(&self, key: &str) -> Result<(), StoreError> {
         let checkpoint_keys = Vec::from_iter(self.last_confirmed.lock().clone());
         let (verifiers, is_first) = (self.verifiers.lock().clone(), checkpoint_keys.is_empty());
-        let search = to_worker::Search { search: Search { key: key.into(), checkpoint_keys } };
+        let search = to_worker::Search { search: Search::new(key, checkpoint_keys) };
         let has_object =
             |finding: Option<Option<Finding>>| finding.flatten() == Some(Finding { has_object: true, lag: 0 });
         if !is_first
@@ -142,7 +142,7 @@ impl SharedStore {
     /// Writes are taken while workers are away. The coordinator is then the only voter. A fresh copy of the store has
     /// the newest checkpoint too, so its word counts only if it shares their machine, and with that their mount.
     async fn confirm_by_coordinator(&self, key: &str, voters: Voters) -> Result<(), StoreError> {
-        let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
+        let search = Search::new(key, voters.checkpoint_keys.clone());
         let votes = self.vote(&search, &Voters { workers: Vec::new(), ..voters.clone() }).await;
         let speaks_for_workers = |vote: &Vote| {
             vote.machine == EVERY_MACHINE || voters.workers.iter().all(|worker| worker.machine == vote.machine)
@@ -180,7 +180,7 @@ impl SharedStore {
     /// The voters may be those of a dead epoch, which cannot be replaced while this node stays away. Fewer than a
     /// majority are enough to let it back, since whatever it then saves is still put to a full vote.
     async fn agrees_with_all_who_answer(&self, key: &str, voters: &Voters) -> bool {
-        let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
+        let search = Search::new(key, voters.checkpoint_keys.clone());
         let own = search.run(&*self.host.store).await;
         let findings = Vec::from_iter(self.vote(&search, voters).await.into_iter().map(|vote| vote.finding));
         own.is_some() && findings.contains(&own) && findings.iter().all(|found| found.is_none() || *found == own)
@@ -188,7 +188,7 @@ impl SharedStore {
 
     /// Succeeds if the cluster's store, like this one a moment ago, holds the object or does not.
     async fn compare(&self, key: &str, is_here: bool, voters: &Voters) -> Result<Finding, StoreError> {
-        let search = Search { key: key.into(), checkpoint_keys: voters.checkpoint_keys.clone() };
+        let search = Search::new(key, voters.checkpoint_keys.clone());
         let decided = decide(&self.vote(&search, voters).await);
         if let Some(finding) = decided.filter(|finding| finding.has_object == is_here) {
             return Ok(finding);
@@ -221,8 +221,15 @@ impl SharedStore {
         self.voter_source.voters(&self.host).await
     }
 
-    /// What each voter finds, as far as is needed for a decision.
+    /// What each voter finds, as far as is needed for a decision. In a tie, those with a copy of the store do not count.
     async fn vote(&self, search: &Search, voters: &Voters) -> Vec<Vote> {
+        let votes = self.poll(search, voters, |votes| decide(votes).is_some()).await;
+        let Some(cluster) = voters.cluster.filter(|_| is_tied(&votes)) else { return votes };
+        let sealed_mark = Search { needs_seal: true, ..Search::new(&mark_key(cluster), Vec::new()) };
+        without_copies(&votes, &self.poll(&sealed_mark, voters, |_| false).await).unwrap_or(votes)
+    }
+
+    async fn poll(&self, search: &Search, voters: &Voters, is_enough: fn(&[Vote]) -> bool) -> Vec<Vote> {
         let to_worker = to_worker::Search { search: search.clone() };
         let to_coordinator = to_coordinator::Search { search: search.clone() };
         let mut votes = Vec::new();
@@ -241,7 +248,7 @@ impl SharedStore {
             votes.push(Vote { machine: address.to_string(), finding: None });
             answers.push(answer.map(move |answer| Some((voter, answer?))).boxed());
         }
-        while decide(&votes).is_none()
+        while !is_enough(&votes)
             && let Some(answer) = answers.next().await
         {
             if let Some((voter, vote)) = answer {
@@ -284,6 +291,10 @@ impl Store for SharedStore {
 
     async fn contains_beside(&self, key: &str, neighbour: &str) -> Result<bool, StoreError> {
         self.host.store.contains_beside(key, neighbour).await
+    }
+
+    async fn fingerprint(&self, key: &str) -> Result<Option<u64>, StoreError> {
+        self.host.store.fingerprint(key).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {

@@ -5,5 +5,5 @@ pub mod checkpoint_objects;
 mod vote;
 mod voters;
 
-pub use self::vote::{Finding, Search, Vote, decide};
+pub use self::vote::{Finding, Search, Vote, decide, is_tied, seal_key, without_copies};
 pub use self::voters::Voters;

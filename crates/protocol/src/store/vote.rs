@@ -2,11 +2,12 @@
 //!
 //! The cluster's store is the one that most machines use, provided that no other holds a newer checkpoint. Where the
 //! two disagree, nothing counts as saved. A machine has one vote however many nodes it runs, since they share a mount.
+//! Between as many machines, the store that the cluster has used is preferred to a copy of it.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewater_host::Store;
+use tidewater_host::{Store, StoreError};
 
 /// What a voter is asked to look for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,6 +15,8 @@ use tidewater_host::Store;
 pub struct Search {
     pub key: String,
     pub checkpoint_keys: Vec<String>,
+    /// Whether the object counts only if it has its [seal](seal_key).
+    pub needs_seal: bool,
 }
 
 /// What it finds.
@@ -33,7 +36,18 @@ pub struct Vote {
     pub finding: Option<Finding>,
 }
 
+/// The key of the empty object that vouches for this very one. In a copy of the store the object has another
+/// fingerprint, and so no seal. `None` if the store has no fingerprints.
+pub async fn seal_key(store: &dyn Store, key: &str) -> Result<Option<String>, StoreError> {
+    Ok(store.fingerprint(key).await?.map(|fingerprint| format!("{key}.seal-{fingerprint:016x}")))
+}
+
 impl Search {
+    /// A search for which any copy of the object will do.
+    pub fn new(key: &str, checkpoint_keys: Vec<String>) -> Self {
+        Self { key: key.into(), checkpoint_keys, needs_seal: false }
+    }
+
     /// `None` if the store does not answer, or changes meanwhile.
     ///
     /// A share can come or go between two looks. So the checkpoint that tells which store this is must be there
@@ -43,10 +57,13 @@ impl Search {
         while lag < self.checkpoint_keys.len() && !store.contains(&self.checkpoint_keys[lag]).await.ok()? {
             lag += 1;
         }
-        let has_object = match self.checkpoint_keys.get(lag) {
+        let mut has_object = match self.checkpoint_keys.get(lag) {
             Some(checkpoint_key) => store.contains_beside(&self.key, checkpoint_key).await.ok()?,
             None => store.contains(&self.key).await.ok()?,
         };
+        if has_object && self.needs_seal {
+            has_object = store.contains(&seal_key(store, &self.key).await.ok()??).await.ok()?;
+        }
         if let Some(checkpoint_key) = self.checkpoint_keys.get(lag)
             && !store.contains(checkpoint_key).await.ok()?
         {
@@ -62,13 +79,30 @@ pub fn decide(votes: &[Vote]) -> Option<Finding> {
     if lag > 0 && votes.iter().any(|vote| vote.finding.is_none()) {
         return None;
     }
+    of_most_machines(votes).filter(|finding| finding.lag == lag)
+}
+
+/// Whether every node has answered, and no finding is that of most machines.
+pub fn is_tied(votes: &[Vote]) -> bool {
+    votes.iter().all(|vote| vote.finding.is_some()) && of_most_machines(votes).is_none()
+}
+
+/// The votes of those nodes that have found the cluster's mark sealed, if no other has a newer checkpoint.
+pub fn without_copies(votes: &[Vote], seals: &[Vote]) -> Option<Vec<Vote>> {
+    let seals = seals.iter().map(|vote| vote.finding).collect::<Option<Vec<_>>>()?;
+    let sealed = Vec::from_iter(votes.iter().zip(seals).filter(|(_, seal)| seal.has_object).map(|(it, _)| it.clone()));
+    let lag = votes.iter().filter_map(|vote| Some(vote.finding?.lag)).min()?;
+    (decide(&sealed)?.lag == lag).then_some(sealed)
+}
+
+fn of_most_machines(votes: &[Vote]) -> Option<Finding> {
     let mut machines = BTreeMap::<&str, Vec<Option<Finding>>>::new();
     for vote in votes {
         machines.entry(&vote.machine).or_default().push(vote.finding);
     }
     // A machine whose nodes have all answered, and disagree evenly, abstains.
     let voting = machines.values().filter(|nodes| nodes.contains(&None) || majority(nodes).is_some());
-    majority(&Vec::from_iter(voting.map(|nodes| majority(nodes)))).filter(|finding| finding.lag == lag)
+    majority(&Vec::from_iter(voting.map(|nodes| majority(nodes))))
 }
 
 fn majority(findings: &[Option<Finding>]) -> Option<Finding> {
@@ -83,7 +117,6 @@ mod tests {
     use async_trait::async_trait;
     use bytes::Bytes;
     use futures::FutureExt;
-    use tidewater_host::StoreError;
 
     use super::*;
 
@@ -116,7 +149,7 @@ mod tests {
 
     #[test]
     fn one_stores_checkpoint_does_not_vouch_for_another_stores_object() {
-        let search = Search { key: "object".into(), checkpoint_keys: vec!["checkpoint".into()] };
+        let search = Search::new("object", vec!["checkpoint".into()]);
         for keys in [["object", "checkpoint"], ["checkpoint", "object"]] {
             for looks in 0..4 {
                 let finding = search.run(&Remounted(keys, looks, AtomicUsize::new(0))).now_or_never().unwrap();
@@ -132,6 +165,10 @@ mod tests {
 
     /// The same, with the letters of each machine's nodes together.
     fn by_machine(machines: impl IntoIterator<Item = impl AsRef<str>>) -> Option<bool> {
+        decide(&votes(machines)).map(|finding| finding.has_object)
+    }
+
+    fn votes(machines: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<Vote> {
         let finding = |letter: char| Finding { has_object: "yY".contains(letter), lag: letter.is_uppercase().into() };
         let mut votes = Vec::new();
         for (machine, letters) in machines.into_iter().enumerate() {
@@ -139,7 +176,24 @@ mod tests {
                 |letter| Vote { machine: machine.to_string(), finding: (letter != '?').then(|| finding(letter)) };
             votes.extend(letters.as_ref().chars().map(vote));
         }
-        decide(&votes).map(|finding| finding.has_object)
+        votes
+    }
+
+    #[test]
+    fn a_tie_goes_to_the_only_sealed_store_unless_that_is_behind() {
+        for (found, sealed, outcome) in [
+            (["yy", "n"], ["yy", "n"], Some(true)),
+            (["yy", "n"], ["nn", "y"], Some(false)),
+            (["y", "N"], ["y", "n"], Some(true)),
+            (["Y", "n"], ["y", "n"], None),
+            (["y", "n"], ["y", "y"], None),
+            (["y", "n"], ["n", "n"], None),
+            (["y", "n"], ["y", "?"], None),
+        ] {
+            assert!(is_tied(&votes(found)));
+            let decided = without_copies(&votes(found), &votes(sealed)).and_then(|votes| decide(&votes));
+            assert_eq!(decided.map(|finding| finding.has_object), outcome, "{found:?} {sealed:?}");
+        }
     }
 
     #[test]

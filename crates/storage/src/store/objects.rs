@@ -7,9 +7,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use tidewater_host::{Store, StoreError};
+use tidewater_model::hash::checksum;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
@@ -51,6 +52,14 @@ impl Objects {
         let call = self.runtime.spawn(call(Arc::clone(&self.shared), Key::from(key)));
         let _abort = AbortOnDrop(call.abort_handle());
         call.await.map_err(unavailable)?
+    }
+
+    async fn head(&self, key: &str) -> Result<ObjectMeta, StoreError> {
+        self.run(key, |shared, key| async move {
+            let begin = |store: Endpoint, key| async move { in_time(store.head(&key)).await };
+            shared.endpoints.read((Read::Presence, &key), None, begin, |_, found| ready(Ok(found))).await
+        })
+        .await
     }
 
     async fn get_from(&self, first: Option<usize>, key: &str) -> Result<Bytes, StoreError> {
@@ -112,11 +121,13 @@ impl Store for Objects {
     }
 
     async fn size(&self, key: &str) -> Result<u64, StoreError> {
-        self.run(key, |shared, key| async move {
-            let begin = |store: Endpoint, key| async move { in_time(store.head(&key)).await };
-            shared.endpoints.read((Read::Presence, &key), None, begin, |_, found| ready(Ok(found.size))).await
-        })
-        .await
+        Ok(self.head(key).await?.size)
+    }
+
+    async fn fingerprint(&self, key: &str) -> Result<Option<u64>, StoreError> {
+        // A file's tag has its inode, which tells even a copy that keeps its time.
+        let ObjectMeta { last_modified, e_tag, .. } = self.head(key).await?;
+        Ok(Some(checksum(last_modified.timestamp_micros() as u64, e_tag.unwrap_or_default().as_bytes())))
     }
 
     async fn contains(&self, key: &str) -> Result<bool, StoreError> {

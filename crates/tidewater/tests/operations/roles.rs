@@ -368,3 +368,24 @@ async fn a_new_list_of_coordinators_takes_effect_only_once_most_of_it_run() {
     site.await_control(|state| state.witnesses().len() == 3 && state.handover().is_none()).await;
     extend_and_check(&site.client(), 2).await;
 }
+
+#[tokio::test]
+async fn of_two_machines_the_one_with_a_copy_of_the_store_is_left_out() {
+    let site = Site::new("[engine]\ncheckpoint_interval = '300ms'");
+    let worker =
+        |name, store| site.start(&["worker", "--name", name, "--machine", name, "--dir", name, "--store", store]);
+    let boot = |store_of_birch| {
+        let coordinator = site.start(&["coordinator", "--workers=2", "--machine=ash"]);
+        [coordinator, site.start(&["gateway"]), worker("ash", "store"), worker("birch", store_of_birch)]
+    };
+    let is_saved = |state: &ControlState| state.replica(0).saved_cutoff() >= Some(state.declared().cutoff);
+    let first_run = boot("store");
+    extend_and_check(&site.client(), 0).await;
+    site.await_control(is_saved).await;
+    drop(first_run);
+
+    assert!(Command::new("cp").args(["-a", "store", "copy"]).current_dir(&site.folder).status().unwrap().success());
+    let _second_run = boot("copy");
+    extend_and_check(&site.client(), 1).await;
+    site.await_control(|state| is_saved(state) && state.members().all(|member| member.name == "ash")).await;
+}
