@@ -1,5 +1,6 @@
 //! Objects in a folder or on S3, through the `object_store` crate.
 
+mod credentials;
 mod drafts;
 mod endpoints;
 mod objects;
@@ -16,6 +17,7 @@ use object_store::{ClientConfigKey, RetryConfig};
 use tidewater_host::Store;
 use tokio::runtime::Handle;
 
+use self::credentials::CredentialsFile;
 use self::drafts::Drafts;
 use self::endpoints::Endpoint;
 use self::objects::{Disk, Objects};
@@ -135,13 +137,16 @@ fn local(folder: &Path, synced: bool, margin: Margin, runtime: &Handle) -> Resul
 
 fn s3(bucket: &str, prefix: &str, endpoints: &[String]) -> Result<Vec<Endpoint>, OpenError> {
     let what = format!("the bucket {bucket}");
-    let base = AmazonS3Builder::from_env()
+    let mut base = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
         // Objects are deleted one at a time, and not every server takes the request that deletes many.
         .with_disable_bulk_delete(true)
         .with_retry(RetryConfig { max_retries: 2, retry_timeout: SILENCE_LIMIT, ..RetryConfig::default() })
         // The library's one limit cannot suit both small and large objects, so ours take its place.
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h");
+    if let Some(file) = CredentialsFile::from_env() {
+        base = base.with_credentials(Arc::new(file));
+    }
     let urls = urls(&base, endpoints);
     if let Some(url) = urls.iter().find(|url| !url.starts_with("http://") && !url.starts_with("https://")) {
         return Err(OpenError::new(what, format!("the endpoint {url} must start with http:// or https://")));

@@ -26,6 +26,8 @@ enum Endpoint {
     Stalling,
     /// It does not know the request that deletes many objects, which is a POST.
     WithoutBulkDelete,
+    /// Every session token but this one has expired.
+    WithToken(&'static str),
 }
 
 impl Endpoint {
@@ -57,6 +59,9 @@ impl Endpoint {
         let (status, extra, body) = match (self, from) {
             (Self::Failing(status, code), _) => (status, String::new(), format!("<Code>{code}</Code>").into_bytes()),
             (Self::WithoutBulkDelete, _) if request.starts_with("POST") => (400, String::new(), Vec::new()),
+            (Self::WithToken(token), _) if !request.contains(&format!("x-amz-security-token: {token}\r")) => {
+                (400, String::new(), "<Code>ExpiredToken</Code>".into())
+            }
             _ if request.starts_with("DELETE") => (204, String::new(), Vec::new()),
             _ if request.starts_with("PUT") => (200, String::new(), Vec::new()),
             (_, Some(from)) => {
@@ -82,18 +87,22 @@ impl Endpoint {
 /// Credentials come from the environment, so `test` runs in a copy of this process that has them.
 async fn on(name: &str, endpoints: &[Endpoint], test: impl AsyncFnOnce(Arc<dyn Store>)) {
     if std::env::var("AWS_ACCESS_KEY_ID").as_deref() != Ok(name) {
-        let mut copy = Command::new(std::env::current_exe().unwrap());
-        for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("AWS_")) {
-            copy.env_remove(name);
-        }
-        let output =
-            copy.arg(name).env("AWS_ACCESS_KEY_ID", name).env("AWS_SECRET_ACCESS_KEY", "none").output().unwrap();
-        let said = String::from_utf8_lossy(&output.stdout);
-        return assert!(said.contains("1 passed"), "{said}");
+        return run_copy(name, &[("AWS_ACCESS_KEY_ID", name), ("AWS_SECRET_ACCESS_KEY", "none")]);
     }
     let urls = futures::future::join_all(endpoints.iter().map(|endpoint| endpoint.start())).await;
     let spec = format!("s3://tide?endpoints={}", urls.join(",")).parse().unwrap();
     test(open_store(&spec, &Handle::current()).unwrap()).await;
+}
+
+/// Runs one test in a process that has these of AWS's variables, and no others.
+fn run_copy(test: &str, variables: &[(&str, &str)]) {
+    let mut copy = Command::new(std::env::current_exe().unwrap());
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("AWS_")) {
+        copy.env_remove(name);
+    }
+    let output = copy.arg(test).envs(variables.iter().copied()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("1 passed"), "{said}");
 }
 
 /// A crowded machine may fail an attempt. A store that cannot do this fails them all.
@@ -153,4 +162,28 @@ async fn one_object_is_deleted_by_a_plain_request() {
         in_some_attempt(async || store.delete("a").await).await;
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_token_that_is_renewed_in_the_credentials_file_is_taken_up() {
+    const FILE: &str = "AWS_SHARED_CREDENTIALS_FILE";
+    let Some(file) = std::env::var_os(FILE).filter(|_| std::env::var("AWS_PROFILE").as_deref() == Ok("renewed")) else {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        // A store that passed over the file would ask here for a role, and not the machine's own service.
+        let roles = Endpoint::Failing(404, "NoRole").start().await;
+        let variables =
+            [(FILE, file.path().to_str().unwrap()), ("AWS_PROFILE", "renewed"), ("AWS_METADATA_ENDPOINT", &roles)];
+        return run_copy("a_session_token_that_is_renewed", &variables);
+    };
+    let keys = |token| format!("aws_access_key_id = key\naws_secret_access_key=secret\naws_session_token = {token}\n");
+    let renew =
+        |token| std::fs::write(&file, format!("# Keys\n[renewed]\n{}[default]\n{}", keys(token), keys("other")));
+    renew("old==").unwrap();
+    let spec = format!("s3://tide?endpoints={}", Endpoint::WithToken("new==").start().await).parse().unwrap();
+    let store = open_store(&spec, &Handle::current()).unwrap();
+    assert!(store.get("a").await.unwrap_err().to_string().contains("ExpiredToken"));
+    renew("new==").unwrap();
+    assert_eq!(in_some_attempt(async || store.get("a").await).await, OBJECT);
+    std::fs::write(&file, "[renewed]\n").unwrap();
+    assert_eq!(in_some_attempt(async || store.get("a").await).await, OBJECT);
 }
