@@ -106,8 +106,8 @@ pub const SHORT_PERCENT: u64 = 75;
 /// A plan for a graph that is far from placed is begun only below this share. Making it and moving the vertices take up
 /// to half as much again, which must not make memory full.
 pub const PLAN_PERCENT: u64 = FULL_PERCENT * 2 / 3;
-/// Pieces are given up from this share, so that they keep no plan from being made and no insert from being taken,
-const PIECES_PERCENT: u64 = PLAN_PERCENT;
+/// Pieces are given up from this share, before they could cost a pin or an insert,
+const PIECES_PERCENT: u64 = SHORT_PERCENT;
 /// and are made again once they would fit below this one.
 const PIECES_AGAIN_PERCENT: u64 = PIECES_PERCENT - 8;
 /// From this share, memory is full and inserts are refused. The rest is for what is in the log, and for a recovery.
@@ -485,6 +485,11 @@ impl MemoryGuard {
         let needed = expected.saturating_sub(held_bytes) + PIECE_BUFFER_BYTES;
         let percent = if has_stopped { PIECES_AGAIN_PERCENT } else { PIECES_PERCENT };
         self.limit_bytes.is_none_or(|limit| self.runtime.resident_bytes() + needed < limit / 100 * percent)
+    }
+
+    /// Whether there is room for a full run, and for the plan that may come with it, with the pieces kept.
+    pub fn can_run_fully_beside_pieces(&self) -> bool {
+        self.limit_bytes.is_none_or(|limit| self.runtime.resident_bytes() < limit / 100 * PLAN_PERCENT)
     }
 
     /// Folds a piece that is to be adopted, if there is room for that and then for its vertices.

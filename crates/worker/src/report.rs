@@ -45,18 +45,19 @@ impl Reporter {
         load: LoadReport,
         partition: &Partition,
         program_slot_bytes: u64,
+        piece_bytes: u64,
         waited_as_leader: Duration,
         outbox: &mut Outbox,
     ) {
         let runtime = &peers.host().runtime;
-        let resident_bytes = runtime.resident_bytes();
         let memory_limit = peers.memory().limit_bytes();
         let busy = (runtime.now() - self.epoch_began).saturating_sub(peers.waited() + waited_as_leader);
         let mut by_token = Vec::from_iter(partition.marks_by_token());
         by_token.sort_by_key(|&(_, count)| count);
         let report = WorkerReport {
             share: load,
-            resident_mebibytes: resident_bytes >> 20,
+            resident_mebibytes: runtime.resident_bytes() >> 20,
+            piece_mebibytes: piece_bytes >> 20,
             limit_mebibytes: memory_limit.map(|limit| limit >> 20),
             marks: partition.mark_count() + partition.long_notes(),
             busy_milliseconds: busy.as_millis() as u64,
@@ -65,8 +66,9 @@ impl Reporter {
         };
         outbox.broadcast(Channel::Reports, &report);
         let is_full = are_slots_full(&load)
-            || memory_limit
-                .is_some_and(|limit| committed_bytes(resident_bytes, &load, limit) >= limit / 100 * FULL_PERCENT);
+            || memory_limit.is_some_and(|limit| {
+                committed_bytes(report.needed_bytes(), &load, limit) >= limit / 100 * FULL_PERCENT
+            });
         outbox.add(Usage { bytes_sent: Traffic::ALL.map(|kind| peers.bytes_sent(kind)), full_workers: is_full.into() });
     }
 }

@@ -256,6 +256,7 @@ impl<'a> Driver<'a> {
     }
 
     fn forget_results(&mut self) -> Result<(), EpochError> {
+        self.protector.make_way_for_full_run(self.peers, &mut self.shard);
         let names = &self.peers.epoch().settings.programs;
         self.programs = Programs::new(&self.worker.config.catalog, names, self.peers.homes())?;
         self.publisher.clear();
@@ -294,6 +295,7 @@ impl<'a> Driver<'a> {
             shard.load(migrator.signal()),
             shard.partition(),
             programs.slot_bytes(),
+            self.protector.held_bytes(),
             waited_as_leader,
             &mut outbox,
         );

@@ -38,6 +38,8 @@ pub struct Protection {
     copying: u64,
     /// Those that have no memory for pieces. While there is one, nobody has any.
     short: u64,
+    /// Those that have dropped theirs for a full run, so that all must begin again.
+    emptied: u64,
 }
 
 impl Aggregate for Protection {
@@ -99,6 +101,8 @@ pub struct Protector {
     completed: Superstep,
     fold: Option<Fold>,
     is_suspended: bool,
+    /// Whether this worker has dropped its pieces, and has yet to tell the others.
+    has_made_way: bool,
 }
 
 /// A tail that is being folded in the background.
@@ -113,8 +117,13 @@ impl Protector {
     pub fn send(&mut self, peers: &Peers, shard: &mut Shard, outbox: &mut Outbox) -> Result<(), EpochError> {
         self.follow_term(peers, shard);
         let is_short = !peers.memory().can_hold_pieces(shard.partition(), self.held_bytes(), self.is_suspended);
-        if is_short || self.is_suspended {
-            outbox.add(Protection { protected: 0, copying: (!is_short).into(), short: is_short.into() });
+        if is_short || self.is_suspended || self.has_made_way {
+            outbox.add(Protection {
+                protected: 0,
+                copying: (!is_short).into(),
+                short: is_short.into(),
+                emptied: self.has_made_way.into(),
+            });
             return Ok(());
         }
         let budget = peers.epoch().settings.limits.instalment_bytes_max.div_ceil(INSTALMENT_BYTES_PER_COPIED).max(64);
@@ -128,7 +137,12 @@ impl Protector {
         outbox.post(Channel::Tails, buffers);
         if !self.holders.is_empty() {
             let is_complete = shard.pieces().copied_vertices() == shard.partition().counts().owned_slots;
-            outbox.add(Protection { protected: is_complete.into(), copying: (!is_complete).into(), short: 0 });
+            outbox.add(Protection {
+                protected: is_complete.into(),
+                copying: (!is_complete).into(),
+                short: 0,
+                emptied: 0,
+            });
         }
         Ok(())
     }
@@ -164,6 +178,14 @@ impl Protector {
     pub fn stop(&mut self, shard: &mut Shard) {
         shard.pieces().restart(0, 0);
         *self = Self { completed: self.completed, ..Self::default() };
+    }
+
+    /// Drops all pieces at once if a full run may need their memory, since it will not come to a commit before that.
+    pub fn make_way_for_full_run(&mut self, peers: &Peers, shard: &mut Shard) {
+        if !self.held.is_empty() && !peers.memory().can_run_fully_beside_pieces() {
+            self.stop(shard);
+            self.has_made_way = true;
+        }
     }
 
     /// Goes back to the last superstep that every worker staged. The shard must be undone afterwards, which records the
@@ -269,10 +291,10 @@ impl Protection {
 
     /// Whether more supersteps would protect more workers.
     pub fn is_pending(&self) -> bool {
-        self.copying > 0 && !self.is_suspended()
+        self.copying > 0 && self.short == 0
     }
 
     fn is_suspended(&self) -> bool {
-        self.short > 0
+        self.short + self.emptied > 0
     }
 }

@@ -120,3 +120,30 @@ fn holders_are_on_other_machines_and_share_the_work() {
     }
     assert!(held.iter().all(|count| (PIECES_MAX / 2..PIECES_MAX * 3 / 2).contains(count)), "{held:?}");
 }
+
+/// With nothing resident, their buffers alone take two thirds of this limit.
+#[test]
+fn pieces_are_kept_with_over_half_of_the_limit_in_use() {
+    let protected = in_memory(3, Settings::default(), async |peers| {
+        let mut worker = Worker::new(peers.with_memory_limit(Some(3 << 20)));
+        Ok(worker.superstep(1).await?.protected())
+    });
+    assert_eq!(protected.unwrap(), [3; 3]);
+}
+
+#[test]
+fn pieces_that_one_worker_drops_for_a_full_run_are_made_again() {
+    let by_worker = in_memory(3, Settings::default(), async |peers| {
+        let mut worker = Worker::new(peers);
+        worker.superstep(1).await?;
+        let limit = worker.peers.is_leader().then_some(1);
+        worker.peers = worker.peers.with_memory_limit(limit);
+        worker.protector.make_way_for_full_run(&worker.peers, &mut worker.shard);
+        assert_eq!(worker.held(1).is_empty(), limit.is_some());
+        worker.peers = worker.peers.with_memory_limit(None);
+        assert!(worker.superstep(2).await?.is_pending() && worker.superstep(3).await?.is_pending());
+        assert_eq!(worker.superstep(4).await?.protected(), 3);
+        Ok((worker.owned(4), worker.held(4)))
+    });
+    assert_all_held(by_worker.unwrap());
+}

@@ -85,8 +85,7 @@ impl Pins {
         replaced: Option<Digests>,
     ) {
         let summary = &published.summary;
-        let resident_bytes =
-            summary.workers[published.table.layout().epoch.position(graph.rank())].resident_mebibytes << 20;
+        let resident_bytes = summary.workers[published.table.layout().epoch.position(graph.rank())].needed_bytes();
         let now = Footprint { at: self.runtime.now(), cutoff: summary.stamp.cutoff, resident_bytes };
         if let Some(limit) = self.memory_limit {
             let pins = self.release_where(|_, held| held.made.must_be_evicted(now, limit, summary.is_memory_full));

@@ -17,6 +17,8 @@ pub struct WorkerReport {
     pub share: LoadReport,
     /// The memory that it uses, in MiB.
     pub resident_mebibytes: u64,
+    /// How much of that is other workers' pieces.
+    pub piece_mebibytes: u64,
     /// Its limit, if it has one.
     pub limit_mebibytes: Option<u64>,
     /// How many of its numbers are flagged or cleared. One with a long note counts twice.
@@ -27,6 +29,13 @@ pub struct WorkerReport {
     pub most_marks: [(u64, u64); 4],
     /// What its programs keep for each vertex or mirror.
     pub program_slot_bytes: u64,
+}
+
+impl WorkerReport {
+    /// The memory that it uses, but for the pieces. Those give way to everything else, so they count as room.
+    pub fn needed_bytes(&self) -> u64 {
+        self.resident_mebibytes.saturating_sub(self.piece_mebibytes) << 20
+    }
 }
 
 /// The time from which the window is counted.
@@ -142,7 +151,7 @@ impl Summary {
     pub fn room_bytes(&self, percent: u64) -> Option<u64> {
         let room = |worker: &WorkerReport| {
             let limit = worker.limit_mebibytes? << 20;
-            let committed = committed_bytes(worker.resident_mebibytes << 20, &worker.share, limit);
+            let committed = committed_bytes(worker.needed_bytes(), &worker.share, limit);
             Some((limit / 100 * percent).saturating_sub(committed))
         };
         self.workers.iter().filter_map(room).min()
