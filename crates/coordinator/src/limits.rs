@@ -160,7 +160,7 @@ pub(crate) mod roster {
 pub(crate) mod sick_drains {
     use super::Duration;
 
-    /// The largest replicas reload in about this time, so a longer drain gains nothing.
+    /// No checkpoint is saved until the worker has left, so the wait for that has a bound.
     pub(crate) const DRAIN_MAX: Duration = Duration::from_secs(300);
     /// With no superstep for this long, the sick worker is holding one up, as when it cannot read an import.
     pub(crate) const STALL_MAX: Duration = Duration::from_secs(20);

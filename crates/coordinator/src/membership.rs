@@ -192,12 +192,7 @@ impl Membership {
             self.report_waiting_retirement(state, &members);
         }
         let is_to_leave = |member: &Member| pool.sickness(member).is_some() && !members.contains(member);
-        self.sick_drains.note(
-            replica.members().iter().any(is_to_leave),
-            roster.is_covered(),
-            self.progress.declared_at,
-            now,
-        );
+        self.sick_drains.note(replica.members().iter().any(is_to_leave), self.progress.declared_at, now);
         if !is_needed && let Some(feasible) = self.with_fewer_retirements(pool, state, &roster, &members, now) {
             members = feasible;
         }

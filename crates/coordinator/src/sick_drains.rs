@@ -1,7 +1,7 @@
 //! Whether a sick worker may leave by being drained, which spares all the others a reload.
 //!
-//! It takes part in every superstep until it is empty. So a slow one is drained only while another replica answers
-//! the readers, and a drain that gets nowhere gives way to a new epoch.
+//! It takes part in every superstep until it is empty, which takes longer than a reload. So only one that computes at
+//! full speed is drained, and a drain that gets nowhere gives way to a new epoch.
 
 use std::time::Duration;
 
@@ -15,18 +15,17 @@ pub(crate) struct SickDrains {
     /// Since when there have been some.
     since: Option<Duration>,
     is_patient: bool,
-    is_covered: bool,
 }
 
 impl SickDrains {
     /// `declared_at` is when the replica last declared a superstep.
-    pub(crate) fn note(&mut self, is_any_to_leave: bool, is_covered: bool, declared_at: Duration, now: Duration) {
+    pub(crate) fn note(&mut self, is_any_to_leave: bool, declared_at: Duration, now: Duration) {
         let since = is_any_to_leave.then(|| self.since.unwrap_or(now));
         let is_patient = since.is_some_and(|since| now < (since + DRAIN_MAX).min(since.max(declared_at) + STALL_MAX));
-        *self = Self { since, is_patient, is_covered };
+        *self = Self { since, is_patient };
     }
 
     pub(crate) fn allow(self, sickness: Sickness) -> bool {
-        self.is_patient && !sickness.stops_supersteps() && (self.is_covered || !sickness.is_slowness())
+        self.is_patient && !sickness.stops_supersteps() && !sickness.is_slowness()
     }
 }
