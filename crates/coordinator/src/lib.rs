@@ -28,7 +28,6 @@ mod resizing;
 mod roster;
 mod service;
 mod settings;
-mod sick_drains;
 mod stuck_trials;
 mod witness;
 mod worker_pool;

@@ -157,15 +157,6 @@ pub(crate) mod roster {
     pub(crate) const DOUBTFUL_WAIT: Duration = Duration::from_secs(90);
 }
 
-pub(crate) mod sick_drains {
-    use super::Duration;
-
-    /// No checkpoint is saved until the worker has left, so the wait for that has a bound.
-    pub(crate) const DRAIN_MAX: Duration = Duration::from_secs(300);
-    /// With no superstep for this long, the sick worker is holding one up, as when it cannot read an import.
-    pub(crate) const STALL_MAX: Duration = Duration::from_secs(20);
-}
-
 pub(crate) mod service {
     use super::Duration;
 

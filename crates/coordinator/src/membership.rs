@@ -3,7 +3,7 @@
 //! There are three questions: is there a *reason* for a new epoch, *who* would be in it (which `roster.rs` answers),
 //! and is it worth *waiting* for more of them. A recovery can take a minute, so one harm should cost one, and its end at
 //! most one more. Only the wait for enough workers to hold the graph has no bound. If the present epoch
-//! could go on, `resizing.rs` is asked first whether terms can bring in the same workers. If it has lost some,
+//! could go on, `resizing.rs` is asked first whether terms can bring in the same workers. If some are lost or slow,
 //! `repairing.rs` is asked whether it can go on without them.
 
 use crate::limits::membership::{
@@ -26,8 +26,7 @@ use crate::quarantine::Failure;
 use crate::repairing::{Plan, plan_repair};
 use crate::resizing::{Resizer, impasse, is_leaving, with_obstacle};
 use crate::roster::{Merit, Roster, Target};
-use crate::sick_drains::SickDrains;
-use crate::worker_pool::{GATHERING, WorkerPool};
+use crate::worker_pool::{Fitness, GATHERING, WorkerPool};
 
 /// The longest wait for missing workers after a fault, in failure timeouts.
 const PATIENCE: u32 = 10;
@@ -54,7 +53,6 @@ pub(crate) struct Membership {
     best_offer: Option<(Merit, Duration)>,
     /// When, in the present wait, there were first too few workers to hold the graph.
     short_since: Option<Duration>,
-    sick_drains: SickDrains,
     /// Whether a retired member is being kept, since the others could not do without it.
     is_retirement_waiting: bool,
     /// Whether lost workers are to be repaired in place, in an epoch that has prepared for that.
@@ -117,7 +115,6 @@ impl Membership {
             progress: Progress::default(),
             best_offer: None,
             short_since: None,
-            sick_drains: SickDrains::default(),
             is_retirement_waiting: false,
             repairs: false,
             resize_from: now,
@@ -167,14 +164,12 @@ impl Membership {
         }
 
         let is_halted = state.halt_of(self.replica).is_some();
-        let plan = if self.repairs { plan_repair(pool, state, now) } else { Plan::Nothing };
+        let plan = if self.repairs { plan_repair(pool, state, &[], now) } else { Plan::Nothing };
         let obstacle = match plan {
             Plan::Repair { amendment, lost } => {
                 lost.iter().for_each(|member| pool.note_lost(member));
                 pool.blame(replica, &lost[0].name, Failure::Absence, now);
-                self.resize_from = now + CATCHING_UP;
-                self.best_offer = None;
-                return Decision::Amend(amendment);
+                return self.repair(amendment, now);
             }
             Plan::Obstacle(obstacle) => Some(EpochError::CannotRepair(obstacle)),
             Plan::Nothing => None,
@@ -191,8 +186,6 @@ impl Membership {
         if pool.is_at_work(replica, now) {
             self.report_waiting_retirement(state, &members);
         }
-        let is_to_leave = |member: &Member| pool.sickness(member).is_some() && !members.contains(member);
-        self.sick_drains.note(replica.members().iter().any(is_to_leave), self.progress.declared_at, now);
         if !is_needed && let Some(feasible) = self.with_fewer_retirements(pool, state, &roster, &members, now) {
             members = feasible;
         }
@@ -210,7 +203,7 @@ impl Membership {
         }
         self.waiting_since = now;
         self.short_since = None;
-        let resizer = Resizer::new(pool, state, self.sick_drains, now);
+        let resizer = Resizer::new(pool, state, now);
         let is_ready = |resizer: &Resizer| resizer.is_ready(now) && now >= self.resize_from;
         let Some(mut reason) = reason else {
             let Some(resizer) = resizer.filter(is_ready) else { return Decision::Wait };
@@ -232,9 +225,23 @@ impl Membership {
                 }
             }
         }
+        let is_slow = |member: &&Member| !members.contains(member) && pool.fitness(member, now) == Fitness::Slow;
+        let slow = Vec::from_iter(replica.members().iter().filter(is_slow));
+        if self.repairs
+            && !is_needed
+            && let Plan::Repair { amendment, .. } = plan_repair(pool, state, &slow, now)
+        {
+            return self.repair(amendment, now);
+        }
         self.best_offer = None;
         self.young_until = now + RECOVERY_YOUTH;
         Decision::Claim { members: with_leader_first(pool, replica, members), reason }
+    }
+
+    fn repair(&mut self, amendment: Amendment, now: Duration) -> Decision {
+        self.resize_from = now + CATCHING_UP;
+        self.best_offer = None;
+        Decision::Amend(amendment)
     }
 
     fn report_waiting_retirement(&mut self, state: &ControlState, chosen: &[Member]) {
@@ -282,9 +289,7 @@ impl Membership {
         }
         let is_safe = self.can_load(pool, replica, chosen) && roster.has_room(chosen.len());
         let is_worth_ending = is_safe || (is_recovering && roster.can_hold(chosen.len()));
-        let sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
-        let mut sick =
-            sick.filter(|&(member, sickness)| !(self.sick_drains.allow(sickness) && is_leaving(replica, member)));
+        let mut sick = roster.members().iter().filter_map(|member| Some((member, pool.sickness(member)?)));
         if let Some((member, sickness)) =
             sick.find(|(member, sickness)| !chosen.contains(member) && (sickness.stops_supersteps() || is_worth_ending))
         {
@@ -317,8 +322,7 @@ impl Membership {
     fn can_change(&self, pool: &WorkerPool, state: &ControlState, chosen: &[Member], now: Duration) -> bool {
         let is_live =
             |resizer: Resizer| resizer.begin(chosen, "").is_some_and(|first| resizer.obstacle(&first).is_none());
-        self.can_load(pool, state.replica(self.replica), chosen)
-            || Resizer::new(pool, state, self.sick_drains, now).is_some_and(is_live)
+        self.can_load(pool, state.replica(self.replica), chosen) || Resizer::new(pool, state, now).is_some_and(is_live)
     }
 
     /// As much of the change to `chosen` as can be made, if retirements that have to wait would hold all of it up.

@@ -24,12 +24,14 @@ pub(crate) enum Plan {
     Obstacle(&'static str),
 }
 
-pub(crate) fn plan_repair(pool: &WorkerPool, state: &ControlState, now: Duration) -> Plan {
+/// `slow` members count as lost, since to drain them would take longer than a reload.
+pub(crate) fn plan_repair(pool: &WorkerPool, state: &ControlState, slow: &[&Member], now: Duration) -> Plan {
     let replica = state.replica(pool.replica());
     let detector = pool.detector();
     let Some(epoch) = replica.epoch.as_deref().filter(|epoch| epoch.keeps_pieces()) else { return Plan::Nothing };
     let is_lost = |member: &Member| {
-        detector.has_restarted(member)
+        slow.contains(&member)
+            || detector.has_restarted(member)
             || detector.is_silent(&member.name, now)
             || detector.verdict(&member.name).is_some()
     };
@@ -67,7 +69,11 @@ pub(crate) fn plan_repair(pool: &WorkerPool, state: &ControlState, now: Duration
     } else if state.next_role(epoch.replica, false).is_some_and(|role| role.settings != epoch.settings) {
         "new settings are waiting for a new epoch"
     } else {
-        let what = if detector.has_restarted(&lost[0]) { "has restarted" } else { "is silent" };
+        let what = match pool.sickness(&lost[0]) {
+            Some(sickness) if slow.contains(&&lost[0]) => format!("is sick ({})", sickness.name()),
+            _ if detector.has_restarted(&lost[0]) => "has restarted".into(),
+            _ => "is silent".into(),
+        };
         match Amendment::repair(epoch, vacated, &format!("{} {what}", lost[0].name)) {
             Some(amendment) => return Plan::Repair { amendment, lost },
             None => "both copies of some results were lost, or the next leader is draining",

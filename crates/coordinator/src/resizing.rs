@@ -16,7 +16,6 @@ use tidewater_protocol::term::Amendment;
 use crate::bucket_moves::next_moves;
 use crate::limits::resizing::TERM_VERTICES_MAX;
 use crate::roster::names;
-use crate::sick_drains::SickDrains;
 use crate::worker_pool::WorkerPool;
 
 /// The same in buckets, in case the graph has grown since the last heartbeat.
@@ -28,23 +27,17 @@ pub(crate) struct Resizer<'a> {
     pool: &'a WorkerPool,
     state: &'a ControlState,
     epoch: &'a Epoch,
-    sick_drains: SickDrains,
 }
 
 impl<'a> Resizer<'a> {
     /// `None` if only a new epoch can change the replica's workers.
-    pub(crate) fn new(
-        pool: &'a WorkerPool,
-        state: &'a ControlState,
-        sick_drains: SickDrains,
-        now: Duration,
-    ) -> Option<Self> {
+    pub(crate) fn new(pool: &'a WorkerPool, state: &'a ControlState, now: Duration) -> Option<Self> {
         let replica = state.replica(pool.replica());
         let can_go_on = replica.has_recovered()
             && !pool.has_stopped(replica, now)
             && state.halt_of(pool.replica()).is_none()
             && state.required_change(pool.replica()).is_none();
-        Some(Self { pool, state, sick_drains, epoch: replica.epoch.as_deref().filter(|_| can_go_on)? })
+        Some(Self { pool, state, epoch: replica.epoch.as_deref().filter(|_| can_go_on)? })
     }
 
     /// Whether the last term has completed a superstep, and every worker has been heard lately.
@@ -54,7 +47,7 @@ impl<'a> Resizer<'a> {
     }
 
     /// The first term of a resize to the `chosen` workers. `None` if they are the present ones, or if one that is to
-    /// leave is too sick to be drained.
+    /// leave is sick, since that would hold every superstep up for as long as it drained.
     pub(crate) fn begin(&self, chosen: &[Member], reason: &str) -> Option<Amendment> {
         let epoch = self.epoch;
         let present = names(&epoch.members);
@@ -62,9 +55,10 @@ impl<'a> Resizer<'a> {
         let is_unwanted = |member: &Member| !wanted.contains(&*member.name);
         let joining = Vec::from_iter(chosen.iter().filter(|member| !present.contains(&*member.name)).cloned());
         let draining = Vec::from_iter(epoch.staying_ranks().filter(|&rank| is_unwanted(epoch.member(rank))));
-        let mut sicknesses = epoch.members.iter().filter(|it| is_unwanted(it)).filter_map(|it| self.pool.sickness(it));
+        let is_any_sick =
+            epoch.members.iter().any(|member| is_unwanted(member) && self.pool.sickness(member).is_some());
         let is_change = !joining.is_empty() || !draining.is_empty();
-        (is_change && sicknesses.all(|it| self.sick_drains.allow(it))).then(|| Amendment {
+        (is_change && !is_any_sick).then(|| Amendment {
             joining,
             draining,
             resizing: Some(reason.into()),

@@ -29,8 +29,6 @@ struct Scene {
     workers: BTreeMap<char, Heartbeat>,
     /// Whether supersteps are being declared.
     is_serving: bool,
-    /// Otherwise a resize never gets beyond its first term.
-    are_resizes_instant: bool,
 }
 
 impl Scene {
@@ -40,7 +38,7 @@ impl Scene {
             Membership::new(0, Target { replicas: 1, workers: expected }, Duration::ZERO),
         );
         let (state, now, workers) = Default::default();
-        Self { pool, membership, state, now, workers, is_serving: true, are_resizes_instant: true }
+        Self { pool, membership, state, now, workers, is_serving: true }
     }
 
     fn running(expected: usize, names: &str) -> Self {
@@ -102,8 +100,7 @@ impl Scene {
         let epoch = first.apply_to(replicas[0].epoch.as_ref().unwrap()).unwrap();
         let mut members = Vec::from_iter(epoch.staying_ranks().map(|rank| epoch.member(rank).clone()));
         members.sort_by(|one, other| one.name.cmp(&other.name));
-        let epoch = if self.are_resizes_instant { Epoch { members, term: Default::default(), ..epoch } } else { epoch };
-        replicas[0].epoch = Some(Arc::new(epoch));
+        replicas[0].epoch = Some(Arc::new(Epoch { members, term: Default::default(), ..epoch }));
         self.state = std::mem::take(&mut self.state).assuming_replicas(replicas);
     }
 

@@ -1,11 +1,10 @@
 //! Credentials that can be renewed while a node runs, which those in its environment cannot.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use ini_core::{Item, Parser};
+use ini::Ini;
 use object_store::CredentialProvider;
 use object_store::aws::AwsCredential;
 use parking_lot::Mutex;
@@ -26,6 +25,7 @@ impl CredentialsFile {
         let path = PathBuf::from(std::env::var_os("AWS_SHARED_CREDENTIALS_FILE").filter(|_| !has_key)?);
         let profile = std::env::var("AWS_PROFILE").unwrap_or_else(|_| "default".into());
         let Some(first) = std::fs::read_to_string(&path).ok().and_then(|text| parse(&text, &profile)) else {
+            // Earlier releases ignored the variable, so a node that has a role may well have been given it too.
             tracing::warn!("no keys of the profile {profile} can be read from {}, so a role is used", path.display());
             return None;
         };
@@ -49,19 +49,11 @@ impl CredentialProvider for CredentialsFile {
 }
 
 fn parse(text: &str, profile: &str) -> Option<Arc<AwsCredential>> {
-    let (mut values, mut section) = (BTreeMap::new(), None);
-    for item in Parser::new(text).comment_char(b'#').auto_trim(true) {
-        match item {
-            Item::Section(name) => section = Some(name),
-            Item::Property(key, Some(value)) if section == Some(profile) && !value.is_empty() => {
-                values.insert(key.to_ascii_lowercase(), value.to_owned());
-            }
-            _ => {}
-        }
-    }
+    let file = Ini::load_from_str_noescape(text).ok()?;
+    let value = |key| file.get_from(Some(profile), key).filter(|value| !value.is_empty()).map(String::from);
     Some(Arc::new(AwsCredential {
-        key_id: values.remove("aws_access_key_id")?,
-        secret_key: values.remove("aws_secret_access_key")?,
-        token: values.remove("aws_session_token"),
+        key_id: value("aws_access_key_id")?,
+        secret_key: value("aws_secret_access_key")?,
+        token: value("aws_session_token"),
     }))
 }

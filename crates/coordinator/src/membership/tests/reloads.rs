@@ -117,22 +117,30 @@ fn survivors_that_may_hold_the_graph_try_after_a_wait_and_too_few_never_do() {
     }
 }
 
-#[test]
-fn a_worker_without_the_store_is_drained_unless_supersteps_stand_still() {
-    for (is_serving, epoch) in [(true, 1), (false, 2)] {
-        let mut scene = Scene::running(3, "abc");
-        scene.is_serving = is_serving;
-        scene.worker('c').checks.store = Some(FAILED);
-        scene.are_resizes_instant = is_serving;
-        assert_eq!(scene.run("abc", 60).last().map(String::as_str), Some("ab"));
-        assert_eq!(scene.state.epoch_number(), epoch);
+/// Returns the epoch that goes on without the slow one of four workers.
+fn epoch_after_a_slow_worker(keeps_pieces: bool) -> u64 {
+    let mut scene = Scene::running(4, "abcd");
+    scene.membership.repairs = true;
+    let mut replicas = scene.state.replicas().to_vec();
+    Arc::make_mut(replicas[0].epoch.as_mut().unwrap()).is_repairable = keeps_pieces;
+    scene.state = scene.state.assuming_replicas(replicas);
+    for name in "abcd".chars() {
+        let worker = scene.worker(name);
+        (worker.epoch, worker.term.protected_workers) = (1, if keeps_pieces { 4 } else { 0 });
     }
+    scene.worker('c').checks.processor = SLOW;
+    assert_eq!(scene.run("abcd", 60), ["abd"]);
+    scene.state.epoch_number()
 }
 
 #[test]
-fn a_sick_workers_drain_that_does_not_end_gives_way_to_a_reload() {
-    let mut scene = Scene { are_resizes_instant: false, ..Scene::running(3, "abc") };
-    scene.worker('c').checks.store = Some(FAILED);
-    assert_eq!(scene.run("abc", 120), ["abc"]);
-    assert_eq!(scene.run("abc", 600), ["ab"]);
+fn a_slow_worker_is_left_out_by_a_repair() {
+    assert_eq!(epoch_after_a_slow_worker(true), 1);
+}
+
+/// Several replicas keep no pieces.
+#[test]
+#[should_panic(expected = "every worker reloads")]
+fn open_bug_one_of_several_replicas_goes_on_without_a_slow_worker() {
+    assert_eq!(epoch_after_a_slow_worker(false), 1, "every worker reloads");
 }
