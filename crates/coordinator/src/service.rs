@@ -13,6 +13,7 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::log::{Appends, is_free_of};
 use tidewater_cluster::store::SharedStore;
 use tidewater_host::{Address, Host, LogName, Service, Watched};
+use tidewater_model::ClusterId;
 use tidewater_protocol::anchor::Objection;
 use tidewater_protocol::control::{ControlState, EpochAssignment, Need, REPLICAS_MAX, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::Member;
@@ -273,7 +274,11 @@ impl CoordinatorState {
         self.connected.lock().as_ref().map(|(control, _)| control.clone())
     }
 
-    async fn hear(&self, heartbeat: Heartbeat) -> HeartbeatReply {
+    async fn hear(&self, heartbeat: Heartbeat, cluster: Option<ClusterId>) -> HeartbeatReply {
+        let logged = self.control().and_then(|control| control.read(ControlState::cluster));
+        if logged.zip(cluster).is_some_and(|(own, other)| own != other) {
+            return HeartbeatReply { other_cluster: logged, ..HeartbeatReply::default() };
+        }
         let Heartbeat { member, own_replica, replica: last, .. } = &heartbeat;
         self.foreign_stores.lock().remove(&member.name);
         let (own, wanted) = (own_replica.unwrap_or(0), self.policy().replicas);
@@ -299,7 +304,7 @@ impl CoordinatorState {
         let assignment = self.host.runtime.within(self.heartbeat_hold(), newer).await;
         let is_trial_wanted =
             *last < self.replicas() && self.with_pool(*last, |pool, now| pool.detector().are_supersteps_slow(now));
-        HeartbeatReply { assignment, is_trial_wanted }
+        HeartbeatReply { other_cluster: None, assignment, is_trial_wanted }
     }
 
     /// Made once for each claim or amendment, since any state from then onwards will do.
@@ -317,7 +322,9 @@ impl Service for CoordinatorState {
     async fn answer(&self, request: Bytes) -> Bytes {
         serve(request, |request| async move {
             match request {
-                ToCoordinator::Heartbeat { heartbeat, reply } => reply.with(self.hear(*heartbeat).await),
+                ToCoordinator::Heartbeat { heartbeat, cluster, reply } => {
+                    reply.with(self.hear(*heartbeat, cluster).await)
+                }
                 ToCoordinator::Attest { motion, reply } => reply.with(match self.control() {
                     Some(control) => self.witness.vote(&control, motion).await,
                     None => Err(Objection::Silent),

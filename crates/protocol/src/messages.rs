@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_host::{Address, Host};
 use tidewater_model::leap::StreamCounts;
-use tidewater_model::{Position, Superstep, VertexId};
+use tidewater_model::{ClusterId, Position, Superstep, VertexId};
 use tidewater_programs::Row;
 
 use crate::anchor::{Anchors, Motion, Objection, Vote};
@@ -42,8 +42,9 @@ impl Hop {
 requests! {
     /// What can be asked of a coordinator.
     enum ToCoordinator in to_coordinator {
-        /// Answered as soon as there is a newer epoch than the worker knows, or else after a short wait.
-        Heartbeat { heartbeat: Box<crate::messages::Heartbeat> } -> HeartbeatReply;
+        /// Answered as soon as there is a newer epoch than the worker knows, or else after a short wait. `cluster` is
+        /// that of the epoch which it knows.
+        Heartbeat { heartbeat: Box<crate::messages::Heartbeat>, cluster: Option<ClusterId> } -> HeartbeatReply;
         /// A standby asks this of the active one, and says how many workers it hears itself.
         Standing { heard_by_asker: Option<usize> } -> crate::messages::Standing;
         /// Whether the logs work for it just now, in the way in which they have failed the asker.
@@ -148,8 +149,10 @@ impl Heartbeat {
 }
 
 /// A coordinator's answer to a [`Heartbeat`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HeartbeatReply {
+    /// The coordinator's cluster, if that is not the worker's. One of the two has missed a rebuild or a restore.
+    pub other_cluster: Option<ClusterId>,
     /// A replica, and a state in which that has a newer epoch than the worker knows, or other members.
     pub assignment: Option<(usize, EpochAssignment)>,
     /// Whether members should try their processors. All do or none, or their results could not be compared.

@@ -59,8 +59,13 @@ impl Heartbeats {
                 self.checks.results(),
                 self.coordinators.clone(),
             ));
-            let request = to_coordinator::Heartbeat { heartbeat };
+            let request = to_coordinator::Heartbeat { heartbeat, cluster: self.status.epoch().map(|it| it.cluster) };
             let reply = ask(&self.host, &coordinator, &request, LIMIT).await;
+            if let Some(cluster) = reply.as_ref().and_then(|reply| reply.other_cluster) {
+                self.status.note_other_cluster(cluster);
+                self.host.runtime.sleep(STORE_RECHECK_PAUSE).await;
+                continue;
+            }
             if reply.is_some() {
                 self.status.note_answer();
             }

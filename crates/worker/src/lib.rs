@@ -199,6 +199,13 @@ impl Worker {
         self.service.clone()
     }
 
+    /// Returns if a coordinator with other logs has drawn this worker into its cluster. All that a worker holds goes by
+    /// that cluster's numbers, so only a new run of it can join the right one.
+    pub fn wrong_cluster(&self) -> impl Future<Output = ()> + use<> {
+        let state = Arc::clone(&self.state);
+        async move { own_logs::await_proof_of_wrong_cluster(&state).await }
+    }
+
     /// A way to look at the worker, however busy [`Worker::run`] is.
     pub fn vitals(&self) -> impl Fn() -> WorkerVitals + use<> {
         let state = Arc::clone(&self.state);
@@ -272,6 +279,7 @@ impl Worker {
             return state.status.give_up(&epoch, &EpochError::ForeignLogs);
         }
         tracing::info!(epoch = epoch.number, rank, workers = epoch.members.len(), "joining an epoch");
+        state.store.belong_to(epoch.cluster);
         state.store.rely_on(epoch.addresses(epoch.store_verifiers(rank)));
         let prefix = Prefix::of(&control);
         let host = with_whole_log(&Host { store, ..state.host.clone() }, move || prefix);

@@ -203,6 +203,8 @@ pub(crate) mod log_watch {
 pub(crate) mod own_logs {
     use super::Duration;
 
+    /// While a coordinator is of another cluster, every worker reads the control log this often.
+    pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(30);
     /// How long a record may take to read before the log is asked whether it has so many.
     pub(crate) const READ_PATIENCE: Duration = Duration::from_secs(2);
 }

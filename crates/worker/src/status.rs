@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_cluster::store::MissingObjects;
 use tidewater_host::{Address, Runtime, Watched};
+use tidewater_model::ClusterId;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
@@ -27,6 +28,8 @@ pub(crate) struct EpochStatus {
     answered: Mutex<Option<Duration>>,
     /// Whether its control log lacked the last claim that it looked for.
     has_foreign_logs: AtomicBool,
+    /// A cluster that a coordinator belongs to and the newest epoch does not, until that has been looked into.
+    other_cluster: Watched<Option<ClusterId>>,
 }
 
 /// All of it starts again with each epoch.
@@ -65,6 +68,7 @@ impl EpochStatus {
             state: Watched::default(),
             answered: Mutex::default(),
             has_foreign_logs: AtomicBool::new(false),
+            other_cluster: Watched::default(),
         }
     }
 
@@ -93,7 +97,12 @@ impl EpochStatus {
     pub(crate) fn adopt(&self, replica: usize, control: ControlState) {
         let Some(epoch) = control.replica(replica).epoch.clone().filter(|epoch| epoch.is_coherent()) else { return };
         self.state.update(|state| {
-            if state.epoch.as_ref().is_some_and(|known| known.version() >= epoch.version()) {
+            // Numbers start again in a rebuilt or restored cluster, so another cluster's say nothing of which is newer.
+            if state
+                .epoch
+                .as_ref()
+                .is_some_and(|known| known.cluster != epoch.cluster || known.version() >= epoch.version())
+            {
                 return;
             }
             let at_work =
@@ -186,6 +195,14 @@ impl EpochStatus {
 
     pub(crate) fn has_foreign_logs(&self) -> bool {
         self.has_foreign_logs.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_other_cluster(&self, cluster: ClusterId) {
+        self.other_cluster.update(|other| *other = Some(cluster));
+    }
+
+    pub(crate) async fn next_other_cluster(&self) -> ClusterId {
+        self.other_cluster.until(Option::take).await
     }
 
     pub(crate) fn note_answer(&self) {

@@ -14,6 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_host::{Address, Host, Store, StoreError};
+use tidewater_model::ClusterId;
 use tidewater_protocol::epoch::Member;
 use tidewater_protocol::messages::{to_coordinator, to_worker};
 use tidewater_protocol::rpc::{ask, ask_all};
@@ -82,6 +83,11 @@ impl SharedStore {
             last_confirmed: Mutex::default(),
             mismatch: Mutex::default(),
         }
+    }
+
+    /// From now on, coordinators of any other cluster have no say in who votes.
+    pub fn belong_to(&self, cluster: ClusterId) {
+        self.voter_source.belong_to(cluster);
     }
 
     /// Names the workers that confirm what this node stores from now on.

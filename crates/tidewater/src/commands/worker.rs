@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::fs::File;
 use std::io::Read;
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -110,7 +111,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
     tracing::info!("{name} is listening on {}", server.address());
 
     let service = worker.service();
-    let vitals = worker.vitals();
+    let (vitals, wrong_cluster) = (worker.vitals(), worker.wrong_cluster());
     let metrics = monitoring::serve(metrics, |registry| {
         let WorkerVitals { epoch, is_at_work, resident_bytes, readiness } = vitals();
         gauge(registry, "worker_epoch", "The newest epoch that it has been told of", epoch);
@@ -132,6 +133,10 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         }
     })?;
     tokio::select! {
+        () = wrong_cluster => {
+            tracing::warn!("this worker has followed a coordinator whose logs are not its own, so it starts again");
+            Err(OwnBinary::find()?.command().args(std::env::args_os().skip(1)).exec().into())
+        }
         never = server.serve(service) => match never {},
         never = say_what_it_waits_for(&vitals) => match never {},
         // This thread must never go on vouching for a worker that no longer computes.

@@ -114,6 +114,34 @@ async fn programs_that_wait_for_their_promotion_are_served_after_a_rebuild() {
     assert_eq!(site.client().status(Wanted::LATEST).await.unwrap().value.programs[0].name, "degrees");
 }
 
+#[tokio::test]
+async fn a_coordinator_with_the_old_logs_keeps_no_worker_from_the_rebuilt_cluster() {
+    let site = Site::new("");
+    let addresses = [1, 2, 3].map(|offset| format!("127.0.0.1:{}", site.ports.at(offset)));
+    let listed = format!("--coordinators={}", addresses.join(","));
+    let node = |role, log| site.start(&[role, &listed, "--log", log]);
+    let coordinator =
+        |number: usize, log| site.start(&["coordinator", &listed, "--log", log, "--listen", &addresses[number]]);
+    let [first, second, third] = [0, 1, 2].map(|number| coordinator(number, "log"));
+    // Each start takes an epoch, so the old numbers are the higher ones.
+    for batch in 0..3 {
+        let _nodes = ["gateway", "worker"].map(|role| node(role, "log"));
+        extend_and_check(&site.client(), batch).await;
+    }
+    drop(third);
+    succeed(&mut site.command(&["rebuild", &listed, "--into", "rebuilt"]));
+
+    let early = node("worker", "rebuilt");
+    await_output(&early, "giving up the epoch");
+    drop((first, second));
+    let _nodes = [coordinator(0, "rebuilt"), coordinator(1, "rebuilt"), node("gateway", "rebuilt")];
+    extend_and_check(&site.client(), 3).await;
+
+    let _late = coordinator(2, "log");
+    await_output(&early, "a coordinator is of cluster");
+    extend_and_check(&site.client(), 4).await;
+}
+
 /// One controller and four brokers, which are Kafka's own processes with nothing to guard their disks.
 struct PlainKafka {
     running: Vec<tidewater_kafka::Process>,
