@@ -44,8 +44,7 @@ impl Reporter {
         peers: &Peers,
         load: LoadReport,
         partition: &Partition,
-        program_slot_bytes: u64,
-        piece_bytes: u64,
+        (program_slot_bytes, piece_bytes): (u64, u64),
         waited_as_leader: Duration,
         outbox: &mut Outbox,
     ) {

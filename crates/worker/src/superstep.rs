@@ -294,8 +294,7 @@ impl<'a> Driver<'a> {
             peers,
             shard.load(migrator.signal()),
             shard.partition(),
-            programs.slot_bytes(),
-            self.protector.held_bytes(),
+            (programs.slot_bytes(), self.protector.held_bytes()),
             waited_as_leader,
             &mut outbox,
         );

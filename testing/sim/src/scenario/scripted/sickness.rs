@@ -54,7 +54,7 @@ pub(crate) async fn sick_worker(load: &Load) -> Verdict {
         let is_told = sick.iter().all(|&node| statuses.get(&name(node)) == Some(&WorkerStatus::Sick(sickness)));
         require!("status", is_told, "{sick:?} were sick ({sickness:?}), and it says {statuses:?}");
         require!("one epoch", after.number <= epoch, "epoch {} was followed by {}", before.number, after.number);
-        undisturbed(load, after.number).await
+        holds_still(load).await
     };
     fault.during(cluster, replacing).await?;
     world.observer.count("sick leaders", sick.iter().any(|&node| name(node) == before.members[Epoch::LEADER].name));
