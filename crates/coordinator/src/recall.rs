@@ -95,7 +95,7 @@ pub(crate) async fn await_voters(control: &Control, own: &Start) {
     while !could_vote(control, own).await {
         if warning_at.take_if(|time| runtime.now() >= *time).is_some() {
             let list = own.listed().iter().join(", ");
-            tracing::warn!("this coordinator's settings count for nothing until most of its list run: {list}");
+            tracing::warn!("this coordinator's settings count for nothing until more of its list run: {list}");
         }
         runtime.sleep(RETRY_PAUSE).await;
     }
@@ -103,11 +103,17 @@ pub(crate) async fn await_voters(control: &Control, own: &Start) {
 
 /// Whether enough of a coordinator's list run to be the witnesses. To change to it before that would stop all writes.
 pub(crate) async fn could_vote(control: &Control, own: &Start) -> bool {
-    let listed = own.listed();
-    let is_change = |state: &ControlState| {
-        state.supervision().is_some() && state.due_start(own).is_some() && List::from_iter(state.witnesses()) != listed
-    };
-    !control.read(is_change) || call_roll(control, &listed).await.len() * 2 >= listed.len()
+    let (listed, logged) = (own.listed(), List::from_iter(control.read(ControlState::witnesses)));
+    let is_due = control.read(|state| state.supervision().is_some() && state.due_start(own).is_some());
+    if !is_due || listed == logged {
+        return true;
+    }
+    let answers = call_roll(control, &(&listed | &logged)).await;
+    let running = |list: &List| list.iter().filter(|it| answers.contains_key(*it)).count();
+    // New witnesses vote only once they have heard each other, or most of those that have the anchors.
+    let can_catch_up = running(&listed) == listed.len() || running(&(&listed & &logged)) * 2 >= logged.len();
+    let have_writes_stopped = running(&logged) * 2 < logged.len();
+    running(&listed) * 2 >= listed.len() && (can_catch_up || have_writes_stopped)
 }
 
 async fn call_roll(control: &Control, coordinators: &List) -> BTreeMap<Address, List> {

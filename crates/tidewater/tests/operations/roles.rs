@@ -351,7 +351,7 @@ fn coordinators_that_start_in_one_folder_have_a_disk_each_and_never_share_one() 
 }
 
 #[tokio::test]
-async fn a_new_list_of_coordinators_takes_effect_only_once_most_of_it_run() {
+async fn a_new_list_of_coordinators_takes_effect_only_once_enough_of_it_run() {
     let site = Site::new("");
     let _nodes = ["coordinator", "worker", "gateway"].map(|role| site.start(&[role]));
     extend_and_check(&site.client(), 0).await;
@@ -361,12 +361,16 @@ async fn a_new_list_of_coordinators_takes_effect_only_once_most_of_it_run() {
         site.start(&["coordinator", "--listen", &list[number], "--coordinators", &list.join(","), &dir])
     };
     let first = newcomer(0);
-    await_output(&first, "until most of its list run");
+    await_output(&first, "until more of its list run");
     extend_and_check(&site.client(), 1).await;
 
-    let _second = newcomer(1);
-    site.await_control(|state| state.witnesses().len() == 3 && state.handover().is_none()).await;
+    let second = newcomer(1);
+    await_output(&second, "until more of its list run");
     extend_and_check(&site.client(), 2).await;
+
+    let _third = newcomer(2);
+    site.await_control(|state| state.witnesses().len() == 3 && state.handover().is_none()).await;
+    extend_and_check(&site.client(), 3).await;
 }
 
 #[tokio::test]
