@@ -12,6 +12,7 @@ mod outcomes;
 mod pending;
 
 use std::convert::Infallible;
+use std::fs::File;
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -21,19 +22,19 @@ use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::{Method, StatusCode};
 use axum::response::Response;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_frontend::Reader;
 use tidewater_host::Log;
 use tidewater_model::{Position, Source, Superstep, Time, VertexId};
-use tidewater_protocol::record_id::RecordId;
 
 use self::counts::{Activity, Count, Counts, Subject};
 use self::file::{AuditFile, Durability};
 pub use self::marks::SentMarks;
 use self::marks::{MarkLine, PendingMarks};
 use self::outcomes::{Queue, search, skipped_among};
-use self::pending::PendingNotes;
+use self::pending::{NewNote, PendingNotes};
 use super::Caller;
 use super::file_error::FileError;
 use super::tokens::Role;
@@ -154,7 +155,7 @@ impl AuditLog {
     pub fn open(path: &Path) -> Result<Self, FileError> {
         let file = AuditFile::open(path).map_err(|why| FileError::new(path, why))?;
         // The file may be writable in a folder that is not.
-        let notes = PendingNotes::open(path).unwrap_or_else(|error| {
+        let notes = PendingNotes::open(path, File::sync_data).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot make a folder beside the audit file, so a crash may leave outcomes out of it");
             None
         });
@@ -243,30 +244,33 @@ impl AuditLog {
         record: &[u8],
         after: Position,
     ) -> Result<AwaitedMarks<'_>, Refusal> {
-        self.write(caller, sent.actions(), Some(sent.withdrawal()), Durability::Synced).await?;
-        let (who, checksum) = (caller.name.as_deref().map(String::from), RecordId::new(after, record).checksum);
-        let marks = PendingMarks { who, from: caller.address, sent, checksum, after, position: None, searches: 0 };
-        let awaited = AwaitedMarks { audit: self, marks: Some(marks) };
-        if let Some((notes, marks)) = self.notes.as_ref().zip(awaited.marks.as_ref()) {
-            notes.add(marks).await.map_err(unwritable)?;
-        }
-        Ok(awaited)
+        let marks = PendingMarks::new(caller.name.as_deref(), caller.address, sent, record, after);
+        self.write(caller, marks.sent.actions(), Some(&marks), Durability::Synced).await?;
+        Ok(AwaitedMarks { audit: self, marks: Some(marks) })
     }
 
     async fn write(
         &self,
         caller: &Caller,
         actions: Vec<Action<'_>>,
-        withdrawal: Option<Action<'_>>,
+        marks: Option<&PendingMarks>,
         durability: Durability,
     ) -> Result<(), Refusal> {
         if actions.is_empty() {
             return Ok(());
         }
-        let (lines, withdrawal) = (self.encode_for(caller, actions), self.encode_for(caller, withdrawal));
+        let lines = self.encode_for(caller, actions);
+        let withdrawal = self.encode_for(caller, marks.map(|marks| marks.sent.withdrawal()));
         let bytes = lines.len();
         caller.account.spend(Allowance::AuditLog, bytes)?;
-        self.file.append_in_time(lines, withdrawal, durability).await.map_err(|why| {
+        let writing = async {
+            let noting = self.notes.as_ref().zip(marks).map(|(notes, marks)| notes.add(marks));
+            let note = OptionFuture::from(noting).await.transpose()?;
+            self.file.append_in_time(lines, withdrawal, durability).await?;
+            note.into_iter().for_each(NewNote::keep);
+            Ok(())
+        };
+        writing.await.map_err(|why| {
             caller.account.refund(Allowance::AuditLog, bytes);
             unwritable(why)
         })
@@ -286,10 +290,13 @@ impl AuditLog {
                 let actions = marks.outcome(&repeats, &unmet).into_iter();
                 lines.extend(self.encode(actions.map(|action| (marks.who.as_deref(), marks.from, action))));
             }
-            while self.file.append(lines.clone()).await.is_err() {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-            if let Some(notes) = &self.notes {
+            let durability = loop {
+                match self.file.append_and_sync(lines.clone()).await {
+                    Ok(durability) => break durability,
+                    Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
+                }
+            };
+            if let (Some(notes), Durability::Synced) = (&self.notes, durability) {
                 notes.remove(&logged).await;
             }
         }
@@ -356,6 +363,8 @@ fn unwritable(why: std::io::Error) -> Refusal {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_model::{Batch, Change};
+
     use super::*;
     use crate::budget::{Budgets, Holder};
     use crate::limits::TOKEN_REQUEST_RATE;
@@ -380,8 +389,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_mark_gets_no_line_until_its_note_is_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("audit.log");
+        let mut audit = AuditLog::open(&path).unwrap();
+        audit.notes = PendingNotes::open(&path, |_| Err(std::io::Error::other("no sync"))).unwrap();
+        let account = Budgets::new(TOKEN_REQUEST_RATE).account(Holder::Everyone);
+        let caller = Caller::without_token([127, 0, 0, 1].into(), account);
+        let batch = Batch::numbered(Source::new("desk").unwrap(), 0, [Change::Flag(1)]);
+        assert!(audit.record_marks(&caller, SentMarks::of(&batch, None).unwrap().unwrap(), b"", 0).await.is_err());
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "");
+    }
+
+    #[tokio::test]
+    async fn an_outcome_whose_sync_fails_counts_as_written_and_not_as_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = AuditFile::open_with(&folder.path().join("audit.log"), |_| Err(std::io::Error::other("no sync")));
+        assert!(file.unwrap().append_and_sync(b"outcome\n".into()).await.unwrap() == Durability::Written);
+    }
+
+    #[tokio::test]
     async fn a_file_that_cannot_be_synced_at_all_will_do() {
-        let file = AuditFile::open_with(Path::new("/dev/null"), std::fs::File::sync_data).unwrap();
+        let file = AuditFile::open_with(Path::new("/dev/null"), File::sync_data).unwrap();
         let outcome = file.append_in_time(b"line\n".into(), Vec::new(), Durability::Synced).await;
         assert!(outcome.as_ref().err().is_none_or(|error| error.kind() == std::io::ErrorKind::TimedOut), "{outcome:?}");
     }

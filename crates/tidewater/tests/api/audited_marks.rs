@@ -66,3 +66,31 @@ async fn the_successor_of_a_gateway_that_was_killed_writes_the_outcomes_that_it_
     let notes = cluster.dir().join("data/gateway-0.audit.pending/0");
     eventually("the notes to go", async || notes.read_dir().unwrap().next().is_none()).await;
 }
+
+/// No kill can be aimed between a line and the removal of its note, so the notes are put back.
+#[tokio::test]
+async fn a_successor_repeats_no_line_that_is_in_the_file_or_in_one_that_was_rotated() {
+    let options = ["--workers=1", "--checkpoint-interval=1h"];
+    let mut cluster = start(&options).await;
+    let [file, rotated, notes] =
+        ["", ".1", ".pending/0"].map(|suffix| cluster.dir().join(format!("data/gateway-0.audit{suffix}")));
+    let has_no_notes = async || notes.read_dir().unwrap().next().is_none();
+    cluster.node("worker-0").freeze();
+    post_rows(&cluster, "desk,1,flag,100,,,\ndesk,2,flag,101,,,").await;
+    post_rows(&cluster, "desk,1,flag,100,,,\ndesk,2,flag,101,,,\ndesk,3,flag,102,,,").await;
+    let paths = notes.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let saved = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+    cluster.node("worker-0").thaw();
+    eventually("the outcomes", has_no_notes).await;
+    cluster.crash();
+
+    saved.iter().for_each(|(note, path)| std::fs::write(path, note).unwrap());
+    let text = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, &text[..text.rfind("skipped").unwrap()]).unwrap();
+    std::fs::rename(&file, rotated).unwrap();
+    cluster.resume(&options);
+    eventually("the outcomes that were owed", has_no_notes).await;
+    let added = lines(&cluster).into_iter().filter(|line| line["request"].is_string());
+    let added = Vec::from_iter(added.map(|line| format!("{} {} {}", line["action"], line["row"], line["marks"])));
+    assert_eq!(added, [r#""skipped" 2 null"#, r#""applied" null 1"#]);
+}

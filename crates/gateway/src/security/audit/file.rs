@@ -27,7 +27,12 @@ struct Job {
     done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
-type SyncFile = fn(&File) -> io::Result<()>;
+/// The file has the lines, but a power cut may yet take them.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unsynced(String);
+
+pub(super) type SyncFile = fn(&File) -> io::Result<()>;
 
 /// Lines that are handed over are written in order, even if their sender has stopped waiting.
 pub struct AuditFile {
@@ -69,6 +74,14 @@ impl AuditFile {
     /// Waits for as long as it takes, so after an error the lines are not in the file.
     pub async fn append(&self, lines: Vec<u8>) -> io::Result<()> {
         self.append_as(lines, Vec::new(), Durability::Written).await
+    }
+
+    /// The same with a sync. Returns how far the lines have got, since to append them again would repeat them.
+    pub async fn append_and_sync(&self, lines: Vec<u8>) -> io::Result<Durability> {
+        match self.append_as(lines, Vec::new(), Durability::Synced).await {
+            Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Unsynced>()) => Ok(Durability::Written),
+            outcome => outcome.map(|()| Durability::Synced),
+        }
     }
 
     async fn append_as(&self, lines: Vec<u8>, withdrawal: Vec<u8>, durability: Durability) -> io::Result<()> {
@@ -121,8 +134,11 @@ fn keep_writing(path: PathBuf, queue: mpsc::Receiver<Job>, condition: &Mutex<Con
         };
         *condition.lock() = Condition { writing_since: None, has_failed: written.is_err() || synced.is_err() };
         for Job { durability, done, .. } in jobs {
-            let failure = written.as_ref().err().or(synced.as_ref().err().filter(|_| durability == Durability::Synced));
-            done(failure.map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string()))));
+            done(match (&written, &synced, durability) {
+                (Err(error), ..) => Err(io::Error::new(error.kind(), error.to_string())),
+                (_, Err(error), Durability::Synced) => Err(io::Error::new(error.kind(), Unsynced(error.to_string()))),
+                _ => Ok(()),
+            });
         }
     }
 }
@@ -132,12 +148,8 @@ fn append_whole(path: &Path, jobs: &[Job]) -> io::Result<File> {
     let mut file = open_private(path)?;
     file.lock()?;
     let about = file.metadata()?;
-    // A new file's lines last only if its name does. Not every folder can be opened, or synced.
-    if about.is_file()
-        && about.len() == 0
-        && let Ok(folder) = File::open(path.with_file_name("."))
-    {
-        drop(folder.sync_all());
+    if about.is_file() && about.len() == 0 {
+        sync_name(path);
     }
     if about.is_file() && ends_within_a_line(path, about.len()) {
         file.write_all(b"\n")?;
@@ -148,6 +160,11 @@ fn append_whole(path: &Path, jobs: &[Job]) -> io::Result<File> {
     Ok(file)
 }
 
+/// A new file lasts only if its name does. Not every folder can be opened, or synced.
+pub(super) fn sync_name(path: &Path) {
+    drop(File::open(path.with_file_name(".")).and_then(|folder| folder.sync_all()));
+}
+
 /// A gateway that is killed while it writes leaves half a line. Nothing is known of a file that may only be written.
 fn ends_within_a_line(path: &Path, length: u64) -> bool {
     let mut last = [0];
@@ -155,6 +172,6 @@ fn ends_within_a_line(path: &Path, length: u64) -> bool {
 }
 
 /// A pipe or a terminal has nothing to sync, and says so.
-fn sync_if_possible(file: &File, sync: SyncFile) -> io::Result<()> {
+pub(super) fn sync_if_possible(file: &File, sync: SyncFile) -> io::Result<()> {
     sync(file).or_else(|error| if error.kind() == io::ErrorKind::InvalidInput { Ok(()) } else { Err(error) })
 }

@@ -9,6 +9,7 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 use tidewater_api::MarkReason;
 use tidewater_model::{Batch, Change, Mark, MarkNote, Position, Source, Time, VertexId};
+use tidewater_protocol::record_id::RecordId;
 use tidewater_protocol::sources::SkippedMarks;
 
 use super::Action;
@@ -54,6 +55,9 @@ pub(super) struct PendingMarks {
     /// How often it has been looked for.
     #[serde(skip)]
     pub searches: u32,
+    /// How many `skipped` lines a gateway had written when it was killed.
+    #[serde(skip)]
+    pub skips_written: usize,
 }
 
 impl SentMarks {
@@ -135,6 +139,12 @@ impl SentMarks {
 }
 
 impl PendingMarks {
+    /// Marks that are about to be logged, in a `record` that comes `after` some position.
+    pub(super) fn new(who: Option<&str>, from: IpAddr, sent: SentMarks, record: &[u8], after: Position) -> Self {
+        let (who, checksum) = (who.map(String::from), RecordId::new(after, record).checksum);
+        Self { who, from, sent, checksum, after, position: None, searches: 0, skips_written: 0 }
+    }
+
     /// The lines that say what became of them, or the one which says that nobody knows.
     pub(super) fn outcome(&self, repeats: &SkippedMarks, unmet: &SkippedMarks) -> Vec<Action<'_>> {
         let unknown = || vec![Action::Unknown { request: &self.sent.request, position: self.position }];
@@ -153,6 +163,7 @@ impl PendingMarks {
         });
         let mut actions = Vec::from_iter(skipped.map(|mark| Action::Skipped(self.sent.line(mark))));
         actions.push(Action::Applied { request, position, marks: marks.len() - actions.len() });
+        actions.drain(..self.skips_written.min(actions.len() - 1));
         Some(actions)
     }
 }

@@ -105,14 +105,9 @@ mod tests {
         let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let (cluster, _entered) = (MemoryCluster::default(), timers.enter());
         let batch = Batch::numbered(Source::new("desk").unwrap(), 0, [Change::Flag(1)]);
-        let mut sought = [("retried", 0), ("retried", 2), ("late", 3)].map(|(record, after)| PendingMarks {
-            who: None,
-            from: [127, 0, 0, 1].into(),
-            sent: SentMarks::of(&batch, None).unwrap().unwrap(),
-            checksum: RecordId::new(0, record.as_bytes()).checksum,
-            after,
-            position: None,
-            searches: 0,
+        let mut sought = [("retried", 0), ("retried", 2), ("late", 3)].map(|(record, after)| {
+            let sent = SentMarks::of(&batch, None).unwrap().unwrap();
+            PendingMarks::new(None, [127, 0, 0, 1].into(), sent, record.as_bytes(), after)
         });
         let log = &*cluster.host().updates;
         for record in ["other", "retried", "other", "retried"] {

@@ -1,66 +1,170 @@
 //! The marks whose outcome is not yet in the audit file, noted beside that file for a gateway that is killed.
 //!
+//! A note is synced before its marks' lines are written, and removed once their outcome is synced. So after any crash,
+//! the notes say which outcomes may be owed, and the audit file says which of those are.
+//!
 //! Gateways may share an audit file. So each locks a numbered folder of its own, and inherits whatever is in it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::file::{SyncFile, sync_if_possible, sync_name};
 use super::marks::PendingMarks;
 use crate::limits::AUDIT_WRITE_LIMIT;
 use crate::security::private_file::open_private;
 
 /// A folder with a file for each request.
 pub(super) struct PendingNotes {
+    audit_file: PathBuf,
     folder: PathBuf,
+    sync: SyncFile,
     _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FileEnd {
+    inode: u64,
+    length: u64,
+}
+
+/// A note whose marks have no lines yet. It is removed when this is dropped, unless it is kept.
+pub(super) struct NewNote(Option<PathBuf>);
+
+impl NewNote {
+    pub fn keep(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for NewNote {
+    fn drop(&mut self) {
+        if let Some((path, runtime)) = self.0.take().zip(Handle::try_current().ok()) {
+            runtime.spawn_blocking(|| fs::remove_file(path));
+        }
+    }
 }
 
 impl PendingNotes {
     /// `None` if the audit log is no file, but a pipe or a terminal.
-    pub fn open(audit_file: &Path) -> io::Result<Option<Self>> {
+    pub fn open(audit_file: &Path, sync: SyncFile) -> io::Result<Option<Self>> {
         if !audit_file.is_file() {
             return Ok(None);
         }
-        let (mut root, mut number) = (audit_file.canonicalize()?.into_os_string(), 0);
+        let audit_file = audit_file.canonicalize()?;
+        let (mut root, mut number) = (audit_file.clone().into_os_string(), 0);
         root.push(".pending");
         loop {
             let folder = Path::new(&root).join(number.to_string());
             DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
             let lock = open_private(&folder.with_extension("lock"))?;
             match lock.try_lock() {
-                Ok(()) => return Ok(Some(Self { folder, _lock: lock })),
+                Ok(()) => {
+                    folder.ancestors().take(2).for_each(sync_name);
+                    return Ok(Some(Self { audit_file, folder, sync, _lock: lock }));
+                }
                 Err(TryLockError::WouldBlock) => number += 1,
                 Err(TryLockError::Error(error)) => return Err(error),
             }
         }
     }
 
-    /// What an earlier gateway has left. Half a note is of marks that were never logged.
+    /// The outcomes that an earlier gateway has left unwritten. Half a note is of marks that were never logged.
     pub fn inherit(&self) -> io::Result<Vec<PendingMarks>> {
-        let mut inherited = Vec::new();
+        let (mut owed, mut ends, mut oldest) = (BTreeMap::new(), Vec::new(), SystemTime::now());
         for entry in fs::read_dir(&self.folder)? {
             let path = entry?.path();
-            match serde_json::from_slice(&fs::read(&path)?) {
-                Ok(marks) => inherited.push(marks),
-                Err(_) => fs::remove_file(path)?,
+            let note = fs::read(&path)?;
+            let mut lines = note.split(|&byte| byte == b'\n');
+            if let Some(Ok(marks)) = lines.next().map(serde_json::from_slice::<PendingMarks>) {
+                owed.insert(marks.sent.request().to_owned(), marks);
+                ends.extend(lines.next().and_then(|line| serde_json::from_slice::<FileEnd>(line).ok()));
+                oldest = oldest.min(path.metadata()?.modified()?);
             }
         }
-        Ok(inherited)
+        for path in self.audit_files_since(oldest) {
+            if let Err(error) = settle(&path, &ends, &mut owed) {
+                tracing::warn!(%error, "cannot read the audit file, so a mark's outcome may be written twice");
+            }
+        }
+        for entry in fs::read_dir(&self.folder)? {
+            let entry = entry?;
+            if !owed.contains_key(&*entry.file_name().to_string_lossy()) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(owed.into_values().collect())
     }
 
-    pub async fn add(&self, marks: &PendingMarks) -> io::Result<()> {
-        let (path, note) = (self.folder.join(marks.sent.request()), serde_json::to_vec(marks)?);
-        timeout(AUDIT_WRITE_LIMIT, spawn_blocking(move || open_private(&path)?.write_all(&note))).await??
+    /// The audit file, and those that were rotated after this time.
+    fn audit_files_since(&self, time: SystemTime) -> impl Iterator<Item = PathBuf> {
+        let is_rotated = move |path: &PathBuf| {
+            *path != self.audit_file
+                && path.as_os_str().as_bytes().starts_with(self.audit_file.as_os_str().as_bytes())
+                && path.metadata().is_ok_and(|it| it.is_file() && it.modified().is_ok_and(|modified| modified >= time))
+        };
+        let neighbours = fs::read_dir(self.audit_file.with_file_name("")).into_iter().flatten().flatten();
+        neighbours.map(|entry| entry.path()).filter(is_rotated).chain([self.audit_file.clone()])
+    }
+
+    /// A note's second line says where the audit file ended, so that a successor need not read all of it.
+    pub async fn add(&self, marks: &PendingMarks) -> io::Result<NewNote> {
+        let (path, mut text) = (self.folder.join(marks.sent.request()), serde_json::to_vec(marks)?);
+        let (audit_file, sync) = (self.audit_file.clone(), self.sync);
+        let write = move || {
+            if let Ok(about) = audit_file.metadata() {
+                text.push(b'\n');
+                serde_json::to_writer(&mut text, &FileEnd { inode: about.ino(), length: about.len() })?;
+            }
+            let note = NewNote(Some(path.clone()));
+            let mut file = open_private(&path)?;
+            file.write_all(&text)?;
+            sync_if_possible(&file, sync)?;
+            sync_name(&path);
+            Ok(note)
+        };
+        timeout(AUDIT_WRITE_LIMIT, spawn_blocking(write)).await??
     }
 
     pub async fn remove(&self, settled: &[PendingMarks]) {
         let paths = Vec::from_iter(settled.iter().map(|marks| self.folder.join(marks.sent.request())));
-        // A note that stays only has a successor write the same outcome again.
+        // If a note stays, a successor finds its outcome in the audit file.
         drop(spawn_blocking(move || paths.iter().for_each(|path| drop(fs::remove_file(path)))).await);
     }
+}
+
+/// Takes from what is owed the lines that an audit file has, and syncs those.
+fn settle(path: &Path, ends: &[FileEnd], owed: &mut BTreeMap<String, PendingMarks>) -> io::Result<()> {
+    #[derive(Deserialize)]
+    struct Line<'a> {
+        action: &'a str,
+        request: &'a str,
+    }
+
+    if owed.is_empty() {
+        return Ok(());
+    }
+    let mut file = File::open(path)?;
+    let about = file.metadata()?;
+    let start = ends.iter().filter(|end| end.inode == about.ino()).map(|end| end.length).min();
+    file.seek(SeekFrom::Start(start.filter(|&start| start <= about.len()).unwrap_or(0)))?;
+    for text in BufReader::new(&file).split(b'\n') {
+        match serde_json::from_slice(&text?) {
+            Ok(Line { action: "applied" | "unknown" | "withdrawn", request }) => drop(owed.remove(request)),
+            Ok(Line { action: "skipped", request }) if let Some(marks) = owed.get_mut(request) => {
+                marks.skips_written += 1;
+            }
+            _ => {}
+        }
+    }
+    file.sync_data()
 }
