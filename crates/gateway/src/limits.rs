@@ -33,6 +33,8 @@ pub enum Resource {
     Evidence,
     /// Readings of snapshots and cases.
     PastFiles,
+    /// Queries that hold more than a few MiB, up to what their [`Memory`](tidewater_query::Memory) allows.
+    LargeQueries,
 }
 
 /// How much there is of a [`Resource`].
@@ -46,7 +48,7 @@ pub struct Budget {
 }
 
 impl Resource {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Connections,
         Self::Waits,
         Self::BatchBytes,
@@ -60,6 +62,7 @@ impl Resource {
         Self::AlertSearches,
         Self::Evidence,
         Self::PastFiles,
+        Self::LargeQueries,
     ];
 
     pub const fn budget(self) -> Budget {
@@ -77,6 +80,7 @@ impl Resource {
             Self::AlertSearches => (2, 16, "searches for alerts"),
             Self::Evidence => (1, 2, "gatherings of evidence"),
             Self::PastFiles => (1, 2, "readings of snapshots and cases"),
+            Self::LargeQueries => (1, 2, "large queries"),
         };
         Budget { share, total, unit }
     }

@@ -102,9 +102,10 @@ impl From<QueryError> for Refusal {
     fn from(error: QueryError) -> Self {
         match error {
             QueryError::Invalid(_) => Self::malformed(error),
-            QueryError::OverBudget(_) | QueryError::TooLarge(_) | QueryError::Unwatchable(_) => {
-                Self::new(StatusCode::UNPROCESSABLE_ENTITY, error)
-            }
+            QueryError::OverBudget(_)
+            | QueryError::TooLarge(_)
+            | QueryError::Memory { .. }
+            | QueryError::Unwatchable(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, error),
             QueryError::Read(error) => error.into(),
         }
     }

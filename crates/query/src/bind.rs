@@ -1,5 +1,7 @@
 //! From the tree of an expression to one that workers can evaluate: names are resolved, and types checked.
 
+use std::collections::BTreeSet;
+
 use sqlparser::ast::{self, BinaryOperator, FunctionArg, FunctionArgExpr, UnaryOperator};
 use tidewater_records::links;
 use tidewater_scan::{Aggregate, Batch, Expr, NULL, Operator, Value};
@@ -84,21 +86,24 @@ impl<'a> Binder<'a> {
     /// Without a window no edge has a `first_time`, so a condition on it would find nobody, and look like an answer.
     fn refuse_unknown_times(&self, condition: &Expr) -> Result<()> {
         let lacks_times = matches!(self.table, Some((Table::Edges, _))) && !self.planner.catalog.has_window;
-        if lacks_times && self.needs_value(condition, &Field::first_time().value()) {
+        if lacks_times && self.needs_value(condition, &Field::first_time().value(), &mut BTreeSet::new()) {
             return invalid("first_time cannot be compared, since only a cluster with a window keeps it");
         }
         Ok(())
     }
 
-    /// Whether an expression does more with a part than count it, or ask whether it is null.
-    fn needs_value(&self, expr: &Expr, part: &Expr) -> bool {
+    /// Whether an expression does more with a part than count it, or ask whether it is null. An alias can name a long
+    /// aggregate thousands of times, so each is `searched` only once.
+    fn needs_value(&self, expr: &Expr, part: &Expr, searched: &mut BTreeSet<usize>) -> bool {
         match expr {
             Expr::Is(_, NULL) => false,
             &Expr::Column(column @ FIRST_AGGREGATE..) => match &self.aggregates[column - FIRST_AGGREGATE] {
-                Aggregate::Sum(it) | Aggregate::Min(it) | Aggregate::Max(it) => self.needs_value(it, part),
+                Aggregate::Sum(it) | Aggregate::Min(it) | Aggregate::Max(it) => {
+                    searched.insert(column) && self.needs_value(it, part, searched)
+                }
                 Aggregate::Count | Aggregate::CountValues(_) | Aggregate::CountDistinct(_) => false,
             },
-            _ => expr == part || expr.operands().iter().any(|it| self.needs_value(it, part)),
+            _ => expr == part || expr.operands().iter().any(|it| self.needs_value(it, part, searched)),
         }
     }
 

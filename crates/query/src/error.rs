@@ -15,6 +15,14 @@ pub enum QueryError {
     /// A walk or a subquery is over its budget.
     #[error("{0}")]
     TooLarge(String),
+    /// It would take too much of its gateway's memory.
+    #[error(
+        "the query needs over {mebibytes_max} MiB of a gateway's memory; ask for fewer columns, aggregates or rows"
+    )]
+    Memory {
+        /// What one query may take.
+        mebibytes_max: usize,
+    },
     /// A condition is sound SQL, but no feed of alerts could follow it.
     #[error("{0}")]
     Unwatchable(String),

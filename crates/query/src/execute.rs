@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::task::Poll;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -14,27 +15,31 @@ use tidewater_scan::{Batch, Execution, Expr, Output, OverBudget, Partial, Pipeli
 
 use crate::access::{can_read_callees, named_ids, prefers_callees, simplify_counts_of_edges};
 use crate::error::{QueryError, Result, invalid};
+use crate::memory::{Charge, Memory};
 use crate::plan::{Plan, Set, Source};
 use crate::tables::Table;
-use crate::walk::{LOOKUP_IDS_MAX, Reached};
+use crate::walk::{LOOKUP_IDS_MAX, Reached, result_bytes};
 
 /// The most values in all the sets of one `SELECT`, which every worker is sent.
 const SET_VALUES_MAX: usize = 5 * ROWS_MAX;
-/// How many workers are asked at once, which bounds the pages that the gateway holds.
+/// How many workers are asked at once.
 const WORKERS_AT_ONCE: usize = 64;
 /// Likewise for a stream, whose pages are full, and wait for the client.
 const STREAMING_WORKERS_AT_ONCE: usize = 16;
+/// Fewer are asked if their requests, each of which has all the sets, would take more than this.
+const REQUEST_BYTES_MAX: usize = 64 << 20;
 
 /// What the workers make of their rows, in no order. After an error the rest are missing.
 type Partials = BoxStream<'static, Result<Partial>>;
 
 /// The cells of a query's answer, row after row.
-pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin) -> BoxFuture<'a, Result<Vec<Value>>> {
+pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin, memory: &'a Memory) -> BoxFuture<'a, Result<Vec<Value>>> {
     let answering = async move {
-        let run = Run::new(plan, pin, WORKERS_AT_ONCE).await?;
-        let mut outcome = run.merge(run.partials(plan.source).await?).await;
+        let (run, _sets) = Run::new(plan, pin, memory, WORKERS_AT_ONCE).await?;
+        let mut outcome = run.merge(run.partials(plan.source, memory).await?).await;
         // Groups by one end that are too many to merge can still be finished at the owners of that end.
-        if plan.source == Source::Table(Table::Edges) && matches!(outcome, Err(QueryError::OverBudget(_))) {
+        let is_too_large = matches!(outcome, Err(QueryError::OverBudget(_) | QueryError::Memory { .. }));
+        if plan.source == Source::Table(Table::Edges) && is_too_large {
             let has_read_callees = prefers_callees(&run.pipeline);
             if has_read_callees && run.pipeline.groups_by(SRC) {
                 outcome = run.merge(run.edges_by_caller().await?).await;
@@ -50,14 +55,17 @@ pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin) -> BoxFuture<'a, Result<Vec<Valu
     answering.boxed()
 }
 
-/// The same in pages of whole rows, in no order and with no bound on their number.
-pub async fn stream(plan: &Plan, pin: &Pin) -> Result<BoxStream<'static, Result<Vec<Value>>>> {
+/// The same in pages of whole rows, in no order and with no bound on their number. Only its subqueries and its walk need
+/// the `memory`, so a slow client keeps no other query waiting.
+pub async fn stream(plan: &Plan, pin: &Pin, memory: Memory) -> Result<BoxStream<'static, Result<Vec<Value>>>> {
     let Pipeline { grouping, output, .. } = &plan.pipeline;
     if grouping.is_some() || output.is_distinct || !output.order.is_empty() || output.limit.is_some() {
         return invalid("a streamed query cannot have aggregates, GROUP BY, DISTINCT, ORDER BY or LIMIT");
     }
-    let run = Run::new(plan, pin, STREAMING_WORKERS_AT_ONCE).await?;
-    Ok(run.partials(plan.source).await?.map_ok(Partial::into_cells).boxed())
+    let (run, _sets) = Run::new(plan, pin, &memory, STREAMING_WORKERS_AT_ONCE).await?;
+    let run = Run { memory: Memory::new(async {}), ..run };
+    run.memory.become_large().await;
+    Ok(run.partials(plan.source, &memory).await?.map_ok(Partial::into_cells).boxed())
 }
 
 /// A pipeline whose subqueries have been answered, and the superstep that it reads.
@@ -65,38 +73,56 @@ pub async fn stream(plan: &Plan, pin: &Pin) -> Result<BoxStream<'static, Result<
 struct Run {
     pin: Pin,
     pipeline: Arc<Pipeline>,
+    memory: Memory,
     workers_at_once: usize,
 }
 
 impl Run {
-    async fn new(plan: &Plan, pin: &Pin, workers_at_once: usize) -> Result<Self> {
-        let mut pipeline = plan.pipeline.clone();
+    /// It comes with the charge for its sets.
+    async fn new(plan: &Plan, pin: &Pin, memory: &Memory, workers_max: usize) -> Result<(Self, Charge)> {
+        let (mut pipeline, mut charge) = (plan.pipeline.clone(), memory.charge());
+        let mut workers_at_once = workers_max.min(pin.ranks().len());
         for set in &plan.sets {
             pipeline.sets.push(match set {
                 Set::Listed(values) => values.clone(),
-                Set::Selected(subquery) => values_of(subquery, pin).await?,
+                Set::Selected(subquery) => values_of(subquery, pin, memory).await?,
             });
-            if pipeline.sets.iter().map(Vec::len).sum::<usize>() > SET_VALUES_MAX {
+            let values: usize = pipeline.sets.iter().map(Vec::len).sum();
+            if values > SET_VALUES_MAX {
                 return Err(QueryError::TooLarge(format!("the subqueries have over {SET_VALUES_MAX} values in all")));
             }
+            let bytes = values * size_of::<Value>();
+            workers_at_once = workers_at_once.min(REQUEST_BYTES_MAX / bytes.max(1));
+            charge.set(bytes * (1 + workers_at_once)).await?;
         }
         if plan.source == Source::Table(Table::Edges) {
             simplify_counts_of_edges(&mut pipeline);
         }
-        Ok(Self { pin: pin.clone(), pipeline: Arc::new(pipeline), workers_at_once })
+        Ok((Self { pin: pin.clone(), pipeline: Arc::new(pipeline), memory: memory.clone(), workers_at_once }, charge))
     }
 
     async fn merge(&self, mut partials: Partials) -> Result<Vec<Value>> {
-        let mut execution = Execution::new(&self.pipeline);
+        let (mut execution, mut charge) = (Execution::new(&self.pipeline), self.memory.charge());
         while let Some(partial) = partials.try_next().await? {
+            // Each small page would bring the same groups again.
+            if self.pipeline.is_reducing() && partial.size() >= page_values_max(&self.memory, self.workers_at_once) {
+                self.memory.become_large().await;
+            }
             execution.merge(partial)?;
+            charge.set(execution.peak_bytes()).await?;
+            give_way().await;
         }
-        Ok(execution.finish()?)
+        execution.close_groups();
+        while execution.is_closing() {
+            give_way().await;
+            execution.continue_closing();
+        }
+        Ok(execution.into_answer()?)
     }
 
-    async fn partials(&self, source: Source) -> Result<Partials> {
+    async fn partials(&self, source: Source, memory: &Memory) -> Result<Partials> {
         match source {
-            Source::Walk(walk) => Ok(self.look_up(walk.run(&self.pin).await?)),
+            Source::Walk(walk) => Ok(self.look_up(walk.run(&self.pin, memory).await?)),
             Source::Table(Table::Subscribers | Table::Reached) => {
                 Ok(match named_ids(&self.pipeline, [ResultColumn::Id.number()]) {
                     Some([ids]) => self.look_up(ids.into_iter().map(|id| Reached { id, hops: 0 }).collect()),
@@ -166,12 +192,14 @@ impl Run {
     /// Asks each of some workers for page after page.
     fn ask(&self, table: ScannedTable, workers: Vec<(Rank, Option<Arc<[VertexId]>>)>) -> Partials {
         let pages_of = |(rank, only)| {
-            let scan = Scan { table, pipeline: Arc::clone(&self.pipeline), only };
-            let first = (self.pin.clone(), scan, Some(Cursor::default()));
-            let pages = stream::try_unfold(first, move |(pin, scan, cursor)| async move {
+            let first = (self.clone(), only, Some(Cursor::default()));
+            let pages = stream::try_unfold(first, move |(run, only, cursor)| async move {
                 let Some(cursor) = cursor else { return Ok(None) };
-                let (partial, next) = pin.scan(rank, scan.clone(), cursor).await??;
-                Ok(Some((partial, (pin, scan, next))))
+                let page_values_max = page_values_max(&run.memory, run.workers_at_once);
+                let scan =
+                    Scan { table, pipeline: Arc::clone(&run.pipeline), only: Option::clone(&only), page_values_max };
+                let (partial, next) = run.pin.scan(rank, scan, cursor).await??;
+                Ok(Some((partial, (run, only, next))))
             });
             pages.boxed()
         };
@@ -188,28 +216,52 @@ impl Run {
 
     async fn partial_of(self, subscribers: Vec<Reached>) -> Result<Partial> {
         let ids: Vec<_> = subscribers.iter().map(|reached| reached.id).collect();
+        let mut charge = self.memory.charge();
+        charge.set(ids.len() * (result_bytes(&self.pin) + self.pipeline.width() * size_of::<Value>())).await?;
         let results = self.pin.lookup(&ids).await?;
         let rows =
             Vec::from_iter(subscribers.iter().zip(&results).filter_map(|(it, result)| Some((it, result.as_ref()?))));
         let mut execution = Execution::new(&self.pipeline);
-        execution.push(Batch::of_columns(rows.len(), &self.pipeline.columns(), |number| {
+        let mut batch = Batch::of_columns(rows.len(), &self.pipeline.columns(), |number| {
             let cells = rows.iter().map(|(reached, result)| match ResultColumn::numbered(number) {
                 ResultColumn::Id => reached.id,
                 ResultColumn::Hops => reached.hops,
                 ResultColumn::Published { program, column } => result.rows[program][column],
             });
             cells.map(Value::from).collect()
-        }))?;
-        if self.pipeline.groups_by(ResultColumn::Id.number()) {
-            execution.close_groups();
+        });
+        let step_rows = self.pipeline.step_rows();
+        while batch.rows() > 0 {
+            execution.push(batch.take_last(step_rows))?;
+            if self.pipeline.groups_by(ResultColumn::Id.number()) {
+                execution.close_groups();
+            }
+            give_way().await;
         }
         Ok(execution.into_partial())
     }
 }
 
+fn page_values_max(memory: &Memory, workers_at_once: usize) -> usize {
+    memory.page_bytes_max() / size_of::<Value>() / workers_at_once
+}
+
+/// Lets the thread serve other requests. Only here, and while it waits for workers, can a query be given up.
+async fn give_way() {
+    let mut has_yielded = false;
+    let yield_once = |context: &mut std::task::Context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    };
+    std::future::poll_fn(yield_once).await;
+}
+
 /// A subquery's values, sorted.
-async fn values_of(subquery: &Plan, pin: &Pin) -> Result<Vec<Value>> {
-    match answer(subquery, pin).await {
+async fn values_of(subquery: &Plan, pin: &Pin, memory: &Memory) -> Result<Vec<Value>> {
+    match answer(subquery, pin, memory).await {
         Ok(values) => Ok(Vec::from_iter(BTreeSet::from_iter(values))),
         Err(QueryError::OverBudget(OverBudget::Rows)) => {
             Err(QueryError::TooLarge(format!("a subquery has over {ROWS_MAX} values; add a condition or a LIMIT")))

@@ -5,7 +5,7 @@
 //! | `syntax`, `dialect` | From text to a tree, within limits on length, depth and work |
 //! | `tables`, `literal`, `bind`, `plan` | From that tree to a [`Plan`]: a source of rows, and a pipeline for them |
 //! | `access` | Which vertices, and which end of the edges, a plan has to read |
-//! | `execute`, `walk` | Asking the workers, and merging what they send |
+//! | `execute`, `walk`, `memory` | Asking the workers, and merging what they send within a budget of bytes |
 //! | `rule` | The same expressions as the conditions of alerts |
 //!
 //! ```
@@ -27,6 +27,7 @@ mod dialect;
 mod error;
 mod execute;
 mod literal;
+mod memory;
 mod plan;
 mod rule;
 mod syntax;
@@ -39,6 +40,7 @@ pub use tidewater_scan::{NULL, Value};
 
 pub use self::error::QueryError;
 pub use self::execute::{answer, stream};
+pub use self::memory::{Charge, Memory};
 pub use self::plan::{Column, Plan};
 pub use self::rule::plan_rule;
 pub use self::syntax::{SQL_BYTES_MAX, check_length};

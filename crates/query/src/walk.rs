@@ -3,14 +3,18 @@
 use tidewater_frontend::Pin;
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
-use tidewater_protocol::results::VertexResult;
+use tidewater_programs::Row;
+use tidewater_protocol::results::{Contact, VertexResult};
 
 use crate::error::{QueryError, Result};
+use crate::memory::{Charge, Memory};
 
 /// The most contacts that one walk may read.
 const CONTACTS_MAX: usize = 1_000_000;
 /// The most ids that are looked up at once, so that no worker is given much work in one question.
 pub(crate) const LOOKUP_IDS_MAX: usize = 16_384;
+/// What a vertex that has been reached takes in a table that is half full, in its layer and in the walk's rows.
+const REACHED_BYTES: usize = 80;
 
 /// A search along calls in either direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,15 +43,21 @@ struct Search<'a> {
     frontier: Vec<VertexResult>,
     /// The sum of their degrees.
     frontier_contacts: usize,
+    charge: Charge,
+}
+
+/// The memory that one vertex's results take.
+pub(crate) fn result_bytes(pin: &Pin) -> usize {
+    size_of::<VertexResult>() + pin.layout().schemas.len() * size_of::<Row>()
 }
 
 impl Walk {
-    pub(crate) async fn run(self, pin: &Pin) -> Result<Vec<Reached>> {
-        let search = Search::from(pin, self.start).await?;
+    pub(crate) async fn run(self, pin: &Pin, memory: &Memory) -> Result<Vec<Reached>> {
+        let search = Search::from(pin, memory, self.start).await?;
         match self.end {
             None => self.neighbours(search).await,
             Some(end) if end == self.start => Ok(vec![Reached { id: end, hops: 0 }]),
-            Some(end) => self.path(search, Search::from(pin, end).await?).await,
+            Some(end) => self.path(search, Search::from(pin, memory, end).await?).await,
         }
     }
 
@@ -101,9 +111,9 @@ impl Walk {
 }
 
 impl<'a> Search<'a> {
-    async fn from(pin: &'a Pin, origin: VertexId) -> Result<Self> {
+    async fn from(pin: &'a Pin, memory: &Memory, origin: VertexId) -> Result<Self> {
         let parents = Map::from_iter([(origin, None)]);
-        let mut search = Self { pin, parents, frontier: Vec::new(), frontier_contacts: 0 };
+        let mut search = Self { pin, parents, frontier: Vec::new(), frontier_contacts: 0, charge: memory.charge() };
         search.advance_to(&[origin], u64::MAX).await?;
         Ok(search)
     }
@@ -121,8 +131,15 @@ impl<'a> Search<'a> {
                     self.frontier_contacts += contacts.degree;
                 }
             }
+            self.charge_for(0).await?;
         }
         Ok(())
+    }
+
+    /// Counts what it holds, and so many contacts that it is about to read. Those are copied once on their way.
+    async fn charge_for(&mut self, contacts: usize) -> Result<()> {
+        let held = self.parents.len() * REACHED_BYTES + self.frontier.len() * result_bytes(self.pin);
+        self.charge.set(held + contacts * REACHED_BYTES.max(2 * size_of::<Contact>())).await
     }
 
     /// The next layer, in the order of the parents and then of the ids.
@@ -130,6 +147,7 @@ impl<'a> Search<'a> {
         let excess =
             || format!("the walk reads over {CONTACTS_MAX} contacts; ask for fewer hops or a lower max_degree");
         *budget = budget.checked_sub(self.frontier_contacts).ok_or_else(|| QueryError::TooLarge(excess()))?;
+        self.charge_for(self.frontier_contacts).await?;
         let pages = self.pin.contacts(&Vec::from_iter(&self.frontier), 0, CONTACTS_MAX).await?;
         let mut layer = Vec::new();
         for (vertex, page) in self.frontier.iter().zip(pages) {

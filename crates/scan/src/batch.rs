@@ -37,6 +37,16 @@ impl Batch {
         &self.columns[column]
     }
 
+    /// Takes out its last rows, of which there may be fewer than so many.
+    pub fn take_last(&mut self, rows: usize) -> Self {
+        if rows >= self.rows {
+            return std::mem::take(self);
+        }
+        self.rows -= rows;
+        let columns = self.columns.iter_mut().map(|column| column.split_off(self.rows.min(column.len())));
+        Self { rows, columns: columns.collect() }
+    }
+
     /// Keeps the rows that meet every condition. Each condition sees only the rows that the earlier ones have left.
     pub fn filter(&mut self, conditions: &[Expr], sets: &[Vec<Value>]) {
         for condition in conditions {

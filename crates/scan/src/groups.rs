@@ -76,6 +76,12 @@ impl Aggregate {
     }
 }
 
+impl PartialGroups {
+    pub(crate) fn size(&self) -> usize {
+        self.keys.len() + self.count * self.accumulators.len() + self.counted.iter().map(Vec::len).sum::<usize>()
+    }
+}
+
 impl Accumulator {
     #[inline]
     fn add(&mut self, value: Value) {
@@ -180,6 +186,10 @@ impl Groups {
     pub(crate) fn heap_bytes(&self) -> usize {
         let accumulators = self.accumulators.iter().map(|totals| totals.capacity() * size_of::<Accumulator>());
         self.keys.heap_bytes() + accumulators.chain(self.counted.iter().map(RowSet::heap_bytes)).sum::<usize>()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.keys.len()
     }
 
     fn check_budget(&self) -> Result<(), OverBudget> {

@@ -8,6 +8,9 @@ use crate::groups::{Groups, PartialGroups};
 use crate::output::Collector;
 use crate::{Aggregate, Batch, Expr, Grouping, Output, OverBudget, ROWS_MAX, Value};
 
+/// The operations of one step, after which its thread may turn to other work, or give the query up.
+const STEP_WORK_MAX: usize = 1 << 20;
+
 /// What is done with the rows of a table, in this order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pipeline {
@@ -24,7 +27,10 @@ pub struct Pipeline {
 /// A pipeline, part of the way through its rows.
 pub struct Execution {
     pipeline: Arc<Pipeline>,
+    step_rows: usize,
     groups: Groups,
+    /// The rows of groups that have been closed, and are not in the output yet.
+    closed: Batch,
     collector: Collector,
 }
 
@@ -53,6 +59,20 @@ impl Pipeline {
         self.grouping.as_ref().map_or(0, |it| it.keys.len() + it.aggregates.len()).max(self.output.columns.len())
     }
 
+    /// How many rows or groups make a step of some milliseconds, however long the expressions are.
+    pub fn step_rows(&self) -> usize {
+        let grouped = self.grouping.iter().flat_map(|Grouping { keys, aggregates, having }| {
+            keys.iter().chain(aggregates.iter().filter_map(Aggregate::operand)).chain(having)
+        });
+        let terms: usize = self.filter.iter().chain(grouped).chain(&self.output.columns).map(Expr::terms).sum();
+        STEP_WORK_MAX.div_ceil(terms.max(1))
+    }
+
+    /// Whether a page of it holds fewer values than two pages of half its rows would.
+    pub fn is_reducing(&self) -> bool {
+        self.grouping.is_some() || self.output.limit.is_some()
+    }
+
     /// Whether all the rows of any group have the same value in this column.
     pub fn groups_by(&self, column: usize) -> bool {
         self.grouping.as_ref().is_some_and(|grouping| grouping.keys.contains(&Expr::Column(column)))
@@ -60,6 +80,11 @@ impl Pipeline {
 }
 
 impl Partial {
+    /// How many values it has.
+    pub fn size(&self) -> usize {
+        self.groups.size() + self.cells.len()
+    }
+
     /// Its finished rows, one after another and in no order.
     pub fn into_cells(self) -> Vec<Value> {
         self.cells
@@ -70,7 +95,8 @@ impl Execution {
     /// An execution that has seen no rows.
     pub fn new(pipeline: &Arc<Pipeline>) -> Self {
         let groups = Groups::new(pipeline.grouping.as_ref().unwrap_or(&Grouping::default()));
-        Self { pipeline: Arc::clone(pipeline), groups, collector: Collector::new(&pipeline.output) }
+        let (step_rows, collector) = (pipeline.step_rows(), Collector::new(&pipeline.output));
+        Self { pipeline: Arc::clone(pipeline), step_rows, groups, closed: Batch::default(), collector }
     }
 
     /// Takes in some of the table's rows.
@@ -84,12 +110,35 @@ impl Execution {
         Ok(())
     }
 
-    /// Turns the groups so far into rows of the output. The caller knows that they have no more rows, here or elsewhere.
+    /// Begins to turn the groups so far into rows of the output, with one step of that. The caller knows that they have
+    /// no more rows, here or elsewhere.
     pub fn close_groups(&mut self) {
-        if let Pipeline { grouping: Some(grouping), output, sets, .. } = &*self.pipeline {
-            let mut batch = self.groups.drain(grouping);
+        self.finish_closing();
+        if let Some(grouping) = &self.pipeline.grouping {
+            self.closed = self.groups.drain(grouping);
+            self.continue_closing();
+        }
+    }
+
+    /// Whether that takes more steps.
+    pub fn is_closing(&self) -> bool {
+        self.closed.rows() > 0
+    }
+
+    /// Takes the next of them.
+    pub fn continue_closing(&mut self) {
+        if let Pipeline { grouping: Some(grouping), output, sets, .. } = &*self.pipeline
+            && self.closed.rows() > 0
+        {
+            let mut batch = self.closed.take_last(self.step_rows);
             batch.filter(&grouping.having, sets);
             self.collector.push(output, &batch, sets);
+        }
+    }
+
+    fn finish_closing(&mut self) {
+        while self.is_closing() {
+            self.continue_closing();
         }
     }
 
@@ -103,8 +152,16 @@ impl Execution {
         self.groups.heap_bytes() + self.collector.heap_bytes()
     }
 
+    /// The most memory that it would hold if it were finished now: its groups become rows, which are copied in order.
+    pub fn peak_bytes(&self) -> usize {
+        let (groups, width) = (self.groups.count(), self.pipeline.width());
+        let kept = groups.min(self.pipeline.output.limit.map_or(groups, |limit| 2 * limit));
+        self.heap_bytes() + (groups + kept + self.collector.rows()) * (width + 1) * size_of::<Value>()
+    }
+
     /// Ends this execution, for another to [merge](Self::merge).
-    pub fn into_partial(self) -> Partial {
+    pub fn into_partial(mut self) -> Partial {
+        self.finish_closing();
         Partial { groups: self.groups.into_partial(), cells: self.collector.into_unordered() }
     }
 
@@ -120,7 +177,14 @@ impl Execution {
     /// The answer's cells, row after row.
     pub fn finish(mut self) -> Result<Vec<Value>, OverBudget> {
         self.close_groups();
+        self.into_answer()
+    }
+
+    /// The same, once the groups have been [closed](Self::close_groups).
+    pub fn into_answer(mut self) -> Result<Vec<Value>, OverBudget> {
+        self.finish_closing();
         self.check_budget()?;
+        drop(self.groups);
         Ok(self.collector.into_ordered())
     }
 

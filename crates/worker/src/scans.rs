@@ -68,6 +68,9 @@ impl Drop for Charge {
 fn step(scanner: &mut Scanner, pinned: &Pinned, charge: &mut Charge) -> bool {
     let has_more = scanner.step(pinned);
     let has_room = charge.grow_to(scanner.heap_bytes());
+    if scanner.is_closing() {
+        return true;
+    }
     if !has_room && !scanner.can_end_page() {
         scanner.give_up();
     }

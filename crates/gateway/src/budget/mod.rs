@@ -59,6 +59,8 @@ pub struct Account {
     pub scans: RateLimiter,
     /// Likewise the bytes that it sends, and the checking of them.
     pub uploads: RateLimiter,
+    /// Likewise the workers' time that its long rules take.
+    pub searches: RateLimiter,
     /// Only an address has any.
     handshakes: AddressHandshakes,
     /// By [`Allowance`].
@@ -94,6 +96,7 @@ impl Budgets {
                 requests: RateLimiter::new(!is_trusted),
                 scans: RateLimiter::new(!is_trusted),
                 uploads: RateLimiter::new(!is_trusted),
+                searches: RateLimiter::new(!is_trusted),
                 handshakes: AddressHandshakes::new(),
                 allowances: Allowance::ALL.map(|_| RateLimiter::new(!is_trusted)),
             })
@@ -105,9 +108,10 @@ impl Budgets {
     pub fn forget_idle(&self) {
         self.accounts.lock().retain(|_, account| {
             let is_held = Arc::strong_count(account) > 1 || account.share.iter().any(|it| Arc::strong_count(it) > 1);
-            let mut limiters = [&account.requests, &account.scans, &account.uploads, &account.handshakes.rate]
-                .into_iter()
-                .chain(&account.allowances);
+            let mut limiters =
+                [&account.requests, &account.scans, &account.uploads, &account.searches, &account.handshakes.rate]
+                    .into_iter()
+                    .chain(&account.allowances);
             is_held || !limiters.all(RateLimiter::is_settled)
         });
     }
@@ -120,9 +124,20 @@ impl Account {
 
     /// Takes so much of a resource, if it is free now.
     pub fn take(&self, resource: Resource, amount: usize) -> Result<Lease, Refusal> {
-        let take = |of: &Semaphores| of[resource as usize].clone().try_acquire_many_owned(amount.try_into().ok()?).ok();
-        let share = take(&self.share).ok_or_else(|| self.share_spent(resource))?;
-        Ok(Lease { share, total: take(&self.total).ok_or_else(|| total_spent(resource))? })
+        self.take_each(resource, [amount; 2])
+    }
+
+    /// The same for the bytes of an answer that is yet to be read.
+    pub fn take_for_answer(&self, bytes: usize) -> Result<Lease, Refusal> {
+        self.take_each(Resource::AnswerBytes, at_most_all(Resource::AnswerBytes, bytes))
+    }
+
+    fn take_each(&self, resource: Resource, [of_share, of_total]: [usize; 2]) -> Result<Lease, Refusal> {
+        let take = |of: &Semaphores, amount: usize| {
+            of[resource as usize].clone().try_acquire_many_owned(amount.try_into().ok()?).ok()
+        };
+        let share = take(&self.share, of_share).ok_or_else(|| self.share_spent(resource))?;
+        Ok(Lease { share, total: take(&self.total, of_total).ok_or_else(|| total_spent(resource))? })
     }
 
     /// Waits for one of a resource.
@@ -130,14 +145,13 @@ impl Account {
         self.queue_for_many(resource, 1).await
     }
 
-    /// Waits for so much of a resource, or for a whole share if that is less. Only a token's share can queue for the
-    /// gateway's total, so tokens take turns.
+    /// Waits for so much of a resource. Only a token's share can queue for the gateway's total, so tokens take turns.
     async fn queue_for_many(&self, resource: Resource, amount: usize) -> Lease {
-        let amount = amount.min(resource.budget().share) as u32;
-        let take = async |of: &Semaphores| {
-            of[resource as usize].clone().acquire_many_owned(amount).await.expect("it is never closed")
+        let [of_share, of_total] = at_most_all(resource, amount);
+        let take = async |of: &Semaphores, amount: usize| {
+            of[resource as usize].clone().acquire_many_owned(amount as u32).await.expect("it is never closed")
         };
-        Lease { share: take(&self.share).await, total: take(&self.total).await }
+        Lease { share: take(&self.share, of_share).await, total: take(&self.total, of_total).await }
     }
 
     /// Waits until a part of a stream fits among the unread answers, and only then has it written. It counts there
@@ -195,6 +209,12 @@ impl Account {
         let budget = resource.budget();
         Refusal::busy(format!("this token has used its budget of {} {} on this gateway", budget.share, budget.unit))
     }
+}
+
+/// What an amount takes of a share and of the total. One that is larger than either takes all of that, so that it is
+/// not refused for ever.
+fn at_most_all(resource: Resource, amount: usize) -> [usize; 2] {
+    [resource.budget().share, resource.budget().total].map(|all| amount.min(all))
 }
 
 fn time_for(bytes: usize, bytes_per_second: u32) -> Duration {
@@ -261,6 +281,13 @@ mod tests {
         assert!((&mut part).now_or_never().is_none() && !is_written.get());
         drop(unread);
         assert!(part.now_or_never().is_some() && is_written.get());
+    }
+
+    #[test]
+    fn an_answer_that_is_larger_than_a_share_counts_in_full_against_the_gateway() {
+        let (budgets, half) = (Budgets::new(NonZero::<u32>::MIN), Resource::AnswerBytes.budget().total / 2);
+        let unread = ["a", "a", "b", "c"].map(|name| budgets.account(Holder::Token(name.into())).take_for_answer(half));
+        assert_eq!(unread.each_ref().map(Result::is_ok), [true, false, true, false]);
     }
 
     #[test]

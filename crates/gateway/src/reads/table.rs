@@ -167,6 +167,20 @@ impl<C: Cell> Encoder<C> {
     }
 }
 
+/// The most bytes that a query's answer takes as JSON, which is its longest form.
+pub fn text_bytes(columns: &[Column], cells: &[i128]) -> usize {
+    const HEAD_BYTES: usize = 160;
+    let cell_bytes = |(column, &cell): (&Column, &i128)| match column.form {
+        _ if cell == NULL => "null".len(),
+        Form::Boolean => "false".len(),
+        Form::Name(names) => names[cell as usize].len() + 2,
+        _ => cell.unsigned_abs().checked_ilog10().unwrap_or(0) as usize + 1 + usize::from(cell < 0),
+    };
+    let names: usize = columns.iter().map(|column| 2 * column.name.len() + 3).sum();
+    let punctuation = cells.len() + 2 * cells.len() / columns.len();
+    HEAD_BYTES + names + punctuation + columns.iter().cycle().zip(cells).map(cell_bytes).sum::<usize>()
+}
+
 pub fn media_type(format: ExportFormat) -> &'static str {
     match format {
         ExportFormat::Csv => "text/csv",

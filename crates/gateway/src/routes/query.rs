@@ -10,19 +10,24 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
 use tidewater_api::{ExportFormat, QueryFormat, QueryOptions, Rows, STREAM_TIME_HEADER, Stamped, Statement, Wanted};
 use tidewater_frontend::Pin;
-use tidewater_query::{Plan, Type};
+use tidewater_protocol::results::Stamp;
+use tidewater_query::{Memory, Plan, Type};
 use tidewater_records::Numbering;
 
+use crate::budget::Account;
 use crate::http::streaming::ensure_framed;
 use crate::http::{Query, Upload};
-use crate::limits::QUERY_BODY;
+use crate::limits::{QUERY_BODY, Resource};
 use crate::reads::download::Download;
 use crate::reads::pins::{Moment, Pins, SharedPin};
-use crate::reads::table::{Column, Encoder, Form, JsonRows, media_type};
+use crate::reads::table::{Column, Encoder, Form, JsonRows, media_type, text_bytes};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::stamps::{stamp_headers, stamped};
+use crate::stamps::stamp_headers;
+
+/// So many rows are encoded at a time, so that the encoder holds no copy of the whole answer.
+const ENCODED_ROWS: usize = 1024;
 
 /// Ask in SQL
 ///
@@ -58,8 +63,10 @@ pub async fn query(
     if !stream {
         let work = async |shared: Arc<SharedPin>| {
             // The line is synced while the workers scan, and no answer or refusal leaves without it.
-            let (audited, answer) =
-                futures::join!(audit(shared.pin().stamp().superstep), answer(shared.pin(), &sql, *numbering, format));
+            let (audited, answer) = futures::join!(
+                audit(shared.pin().stamp().superstep),
+                answer(shared.pin(), &sql, *numbering, format, memory(&caller.account))
+            );
             audited.and(answer)
         };
         return pins.inquire(&caller.account, moment, work).await;
@@ -69,26 +76,44 @@ pub async fn query(
     let pin = download.pin().clone();
     audit(pin.stamp().superstep).await?;
     let plan = Plan::of(&sql, &pin, *numbering).await?;
-    let pages = async { Ok(tidewater_query::stream(&plan, &pin).await?.err_into().boxed()) };
+    let pages = async { Ok(tidewater_query::stream(&plan, &pin, memory(&caller.account)).await?.err_into().boxed()) };
     let response = download.begin(format.unwrap_or_default(), columns(&plan), pages).await?;
     Ok(([(STREAM_TIME_HEADER, pin.summary().stream_time.time)], response).into_response())
 }
 
+fn memory(account: &Arc<Account>) -> Memory {
+    let account = Arc::clone(account);
+    Memory::new(async move { account.queue_for(Resource::LargeQueries).await })
+}
+
 /// The whole answer, as a table or else as JSON.
-async fn answer(pin: &Pin, sql: &str, numbering: Numbering, format: Option<ExportFormat>) -> Result<Response, Refusal> {
+async fn answer(
+    pin: &Pin,
+    sql: &str,
+    numbering: Numbering,
+    format: Option<ExportFormat>,
+    memory: Memory,
+) -> Result<Response, Refusal> {
     let plan = Plan::of(sql, pin, numbering).await?;
-    let cells = tidewater_query::answer(&plan, pin).await?;
+    let cells = tidewater_query::answer(&plan, pin, &memory).await?;
     let columns = columns(&plan);
-    let stream_time = pin.summary().stream_time.time;
+    let (body_bytes, mut charge) = (text_bytes(&columns, &cells), memory.charge());
+    charge.set(size_of_val(&cells[..]) + body_bytes).await?;
+    let mut body = Vec::with_capacity(body_bytes);
+    let (Stamp { superstep, cutoff, .. }, stream_time) = (pin.stamp(), pin.summary().stream_time.time);
+    let stamp = stamp_headers(superstep, cutoff);
     let Some(format) = format else {
         let names = columns.iter().map(|column| column.name.clone()).collect();
-        let rows = JsonRows { columns: &columns, cells: &cells };
-        return Ok(stamped(pin.stamp(), Rows { stream_time, columns: names, rows }));
+        let value = Rows { stream_time, columns: names, rows: JsonRows { columns: &columns, cells: &cells } };
+        serde_json::to_writer(&mut body, &Stamped { superstep, cutoff, value }).map_err(Refusal::unavailable)?;
+        return Ok((stamp, [(CONTENT_TYPE, "application/json")], body).into_response());
     };
-    let mut encoder = Encoder::new(format, columns)?;
-    let table = [encoder.push(&cells)?, encoder.finish()?].concat();
-    let stamp = stamp_headers(pin.stamp().superstep, pin.stamp().cutoff);
-    Ok((stamp, [(STREAM_TIME_HEADER, stream_time)], [(CONTENT_TYPE, media_type(format))], table).into_response())
+    let (pages, mut encoder) = (cells.chunks(ENCODED_ROWS * columns.len()), Encoder::new(format, columns)?);
+    for page in pages {
+        body.extend_from_slice(&encoder.push(page)?);
+    }
+    body.extend_from_slice(&encoder.finish()?);
+    Ok((stamp, [(STREAM_TIME_HEADER, stream_time)], [(CONTENT_TYPE, media_type(format))], body).into_response())
 }
 
 fn columns(plan: &Plan) -> Vec<Column> {

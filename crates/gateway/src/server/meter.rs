@@ -72,8 +72,7 @@ async fn hold_until_read(
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await.map_err(Refusal::unavailable)?;
     account.charge_requests((bytes.len() / ANSWER_BYTES_PER_REQUEST) as u32);
-    // An answer that is larger than the whole share takes all of it, and is not refused for ever.
-    let lease = account.take(Resource::AnswerBytes, bytes.len().min(Resource::AnswerBytes.budget().share))?;
+    let lease = account.take_for_answer(bytes.len())?;
     let mut deadline = JoinSet::new();
     deadline.spawn(async move {
         tokio::time::sleep(ANSWER_LIMIT).await;

@@ -18,6 +18,8 @@ pub struct Scan {
     pub pipeline: Arc<Pipeline>,
     /// If set, no other vertex of the graph has a row that passes the filter. A cursor then counts these, not slots.
     pub only: Option<Arc<[VertexId]>>,
+    /// A page ends once it has so many values, since the gateway has no room for more.
+    pub page_values_max: usize,
 }
 
 /// What a worker has made of some of its rows, and where the rest start.

@@ -48,3 +48,55 @@ async fn groups_by_a_number_are_not_counted_and_no_query_takes_a_worker_past_its
         assert_eq!(rows(&sql).await, json!([[99 + CALLEES_EACH]]));
     }
 }
+
+/// So many numbers, each of which has called another.
+async fn start_with_pairs(pairs: u64) -> Cluster {
+    let cluster = start(&["--workers=2", "--programs=degrees"]).await;
+    apply(&cluster, "switch", &Vec::from_iter((0..pairs).map(|src| insert(src, src + pairs, 1, 0)))).await;
+    cluster
+}
+
+async fn post_sql(cluster: &Cluster, sql: &str) -> Reply {
+    post(cluster, "/v1/query", "application/json", json!({ "sql": sql }).to_string()).await
+}
+
+#[tokio::test]
+async fn a_query_that_would_take_too_much_of_a_gateway_fails_alone_and_the_largest_answer_is_given() {
+    let cluster = start_with_pairs(100_000).await;
+    let many = |function: &str| String::from_iter((1..64).map(|number| format!(", {function}(weight + {number})")));
+    let wide = format!("SELECT src + 1{} FROM edges GROUP BY src + 1", many("sum"));
+    let (wide, plain) = tokio::join!(post_sql(&cluster, &wide), post_sql(&cluster, "SELECT * FROM edges"));
+    assert_eq!([wide.status, plain.status], [422, 200]);
+    wide.assert_refused(422, "of a gateway's memory");
+    let largest = post_sql(&cluster, &format!("SELECT src{} FROM edges", many(""))).await;
+    assert!(largest.text().ends_with(",63,64]]}") && largest.text().matches('[').count() == 100_002);
+}
+
+/// The processor time that the nodes of one role have had, in hundredths of a second.
+fn processor_time(cluster: &Cluster, role: &str) -> u64 {
+    let of_node = |node: &tidewater_harness::Node| {
+        let figures = std::fs::read_to_string(format!("/proc/{}/stat", node.pid)).unwrap();
+        figures.split_whitespace().skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
+    };
+    cluster.nodes().iter().filter(|node| node.name.starts_with(role)).map(of_node).sum()
+}
+
+#[tokio::test]
+async fn a_long_query_that_is_given_up_takes_no_more_time_of_a_gateway_or_a_worker() {
+    let cluster = start(&["--workers=1", "--programs=degrees"]).await;
+    apply(&cluster, "switch", &Vec::from_iter((2..90_000).map(|dst| insert(1, dst, 1, 0)))).await;
+    let (long, conditions) = (" % 99991".repeat(40), " OR long < 0".repeat(350));
+    // The gateway finishes the groups of the first, and the caller's owner those of the second.
+    for (keys, role) in [("dst + 1", "gateway"), ("src, dst + 1", "worker")] {
+        let sql = format!("SELECT sum(dst){long} AS long FROM edges GROUP BY {keys} HAVING false{conditions}");
+        let idle = processor_time(&cluster, role);
+        tokio::select! {
+            reply = post_sql(&cluster, &sql) => panic!("it was to take longer: {}", reply.text()),
+            () = eventually("the work", async || processor_time(&cluster, role) > idle + 100) => {}
+        }
+        let given_up = processor_time(&cluster, role);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        let more = processor_time(&cluster, role) - given_up;
+        assert!(more < 150, "the {role} went on for {more}0 ms");
+    }
+}

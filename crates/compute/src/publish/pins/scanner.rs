@@ -14,6 +14,8 @@ const VALUES_PER_ITEM: usize = 4;
 const REDUCED_VALUES_PER_ITEM: usize = 32;
 /// A wider pipeline reads fewer rows in a step, since its memory is counted only between steps.
 const FULL_BATCH_WIDTH_MAX: usize = 6;
+/// How many batches' worth of one vertex's rows a step may read.
+const VERTEX_BATCHES_MAX: usize = 16;
 
 /// A row of any table that is kept with the graph's vertices, followed by zeros.
 type GraphRow = [u64; 6];
@@ -26,6 +28,7 @@ pub struct Scanner {
     vertex_filter: Vec<Expr>,
     /// Whether each group has the rows of only one vertex, and so can be finished here.
     has_local_groups: bool,
+    batch_rows: usize,
     execution: Execution,
     /// Where the page starts.
     first: Cursor,
@@ -38,7 +41,9 @@ impl Scanner {
     pub fn new(scan: Scan, cursor: Cursor) -> Self {
         let vertex_column = scan.table.vertex_column();
         let reads_only_vertex = |condition: &&Expr| Expr::columns_of([*condition]) == [vertex_column];
+        let batch_rows = Batch::ROWS / scan.pipeline.width().div_ceil(FULL_BATCH_WIDTH_MAX);
         Self {
+            batch_rows: batch_rows.min(scan.pipeline.step_rows().div_ceil(VERTEX_BATCHES_MAX / 2)),
             columns: scan.pipeline.columns(),
             vertex_filter: scan.pipeline.filter.iter().filter(reads_only_vertex).cloned().collect(),
             has_local_groups: scan.pipeline.groups_by(vertex_column),
@@ -49,11 +54,21 @@ impl Scanner {
         }
     }
 
-    /// Reads one batch. Returns whether there are more rows, and the page has room for them.
+    /// Reads one batch, or goes on with the groups of the last. Returns whether there is more to do, and the page has
+    /// room for it.
     pub fn step(&mut self, pinned: &Pinned) -> bool {
-        let Ok(Some(cursor)) = self.next else { return false };
-        let size =
-            (Batch::ROWS / self.scan.pipeline.width().div_ceil(FULL_BATCH_WIDTH_MAX)).min(pinned.page_items_max());
+        if self.is_closing() {
+            self.execution.continue_closing();
+        } else if let Ok(Some(cursor)) = self.next {
+            self.read_batch(pinned, cursor);
+        }
+        let values_per_item = if self.scan.pipeline.is_reducing() { REDUCED_VALUES_PER_ITEM } else { VALUES_PER_ITEM };
+        let is_full = self.execution.size() >= self.scan.page_values_max.min(values_per_item * pinned.page_items_max());
+        self.is_closing() || (matches!(self.next, Ok(Some(_))) && !(is_full && self.can_end_page()))
+    }
+
+    fn read_batch(&mut self, pinned: &Pinned, cursor: Cursor) {
+        let size = self.batch_rows.min(pinned.page_items_max());
         let (batch, next) = match self.scan.table {
             ScannedTable::Subscribers => self.read_results(pinned, cursor, size),
             _ => self.read_graph(pinned, cursor, size),
@@ -62,15 +77,16 @@ impl Scanner {
         if self.has_local_groups && self.next.is_ok() && self.can_end_page() {
             self.execution.close_groups();
         }
-        let is_reducing = self.scan.pipeline.grouping.is_some() || self.scan.pipeline.output.limit.is_some();
-        let values_per_item = if is_reducing { REDUCED_VALUES_PER_ITEM } else { VALUES_PER_ITEM };
-        let is_full = self.execution.size() >= values_per_item * pinned.page_items_max();
-        matches!(self.next, Ok(Some(_))) && !(is_full && self.can_end_page())
+    }
+
+    /// Whether all that is left of the last vertex is to turn its groups into rows.
+    pub fn is_closing(&self) -> bool {
+        self.execution.is_closing()
     }
 
     /// False in the middle of a vertex whose groups are to be finished here.
     pub fn can_end_page(&self) -> bool {
-        !(self.has_local_groups && matches!(self.next, Ok(Some(Cursor(_, 1..)))))
+        !(self.is_closing() || self.has_local_groups && matches!(self.next, Ok(Some(Cursor(_, 1..)))))
     }
 
     /// The memory that the page holds.
@@ -132,7 +148,7 @@ impl Scanner {
                 break;
             }
             let skipped = if place == cursor.0 { cursor.1 } else { 0 };
-            let wanted = skipped..skipped + 16 * size;
+            let wanted = skipped..skipped + VERTEX_BATCHES_MAX * size;
             let before = rows.len();
             self.read_vertex(graph, slot, wanted.clone(), &mut rows);
             if rows.len() - before == wanted.len() {
@@ -273,7 +289,7 @@ mod tests {
                 let filter = vec![Expr::binary(Operator::NotEqual, Expr::Column(end), Expr::Constant(33))];
                 let output = Output { columns: vec![Expr::Column(0), Expr::Column(1)], ..Output::default() };
                 let pipeline = Arc::new(Pipeline { filter, grouping, output, sets: Vec::new() });
-                answer(&pins, &Scan { table, pipeline, only: only.clone() }, is_hurried)
+                answer(&pins, &Scan { table, pipeline, only: only.clone(), page_values_max: usize::MAX }, is_hurried)
             };
             assert_eq!(run(None), rows.concat());
             for key in [0, 1] {
