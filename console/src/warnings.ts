@@ -25,7 +25,7 @@ const WORKER_STATES: Record<string, string> = {
 /** It completes "The worker is". */
 export const describeWorkerState = (state: string) => WORKER_STATES[state] ?? state;
 
-export const isWorkerWell = (state: string) => ["at_work", "standby", "retired"].includes(state);
+export const isWorkerWell = (state: string) => ["at_work", "standby", "retiring", "retired"].includes(state);
 
 export function warningsOf({ value, error }: Live<Status>): Warning[] {
   const unanswered = error ? [{ text: `Results may be out of date: ${error.message}.` }] : [];

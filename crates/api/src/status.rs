@@ -96,7 +96,7 @@ pub struct Status {
     pub halted: Option<String>,
     /// The positions of the log that operators have skipped.
     pub skipped: Vec<Skipped>,
-    /// By name, the workers that are not at work, and why: `standby`, `retired`, `silent`, `quarantined`,
+    /// By name, the workers that are not at work, and why: `standby`, `retiring`, `retired`, `silent`, `quarantined`,
     /// `foreign_store`, `other_build`, `duplicate_name`, or one of the sicknesses `slow_processor`, `slow_network`,
     /// `unreachable`, `no_store` and `no_logs`.
     pub left_out: BTreeMap<String, String>,

@@ -231,9 +231,11 @@ impl WorkerPool {
         let at_work = names(state.members());
         let describe = |heartbeat @ Heartbeat { member, .. }: &Heartbeat| {
             let name = &member.name;
+            let (is_retired, is_silent) = (state.orders().retired.contains(name), self.detector.is_silent(name, now));
             let status = match self.sickness(member) {
-                _ if state.orders().retired.contains(name) => WorkerStatus::Retired,
-                _ if self.detector.is_silent(name, now) => WorkerStatus::Silent,
+                _ if is_retired && heartbeat.has_readers && !is_silent => WorkerStatus::Retiring,
+                _ if is_retired => WorkerStatus::Retired,
+                _ if is_silent => WorkerStatus::Silent,
                 Some(sickness) => WorkerStatus::Sick(sickness),
                 None if at_work.contains(&**name) => return None,
                 None if self.quarantine.holds(name, now) => WorkerStatus::Quarantined,
@@ -298,6 +300,7 @@ mod tests {
                     has_regained_object: false,
                     memory_limit: None,
                     has_read_store: true,
+                    has_readers: false,
                     pace,
                     checks,
                 },

@@ -115,6 +115,8 @@ pub struct Heartbeat {
     pub has_regained_object: bool,
     /// Whether it has read anything from the store in that epoch.
     pub has_read_store: bool,
+    /// Whether readers may still need it: it is at work, or holds a pin from when it was.
+    pub has_readers: bool,
     /// Its `memory_limit` in bytes, if it has one.
     pub memory_limit: Option<u64>,
     /// How long its supersteps are taking just now.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join;
 use tidewater_cluster::store::SharedStore;
+use tidewater_compute::publish::Pins;
 use tidewater_host::{Address, Host, RETRY_PAUSE};
 use tidewater_protocol::messages::to_coordinator;
 use tidewater_protocol::rpc::ask;
@@ -23,6 +24,7 @@ pub(crate) struct Heartbeats {
     coordinators: Vec<Address>,
     status: Arc<EpochStatus>,
     checks: Arc<SelfChecks>,
+    pins: Arc<Pins>,
 }
 
 impl Heartbeats {
@@ -37,6 +39,7 @@ impl Heartbeats {
             coordinators: worker.config.coordinators.clone(),
             status: Arc::clone(&worker.status),
             checks: Arc::clone(checks),
+            pins: Arc::clone(&worker.pins),
         }
     }
 
@@ -58,6 +61,7 @@ impl Heartbeats {
                 self.memory_limit,
                 self.checks.results(),
                 self.coordinators.clone(),
+                &self.pins,
             ));
             let request = to_coordinator::Heartbeat { heartbeat, cluster: self.status.epoch().map(|it| it.cluster) };
             let reply = ask(&self.host, &coordinator, &request, LIMIT).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_cluster::store::MissingObjects;
+use tidewater_compute::publish::Pins;
 use tidewater_host::{Address, Runtime, Watched};
 use tidewater_model::ClusterId;
 use tidewater_protocol::control::ControlState;
@@ -233,7 +234,10 @@ impl EpochStatus {
         memory_limit: Option<u64>,
         checks: CheckResults,
         coordinators: Vec<Address>,
+        pins: &Pins,
     ) -> Heartbeat {
+        // In this order, since a worker takes no more pins once it has left.
+        let has_readers = self.is_at_work().is_ok() || pins.count() > 0;
         self.state.with(|state| Heartbeat {
             unix_time: self.runtime.unix_time(),
             coordinators,
@@ -246,6 +250,7 @@ impl EpochStatus {
             trouble: state.trouble.clone(),
             has_regained_object: state.has_regained_object,
             memory_limit,
+            has_readers,
             has_read_store: state.store.as_ref().is_some_and(|store| store.has_been_read()),
             pace: state.pace.at(self.runtime.now()),
             checks: if self.has_foreign_logs() { CheckResults { logs: Some(FAILED), ..checks } } else { checks },

@@ -31,8 +31,8 @@ pub fn describe(orders: &tidewater_protocol::control::Orders) -> Orders {
 
 /// Retire a worker, or let it back in
 ///
-/// The others take over its vertices. It may be switched off once `/v1/status?workers=true` no longer lists it among
-/// `workers`. One that is listed as `left_out` can be retired too.
+/// The others take over its vertices. It may be switched off once `left_out` of `/v1/status` has it as `retired`.
+/// While exports or pins still read from it, it is `retiring`. One that is left out already can be retired too.
 #[utoipa::path(post, path = "/v1/admin/retire", tag = "Administration", request_body = Retirement,
     responses((status = OK, description = "The orders now in force", body = Orders)),
 )]

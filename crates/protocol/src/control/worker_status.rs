@@ -12,7 +12,7 @@ pub type WorkerStatuses = BTreeMap<String, WorkerStatus>;
 /// Why a worker is not at work, or what is wrong with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorkerStatus {
-    /// An operator has taken it out.
+    /// An operator has taken it out, and it may be switched off.
     Retired,
     /// It is not being heard from.
     Silent,
@@ -30,6 +30,8 @@ pub enum WorkerStatus {
     ForeignDisk,
     /// Another worker has its name, so it is listed by its address too.
     DuplicateName,
+    /// An operator has taken it out, but it still holds a part of the graph, or of a pinned superstep.
+    Retiring,
 }
 
 impl WorkerStatus {
@@ -45,6 +47,7 @@ impl WorkerStatus {
             Self::OtherBuild => "other_build",
             Self::ForeignDisk => "foreign_disk",
             Self::DuplicateName => "duplicate_name",
+            Self::Retiring => "retiring",
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Wanted};
 use tokio::time::{Instant, timeout_at};
 
@@ -11,6 +11,10 @@ use crate::output::Output;
 
 /// How long it waits for a worker that is giving up no vertices.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(600);
+/// The coordinator lists a worker that it hears well within this time, even if it has just taken over.
+const LISTING_LIMIT: Duration = Duration::from_secs(15);
+/// A wait for readers is explained once it has lasted this long.
+const NOTICE_DELAY: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
@@ -32,12 +36,14 @@ pub async fn run(Arguments { worker, undo, output, connection }: Arguments) -> R
     if undo {
         return output.print(&orders, |_| format!("{worker} may work again."));
     }
-    let left = departure(client.with_patience(HANDOVER_LIMIT), &worker).await?;
+    let client = client.with_patience(HANDOVER_LIMIT);
+    let left = departure(&client, &worker).await?;
+    await_readers(&client, &worker).await?;
     output.print(&orders, |_| format!("{worker} is retired and may be switched off. {left} workers share the graph."))
 }
 
 /// Waits for a superstep that was made without the worker, and says how many workers made it.
-async fn departure(client: Client, worker: &str) -> Result<usize> {
+async fn departure(client: &Client, worker: &str) -> Result<usize> {
     let mut wanted = Wanted::LATEST;
     let mut deadline = Instant::now() + HANDOVER_LIMIT;
     let mut fewest_vertices = u64::MAX;
@@ -58,5 +64,24 @@ async fn departure(client: Client, worker: &str) -> Result<usize> {
         } else {
             wanted = Wanted::after(status.superstep);
         }
+    }
+}
+
+/// Waits until no pin is left of a superstep that the worker took part in. Gateways end each within hours.
+async fn await_readers(client: &Client, worker: &str) -> Result<()> {
+    let (mut last_listed, mut notice_due) = (Instant::now(), Some(Instant::now() + NOTICE_DELAY));
+    loop {
+        let status = client.status(Wanted::LATEST).await?.value;
+        ensure!(status.orders.retired.iter().any(|name| name == worker), "{worker} has been let back in; leave it on");
+        match status.left_out.get(worker) {
+            Some(state) if state == "retired" => return Ok(()),
+            Some(_) => last_listed = Instant::now(),
+            None if last_listed.elapsed() > LISTING_LIMIT => return Ok(()),
+            None => {}
+        }
+        if status.left_out.contains_key(worker) && notice_due.take_if(|due| *due < Instant::now()).is_some() {
+            eprintln!("{worker} has left, and is waiting for the exports and pins that still read from it.");
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -1,6 +1,7 @@
-//! An order that was held up, as in a frozen gateway, undoes no later one.
+//! Operators' orders. One that was held up, as in a frozen gateway, undoes no later one.
 
 use serde_json::json;
+use tidewater_harness::Process;
 
 use super::*;
 
@@ -41,4 +42,27 @@ async fn clients_that_give_orders_at_once_all_succeed() {
     let cluster = start(&["--workers=1"]).await;
     let client = cluster.client();
     futures::future::try_join_all((1..=4).map(|cap| client.cap_migration(Some(cap)))).await.unwrap();
+}
+
+#[tokio::test]
+async fn retire_returns_only_once_no_pin_needs_the_worker() {
+    let cluster = start(&["--workers=4", "--programs=degrees"]).await;
+    let client = cluster.client();
+    apply(&cluster, "calls", &test_vector()).await;
+    // The leader leaves by a new epoch, and any other by a term.
+    for rank in [2, 0] {
+        let name = client.status_by_worker(Wanted::LATEST).await.unwrap().value.workers.remove(rank).name;
+        let pin = client.pin(Wanted::LATEST).await.unwrap();
+        let mut command = Process::spawn(Command::new(BINARY).args(["retire", &name, "--url", &cluster.gateways()[0]]));
+        eventually("the wait for the pin", async || {
+            pin.query::<Value>("SELECT count(*) FROM edges").await.unwrap();
+            assert!(command.ended().is_none(), "{}", command.output());
+            command.output().contains("waiting for the exports and pins")
+        })
+        .await;
+        eventually("the status", async || get(&cluster, "/v1/status").await.json()["left_out"][&name] == "retiring")
+            .await;
+        pin.release().await;
+        assert!(command.wait().success());
+    }
 }
