@@ -40,8 +40,8 @@ pub struct Control {
     view: Arc<Watched<View>>,
     /// The state's revision, apart, so that a thousand waiting heartbeats are not woken by every superstep.
     revision: Arc<Watched<u64>>,
-    /// The [`ControlState::orders_revision`] at which alone this handle gives an order.
-    orders_revision: Option<u64>,
+    /// Whether this handle may give an order at a [`ControlState::orders_revision`].
+    may_order_at: Arc<dyn Fn(u64) -> bool + Send + Sync>,
     _follower: Arc<Task>,
 }
 
@@ -101,7 +101,7 @@ impl Control {
             };
             shared.update(|view| view.failure = Some(failure));
         });
-        Self { host: host.clone(), view, revision, orders_revision: None, _follower: Arc::new(follower) }
+        Self { host: host.clone(), view, revision, may_order_at: Arc::new(|_| true), _follower: Arc::new(follower) }
     }
 
     /// The host that it connected with, whose update log now has the cluster's positions. After a restore those are
@@ -194,16 +194,19 @@ impl Control {
         Err(self.view.update(|view| view.failure.insert(error.into()).clone()))
     }
 
-    /// A handle whose order fails if another has come since this [revision](ControlState::orders_revision). Each order's
+    /// A handle whose order fails unless `is_current` accepts the [revision](ControlState::orders_revision). Each order's
     /// record names the state that it was made from, so none can come between the check and the record either.
-    pub async fn unless_overtaken(&self, orders_revision: u64) -> Result<Self, ControlError> {
+    pub async fn unless_overtaken(
+        &self,
+        is_current: impl Fn(u64) -> bool + Send + Sync + 'static,
+    ) -> Result<Self, ControlError> {
         self.catch_up().await?;
-        let conditional = Self { orders_revision: Some(orders_revision), ..self.clone() };
+        let conditional = Self { may_order_at: Arc::new(is_current), ..self.clone() };
         conditional.ensure_not_overtaken().map(|()| conditional)
     }
 
     fn ensure_not_overtaken(&self) -> Result<(), ControlError> {
-        let is_current = self.orders_revision.is_none_or(|given| given == self.read(ControlState::orders_revision));
+        let is_current = (self.may_order_at)(self.read(ControlState::orders_revision));
         if is_current { Ok(()) } else { Err(ControlError::Overtaken) }
     }
 

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use tidewater_api::{ORDERS_REVISION_HEADER, WRITE_HEADER, Wanted};
+use tidewater_cluster::control::Control;
 use tidewater_host::LogError;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
 use super::Cluster;
+use super::arrivals::Arrival;
 use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
 
@@ -51,18 +53,32 @@ pub async fn ensure_logged(cluster: &Cluster, write: RecordId, wanted: Wanted) -
 
 /// Holds the answer to an operator's order back until a majority of the witnesses has anchored the order.
 ///
-/// The handler is given the [`Control`](tidewater_cluster::control::Control) to order through, which heeds the request's condition.
+/// The handler is given the [`Control`] to order through, which heeds the request's condition, or else its [`Arrival`].
 pub async fn await_order(
     State(cluster): State<Arc<Cluster>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let control = cluster.reader(ORDER_LIMIT).await?.control();
+    if let Some(value) = request.headers().get(ORDERS_REVISION_HEADER) {
+        let given = value.to_str().ok().and_then(|text| text.parse::<u64>().ok());
+        let given = given.ok_or_else(|| Refusal::malformed("Tidewater-Orders-Revision must be a number"))?;
+        return carry_out(&cluster, control, move |revision| revision == given, request, next).await;
+    }
+    let (arrival, clock) = (request.extensions().get::<Arrival>().copied(), Arc::clone(&cluster));
+    let is_current = move |revision| arrival.is_none_or(|it| revision == it.orders_revision || !it.is_held_up(&clock));
+    let response = carry_out(&cluster, control, is_current, request, next).await.into_response();
+    if response.status() == StatusCode::PRECONDITION_FAILED { Err(Arrival::overtaken()) } else { Ok(response) }
+}
+
+async fn carry_out(
+    cluster: &Cluster,
+    control: &Control,
+    is_current: impl Fn(u64) -> bool + Send + Sync + 'static,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let mut control = cluster.reader(ORDER_LIMIT).await?.control().clone();
-    if let Some(value) = request.headers().get(ORDERS_REVISION_HEADER) {
-        let revision = value.to_str().ok().and_then(|text| text.parse().ok());
-        let revision = revision.ok_or_else(|| Refusal::malformed("Tidewater-Orders-Revision must be a number"))?;
-        control = in_time(control.unless_overtaken(revision)).await?;
-    }
+    let control = in_time(control.unless_overtaken(is_current)).await?;
     let revision = control.read(ControlState::orders_revision);
     request.extensions_mut().insert(control.clone());
     let response = next.run(request).await;

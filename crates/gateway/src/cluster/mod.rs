@@ -1,6 +1,7 @@
 //! A gateway's connection to its cluster, through which all reads and writes go.
 
 pub mod anchored;
+pub mod arrivals;
 pub mod backups_begun;
 pub mod entries;
 pub mod exported_log;
@@ -23,6 +24,7 @@ use tidewater_protocol::results::Summary;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
+use self::arrivals::Ticks;
 use self::replicas::{deciding, is_in_step};
 use crate::limits::WAIT_MAX;
 use crate::parse::Clock;
@@ -38,11 +40,18 @@ pub struct Cluster {
     monitor: SetOnce<Monitor>,
     /// Whether the last batch found no agreement among the clocks, so that the next need not wait for one.
     are_clocks_in_doubt: AtomicBool,
+    ticks: Ticks,
 }
 
 impl Cluster {
     pub fn new(host: Host) -> Self {
-        Self { host, frontend: SetOnce::new(), monitor: SetOnce::new(), are_clocks_in_doubt: AtomicBool::new(false) }
+        Self {
+            host,
+            frontend: SetOnce::new(),
+            monitor: SetOnce::new(),
+            are_clocks_in_doubt: AtomicBool::new(false),
+            ticks: Ticks::default(),
+        }
     }
 
     pub async fn connect(&self, admission: impl Future<Output = ()>) -> Result<Frontend, ControlError> {

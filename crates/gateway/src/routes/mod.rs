@@ -27,7 +27,7 @@ mod writes;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_request_with_state};
 use axum::routing::get;
 use axum::{Json, Router};
 use tidewater_api::{Alert, Member, Problem, Reasons};
@@ -37,7 +37,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::dispatcher::Dispatcher;
-use crate::cluster::anchored;
+use crate::cluster::{anchored, arrivals};
 use crate::http::background;
 use crate::http::parameters;
 use crate::refusal::Refusal;
@@ -131,7 +131,8 @@ fn router(state: &GatewayState, hosts: Hosts, are_metrics_open: bool) -> (Router
         .routes(routes!(admin::recompute))
         .routes(routes!(shadows::show))
         .merge(OpenApiRouter::new().routes(routes!(shadows::compare)).route_layer(from_fn(background::route)))
-        .route_layer(needs(Role::Admin));
+        .route_layer(needs(Role::Admin))
+        .route_layer(map_request_with_state(state.clone(), arrivals::note));
     let anyone = OpenApiRouter::new().routes(routes!(health::alive)).routes(routes!(health::ready));
 
     let all = OpenApiRouter::with_openapi(<Preamble as utoipa::OpenApi>::openapi());

@@ -14,6 +14,7 @@ use tidewater_protocol::sources::{Intent, SourcePage, SourceReport};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
+use crate::cluster::arrivals::Arrival;
 use crate::http::{Query, Upload};
 use crate::limits::{LOOKUP_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
@@ -147,10 +148,11 @@ pub async fn hand_over(
     State(writes): State<Arc<Writes>>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
+    arrival: Option<Extension<Arrival>>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
-    let HandOver { source, token, as_of } = body.json(&headers).await?;
+    let HandOver { source, token, as_of: given } = body.json(&headers).await?;
     // A token would end up in the log, and in every list of sources.
     if token.trim().is_empty() || token.starts_with("tw_") {
         return Err(Refusal::new(
@@ -160,16 +162,21 @@ pub async fn hand_over(
     }
     cluster.ensure_running()?;
     ensure_forges_no_mark(&cluster, &source).await?;
-    let record = Record::Source(match as_of {
-        None => SourceChange::HandOver { source: source.clone(), token: token.clone() },
-        Some(as_of) => SourceChange::HandOverAsOf { source: source.clone(), token: token.clone(), as_of },
-    });
+    let as_of = match given {
+        Some(as_of) => as_of,
+        None => {
+            let end = cluster.confirmed_end().await?;
+            arrival.filter(|it| it.is_held_up(&cluster)).map_or(end, |it| it.position)
+        }
+    };
+    let record = Record::Source(SourceChange::HandOverAsOf { source: source.clone(), token: token.clone(), as_of });
     let admitted = writes.admit_order(&caller, &record).await?;
     security.audit().record(&caller, vec![Action::HandOver { source: &source, token: &token }]).await?;
     let handed_over = admitted.append().await?;
     // Only now, since any time may pass between a check and the append.
-    if let Some(as_of) = as_of {
-        ensure_not_overtaken(&cluster, &source, &token, as_of, handed_over - 1).await?;
+    match ensure_not_overtaken(&cluster, &source, &token, as_of, handed_over - 1).await {
+        Err(refusal) if refusal.status == StatusCode::CONFLICT && given.is_none() => return Err(Arrival::overtaken()),
+        outcome => outcome?,
     }
     announce_handover(cluster.reader(LEADER_LIMIT).await?.control(), cluster.update_log().await?, handed_over).await?;
     let position = writes.complete_order(&Record::Source(SourceChange::ShutOut { source, handed_over })).await?;

@@ -1,5 +1,8 @@
 //! Operators' orders. One that was held up, as in a frozen gateway, undoes no later one.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use serde_json::json;
 use tidewater_harness::Process;
 
@@ -35,6 +38,34 @@ async fn every_order_that_another_has_overtaken_is_refused() {
         .await;
         assert_eq!(revision().await, later, "{path}");
     }
+}
+
+#[tokio::test]
+async fn an_order_without_a_condition_that_lay_in_a_frozen_gateway_undoes_no_later_one() {
+    let cluster = start(&["--workers=1"]).await;
+    let (address, other) = (cluster.gateways()[0].trim_start_matches("http://"), &cluster.gateways()[1..]);
+    let other = Client::new(other).unwrap().with_patience(PATIENCE);
+    let send = |path: &str, order: Value| {
+        let (mut socket, body) = (TcpStream::connect(address).unwrap(), order.to_string());
+        let headers = format!("Host: {address}\r\nContent-Type: application/json\r\nConnection: close");
+        write!(socket, "POST /v1/admin/{path} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+            .unwrap();
+        socket
+    };
+    cluster.node("gateway-0").freeze();
+    let held_up =
+        [send("migration", json!({"bytes_per_s": 1})), send("hand-over", json!({"source": "desk", "token": "ann"}))];
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    other.cap_migration(Some(2)).await.unwrap();
+    other.hand_over(Source::new("desk").unwrap(), "bob").await.unwrap();
+    cluster.node("gateway-0").thaw();
+    for answer in held_up.map(|socket| std::io::read_to_string(socket).unwrap()) {
+        assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
+    }
+    apply(&cluster, "later", &test_vector()).await;
+    assert_eq!(get(&cluster, "/v1/status").await.json()["orders"]["migration_bytes_per_s"], 2);
+    let sources = get(&cluster, "/v1/sources").await;
+    assert!(sources.text().contains("\"bob\""), "{}", sources.text());
 }
 
 #[tokio::test]

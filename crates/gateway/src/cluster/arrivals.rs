@@ -1,0 +1,82 @@
+//! What this gateway knew when an order reached it, for an order that does not say what its client knew.
+//!
+//! A client that gets no answer turns to another gateway, and then gives further orders. So an order that has been held
+//! up holds only if no other has come since it arrived. It may have lain unread in a socket for as long as the gateway
+//! was frozen, and so one that is read just after a pause counts as having arrived before that.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use parking_lot::Mutex;
+use tidewater_model::Position;
+use tidewater_protocol::control::ControlState;
+
+use super::Cluster;
+use crate::refusal::Refusal;
+
+/// No client gives up an attempt sooner than this.
+const HELD_UP: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(50);
+/// Within so many ticks of running, a gateway has read whatever was waiting for it.
+const TICKS_KEPT: usize = 10;
+
+/// The earliest time at which a request may have arrived, and what was known then.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    uptime: Duration,
+    pub orders_revision: u64,
+    /// The update log had reached this.
+    pub position: Position,
+}
+
+/// The last few times at which this gateway is known to have run, oldest first.
+#[derive(Default)]
+pub(super) struct Ticks(Mutex<VecDeque<Arrival>>);
+
+impl Arrival {
+    /// `None` until the gateway has joined its cluster.
+    fn now(cluster: &Cluster) -> Option<Self> {
+        let known = |state: &ControlState| Self {
+            uptime: cluster.host.runtime.uptime(),
+            orders_revision: state.orders_revision(),
+            position: state.declared().cutoff.max(state.acknowledged()),
+        };
+        Some(cluster.connected()?.control().read(known))
+    }
+
+    /// Whether its client may have given it up by now.
+    pub fn is_held_up(&self, cluster: &Cluster) -> bool {
+        cluster.host.runtime.uptime() >= self.uptime + HELD_UP
+    }
+
+    /// A client that is still waiting tries again after this, as it would not after a failed condition of its own.
+    pub fn overtaken() -> Refusal {
+        Refusal::unavailable("this gateway has held the order up, and another has come meanwhile; try again")
+    }
+}
+
+pub async fn keep_ticking(cluster: &Cluster) -> Infallible {
+    loop {
+        {
+            let mut ticks = cluster.ticks.0.lock();
+            ticks.extend(Arrival::now(cluster));
+            if ticks.len() > TICKS_KEPT {
+                ticks.pop_front();
+            }
+        }
+        tokio::time::sleep(TICK).await;
+    }
+}
+
+/// Puts its [`Arrival`] among a request's extensions.
+pub async fn note(State(cluster): State<Arc<Cluster>>, mut request: Request) -> Request {
+    if let Some(now) = Arrival::now(&cluster) {
+        let times = Vec::from_iter(cluster.ticks.0.lock().iter().copied().chain([now]));
+        let pause = times.windows(2).find(|pair| pair[1].uptime >= pair[0].uptime + HELD_UP);
+        request.extensions_mut().insert(pause.map_or(now, |pair| pair[0]));
+    }
+    request
+}
