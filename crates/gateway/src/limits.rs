@@ -263,5 +263,9 @@ pub const AUDIT_WRITE_LIMIT: Duration = Duration::from_secs(10);
 
 /// The pause between one feed's questions to the workers.
 pub const FEED_PAUSE: Duration = Duration::from_millis(100);
+/// The time of a long search counts so many times, so that a token's rules take at most half a core of each worker.
+pub const SEARCH_COST_FACTOR: u32 = 2;
+/// An unfinished search may hold so many crossings without one of the [`Resource::AlertSearches`].
+pub const FREE_CROSSINGS_MAX: usize = 16_384;
 /// How long a feed runs before its client must resume it.
 pub const FEED_LIFE: Duration = Duration::from_secs(300);

@@ -207,8 +207,10 @@ requests! {
         Vertices { proof: Proof, ids: Vec<VertexId> } -> Option<Stamped<Vec<Option<VertexResult>>>>;
         /// The head of a program's ranking, or likewise `None`.
         Ranking { proof: Proof, program: usize, limit: usize } -> Option<Stamped<Vec<Row>>>;
-        /// The crossings up to the proof's superstep, or likewise `None`.
-        Crossings { proof: Proof, trigger: Trigger, after: Superstep } -> Option<crate::results::Crossings>;
+        /// The crossings up to the proof's superstep, or likewise `None`. With `searched`, only the rest of the next
+        /// superstep's. It also says how long it has worked, unless one turn was enough.
+        Crossings { proof: Proof, trigger: Trigger, after: Superstep, searched: Option<usize> }
+            -> Option<(crate::results::CrossingSearch, Duration)>;
         /// Has the leader of the `known` epoch run a superstep that every worker pins. `None` if it refuses.
         Pin { known: Proof, moment: PinMoment } -> Option<(PinId, News)>;
         /// Keeps a pin for a while longer.

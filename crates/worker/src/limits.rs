@@ -5,10 +5,8 @@ use std::time::Duration;
 pub(crate) mod alert_searches {
     use super::Duration;
 
-    /// By now the gateway has given up a search, and asked again.
-    pub(crate) const SEARCH_LIMIT: Duration = Duration::from_secs(5);
-    /// Enough for a rule of twenty terms over all that a history holds.
-    pub(crate) const SHORT_TURNS_MAX: usize = 8;
+    /// A search then says how far it has come, long before its gateway would give it up.
+    pub(crate) const SEARCH_TIME: Duration = Duration::from_millis(400);
 }
 
 pub(crate) mod checkpoint_fallback {

@@ -1,6 +1,7 @@
 //! What a worker answers from the network's thread, whatever its computing thread is doing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use tidewater_protocol::sources::Sources;
 use crate::WorkerState;
 use crate::alert_searches::AlertSearches;
 use crate::checks::call_back;
+use crate::limits::alert_searches::SEARCH_TIME;
 use crate::limits::service::{INLINE_RANKING_MAX, WATCH_HOLD};
 use crate::scans::ScanScheduler;
 
@@ -110,10 +112,15 @@ impl WorkerService {
                     None => list(),
                 }
             }
-            ToWorker::Crossings { proof, trigger, after, reply } => {
+            ToWorker::Crossings { proof, trigger, after, searched, reply } => {
                 let history = versions.at_least(proof).map(|published| published.table.history().clone());
-                let search = async move { history?.crossings(&trigger, after, proof.superstep).await };
-                reply.with(self.alert_searches.run(&host.runtime, search.boxed()).await.flatten())
+                let (clock, deadline) = (Arc::clone(&host.runtime), host.runtime.now() + SEARCH_TIME);
+                let is_late = move || clock.now() >= deadline;
+                let search =
+                    async move { history?.crossings(&trigger, (after, searched), proof.superstep, is_late).await };
+                let (search, turns, spent) = self.alert_searches.run(&host.runtime, search.boxed()).await;
+                let is_long = turns > 1 || search.as_ref().is_some_and(|search| search.stopped_at.is_some());
+                reply.with(search.map(|search| (search, if is_long { spent } else { Duration::ZERO })))
             }
             ToWorker::Judge { position, intent, budgets, reply } => {
                 let verdict = leader_requests.consult(position, |sources| sources.judge(&intent, budgets));

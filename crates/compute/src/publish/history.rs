@@ -18,7 +18,9 @@ use rpds::RedBlackTreeMapSync;
 use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Schema};
 use tidewater_protocol::epoch::Homes;
-use tidewater_protocol::results::{Crossing, Crossings, HISTORY_MEETINGS, Layout, Summary, Threshold, Trigger};
+use tidewater_protocol::results::{
+    Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Layout, Summary, Threshold, Trigger,
+};
 use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
 
@@ -105,7 +107,15 @@ impl History {
     /// As much of the wanted run as is known, and as fits in about a page. `None` if there is no such column.
     ///
     /// It waits for nothing. Each poll does one short turn of the work, so that searches can take turns on one thread.
-    pub async fn crossings(&self, trigger: &Trigger, after: Superstep, through: Superstep) -> Option<Crossings> {
+    /// It stops after a turn if it `is_late`, and can be resumed with the changes that it has `searched` by then.
+    pub async fn crossings(
+        &self,
+        trigger: &Trigger,
+        (after, searched): (Superstep, Option<usize>),
+        through: Superstep,
+        is_late: impl Fn() -> bool,
+    ) -> Option<CrossingSearch> {
+        let through = if searched.is_some() { through.min(after.saturating_add(1)) } else { through };
         let (program, watched, sets, level) = match trigger {
             &Trigger::Threshold(Threshold { program, column, value }) => {
                 (program, &Expr::Column(column), &[][..], value)
@@ -124,12 +134,19 @@ impl History {
         let rows = (TURN_WORK_MAX / terms).clamp(Batch::ROWS / 16, Batch::ROWS);
         let mut previous = None;
         for changes in self.programs[program].between(after, through) {
-            for items in changes.items.chunks(rows * item_bytes(schema)) {
+            let mut searched = searched.unwrap_or(0);
+            let rest = changes.items.get(searched.checked_mul(item_bytes(schema))?..)?;
+            for items in rest.chunks(rows * item_bytes(schema)) {
                 if work - work_before_turn >= TURN_WORK_MAX {
+                    if is_late() {
+                        found.through = changes.stamp.superstep;
+                        return Some(CrossingSearch { found, stopped_at: Some(searched) });
+                    }
                     work_before_turn = work;
                     futures::pending!();
                 }
                 let items = items.chunks(item_bytes(schema));
+                searched += items.len();
                 let batches = row_starts.map(|start| {
                     Batch::of_columns(items.len(), &columns, |column| {
                         let read = schema.column_reader(column);
@@ -164,7 +181,7 @@ impl History {
                 break;
             }
         }
-        Some(found)
+        Some(CrossingSearch { found, stopped_at: None })
     }
 
     fn limits(&self) -> &Limits {
@@ -241,8 +258,8 @@ mod tests {
 
     /// What a search finds, and in how many turns.
     fn search(history: &History, trigger: &Trigger, after: Superstep) -> (Crossings, usize) {
-        let mut search = std::pin::pin!(history.crossings(trigger, after, 5));
-        (1..).find_map(|turns| Some((search.as_mut().now_or_never()?.unwrap(), turns))).unwrap()
+        let mut search = std::pin::pin!(history.crossings(trigger, (after, None), 5, || false));
+        (1..).find_map(|turns| Some((search.as_mut().now_or_never()?.unwrap().found, turns))).unwrap()
     }
 
     #[test]
@@ -261,6 +278,24 @@ mod tests {
     fn a_superstep_with_more_crossings_than_a_gateway_should_hold_is_a_gap_and_no_other_is() {
         let history = history(&[1, 2, 1_100_000, 4], Limits { history_bytes_max: 1 << 30, ..Limits::default() });
         assert_eq!([1, 3, 4].map(|after| outline(&ask(&history, after))), [(1, 3, 3), (4, 4, 0), (4, 5, 4)]);
+    }
+
+    #[test]
+    fn a_search_that_is_always_late_goes_on_where_it_stopped_or_tells_a_gap() {
+        let term = Expr::Binary(Operator::Equal, Box::new([Expr::Column(0), Expr::Constant(5)]));
+        let rule = Trigger::Rule(Rule { program: 0, condition: Expr::Any(vec![term; 1000]), sets: Vec::new() }.into());
+        let one_turn = |history: &History, from| history.crossings(&rule, from, 5, || true).now_or_never()?;
+        let forgetful = history(&[0, 3, 1000, 1], Limits { history_bytes_max: 1000, ..Limits::default() });
+        let history = history(&[0, 3, 1000, 1], Limits::default());
+        let mut resumed = one_turn(&history, (2, None)).unwrap();
+        while let Some((after, searched)) = resumed.rest() {
+            let mut forgotten = resumed.clone();
+            forgotten.extend(one_turn(&forgetful, (after, Some(searched))).unwrap());
+            assert_eq!(forgotten, CrossingSearch { found: Crossings::gap(4), stopped_at: None });
+            resumed.extend(one_turn(&history, (after, Some(searched))).unwrap());
+        }
+        assert_eq!(outline(&resumed.found), (2, 4, 1005));
+        assert_eq!(resumed.found.crossings, search(&history, &rule, 2).0.crossings[..1005]);
     }
 
     fn outline(found: &Crossings) -> (Superstep, Superstep, usize) {

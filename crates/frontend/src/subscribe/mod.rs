@@ -3,6 +3,8 @@
 //! A feed's place is a superstep, whose number names its replica. Replicas share their cutoffs (`control/cutoffs.rs`), so
 //! any of them can go on from there, unless it has leapt over the next cutoff or forgotten it. If none can, the feed has a gap.
 
+mod searches;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -15,7 +17,8 @@ use tidewater_protocol::messages::to_worker;
 use tidewater_protocol::results::{Crossings, Layout, Trigger};
 use tidewater_protocol::rpc::ask_all;
 
-use crate::limits::subscribe::{GAP_DELAY, SEARCH_LIMIT};
+use self::searches::Searches;
+use crate::limits::subscribe::GAP_DELAY;
 use crate::read::{LAG_MAX, ReadError, Reader, ReplicaView, View, Wanted};
 
 /// The crossings of one threshold or rule, each once and in order, or else a gap that covers it.
@@ -30,6 +33,7 @@ pub struct Subscription {
     past_refusals: BTreeSet<u64>,
     /// Since when it has been unable both to go on and to change replica, and when it last tried.
     stuck: Option<(Duration, Duration)>,
+    searches: Searches,
 }
 
 type FindTrigger = dyn Fn(&Layout) -> Result<Trigger, ReadError> + Send + Sync;
@@ -52,6 +56,7 @@ impl Subscription {
             has_begun: false,
             past_refusals: if is_past_them { refused } else { BTreeSet::new() },
             stuck: None,
+            searches: Searches::default(),
         }
     }
 
@@ -66,8 +71,20 @@ impl Subscription {
         (replicas > 1).then(|| Numbering::replica_of(self.told, replicas))
     }
 
+    /// The time that long searches have taken of the busiest home, since this was last asked.
+    pub fn take_time_spent(&mut self) -> Duration {
+        self.searches.take_spent()
+    }
+
+    /// How many crossings it holds of a search that is unfinished, if one is.
+    pub fn crossings_held(&self) -> Option<usize> {
+        self.searches.crossings_held()
+    }
+
     /// Waits for a later superstep, and gives the crossings since the last run. A run that starts later than that one
     /// ended is a gap. This needs every home of a replica, so with only one it fails in a recovery.
+    ///
+    /// A long search takes several calls, of which all but the last give [`ReadError::NotYet`].
     pub async fn next(&mut self, wait: Duration) -> Result<Crossings, ReadError> {
         let wanted = Wanted { min_superstep: self.told.saturating_add(1), min_cutoff: 0, wait };
         let run = match self.replica() {
@@ -80,6 +97,7 @@ impl Subscription {
         let own = self.replica();
         self.told = run.through;
         self.has_begun = true;
+        self.searches.forget();
         let is_still_stuck =
             own == self.replica() && own.is_some_and(|own| self.view().replacement_for(own).now_or_never().is_some());
         if !is_still_stuck {
@@ -153,7 +171,9 @@ impl Subscription {
                     return Ok(run);
                 }
                 Ok(gap) => gaps.push(gap),
-                Err(error @ (ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_))) => return Err(error),
+                Err(error @ (ReadError::NotYet | ReadError::UnknownProgram(_) | ReadError::SwitchedOff(_))) => {
+                    return Err(error);
+                }
                 Err(_) => {}
             }
         }
@@ -229,14 +249,9 @@ impl Subscription {
     }
 
     async fn page_in_term(&self, replica: &ReplicaView, after: Superstep) -> Result<Crossings, ReadError> {
-        let request =
-            to_worker::Crossings { proof: replica.proof(), trigger: (self.trigger)(replica.layout())?, after };
         let epoch = &replica.layout().epoch;
-        let homes = epoch.addresses(epoch.ranks());
-        let asking = ask_all(&self.reader.0.host, &homes, &request, SEARCH_LIMIT);
-        let answers = race(asking, self.view().epoch_after(epoch).map(|()| Vec::new())).await;
-        let answers: Option<_> = answers.into_iter().map(Option::flatten).collect();
-        let run = answers.and_then(Crossings::merge).ok_or(ReadError::Unavailable)?;
+        let search = self.searches.advance(&self.reader.0.host, replica, (self.trigger)(replica.layout())?, after);
+        let run = race(search, self.view().epoch_after(epoch).map(|()| Err(ReadError::Unavailable))).await?;
         if self.view().allows(epoch, replica.stamp().superstep) { Ok(run) } else { Err(ReadError::Unavailable) }
     }
 

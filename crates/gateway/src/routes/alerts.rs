@@ -30,7 +30,7 @@ use crate::budget::{Account, Lease};
 use crate::cluster::Cluster;
 use crate::cluster::health::describe;
 use crate::http::Query;
-use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, Resource};
+use crate::limits::{FEED_COST, FEED_LIFE, FEED_PAUSE, FREE_CROSSINGS_MAX, Resource, SEARCH_COST_FACTOR};
 use crate::reads::floors::Asked;
 use crate::reads::watch::Watch;
 use crate::refusal::Refusal;
@@ -129,6 +129,8 @@ pub async fn alerts(
     let wanted = Wanted { min_superstep: wanted.min_superstep.max(after.unwrap_or(0)), ..wanted };
     let newest = cluster.read(wanted, |reader, wanted| reader.summary(wanted)).await?;
     let reader = cluster.reader(wanted.wait()).await?;
+    // Before the rule is planned, which takes time even if it is then refused.
+    account.scans.admit(FEED_COST).await;
     let watch = match interest {
         Interest::Threshold(subscription) => Watch::new(&subscription, &newest.layout, &scorers, reader.control())?,
         Interest::Rule { condition } => {
@@ -140,7 +142,6 @@ pub async fn alerts(
     if !can_follow(&health) {
         return Err(Refusal::unavailable(health));
     }
-    account.scans.admit(FEED_COST).await;
     let watched = watch.clone();
     let feed = Feed {
         _lease: lease,
@@ -152,6 +153,8 @@ pub async fn alerts(
         opened: Instant::now(),
         account,
         cluster_id: own,
+        turn: None,
+        is_costly: false,
     };
     let superstep = feed.source.told();
     let first = if is_foreign { Event::Gap { after: 0, superstep } } else { Event::Progress { superstep } };
@@ -178,6 +181,10 @@ struct Feed {
     opened: Instant,
     account: Arc<Account>,
     cluster_id: ClusterId,
+    /// Kept from one request to the next only by a search that has found much.
+    turn: Option<Lease>,
+    /// Whether its last request was charged for.
+    is_costly: bool,
     _lease: Lease,
 }
 
@@ -185,7 +192,8 @@ impl Feed {
     /// The next events, or `None` at the end. A recovery only makes it wait.
     async fn next(&mut self) -> Option<Bytes> {
         let began = Instant::now();
-        while self.opened.elapsed() < FEED_LIFE {
+        // A feed that is resumed would begin its search again.
+        while self.opened.elapsed() < FEED_LIFE || (self.is_costly && self.source.crossings_held().is_some()) {
             tokio::time::sleep(FEED_PAUSE).await;
             let told = self.source.told();
             let replica = self.source.replica();
@@ -196,8 +204,8 @@ impl Feed {
                 ..Wanted::LATEST
             };
             let has_news = self.cluster.read(news, |reader, wanted| reader.summary(wanted)).await.is_ok();
-            let _turn = if has_news { Some(self.account.queue_for(Resource::AlertSearches).await) } else { None };
-            let outcome = self.source.next(if has_news { QUIET_LIMIT } else { Duration::ZERO }).await;
+            let outcome = self.search(has_news).await;
+            let _turn = self.turn.take_if(|_| self.source.crossings_held() <= Some(FREE_CROSSINGS_MAX));
             let events = match &outcome {
                 Ok(run) => self.tell(told, run, replica.and(self.source.replica()).is_some()),
                 Err(
@@ -229,6 +237,22 @@ impl Feed {
             }
         }
         None
+    }
+
+    /// Asks the homes once, and charges for their time. Only costly feeds wait for that, so a token's others are not late.
+    async fn search(&mut self, has_news: bool) -> Result<Crossings, ReadError> {
+        if self.is_costly {
+            let admission = tokio::time::timeout(QUIET_LIMIT, self.account.searches.admit(Duration::ZERO));
+            admission.await.map_err(|_| ReadError::NotYet)?;
+        }
+        if has_news && self.turn.is_none() {
+            self.turn = Some(self.account.queue_for(Resource::AlertSearches).await);
+        }
+        let outcome = self.source.next(if has_news { QUIET_LIMIT } else { Duration::ZERO }).await;
+        let spent = self.source.take_time_spent();
+        self.account.searches.charge(spent * SEARCH_COST_FACTOR);
+        self.is_costly = !spent.is_zero();
+        outcome
     }
 
     fn encode<'a>(&self, events: impl IntoIterator<Item = Event<'a>>) -> Vec<u8> {

@@ -84,6 +84,32 @@ pub struct Crossings {
     pub crossings: Vec<Crossing>,
 }
 
+/// How far one home has come with a search.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrossingSearch {
+    /// What it has found.
+    pub found: Crossings,
+    /// If it ran out of time within the last superstep of that run, how many of that one's changes it has searched.
+    pub stopped_at: Option<usize>,
+}
+
+impl CrossingSearch {
+    /// Where an unfinished search goes on: after this superstep, and so many changes of the next.
+    pub fn rest(&self) -> Option<(Superstep, usize)> {
+        Some((self.found.through.saturating_sub(1), self.stopped_at?))
+    }
+
+    /// Takes in a search of the [rest](Self::rest), whose superstep the home may have forgotten meanwhile.
+    pub fn extend(&mut self, mut rest: Self) {
+        if rest.found.after < self.found.through {
+            self.found.crossings.append(&mut rest.found.crossings);
+            (self.found.through, self.stopped_at) = (rest.found.through, rest.stopped_at);
+        } else {
+            *self = rest;
+        }
+    }
+}
+
 impl Crossings {
     /// The run that every home's answer covers.
     pub fn merge(homes: Vec<Self>) -> Option<Self> {

@@ -1,6 +1,7 @@
 //! Queries with many groups or values: what is answered, and what a worker spends on the rest.
 
 use serde_json::json;
+use tidewater_client::AlertEvent;
 
 use super::*;
 
@@ -99,4 +100,27 @@ async fn a_long_query_that_is_given_up_takes_no_more_time_of_a_gateway_or_a_work
         let more = processor_time(&cluster, role) - given_up;
         assert!(more < 150, "the {role} went on for {more}0 ms");
     }
+}
+
+#[tokio::test]
+async fn a_rule_whose_search_of_one_superstep_outlasts_any_request_tells_every_match() {
+    const CALLERS: u64 = BATCH_UPDATES_MAX as u64;
+    let cluster = start(&["--workers=1", "--programs=degrees"]).await;
+    let before = cluster.client().status(Wanted::LATEST).await.unwrap().superstep;
+    // All of them then come in one superstep.
+    cluster.node("worker-0").freeze();
+    for first in (0..4 * CALLERS).step_by(BATCH_UPDATES_MAX) {
+        let calls = (first..first + CALLERS).map(|src| insert(src, 1_000_000 + src.max(6), 1, 0));
+        cluster.client().write(&Batch::numbered(Source::new("switch").unwrap(), first, calls)).await.unwrap();
+    }
+    cluster.node("worker-0").thaw();
+    let never = format!(" OR (degree+{}){}=1", 10_u128.pow(30), "/1".repeat(55));
+    let rule = tidewater_client::Interest::Rule { condition: format!("degree=7{}", never.repeat(100)) };
+    let mut feed = cluster.client().alerts_for::<Value>(rule, before);
+    eventually("the alert", async || match feed.next().await.unwrap() {
+        AlertEvent::Alerts { alerts, .. } => alerts.iter().map(|alert| &alert["id"]).eq([&json!(1_000_006)]),
+        AlertEvent::Gap { .. } => panic!("the history was to hold the whole superstep"),
+        _ => false,
+    })
+    .await;
 }
