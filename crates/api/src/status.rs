@@ -128,6 +128,10 @@ pub struct Status {
     /// Every worker as of now, at work or not, if `workers=true` was asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub roster: Vec<RosterEntry>,
+    /// If `rises=true` was asked for: by series, and then by threshold from 0, how often an unflagged number's score has
+    /// risen to it. Each replica has a series, and begins another when its workers change or recover.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rises: BTreeMap<String, Vec<u64>>,
 }
 
 /// What has become of the losses of workers, over the cluster's whole life.

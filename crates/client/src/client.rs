@@ -364,6 +364,11 @@ impl Client {
         self.session.read("/v1/status", &[("workers", "true")], wanted).await
     }
 
+    /// The same, with how many alerts each threshold would have raised.
+    pub async fn status_with_rises(&self, wanted: Wanted) -> Result<Stamped<Status>, Error> {
+        self.session.read("/v1/status", &[("rises", "true")], wanted).await
+    }
+
     /// The last state that some gateway knows, for when none can confirm that its own is the latest. Unlike any other
     /// read, it may be older than what another client has been shown.
     pub async fn last_known_status(&self, by_worker: bool) -> Result<Stamped<Status>, Error> {

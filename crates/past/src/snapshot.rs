@@ -1,5 +1,6 @@
 //! A snapshot as a Parquet file: rows of `subscribers` in the order of their ids, and metadata that says what they are.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -57,6 +58,9 @@ pub struct Metadata {
     /// The ids in the graph, whatever their scores, whose digits are also the national number of one of its rows.
     #[serde(skip)]
     pub namesakes: Vec<VertexId>,
+    /// By series, and then by threshold, how many alerts the cluster had counted. Older files have none.
+    #[serde(skip)]
+    pub rises: BTreeMap<String, Vec<u64>>,
 }
 
 /// What some snapshots say of one number.
@@ -135,6 +139,7 @@ pub fn encode(metadata: &Metadata, columns: &[Column]) -> Result<Bytes> {
         ("model", metadata.model.clone().unwrap_or_default()),
         ("min_score", metadata.min_score.to_string()),
         ("namesakes", metadata.namesakes.iter().join(",")),
+        ("rises", serde_json::to_string(&metadata.rises)?),
     ];
     let entries = entries.into_iter().chain(metadata.region.clone().map(|region| ("region", region)));
     let properties = WriterProperties::builder()
@@ -217,6 +222,7 @@ fn metadata_of(reader: &SerializedFileReader<Bytes>) -> Result<Metadata> {
         min_score: entry("min_score")?.parse()?,
         region: entry("region").ok(),
         namesakes: entry("namesakes").unwrap_or_default().split_terminator(',').map(str::parse).try_collect()?,
+        rises: entry("rises").map_or(Ok(BTreeMap::new()), |text| serde_json::from_str(&text))?,
     })
 }
 
@@ -251,6 +257,7 @@ mod tests {
             values: ids.iter().copied().map(value).collect(),
         };
         let metadata = Metadata {
+            rises: BTreeMap::from([("series".into(), vec![0, 2, 1])]),
             cluster: "00ff00ff00ff00ff".parse().unwrap(),
             cutoff: 4,
             model: None,

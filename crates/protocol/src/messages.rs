@@ -262,6 +262,8 @@ requests! {
         CountRepeats { position: Position, intent: Intent } -> Option<(Position, crate::sources::Repeats)>;
         /// Likewise where files and other writers could have the same calls.
         Overlap { position: Position } -> Option<(Position, crate::sources::Overlap)>;
+        /// Since which superstep it has counted, and by threshold, how often an unflagged vertex's score has risen to it.
+        Rises { proof: Proof } -> Option<(Superstep, Vec<u64>)>;
     }
 }
 

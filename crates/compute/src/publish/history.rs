@@ -9,6 +9,7 @@
 //! No answer spans a superstep that leapt, since another replica may have shown crossings within it.
 
 mod changes;
+mod rises;
 mod terms;
 
 use std::ops::Bound::{Excluded, Included};
@@ -25,7 +26,8 @@ use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
 
 use self::changes::ProgramHistory;
-use crate::limits::publish_history::{CROSSINGS_MAX, GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX, TURN_WORK_MAX};
+use self::rises::Rises;
+use crate::limits::publish_history::{GROWTH_MAX, LEAPS_MAX, SEARCH_WORK_MAX, TURN_WORK_MAX};
 
 #[derive(Clone)]
 pub struct History {
@@ -39,6 +41,9 @@ pub struct History {
     last: Superstep,
     /// The supersteps of the last meetings, oldest first.
     meetings: [Superstep; HISTORY_MEETINGS],
+    /// The first superstep that was closed.
+    first: Option<Superstep>,
+    rises: Option<Rises>,
 }
 
 impl History {
@@ -51,6 +56,8 @@ impl History {
             leaps: RedBlackTreeMapSync::new_sync(),
             last: 0,
             meetings: [0; HISTORY_MEETINGS],
+            first: None,
+            rises: Rises::new(&layout.schemas),
         }
     }
 
@@ -58,10 +65,14 @@ impl History {
     #[inline]
     pub(crate) fn note(&mut self, id: VertexId, program: usize, before: &[u8], after: &[u8]) {
         let schema = &self.layout.schemas[program];
-        if self.homes.of(id) == self.rank
-            && self.programs[program].has_room(room(&self.layout, schema, true))
-            && changes_level(schema, before, after)
-        {
+        let has_earlier_rows = self.programs[program].complete_after().is_some();
+        if !has_earlier_rows || self.homes.of(id) != self.rank || !changes_level(schema, before, after) {
+            return;
+        }
+        if let Some(rises) = self.rises.as_mut().filter(|rises| rises.program == program) {
+            rises.note(schema, before, after);
+        }
+        if self.programs[program].has_room(room(&self.layout, schema, true)) {
             self.programs[program].note([&id.to_le_bytes(), before, after]);
         }
     }
@@ -69,6 +80,7 @@ impl History {
     /// Ends a superstep. One that ran out of room is over the limit by itself, and so is forgotten at once.
     pub(crate) fn close(&mut self, summary: &Summary) {
         let stamp = summary.stamp;
+        self.first.get_or_insert(stamp.superstep);
         if summary.is_meeting {
             self.meetings.rotate_left(1);
             self.meetings[HISTORY_MEETINGS - 1] = stamp.superstep;
@@ -81,6 +93,11 @@ impl History {
             program.close(stamp, summary.stream_time.time);
             program.trim(|oldest| room(&self.layout, schema, oldest > self.meetings[0]));
         }
+    }
+
+    /// The superstep since which it has counted, and by threshold, how often an unflagged vertex's score has risen to it.
+    pub fn rises(&self) -> Option<(Superstep, Vec<u64>)> {
+        Some((self.first?, self.rises.as_ref()?.counts()))
     }
 
     fn note_leap(&mut self, superstep: Superstep, previous: Superstep) {

@@ -11,6 +11,7 @@ mod comparison;
 mod lookups;
 mod pin;
 mod replica;
+mod rises;
 mod selector;
 mod serving;
 mod view;

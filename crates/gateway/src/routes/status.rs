@@ -1,12 +1,13 @@
 //! The state of the cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+use axum::{Extension, Json};
 use serde::Deserialize;
 use tidewater_api as api;
 use tidewater_api::{ProgramInfo, RosterEntry, Stamped, Status, Wanted, WorkerStatus, WrongClock};
@@ -18,8 +19,10 @@ use tidewater_protocol::results::{Layout, Summary, Traffic, WorkerReport};
 use tidewater_records::Numbering;
 use utoipa::IntoParams;
 
+use crate::budget::Account;
 use crate::cluster::{Cluster, health, replicas};
 use crate::http::Query;
+use crate::limits::FEED_COST;
 use crate::reads::floors::Floored;
 use crate::refusal::Refusal;
 use crate::stamps::stamped;
@@ -33,6 +36,9 @@ pub struct Detail {
     /// Add each worker's figures.
     #[serde(default)]
     workers: bool,
+    /// Add how many alerts each threshold would have raised.
+    #[serde(default)]
+    rises: bool,
 }
 
 /// The state of the cluster
@@ -42,6 +48,7 @@ pub struct Detail {
 pub async fn status(
     State(cluster): State<Arc<Cluster>>,
     State(numbering): State<Arc<Numbering>>,
+    Extension(account): Extension<Arc<Account>>,
     Query(detail): Query<Detail>,
     Floored(wanted): Floored,
 ) -> Result<Response, Refusal> {
@@ -67,6 +74,11 @@ pub async fn status(
             let latest = reader.latest_of(replica.replica);
             replica.workers = latest.map(|it| describe_workers(&it.layout, &it.value)).unwrap_or_default();
         }
+    }
+    if detail.rises {
+        account.scans.admit(FEED_COST).await;
+        status.rises =
+            reader.rises().await.into_iter().map(|(series, counts)| (format!("{series:016x}"), counts)).collect();
     }
     Ok(stamped(stamp, status))
 }
@@ -201,6 +213,7 @@ fn describe(
         programs: programs.collect(),
         workers: Vec::new(),
         roster: Vec::new(),
+        rises: BTreeMap::new(),
     }
 }
 

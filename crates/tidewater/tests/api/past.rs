@@ -81,6 +81,39 @@ async fn a_threshold_keeps_the_new_alerts_within_a_days_budget() {
 }
 
 #[tokio::test]
+async fn a_threshold_counts_the_alerts_that_end_between_snapshots_and_a_recovery_does_not_dilute_them() {
+    const FIRST: u32 = 1_700_000_000;
+    let options = ["--workers=2", "--replicas=2", "--window=20d", "--programs=suspicion"];
+    let mut cluster = start(&options).await;
+    // Each day, twenty numbers ring forty strangers each, and an analyst has dealt with them by the evening.
+    for day in 0..4 {
+        if day == 3 {
+            cluster.crash();
+            cluster.resume(&options);
+        }
+        eventually("both replicas", async || {
+            let replicas = cluster.client().status(Wanted::LATEST).await.unwrap().value.replicas;
+            replicas.iter().all(|replica| replica.in_step)
+        })
+        .await;
+        let calls =
+            (0..800).map(|call| insert(20 * day + call % 20, 1_000 * (day + 1) + call, 1, FIRST + 86_400 * day as u32));
+        apply(&cluster, &format!("day{day}"), &Vec::from_iter(calls)).await;
+        let marks = (20 * day..20 * day + 20).map(|id| if id % 2 == 0 { Change::Clear(id) } else { Change::Flag(id) });
+        let position = apply(&cluster, &format!("desk{day}"), &Vec::from_iter(marks)).await;
+        eventually("both replicas to have the day", async || {
+            let replicas = get(&cluster, "/v1/status").await.json()["replicas"].take();
+            replicas.as_array().unwrap().iter().all(|replica| replica["cutoff"].as_u64() >= Some(position))
+        })
+        .await;
+        run(&cluster, &["snapshot", "--to", "past"]).unwrap();
+    }
+    let choice = |budget: u32| json_of(&cluster, &format!("threshold --alerts-a-day {budget} --from past"));
+    assert_eq!(choice(20), json!({ "threshold": 300, "alerts_a_day": 20.0, "days": 2.0 }));
+    assert!(choice(19)["threshold"].as_u64() > Some(500));
+}
+
+#[tokio::test]
 async fn a_case_survives_a_change_of_label_and_dissolves_with_its_ring() {
     let cluster = start(&["--workers", "2", "--programs", "fraud"]).await;
     let clique = |ids: &[u64]| Vec::from_iter(pairs(ids).map(|(src, dst)| insert(src, dst, 9, 70)));

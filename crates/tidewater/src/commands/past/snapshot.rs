@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use itertools::iproduct;
 use rayon::prelude::*;
-use tidewater_client::{Cell, Client, Pin, Wanted};
+use tidewater_client::{Cell, Client, Error, Pin, Wanted};
 use tidewater_model::VertexId;
 use tidewater_past::snapshot::{self, Column, Metadata, Moment};
 use tidewater_programs::ABSENT;
@@ -68,7 +68,11 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
     let (pin, status) = loop {
         let before = client.status(Wanted::LATEST).await?.value;
         let pin = client.pin(Wanted::LATEST).await?;
-        let after = client.status(Wanted::LATEST).await?.value;
+        let after = match client.status_with_rises(Wanted::LATEST).await {
+            // During an upgrade, the gateway may be of a release that does not count them.
+            Err(Error::Refused(problem)) if problem.status == 400 => client.status(Wanted::LATEST).await?.value,
+            outcome => outcome?.value,
+        };
         if before.programs.iter().map(|it| &it.model).eq(after.programs.iter().map(|it| &it.model)) {
             break (pin, after);
         }
@@ -93,6 +97,7 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
         min_score,
         region,
         namesakes,
+        rises: status.rises,
     };
     // A cluster that gets no updates stays in one superstep, and a higher score must not replace that superstep's rows.
     if place.contains(&moment.key()).await?

@@ -39,6 +39,9 @@ struct Choice {
     alerts_a_day: f64,
     /// The stream time over which that was counted or estimated.
     days: f64,
+    /// Set if some of that time is known only by its snapshots, which lack the alerts that began and ended between two.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    lacks_short_alerts: bool,
 }
 
 /// How often each threshold was reached from below.
@@ -49,6 +52,7 @@ struct Crossings {
     /// Nothing is known of thresholds below this.
     lowest: u64,
     seconds: Time,
+    lacks_short_alerts: bool,
 }
 
 impl Crossings {
@@ -60,32 +64,48 @@ impl Crossings {
         }
     }
 
+    /// The same for all that the cluster has counted between two snapshots, by threshold.
+    fn add_counted(&mut self, earlier: &[u64], later: &[u64]) {
+        for (threshold, count) in later.iter().enumerate().skip(1) {
+            let count = count.saturating_sub(earlier.get(threshold).copied().unwrap_or(0));
+            self.add(threshold as u64 - 1, threshold as u64, count as i64);
+        }
+    }
+
     /// The lowest threshold that keeps to the budget, as all higher ones do. A very low one has few crossings too, but
     /// only because everyone is an alert already.
     fn choose(&self, alerts_a_day: u32) -> Choice {
         let days = f64::from(self.seconds) / f64::from(DAY_SECONDS);
         let lowest = self.lowest.max(1);
+        let choice = |threshold, crossings: i64| Choice {
+            threshold,
+            alerts_a_day: crossings as f64 / days,
+            days,
+            lacks_short_alerts: self.lacks_short_alerts,
+        };
         let mut crossings = 0;
         for (&score, step) in self.steps.range(lowest..).rev() {
             if (crossings + step) as f64 > f64::from(alerts_a_day) * days {
-                return Choice { threshold: score.saturating_add(1), alerts_a_day: crossings as f64 / days, days };
+                return choice(score.saturating_add(1), crossings);
             }
             crossings += step;
         }
-        Choice { threshold: lowest, alerts_a_day: crossings as f64 / days, days }
+        choice(lowest, crossings)
     }
 }
 
 pub async fn run(Arguments { alerts_a_day, from, output, connection }: Arguments) -> Result<()> {
-    let (crossings, basis) = match from {
-        Some(place) => (
-            measure(&Place::open(place)?).await?,
-            "Those that ended before the next snapshot come on top. That was counted between snapshots over",
-        ),
-        None => (estimate(&connection.client()?).await?, "That is an estimate, which takes each alert to last"),
+    let (choice, basis) = match from {
+        Some(place) => (measure(&Place::open(place)?, alerts_a_day).await?, "That was counted between snapshots over"),
+        None => {
+            let choice = estimate(&connection.client()?).await?.choose(alerts_a_day);
+            (choice, "That is an estimate, which takes each alert to last")
+        }
     };
-    output.print(&crossings.choose(alerts_a_day), |Choice { threshold, alerts_a_day, days }| {
-        format!("A threshold of {threshold} gives {alerts_a_day:.1} new alerts a day. {basis} {days:.2} days.")
+    output.print(&choice, |Choice { threshold, alerts_a_day, days, lacks_short_alerts }| {
+        let lack = " Across a recovery or an upgrade, those that ended before the next snapshot come on top.";
+        let lack = if *lacks_short_alerts { lack } else { "" };
+        format!("A threshold of {threshold} gives {alerts_a_day:.1} new alerts a day. {basis} {days:.2} days.{lack}")
     })
 }
 
@@ -103,14 +123,18 @@ async fn estimate(client: &Client) -> Result<Crossings> {
 }
 
 /// Goes back from the newest snapshot, for a week, or as long as the cluster and its model are the same.
-async fn measure(place: &Place) -> Result<Crossings> {
+///
+/// Two snapshots with the same series of counts give every alert between them. Across a recovery, only their scores can
+/// be compared. Those may show a burst, but must not dilute the rate of a week that was mostly counted.
+async fn measure(place: &Place, alerts_a_day: u32) -> Result<Choice> {
     let keys = place.list(snapshot::FOLDER).await?;
     let mut moments = Moment::among(&keys).rev();
     let newest = moments.next().with_context(|| format!("{} has no snapshot", place.name))?;
     let (present, mut later) = place.read(&newest.key(), snapshot::scores).await?;
     let mut crossings = Crossings { lowest: present.min_score, ..Crossings::default() };
+    let mut counted = Crossings { lowest: present.min_score, ..Crossings::default() };
+    let mut later_rises = present.rises;
     for moment in moments {
-        // An alert that came and went between two snapshots is in neither, so a longer time would only dilute the count.
         if newest.time - moment.time > MEASURED_SECONDS + DAY_SECONDS {
             break;
         }
@@ -118,23 +142,36 @@ async fn measure(place: &Place) -> Result<Crossings> {
         if (metadata.cluster, &metadata.model) != (present.cluster, &present.model) {
             break;
         }
-        let before = HashMap::<_, _>::from_iter(earlier.iter().map(|row| (row.id, row.score)));
-        for row in later.iter().filter(|row| !row.is_flagged) {
-            crossings.add(before.get(&row.id).copied().unwrap_or(0), row.score, 1);
+        if let Some((before, after)) =
+            metadata.rises.iter().find_map(|(series, it)| Some((it, later_rises.get(series)?)))
+        {
+            crossings.add_counted(before, after);
+            counted.add_counted(before, after);
+            counted.seconds += newest.time - moment.time - crossings.seconds;
+        } else {
+            let before = HashMap::<_, _>::from_iter(earlier.iter().map(|row| (row.id, row.score)));
+            for row in later.iter().filter(|row| !row.is_flagged) {
+                crossings.add(before.get(&row.id).copied().unwrap_or(0), row.score, 1);
+            }
+            crossings.lacks_short_alerts = true;
         }
         crossings.lowest = crossings.lowest.max(metadata.min_score);
         crossings.seconds = newest.time - moment.time;
         if crossings.seconds >= MEASURED_SECONDS {
             break;
         }
-        later = earlier;
+        (later, later_rises) = (earlier, metadata.rises);
     }
     ensure!(
         crossings.seconds > 0,
         "{} needs two snapshots of the newest model, at different stream times within a week",
         place.name
     );
-    Ok(crossings)
+    let of_all = crossings.choose(alerts_a_day);
+    let of_counted = (2 * counted.seconds >= crossings.seconds).then(|| counted.choose(alerts_a_day));
+    Ok(of_counted
+        .filter(|it| (it.threshold, it.alerts_a_day) > (of_all.threshold, of_all.alerts_a_day))
+        .unwrap_or(of_all))
 }
 
 #[cfg(test)]
