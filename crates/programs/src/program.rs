@@ -16,6 +16,13 @@ pub trait Word: Pod + PartialEq + Send + Sync {}
 
 impl<T: Pod + PartialEq + Send + Sync> Word for T {}
 
+/// Whether a value has stayed as it was. Its own `PartialEq` may panic, and for floats is wrong both ways: 0.0 equals
+/// -0.0, which a program can tell apart, and NaN would never settle.
+#[inline(always)]
+pub fn is_same<T: Pod>(one: T, other: T) -> bool {
+    bytemuck::bytes_of(&one) == bytemuck::bytes_of(&other)
+}
+
 /// Two wrapping sums over all vertices.
 pub type Totals = [u64; 2];
 

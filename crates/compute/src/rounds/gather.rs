@@ -7,7 +7,7 @@ use tidewater_graph::{NeighbourSlice, PREFETCH_BATCH, Partition, Slot};
 use tidewater_model::{Activity, VertexId, Weights};
 use tidewater_programs::{
     ActivityParts, HUB_DEGREE, Hubs, Margin, Program, Totals, UserCounts, Vertex, VertexContext, Vote, Winner, Word,
-    plurality,
+    is_same, plurality,
 };
 use tidewater_protocol::containment::broken_rule;
 
@@ -30,7 +30,7 @@ impl<T: Word> Changed<T> {
     #[inline(always)]
     pub(super) fn of(slot: Slot, new: T, current: RoundView<T>, partition: &Partition) -> Option<Self> {
         let old = (!partition.changes().created.contains(slot)).then_some(current.get(slot));
-        (old != Some(new)).then(|| {
+        old.is_none_or(|old| !is_same(old, new)).then(|| {
             partition.index().prefetch_id(slot);
             Self { slot, old, new }
         })
@@ -74,7 +74,9 @@ impl<'a, P: Program> Gather<'a, P> {
                 self.partition.prefetch_vertex(slot);
                 self.values().prefetch(slot);
             }
-            let start = |slot| self.program.start(&OwnedVertex { partition: self.partition, slot });
+            let start = |slot| {
+                self.program.start(&OwnedVertex { partition: self.partition, slot, reads_activity: P::READS_ACTIVITY })
+            };
             changed
                 .extend(batch.iter().filter_map(|&slot| Changed::of(slot, start(slot), self.values(), self.partition)));
         }

@@ -10,7 +10,7 @@ use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, Partition, Renumbering, Slot};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Map;
-use tidewater_programs::{ActivityParts, Program, Schema, Totals, TriangleLimit};
+use tidewater_programs::{ActivityParts, Program, Schema, Totals, TriangleLimit, is_same};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 
@@ -112,7 +112,7 @@ impl<P: Program> Incremental<P> {
         let uses = users.flat_map(|&slot| uses_of(slot, partition)).chain(changes.handsets.iter().copied());
         self.report_uses(uses, partition, outbox);
         self.active.begin_superstep(partition);
-        self.active.extend(self.visible.slots());
+        self.active.extend(self.visible.slots().chain(self.visible.activities.iter().copied()));
         let active = self.active.take(partition);
         self.gather(0, partition).start(&active)
     }
@@ -192,7 +192,7 @@ impl<P: Program> Incremental<P> {
                 let before = amended.get(&slot).copied().unwrap_or(stored);
                 let mut outcome = before;
                 let margin = program.update_outcome(&mut outcome, margin, change);
-                if outcome != before {
+                if !is_same(outcome, before) {
                     amended.insert(slot, outcome);
                 }
                 margin

@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Partition, Slot};
 use tidewater_model::Weights;
-use tidewater_programs::{Hubs, Program, Totals};
+use tidewater_programs::{Hubs, Program, Totals, is_same};
 
 use super::active::ActiveSet;
 use super::gather::Changed;
@@ -140,8 +140,8 @@ impl<'a, P: Program> Scatter<'a, P> {
             replace(self.totals, old.map_or([0; 2], |old| self.program.totals(old)), self.program.totals(new));
         let stored = self.values.set(self.round, slot, new);
         if self.assumes_repeats {
-            if stored == new { News::None } else { News::Value }
-        } else if self.round > 1 && self.values.round(self.round - 1).get(slot) == new {
+            if is_same(stored, new) { News::None } else { News::Value }
+        } else if self.round > 1 && is_same(self.values.round(self.round - 1).get(slot), new) {
             News::Repeat
         } else {
             News::Value

@@ -4,6 +4,7 @@ use bytemuck::Pod;
 use tidewater_graph::{IdIndex, PREFETCH_BATCH, Slot};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
+use tidewater_programs::is_same;
 use tidewater_protocol::error::EpochError;
 
 use super::round_table::{RoundTable, RoundView};
@@ -14,7 +15,7 @@ use crate::exchange::SendBuffers;
 /// The values of owned vertices and mirrors, from the start to the last round but one. The last gives outcomes instead.
 pub(super) struct RoundValues<Value>(RoundTable<Value>);
 
-impl<Value: Pod + PartialEq> RoundValues<Value> {
+impl<Value: Pod> RoundValues<Value> {
     pub(super) fn new(rounds: usize, is_shared: bool) -> Self {
         Self(RoundTable::new(rounds, is_shared, SlotVec::new()))
     }
@@ -98,7 +99,7 @@ impl<Value: Pod + PartialEq> RoundValues<Value> {
             values.clear();
             values.extend((0..self.0.rounds()).map(|round| self.round(round).get(slot)));
             buffers.write_plain(rank, &index.id(slot));
-            for run in values.chunk_by(PartialEq::eq) {
+            for run in values.chunk_by(|&value, &next| is_same(value, next)) {
                 buffers.write_plain(rank, &(run.len() as u8));
                 buffers.write_plain(rank, &run[0]);
             }

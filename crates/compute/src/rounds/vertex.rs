@@ -10,6 +10,7 @@ use tidewater_protocol::containment::broken_rule;
 pub(super) struct OwnedVertex<'a> {
     pub partition: &'a Partition,
     pub slot: Slot,
+    pub reads_activity: bool,
 }
 
 impl Vertex for OwnedVertex<'_> {
@@ -45,6 +46,9 @@ impl Vertex for OwnedVertex<'_> {
 
     #[inline]
     fn activity(&self) -> Activity<'_> {
-        broken_rule("only a program with a fixed number of rounds may read activities")
+        if !self.reads_activity {
+            broken_rule("only a program with a fixed number of rounds may read activities, and it must declare that");
+        }
+        self.partition.activity(self.slot)
     }
 }

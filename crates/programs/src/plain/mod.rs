@@ -25,7 +25,7 @@ pub use self::graph::Graph;
 use self::graph::Node;
 use crate::{
     ConvergingContext, ConvergingProgram, Margin, Misfit, Program, Row, Schema, Totals, TriangleProgram, UserCounts,
-    Vertex, VertexContext, Vote, Winner, plurality,
+    Vertex, VertexContext, Vote, Winner, is_same, plurality,
 };
 
 /// All that a program publishes.
@@ -95,7 +95,7 @@ pub fn run_converging<P: ConvergingProgram>(program: &P, graph: &Graph, patience
     let has_converged = loop {
         let context = |index: usize| Context { graph, index, values: &values, given: Awake(round >= wakings[index]) };
         let next = Vec::from_iter((0..values.len()).map(|index| program.step(&context(index))));
-        if next == values {
+        if next.iter().zip(&values).all(|(&new, &old)| is_same(new, old)) {
             // Every round is like this one until another vertex wakes.
             let Some(&waking) = wakings.iter().filter(|&&waking| waking > round).min() else { break true };
             round = waking;

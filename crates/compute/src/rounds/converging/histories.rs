@@ -10,7 +10,7 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_graph::{Checked, IdIndex, PREFETCH_BATCH, Renumbering, Slot};
 use tidewater_model::format::FormatError;
 use tidewater_model::{Rank, VertexId};
-use tidewater_programs::Word;
+use tidewater_programs::{Word, is_same};
 use tidewater_protocol::error::EpochError;
 
 use crate::exchange::SendBuffers;
@@ -171,7 +171,7 @@ fn search<Value: Word>(entries: &[Kept<Value>], round: Round) -> (Value, Round) 
 fn edit<Value: Word>(entries: &mut Vec<Kept<Value>>, round: Round, value: Value) {
     let start = count_before(entries, round);
     let next = start + usize::from(entries.get(start).is_some_and(|entry| entry.get().round == round));
-    let has_value = |position: usize| entries.get(position).is_some_and(|entry| { entry.get().value } == value);
+    let has_value = |position: usize| entries.get(position).is_some_and(|entry| is_same(entry.get().value, value));
     let end = next + usize::from(has_value(next));
     let is_change = !start.checked_sub(1).is_some_and(has_value);
     entries.splice(start..end, is_change.then(|| Checked::new(Entry { round, value })));

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidewater_graph::{PREFETCH_BATCH, Partition, Slot, WeightChange};
 use tidewater_model::{Activity, VertexId, Weights};
-use tidewater_programs::{ConvergingContext, ConvergingProgram, NeighbourChange, Vertex, Word};
+use tidewater_programs::{ConvergingContext, ConvergingProgram, NeighbourChange, Vertex, Word, is_same};
 
 use super::agenda::{Agenda, Due};
 use super::histories::{Edit, HistoriesView, History, NEVER, Round};
@@ -42,7 +42,7 @@ impl<'a, P: ConvergingProgram> Inspector<'a, P> {
     /// Rounds in which neither its inputs nor its history change are skipped.
     #[inline]
     fn first_difference(&self, slot: Slot, rounds: Range<Round>) -> Option<(Round, P::Value)> {
-        let vertex = OwnedVertex { partition: self.partition, slot };
+        let vertex = OwnedVertex { partition: self.partition, slot, reads_activity: false };
         let waking = self.program.waking_round(vertex.id()).min(self.limit as usize) as Round;
         let (history, mut round) = (self.histories.of(slot), rounds.start);
         while round < rounds.end {
@@ -56,7 +56,7 @@ impl<'a, P: ConvergingProgram> Inspector<'a, P> {
                 next_change: Cell::new(NEVER),
             };
             let value = self.program.step(&context);
-            if value != stored {
+            if !is_same(value, stored) {
                 return Some((round, value));
             }
             round = end.min(after(context.next_change.get())).min(if round < waking { waking } else { NEVER });

@@ -24,7 +24,7 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_graph::check::CrcHasher;
 use tidewater_graph::{Checked, PREFETCH_BATCH, Partition, Renumbering, Slot, SlotSet, WeightChange};
 use tidewater_model::{Rank, Weights};
-use tidewater_programs::{ConvergingProgram, Hubs, ROUND_LIMIT_MAX, Schema};
+use tidewater_programs::{ConvergingProgram, Hubs, ROUND_LIMIT_MAX, Schema, is_same};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::HISTORY_BYTES_PER_SENT_BYTE;
@@ -113,15 +113,15 @@ impl<P: ConvergingProgram> Converging<P> {
     fn start(&mut self, due: &[Due], partition: &Partition) -> Vec<(Slot, P::Value)> {
         let (mut changed, mut router) = (Vec::new(), Router::new(self.workers));
         for &Due { slot, until } in due {
-            let value = self.program.start(&OwnedVertex { partition, slot });
+            let value = self.program.start(&OwnedVertex { partition, slot, reads_activity: false });
             if partition.changes().created.contains(slot) {
                 self.histories.reset(slot, value);
                 // In a full run, every mirror starts with zeros.
-                if !partition.changes().is_everything() || value != P::Value::zeroed() {
+                if !partition.changes().is_everything() || !is_same(value, P::Value::zeroed()) {
                     let backfill = |recipient| self.backfills.push((slot, worker(recipient)));
                     router.route(slot, Hubs::Scanned, partition, |_, _| {}, backfill);
                 }
-            } else if value != self.histories.view().of(slot).at(0).0 {
+            } else if !is_same(value, self.histories.view().of(slot).at(0).0) {
                 changed.push((slot, value));
             }
             if until > 1 {
@@ -202,7 +202,8 @@ impl<P: ConvergingProgram> Converging<P> {
     fn write_results(&mut self, partition: &Partition) {
         let histories = self.histories.view();
         let edited = self.edited.as_slice().iter().zip(std::mem::take(&mut self.former_results));
-        let changed = edited.filter(|&(&slot, former)| histories.of(slot).last() != former).map(|(slot, _)| slot);
+        let changed =
+            edited.filter(|&(&slot, former)| !is_same(histories.of(slot).last(), former)).map(|(slot, _)| slot);
         let created = partition.changes().created.as_slice().iter().filter(|&&slot| partition.exists(slot));
         for &slot in changed.chain(created) {
             self.writer.row(partition.id(slot), &self.program.row(histories.of(slot).last()));

@@ -166,7 +166,8 @@ impl<P: TriangleProgram> Triangles<P> {
 
     fn write_results(&mut self, partition: &Partition) {
         for slot in self.stale.take_sorted().into_iter().filter(|&slot| partition.exists(slot)) {
-            let row = self.program.row(&OwnedVertex { partition, slot }, self.counts.view().get(slot));
+            let row =
+                self.program.row(&OwnedVertex { partition, slot, reads_activity: false }, self.counts.view().get(slot));
             self.writer.row(partition.id(slot), &row);
         }
         self.sides = Sides::default();
