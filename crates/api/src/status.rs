@@ -266,7 +266,7 @@ pub struct ProgramInfo {
 /// Why a program is switched off.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SwitchedOff {
-    /// `panic`, `misfit` (a value too large for its column), or `order` (an operator's).
+    /// `panic`, `misfit` (a value too large for its column), `stall` (it did not return), or `order` (an operator's).
     pub cause: String,
     /// For people: what the program did, with a panic's message and place.
     pub reason: String,

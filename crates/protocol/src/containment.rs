@@ -114,6 +114,14 @@ pub async fn contain_async<T>(work: impl Future<Output = T>) -> Result<T, Switch
     .await
 }
 
+/// Drops a program. Its work is done by then, so a panic is only printed. Another may be unwinding meanwhile.
+pub fn discard<T>(name: &'static str, program: T) {
+    let unwinding = (BLAMED.take(), ORIGIN.take());
+    drop(call(name, || drop(program)));
+    BLAMED.set(unwinding.0);
+    ORIGIN.set(unwinding.1);
+}
+
 /// Runs `work` without printing the panics of the programs in it, for a test that provokes hundreds.
 pub fn quietly<T>(work: impl FnOnce() -> T) -> T {
     let was_quiet = IS_QUIET.replace(true);

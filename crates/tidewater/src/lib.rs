@@ -41,6 +41,7 @@ mod open_files;
 mod output;
 mod rejects;
 mod settings;
+mod stack_overflow;
 mod supervisor;
 mod tables;
 mod workload;

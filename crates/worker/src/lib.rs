@@ -26,6 +26,7 @@ mod status;
 mod store_proxy;
 mod superstep;
 mod timing;
+mod watchdog;
 mod waves;
 
 use std::convert::Infallible;
@@ -221,6 +222,13 @@ impl Worker {
             let epoch = state.status.epoch().map_or(0, |epoch| epoch.number);
             WorkerVitals { epoch, is_at_work, resident_bytes: state.host.runtime.resident_bytes(), readiness }
         }
+    }
+
+    /// Returns why, if a program has taken the [watched](tidewater_compute::rounds::watch) thread for good: it does not
+    /// return, or `has_overflowed` its stack. It is then switched off, and the process must be restarted.
+    pub fn watchdog(&self, has_overflowed: fn() -> bool) -> impl Future<Output = String> + use<> {
+        let state = Arc::clone(&self.state);
+        async move { watchdog::watch(&state, has_overflowed).await }
     }
 
     /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.

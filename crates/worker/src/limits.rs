@@ -269,3 +269,13 @@ pub(crate) mod release_0_1 {
     pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(3);
     pub(crate) const PAUSE: Duration = Duration::from_secs(1);
 }
+
+pub(crate) mod watchdog {
+    use super::Duration;
+
+    pub(crate) const TICK: Duration = Duration::from_millis(250);
+    /// Half a minute. The largest hub takes a sound program well under a second.
+    pub(crate) const STALL_TICKS: u32 = 120;
+    /// How long a worker that has lost its computing thread waits for the coordinators to act on its report.
+    pub(crate) const REPORT_TICKS_MAX: u32 = 40;
+}

@@ -78,7 +78,12 @@ impl EpochStatus {
         self.state.with(|state| state.epoch.clone())
     }
 
-    /// The same, once there is one.
+    /// The same, unless the computing thread is still in an earlier one.
+    pub(crate) fn epoch_taken_up(&self) -> Option<Arc<Epoch>> {
+        self.state.with(|state| state.epoch.clone().filter(|_| state.assignment.is_none()))
+    }
+
+    /// The newest epoch, once there is one.
     pub(crate) async fn await_epoch(&self) -> Arc<Epoch> {
         self.state.until(|state| state.epoch.clone()).await
     }

@@ -50,7 +50,7 @@ class Replica(Struct, frozen=True):
 
 
 class SwitchedOff(Struct, frozen=True):
-    """Why a program is switched off. The cause is `panic`, `misfit` or `order`."""
+    """Why a program is switched off. The cause is `panic`, `misfit`, `stall` or `order`."""
 
     cause: str
     reason: str

@@ -11,10 +11,11 @@
 //! | `writing` | Has new frames, and writes all those new versions. |
 //!
 //! The binary also has a program `degree`, which a replica gets wrong for as long as a file `fault-in-replica-N` exists.
-//! If that holds `panic` or `hang`, the program does so, and with `engine` it makes the engine's own code panic. And
-//! `cdlp` has a scorer that always panics.
+//! If that holds `panic`, `hang` or `overflow`, the program does so. With `drop` it panics, and again when it is dropped.
+//! With `engine` it makes the engine's own code panic. And `cdlp` has a scorer that always panics.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, fs};
 
 use tidewater::builtin;
@@ -30,6 +31,18 @@ const NEW_VERSION: u8 = 200;
 /// Counts a vertex's neighbours.
 struct Degree {
     fault: Option<PathBuf>,
+    is_spoilt: AtomicBool,
+}
+
+impl Drop for Degree {
+    fn drop(&mut self) {
+        assert!(!*self.is_spoilt.get_mut(), "spoilt");
+    }
+}
+
+fn descend(depth: u32) -> u32 {
+    let frame = std::hint::black_box([depth; 64]);
+    if depth == u32::MAX { 0 } else { descend(depth + 1) ^ std::hint::black_box(frame)[1] }
 }
 
 impl Program for Degree {
@@ -54,6 +67,11 @@ impl Program for Degree {
         match self.fault.as_ref().and_then(|file| fs::read_to_string(file).ok()).as_deref() {
             None => degree,
             Some("panic") => panic!("too popular"),
+            Some("drop") => {
+                self.is_spoilt.store(true, Ordering::Relaxed);
+                panic!("too popular")
+            }
+            Some("overflow") => descend(degree),
             Some("hang") => loop {
                 std::thread::park();
             },
@@ -119,6 +137,7 @@ fn main() -> std::process::ExitCode {
         OtherVersion::accept(shared.into_iter().chain([new_version(FRAMES, true)]).collect());
     }
     let fault = own_file("fault-in");
-    let catalog = builtin::catalog().with("degree", move |_| Ok(Degree { fault: fault.clone() }));
+    let catalog =
+        builtin::catalog().with("degree", move |_| Ok(Degree { fault: fault.clone(), is_spoilt: false.into() }));
     tidewater::main(catalog, builtin::scorers().with(Speechless))
 }

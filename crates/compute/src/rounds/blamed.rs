@@ -1,24 +1,43 @@
 //! A program whose panics are known to be its own. The engine calls programs only through this.
 
 use std::hash::Hasher;
+use std::mem::ManuallyDrop;
 
 use tidewater_model::{VertexId, Weights};
 use tidewater_programs::{
     ActivityParts, ConvergingContext, ConvergingProgram, Hubs, Margin, NeighbourChange, Program, Row, Schema, Totals,
     TriangleLimit, TriangleProgram, Vertex, VertexContext, Vote,
 };
-use tidewater_protocol::containment::blame;
+use tidewater_protocol::containment::{blame, discard};
+
+use super::watch::note_progress;
 
 pub(super) struct Blamed<P> {
-    pub name: &'static str,
-    pub program: P,
+    name: &'static str,
+    program: ManuallyDrop<P>,
 }
 
-/// Writes methods that pass each call on.
+impl<P> Blamed<P> {
+    pub(super) fn new(name: &'static str, program: P) -> Self {
+        Self { name, program: ManuallyDrop::new(program) }
+    }
+}
+
+impl<P> Drop for Blamed<P> {
+    // An `Option` would cost a branch in the innermost loops.
+    #[allow(unsafe_code)]
+    fn drop(&mut self) {
+        // SAFETY: nothing uses the field after this.
+        discard(self.name, unsafe { ManuallyDrop::take(&mut self.program) });
+    }
+}
+
+/// Writes methods that pass each call on. Those that compute a whole vertex or group first call another function.
 macro_rules! forward {
-    ($(fn $method:ident(&self $(, $argument:ident: $type:ty)*) -> $output:ty;)*) => {$(
+    ($(fn $method:ident(&self $(, $argument:ident: $type:ty)*) -> $output:ty $(, after $first:ident)?;)*) => {$(
         #[inline(always)]
         fn $method(&self $(, $argument: $type)*) -> $output {
+            $($first();)?
             blame(self.name, #[inline(always)] || self.program.$method($($argument),*))
         }
     )*};
@@ -40,10 +59,10 @@ impl<P: Program> Program for Blamed<P> {
     forward! {
         fn schema(&self) -> Schema;
         fn hash_settings(&self, state: &mut impl Hasher) -> ();
-        fn start(&self, vertex: &impl Vertex) -> P::Value;
-        fn step(&self, round: usize, vertex: &impl VertexContext<P::Value>) -> P::Value;
-        fn finish(&self, vertex: &impl VertexContext<P::Value>) -> P::Outcome;
-        fn row(&self, outcome: P::Outcome, summary: &Row) -> Row;
+        fn start(&self, vertex: &impl Vertex) -> P::Value, after note_progress;
+        fn step(&self, round: usize, vertex: &impl VertexContext<P::Value>) -> P::Value, after note_progress;
+        fn finish(&self, vertex: &impl VertexContext<P::Value>) -> P::Outcome, after note_progress;
+        fn row(&self, outcome: P::Outcome, summary: &Row) -> Row, after note_progress;
         fn vote(&self, weights: Weights, neighbour: P::Value) -> Vote;
         fn triangle_limit(&self) -> TriangleLimit;
         fn reads_votes(&self) -> bool;
@@ -53,7 +72,7 @@ impl<P: Program> Program for Blamed<P> {
         fn looks_alike(&self, one: P::Value, other: P::Value) -> bool;
         fn totals(&self, value: P::Value) -> Totals;
         fn group(&self, outcome: P::Outcome) -> Option<u64>;
-        fn summarise(&self, key: u64, members: impl Iterator<Item = P::Outcome>) -> Row;
+        fn summarise(&self, key: u64, members: impl Iterator<Item = P::Outcome>) -> Row, after note_progress;
         fn rank(&self, summary: &Row) -> u64;
         fn distinguishes(&self, before: Weights, after: Weights) -> bool;
         fn update_margin_for_counts(&self, margin: Margin) -> Margin;
@@ -70,9 +89,9 @@ impl<P: ConvergingProgram> ConvergingProgram for Blamed<P> {
     forward! {
         fn schema(&self) -> Schema;
         fn hash_settings(&self, state: &mut impl Hasher) -> ();
-        fn start(&self, vertex: &impl Vertex) -> P::Value;
-        fn step(&self, vertex: &impl ConvergingContext<P::Value>) -> P::Value;
-        fn row(&self, value: P::Value) -> Row;
+        fn start(&self, vertex: &impl Vertex) -> P::Value, after note_progress;
+        fn step(&self, vertex: &impl ConvergingContext<P::Value>) -> P::Value, after note_progress;
+        fn row(&self, value: P::Value) -> Row, after note_progress;
         fn waking_round(&self, id: VertexId) -> usize;
         fn distinguishes(&self, before: Weights, after: Weights) -> bool;
         fn stands(&self, previous: P::Value, value: P::Value, change: NeighbourChange<P::Value>) -> bool;
@@ -84,6 +103,6 @@ impl<P: TriangleProgram> TriangleProgram for Blamed<P> {
     forward! {
         fn schema(&self) -> Schema;
         fn hash_settings(&self, state: &mut impl Hasher) -> ();
-        fn row(&self, vertex: &impl Vertex, edges_among_neighbours: u64) -> Row;
+        fn row(&self, vertex: &impl Vertex, edges_among_neighbours: u64) -> Row, after note_progress;
     }
 }

@@ -95,7 +95,7 @@ impl Catalog {
         incrementally: fn(Blamed<P>, u8, Homes) -> Box<dyn Computation>,
         plainly: fn(&Blamed<P>, &plain::Graph, usize) -> PlainOutcome,
     ) -> Self {
-        let make = Arc::new(move |given: &mut Parameters| make(given).map(|program| Blamed { name, program }));
+        let make = Arc::new(move |given: &mut Parameters| make(given).map(|program| Blamed::new(name, program)));
         let make_again = Arc::clone(&make);
         let entry = Entry {
             program: TypeId::of::<P>(),

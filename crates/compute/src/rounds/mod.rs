@@ -54,6 +54,7 @@ mod triangles;
 mod values;
 mod vertex;
 mod visible;
+pub mod watch;
 mod wire;
 pub(crate) mod words;
 

@@ -22,6 +22,7 @@ use super::common::CommonNeighbours;
 use super::handsets::{HandsetUsers, ReportedUses};
 use super::hubs::Demotions;
 use super::publication::Publication;
+use super::watch::Computations;
 use super::{Computation, Slice};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
 use crate::limits::rounds_programs::SLICES_MAX;
@@ -75,7 +76,7 @@ impl Aggregate for Waiting {
 /// ```
 #[derive(Default)]
 pub struct Programs {
-    computations: Vec<Box<dyn Computation>>,
+    computations: Computations,
     /// The numbers of the programs that are switched off, and so have no computation.
     switched_off: Vec<usize>,
     /// Only if some program reads them.
@@ -87,7 +88,7 @@ pub struct Programs {
 impl Programs {
     /// The named programs with no values yet, so in their first superstep every vertex must count as created.
     pub fn new(catalog: &Catalog, specs: &[ProgramSpec], homes: Homes) -> Result<Self, CatalogError> {
-        let computations = catalog.instantiate(specs, homes)?;
+        let computations = Computations::new(catalog.instantiate(specs, homes)?);
         let limit = computations.iter().find_map(|computation| computation.triangle_limit());
         let switched_off: Vec<usize> = specs.iter().positions(|spec| spec.is_off).collect();
         let settings_crc = settings_crc(&computations, &switched_off);
@@ -97,7 +98,7 @@ impl Programs {
     /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.
     pub async fn run(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<Vec<Publication>, EpochError> {
         let slice_vertices = slice_vertices(shard.partition().counts().vertices as usize, peers);
-        self.computations.iter_mut().for_each(|computation| computation.begin(slice_vertices, shard.partition()));
+        self.computations.iter_mut().for_each(|mut computation| computation.begin(slice_vertices, shard.partition()));
         if shard.partition().changes().is_everything() {
             if let Some(common) = &mut self.common {
                 common.update(peers, shard).await?;
@@ -117,7 +118,7 @@ impl Programs {
             self.slice(beyond, 0, peers, shard.partition()).await?;
         }
         ensure_parity(settings_crc(&self.computations, &self.switched_off) == self.settings_crc);
-        let mut results: Vec<_> = self.computations.iter_mut().map(|it| it.take_publication()).try_collect()?;
+        let mut results: Vec<_> = self.computations.iter_mut().map(|mut it| it.take_publication()).try_collect()?;
         self.switched_off.iter().for_each(|&number| results.insert(number, Publication::default()));
         Ok(results)
     }
@@ -130,7 +131,7 @@ impl Programs {
     /// The programs that reached their limits on rounds in the last run, while values were still changing.
     pub fn unconverged(&self) -> ProgramSet {
         let numbers = (0..).filter(|number| !self.switched_off.contains(number));
-        numbers.zip(&self.computations).filter(|(_, it)| !it.has_converged()).map(|(number, _)| number).collect()
+        numbers.zip(self.computations.iter()).filter(|(_, it)| !it.has_converged()).map(|(number, _)| number).collect()
     }
 
     /// The users of the handsets whose home this worker is. There are none unless some program reads shared handsets.
@@ -141,30 +142,30 @@ impl Programs {
     /// Sends what departing vertices will need at their new places.
     pub fn pack(&mut self, departing: &[Slot], partition: &Partition, outbox: &mut Outbox) {
         self.common.iter().for_each(|common| common.pack(departing, partition, outbox));
-        self.computations.iter_mut().for_each(|computation| computation.pack(departing, partition, outbox));
+        self.computations.iter_mut().for_each(|mut computation| computation.pack(departing, partition, outbox));
     }
 
     /// Takes in what [`Programs::pack`] sent, once the vertices have arrived.
     pub fn unpack(&mut self, partition: &Partition, inbox: &Inbox) -> Result<(), EpochError> {
         self.common.iter_mut().try_for_each(|common| common.unpack(partition, inbox))?;
-        self.computations.iter_mut().try_for_each(|computation| computation.unpack(partition, inbox))
+        self.computations.iter_mut().try_for_each(|mut computation| computation.unpack(partition, inbox))
     }
 
     /// Goes by a new term's homes from now on, and sends the groups whose home this worker no longer is.
     pub fn hand_over(&mut self, peers: &Peers, outbox: &mut Outbox) {
-        self.computations.iter_mut().for_each(|computation| computation.hand_over(peers, outbox));
+        self.computations.iter_mut().for_each(|mut computation| computation.hand_over(peers, outbox));
     }
 
     /// Takes in what [`Programs::hand_over`] sent.
     pub fn take_over(&mut self, inbox: &Inbox) -> Result<(), EpochError> {
-        self.computations.iter_mut().try_for_each(|computation| computation.take_over(inbox))
+        self.computations.iter_mut().try_for_each(|mut computation| computation.take_over(inbox))
     }
 
     /// Follows a compaction. The values stay where they are until [`Programs::continue_compaction`] has moved them.
     pub fn compact(&mut self, renumbering: Renumbering, partition: &Partition) {
         let renumbering = Arc::new(renumbering);
         self.common.iter_mut().for_each(|common| common.compact(&renumbering));
-        self.computations.iter_mut().for_each(|computation| computation.compact(&renumbering, partition));
+        self.computations.iter_mut().for_each(|mut computation| computation.compact(&renumbering, partition));
     }
 
     /// Moves about an instalment's worth of values to their new slots, which takes some milliseconds. The partition
@@ -174,7 +175,9 @@ impl Programs {
     pub fn continue_compaction(&mut self, partition: &Partition, limits: &Limits) -> bool {
         let mut budget = limits.instalment_bytes_max.div_ceil(size_of::<u64>());
         self.common.iter_mut().for_each(|common| common.continue_compaction(partition, &mut budget));
-        self.computations.iter_mut().for_each(|computation| computation.continue_compaction(partition, &mut budget));
+        self.computations
+            .iter_mut()
+            .for_each(|mut computation| computation.continue_compaction(partition, &mut budget));
         budget > 0
     }
 
@@ -238,7 +241,7 @@ impl Programs {
                 }
             }
         }
-        for computation in &mut self.computations {
+        for mut computation in self.computations.iter_mut() {
             peers.memory().ensure_room_for_step(existing.len(), 0)?;
             computation.end_full_run();
         }
@@ -255,13 +258,13 @@ impl Programs {
     ) -> Result<u64, EpochError> {
         let mut outbox = Outbox::default();
         outbox.add(Waiting(waiting as u64));
-        for computation in &mut self.computations {
+        for mut computation in self.computations.iter_mut() {
             let stored = if slice.is_first { partition.index().used_count() } else { 0 };
             peers.memory().ensure_room_for_step(slice.slots.len(), stored)?;
             computation.compute_slice(slice, partition, &mut outbox);
         }
         let inbox = peers.exchange_in_bulk(outbox).await?;
-        for computation in &mut self.computations {
+        for mut computation in self.computations.iter_mut() {
             peers.memory().ensure_room_unless_small(computation.growth_bytes(&inbox))?;
             computation.absorb_slice(slice.round, partition, &inbox)?;
         }
@@ -279,14 +282,14 @@ impl Programs {
     ) -> Result<(Inbox, Vec<Slot>), EpochError> {
         shard.check_owners()?;
         let created = shard.partition().changes().created.as_slice().len();
-        for computation in &mut self.computations {
+        for mut computation in self.computations.iter_mut() {
             peers.memory().ensure_room_for_step(created, 0)?;
             computation.compute(round, shard.partition(), &mut outbox);
         }
         let inbox = peers.exchange(outbox).await?;
         let reclassified = shard.absorb_places(Channel::Places, &inbox)?;
         let partition = shard.partition();
-        for computation in &mut self.computations {
+        for mut computation in self.computations.iter_mut() {
             for &slot in reclassified.iter().filter(|&&slot| partition.owns(slot)) {
                 computation.reclassify(slot, partition);
             }
@@ -306,7 +309,7 @@ impl Programs {
         partition: &Partition,
     ) -> Result<(), EpochError> {
         let Some(inbox) = self.answer_uses(round, peers).await? else { return Ok(()) };
-        self.computations.iter_mut().try_for_each(|computation| computation.absorb_other_users(partition, &inbox))
+        self.computations.iter_mut().try_for_each(|mut computation| computation.absorb_other_users(partition, &inbox))
     }
 
     /// That exchange, if it is made. Returns the homes' answers.
@@ -315,7 +318,7 @@ impl Programs {
             return Ok(None);
         }
         let mut outbox = Outbox::default();
-        self.computations.iter_mut().try_for_each(|computation| computation.answer_uses(round, &mut outbox))?;
+        self.computations.iter_mut().try_for_each(|mut computation| computation.answer_uses(round, &mut outbox))?;
         peers.exchange(outbox).await.map(Some)
     }
 
@@ -327,11 +330,11 @@ impl Programs {
         partition: &Partition,
     ) -> Result<(), EpochError> {
         let mut outbox = Outbox::default();
-        for computation in &mut self.computations {
+        for mut computation in self.computations.iter_mut() {
             computation.backfill(former_hubs, partition, &mut outbox);
         }
         let inbox = peers.exchange(outbox).await?;
-        self.computations.iter_mut().try_for_each(|computation| computation.absorb_backfill(partition, &inbox))
+        self.computations.iter_mut().try_for_each(|mut computation| computation.absorb_backfill(partition, &inbox))
     }
 }
 

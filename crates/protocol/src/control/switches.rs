@@ -33,11 +33,13 @@ pub enum Cause {
     Misfit,
     /// An operator said so.
     Order,
+    /// It kept a worker from the other programs for too long.
+    Stall,
 }
 
 impl Cause {
     /// Every cause.
-    pub const ALL: [Self; 3] = [Self::Panic, Self::Misfit, Self::Order];
+    pub const ALL: [Self; 4] = [Self::Panic, Self::Misfit, Self::Order, Self::Stall];
 
     /// Its name in the status and the metrics.
     pub fn name(self) -> &'static str {
@@ -45,6 +47,7 @@ impl Cause {
             Self::Panic => "panic",
             Self::Misfit => "misfit",
             Self::Order => "order",
+            Self::Stall => "stall",
         }
     }
 }
@@ -60,6 +63,7 @@ impl SwitchOff {
             Cause::Panic => format!("panicked: {}", self.detail),
             Cause::Misfit => format!("returned what it may not: {}", self.detail),
             Cause::Order => "was stopped by an operator".into(),
+            Cause::Stall => format!("held up all results: {}", self.detail),
         }
     }
 }

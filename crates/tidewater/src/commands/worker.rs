@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use tidewater_compute::Catalog;
+use tidewater_compute::rounds::watch::watch_this_thread;
 use tidewater_model::hash::checksum;
 use tidewater_protocol::epoch::Member;
 use tidewater_transport::Receiver;
@@ -16,9 +17,9 @@ use tidewater_worker::{Worker, WorkerConfig, WorkerVitals};
 use tokio::sync::oneshot;
 
 use crate::monitoring::{self, gauge};
-use crate::node;
 use crate::settings::{self, Settings, required};
 use crate::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
+use crate::{node, stack_overflow};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -124,8 +125,13 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         .ok();
     let server = server.with_receiver(receiver.clone());
     let (alive, died) = oneshot::channel::<()>();
-    std::thread::Builder::new().name("computing".into()).spawn(move || {
+    let watchdog = worker.watchdog(stack_overflow::has_happened);
+    std::thread::Builder::new().name("computing".into()).stack_size(stack_overflow::STACK_BYTES).spawn(move || {
         let _alive = alive;
+        watch_this_thread();
+        if let Err(error) = stack_overflow::catch_on_this_thread() {
+            tracing::warn!("a program that overflows its stack will not be switched off: {error}");
+        }
         crate::allocator::use_first_arena();
         match receiver {
             Some(receiver) => receiver.block_on(worker.run()),
@@ -141,6 +147,7 @@ async fn work(settings: &Settings, ordinal: Option<u16>, catalog: Catalog) -> Re
         never = say_what_it_waits_for(&vitals) => match never {},
         // This thread must never go on vouching for a worker that no longer computes.
         _ = died => bail!("the computing thread has panicked"),
+        why = watchdog => bail!("only a restart frees the computing thread, since {why}"),
         Err(error) = metrics => Err(error),
         () = stop => Ok(()),
     }

@@ -105,6 +105,32 @@ async fn a_program_that_never_returns_is_switched_off_by_hand() {
     assert_eq!(why_off(&cluster).await.unwrap().cause, "order");
 }
 
+async fn assert_switched_off_unaided(fault: &str, cause: &str, words: &str) {
+    let cluster = Cluster::start(BINARY, &["--workers", "2", "--programs", "wcc,degree,fraud"]);
+    let client = cluster.client();
+    fraud_rows(&client, call(&client, 1).await).await;
+    run(&cluster, &["program", "off", "wcc"]).unwrap();
+    set_fault(&cluster, 0, Some(fault));
+    assert_eq!(fraud_rows(&client, call(&client, 2).await).await, 3);
+    let off = status(&cluster).await.programs.remove(1).switched_off.unwrap();
+    assert!(off.cause == cause && off.reason.contains(words), "{off:?}");
+}
+
+#[tokio::test]
+async fn a_program_that_never_returns_is_switched_off_unaided() {
+    assert_switched_off_unaided("hang", "stall", "finished no vertex").await;
+}
+
+#[tokio::test]
+async fn a_program_that_overflows_its_stack_is_switched_off_unaided() {
+    assert_switched_off_unaided("overflow", "panic", "overflowed its stack").await;
+}
+
+#[tokio::test]
+async fn a_program_that_panics_again_when_it_is_dropped_is_switched_off_unaided() {
+    assert_switched_off_unaided("drop", "panic", "too popular").await;
+}
+
 #[tokio::test]
 async fn a_broken_invariant_of_the_engines_ends_the_worker_and_switches_nothing_off() {
     let cluster = Cluster::start(BINARY, &["--workers", "1", "--programs", "degree"]);

@@ -57,7 +57,7 @@ impl Programs {
         self.common.iter_mut().for_each(|common| common.begin_adoption(&adopted, shard.partition(), &mut outbox));
         let inbox = peers.exchange_in_bulk(outbox).await?;
         self.take_over(&inbox)?;
-        self.computations.iter_mut().try_for_each(|program| program.absorb_backfill(shard.partition(), &inbox))?;
+        self.computations.iter_mut().try_for_each(|mut program| program.absorb_backfill(shard.partition(), &inbox))?;
         self.common.iter_mut().try_for_each(|common| common.finish_adoption(&adopted, shard, &inbox))?;
         drop(inbox);
 
@@ -86,6 +86,6 @@ impl Programs {
     }
 
     fn repairables(&mut self) -> impl Iterator<Item = &mut dyn Repairable> {
-        self.computations.iter_mut().filter_map(|computation| computation.repairable_mut())
+        self.computations.unwatched().iter_mut().filter_map(|computation| computation.repairable_mut())
     }
 }
