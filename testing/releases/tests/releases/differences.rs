@@ -102,3 +102,16 @@ async fn a_faulty_release_on_a_shadow_harms_nobody_and_cannot_be_promoted() {
     run(&cluster, &["shadow", "stop"]).unwrap();
     assert_eq!(all_in_step(&cluster, &[0, mended[1]]).await[0], before[0]);
 }
+
+/// See journal/bugs/wrong-replica-is-served-until-the-next-comparison.md.
+#[tokio::test]
+#[should_panic = "a wrong result was served"]
+async fn open_bug_a_wrong_replica_is_served_while_the_other_is_silent() {
+    let cluster = start(2).await;
+    let client = cluster.client();
+    set_faulty(&cluster, 1, true);
+    cluster.node("worker-0").freeze();
+    let served = degree(&client, call(&client, 2).await).await.ok();
+    drop(cluster);
+    assert!(served.is_none_or(|degree| degree == 2), "a wrong result was served");
+}
