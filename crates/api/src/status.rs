@@ -122,6 +122,9 @@ pub struct Status {
     pub wrong_clocks: Vec<WrongClock>,
     /// What the cluster computes.
     pub programs: Vec<ProgramInfo>,
+    /// The program whose `score` makes suspects, alerts and snapshots, if one does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub score_program: Option<String>,
     /// Each worker's figures, by its number, if `workers=true` was asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub workers: Vec<WorkerStatus>,

@@ -263,7 +263,7 @@ requests! {
         /// Likewise where files and other writers could have the same calls.
         Overlap { position: Position } -> Option<(Position, crate::sources::Overlap)>;
         /// Since which superstep it has counted, and by threshold, how often an unflagged vertex's score has risen to it.
-        Rises { proof: Proof } -> Option<(Superstep, Vec<u64>)>;
+        Rises { proof: Proof, program: usize } -> Option<(Superstep, Vec<u64>)>;
     }
 }
 

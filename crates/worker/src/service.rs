@@ -122,8 +122,8 @@ impl WorkerService {
                 let is_long = turns > 1 || search.as_ref().is_some_and(|search| search.stopped_at.is_some());
                 reply.with(search.map(|search| (search, if is_long { spent } else { Duration::ZERO })))
             }
-            ToWorker::Rises { proof, reply } => {
-                reply.with(versions.at_least(proof).and_then(|published| published.table.history().rises()))
+            ToWorker::Rises { proof, program, reply } => {
+                reply.with(versions.at_least(proof).and_then(|published| published.table.history().rises(program)))
             }
             ToWorker::Judge { position, intent, budgets, reply } => {
                 let verdict = leader_requests.consult(position, |sources| sources.judge(&intent, budgets));

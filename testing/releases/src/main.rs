@@ -40,6 +40,37 @@ impl Drop for Degree {
     }
 }
 
+/// Its columns have names that the product also uses. Its score is the most recent calls that any neighbour has made.
+struct Namesake;
+
+impl Program for Namesake {
+    type Value = u8;
+    type Outcome = u8;
+
+    const READS_ACTIVITY: bool = true;
+
+    fn schema(&self) -> Schema {
+        let columns = ["score", "matches"].map(|name| Column::new(name, Meaning::Number, 1)).into();
+        Schema { name: "namesake".into(), rounds: 1, columns, group_columns: Vec::new() }
+    }
+
+    fn start(&self, vertex: &impl Vertex) -> u8 {
+        vertex.activity().recent().count() as u8
+    }
+
+    fn step(&self, _round: usize, vertex: &impl VertexContext<u8>) -> u8 {
+        vertex.value()
+    }
+
+    fn finish(&self, vertex: &impl VertexContext<u8>) -> u8 {
+        vertex.neighbours().map(|(_, calls)| calls).max().unwrap_or(0)
+    }
+
+    fn row(&self, calls: u8, _summary: &Row) -> Row {
+        row([calls.into(), 7])
+    }
+}
+
 fn descend(depth: u32) -> u32 {
     let frame = std::hint::black_box([depth; 64]);
     if depth == u32::MAX { 0 } else { descend(depth + 1) ^ std::hint::black_box(frame)[1] }
@@ -139,5 +170,6 @@ fn main() -> std::process::ExitCode {
     let fault = own_file("fault-in");
     let catalog =
         builtin::catalog().with("degree", move |_| Ok(Degree { fault: fault.clone(), is_spoilt: false.into() }));
+    let catalog = catalog.with("namesake", |_| Ok(Namesake));
     tidewater::main(catalog, builtin::scorers().with(Speechless))
 }

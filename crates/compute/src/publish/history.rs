@@ -43,7 +43,8 @@ pub struct History {
     meetings: [Superstep; HISTORY_MEETINGS],
     /// The first superstep that was closed.
     first: Option<Superstep>,
-    rises: Option<Rises>,
+    /// By program.
+    rises: Vec<Option<Rises>>,
 }
 
 impl History {
@@ -57,7 +58,7 @@ impl History {
             last: 0,
             meetings: [0; HISTORY_MEETINGS],
             first: None,
-            rises: Rises::new(&layout.schemas),
+            rises: layout.schemas.iter().map(Rises::new).collect(),
         }
     }
 
@@ -69,7 +70,7 @@ impl History {
         if !has_earlier_rows || self.homes.of(id) != self.rank || !changes_level(schema, before, after) {
             return;
         }
-        if let Some(rises) = self.rises.as_mut().filter(|rises| rises.program == program) {
+        if let Some(rises) = &mut self.rises[program] {
             rises.note(schema, before, after);
         }
         if self.programs[program].has_room(room(&self.layout, schema, true)) {
@@ -96,8 +97,8 @@ impl History {
     }
 
     /// The superstep since which it has counted, and by threshold, how often an unflagged vertex's score has risen to it.
-    pub fn rises(&self) -> Option<(Superstep, Vec<u64>)> {
-        Some((self.first?, self.rises.as_ref()?.counts()))
+    pub fn rises(&self, program: usize) -> Option<(Superstep, Vec<u64>)> {
+        Some((self.first?, self.rises.get(program)?.as_ref()?.counts()))
     }
 
     fn note_leap(&mut self, superstep: Superstep, previous: Superstep) {

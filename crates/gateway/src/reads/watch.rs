@@ -81,6 +81,9 @@ impl Watch {
         // A rule's alerts show the integers that the rule reads, as a query does.
         let fractions = schema.columns.iter_mut().filter(|column| matches!(column.meaning, Meaning::Fraction { .. }));
         fractions.for_each(|column| column.meaning = Meaning::Number);
+        for column in schema.columns.iter_mut().filter(|column| column.name == "matches") {
+            column.name = format!("{}_matches", schema.name);
+        }
         let subject = Subject::Rule { programs: layout.schemas[..=rule.program].to_vec(), rule: Arc::new(rule) };
         Ok(Self { schema: Arc::new(schema), subject, control: control.clone() })
     }

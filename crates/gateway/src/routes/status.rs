@@ -12,6 +12,7 @@ use serde::Deserialize;
 use tidewater_api as api;
 use tidewater_api::{ProgramInfo, RosterEntry, Stamped, Status, Wanted, WorkerStatus, WrongClock};
 use tidewater_frontend::{Answer, Health};
+use tidewater_inquiry::Scorers;
 use tidewater_model::Rank;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::Epoch;
@@ -48,6 +49,7 @@ pub struct Detail {
 pub async fn status(
     State(cluster): State<Arc<Cluster>>,
     State(numbering): State<Arc<Numbering>>,
+    State(scorers): State<Arc<Scorers>>,
     Extension(account): Extension<Arc<Account>>,
     Query(detail): Query<Detail>,
     Floored(wanted): Floored,
@@ -75,10 +77,16 @@ pub async fn status(
             replica.workers = latest.map(|it| describe_workers(&it.layout, &it.value)).unwrap_or_default();
         }
     }
-    if detail.rises {
+    let scoring = layout.schemas.iter().filter(|schema| schema.column("score").is_some());
+    status.score_program = scoring.min_by_key(|it| scorers.schema(&it.name).is_none()).map(|it| it.name.clone());
+    if let Some(program) = status.score_program.as_ref().filter(|_| detail.rises) {
         account.scans.admit(FEED_COST).await;
-        status.rises =
-            reader.rises().await.into_iter().map(|(series, counts)| (format!("{series:016x}"), counts)).collect();
+        status.rises = reader
+            .rises(program)
+            .await
+            .into_iter()
+            .map(|(series, counts)| (format!("{series:016x}"), counts))
+            .collect();
     }
     Ok(stamped(stamp, status))
 }
@@ -214,6 +222,7 @@ fn describe(
         workers: Vec::new(),
         roster: Vec::new(),
         rises: BTreeMap::new(),
+        score_program: None,
     }
 }
 

@@ -114,6 +114,15 @@ async fn a_threshold_counts_the_alerts_that_end_between_snapshots_and_a_recovery
 }
 
 #[tokio::test]
+async fn a_snapshot_has_the_scores_while_an_earlier_program_is_off() {
+    let cluster = start(&["--workers=1", "--programs=wcc,fraud"]).await;
+    run(&cluster, &["program", "off", "wcc"]).unwrap();
+    apply(&cluster, "calls", &test_vector()).await;
+    run(&cluster, &["snapshot", "--to", "past"]).unwrap();
+    assert_eq!(json_of(&cluster, "history 1 --from past")["history"][0]["row"]["score"], 1000);
+}
+
+#[tokio::test]
 async fn a_case_survives_a_change_of_label_and_dissolves_with_its_ring() {
     let cluster = start(&["--workers", "2", "--programs", "fraud"]).await;
     let clique = |ids: &[u64]| Vec::from_iter(pairs(ids).map(|(src, dst)| insert(src, dst, 9, 70)));

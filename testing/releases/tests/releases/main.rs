@@ -3,6 +3,7 @@
 
 mod differences;
 mod failures;
+mod namesakes;
 mod upgrades;
 
 use std::process::Command;

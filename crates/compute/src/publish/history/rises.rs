@@ -10,7 +10,6 @@ const SCORE_BYTES_MAX: usize = 2;
 
 #[derive(Clone)]
 pub(super) struct Rises {
-    pub(super) program: usize,
     score: usize,
     flagged: usize,
     /// For each score, how many more rises have passed it than the next lower one.
@@ -18,13 +17,10 @@ pub(super) struct Rises {
 }
 
 impl Rises {
-    /// For the program that a query means by `score`, provided that it has `flagged` too.
-    pub(super) fn new(schemas: &[Schema]) -> Option<Self> {
-        let (program, score) =
-            schemas.iter().enumerate().find_map(|(number, it)| Some((number, it.column("score")?)))?;
-        let flagged = schemas[program].column("flagged")?;
-        let fits = schemas[program].columns[score].bytes <= SCORE_BYTES_MAX;
-        fits.then(|| Self { program, score, flagged, steps: Arc::default() })
+    /// `None` unless the program has the columns that a snapshot goes by.
+    pub(super) fn new(schema: &Schema) -> Option<Self> {
+        let (score, flagged) = (schema.column("score")?, schema.column("flagged")?);
+        (schema.columns[score].bytes <= SCORE_BYTES_MAX).then(|| Self { score, flagged, steps: Arc::default() })
     }
 
     #[inline]

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use tidewater_client::Status;
 use tidewater_host::Store;
 use tidewater_storage::{StoreSpec, open_store};
 
@@ -65,4 +66,13 @@ impl Place {
     async fn list(&self, folder: &str) -> Result<Vec<String>> {
         persist(async || self.store.list(folder).await).await.with_context(|| format!("cannot list {}", self.name))
     }
+}
+
+/// The names in SQL of the scoring program's `score` and `flagged`. A bare name is that of the first program that has it.
+fn score_columns(status: &Status) -> [String; 2] {
+    let program = status.programs.iter().find(|it| Some(&it.name) == status.score_program.as_ref());
+    ["score", "flagged"].map(|column| {
+        let own = program.filter(|it| it.columns.iter().any(|name| name == column));
+        own.map_or(column.into(), |it| format!("{}_{column}", it.name))
+    })
 }

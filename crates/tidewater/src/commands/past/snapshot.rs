@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use itertools::iproduct;
 use rayon::prelude::*;
-use tidewater_client::{Cell, Client, Error, Pin, Wanted};
+use tidewater_client::{Cell, Client, Error, Pin, Status, Wanted};
 use tidewater_model::VertexId;
 use tidewater_past::snapshot::{self, Column, Metadata, Moment};
 use tidewater_programs::ABSENT;
@@ -13,7 +13,7 @@ use tidewater_records::Numbering;
 use tidewater_storage::StoreSpec;
 use tokio::time::MissedTickBehavior;
 
-use super::Place;
+use super::{Place, score_columns};
 use crate::connection::Connection;
 use crate::fields::in_graph;
 use crate::settings::Written;
@@ -79,11 +79,12 @@ async fn take(client: &Client, place: &Place, min_score: u64) -> Result<()> {
         pin.release().await;
     };
     let cutoff = pin.stamp.cutoff;
-    let outcome = read(&pin, min_score).await;
+    let outcome = read(&pin, &status, min_score).await;
     pin.release().await;
     let (moment, columns) = outcome?;
 
-    let scorer = status.programs.into_iter().find(|program| program.columns.iter().any(|name| name == "score"));
+    let scoring = status.programs.into_iter().filter(|program| program.columns.iter().any(|name| name == "score"));
+    let scorer = scoring.min_by_key(|program| Some(&program.name) != status.score_program.as_ref());
     let region = client.region().await?;
     let namesakes = match &region {
         Some(name) => in_graph(client, &national_forms(name.parse()?, &columns[0].values)).await?.into_iter().collect(),
@@ -134,8 +135,9 @@ fn national_forms(numbering: Numbering, ids: &[VertexId]) -> Vec<VertexId> {
     ids.par_iter().flat_map_iter(forms).collect()
 }
 
-async fn read(pin: &Pin, min_score: u64) -> Result<(Moment, Vec<Column>)> {
-    let sql = format!("SELECT * FROM subscribers WHERE flagged OR score >= {min_score}");
+async fn read(pin: &Pin, status: &Status, min_score: u64) -> Result<(Moment, Vec<Column>)> {
+    let [score, flagged] = score_columns(status);
+    let sql = format!(r#"SELECT * FROM subscribers WHERE "{flagged}" OR "{score}" >= {min_score}"#);
     // CSV does not say which columns are booleans, and a row of JSON does.
     let sample = pin.query::<Vec<Cell>>("SELECT * FROM subscribers LIMIT 1").await?.value;
     let column = |(position, name): (usize, &String)| Column {
@@ -145,6 +147,16 @@ async fn read(pin: &Pin, min_score: u64) -> Result<(Moment, Vec<Column>)> {
         values: Vec::new(),
     };
     let mut columns = Vec::from_iter(sample.columns.iter().enumerate().map(column));
+    // In a snapshot, the bare names are the scoring program's.
+    for (bare, qualified) in [("score", score), ("flagged", flagged)] {
+        let [taken, own] = [bare, &qualified].map(|name| columns.iter().position(|column| column.name == name));
+        let first = status.programs.iter().find(|program| program.columns.iter().any(|name| name == bare));
+        let Some(own) = own.filter(|&own| Some(own) != taken) else { continue };
+        if let Some((taken, first)) = taken.zip(first) {
+            columns[taken].name = format!("{}_{bare}", first.name);
+        }
+        columns[own].name = bare.into();
+    }
     let keep = |row: &[Option<u64>]| {
         for (column, cell) in columns.iter_mut().zip(row) {
             column.has_nulls |= cell.is_none();

@@ -9,7 +9,7 @@ use tidewater_model::Time;
 use tidewater_past::snapshot::{self, Moment};
 use tidewater_storage::StoreSpec;
 
-use super::Place;
+use super::{Place, score_columns};
 use crate::connection::Connection;
 use crate::output::Output;
 use crate::settings::Written;
@@ -111,10 +111,12 @@ pub async fn run(Arguments { alerts_a_day, from, output, connection }: Arguments
 
 /// By Little's law, the alerts that stand are those that arrive in a day, times the days for which each stands.
 async fn estimate(client: &Client) -> Result<Crossings> {
-    let window = client.status(Wanted::LATEST).await?.value.window_s;
+    let status = client.status(Wanted::LATEST).await?.value;
+    let (window, [score, flagged]) = (status.window_s, score_columns(&status));
     let seconds =
         window.context("without a window, nothing says how long an alert lasts; take snapshots, and give --from")?;
-    let sql = "SELECT score, count(*) FROM subscribers WHERE NOT flagged AND score > 0 GROUP BY score";
+    let sql =
+        &format!(r#"SELECT "{score}", count(*) FROM subscribers WHERE NOT "{flagged}" AND "{score}" > 0 GROUP BY 1"#);
     let mut crossings = Crossings { seconds, ..Crossings::default() };
     for (score, count) in client.query(sql, Wanted::LATEST).await.context("cannot read the scores")?.value.rows {
         crossings.add(0, score, count);
