@@ -42,13 +42,16 @@ pub struct Profile {
     /// The subscriber's number.
     pub id: u64,
     /// The label of its community.
+    #[schema(required = false)]
     pub community: u64,
     /// How close it is to known fraud, from 0 to 1000. Only `fraud` gives it.
     #[serde(default)]
     pub risk: u64,
     /// Its risk plus its share of its ring's score, from 0 to 1000.
+    #[schema(required = false)]
     pub score: u64,
     /// Whether it is marked as known fraud.
+    #[schema(required = false)]
     pub flagged: bool,
     /// Whether it is marked as known to be honest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -220,31 +223,39 @@ pub struct Reason {
     pub contacts: Vec<u64>,
 }
 
-/// Why a score is what it is: `score = min(1000, risk + ring_share)`.
+/// Why a score is what it is: `score = min(1000, risk + ring_share)`. Other programs than `fraud` give [`Reasons`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     /// Whose. Its `risk` is 1000 if it is flagged, and otherwise `4 × (exposure / max(total, 32))`.
     #[serde(flatten)]
     pub profile: Profile,
     /// The sum of its live contacts' `exposure`. A flagged subscriber has none, since contacts add nothing to its risk.
+    #[schema(required = false)]
     pub exposure: u64,
     /// `ring.score × inside / max(total, 1)`.
+    #[schema(required = false)]
     pub ring_share: u64,
     /// Its community, if that is on the ring list.
     pub ring: Option<RingParts>,
     /// The strength of its live contacts within its community.
+    #[schema(required = false)]
     pub inside: u64,
     /// The strength of all its live contacts.
+    #[schema(required = false)]
     pub total: u64,
     /// How many contacts it has.
+    #[schema(required = false)]
     pub degree: u64,
     /// How many of those are live.
+    #[schema(required = false)]
     pub live_ties: u64,
     /// The live contacts that contribute most: by `points`, and then by number.
+    #[schema(required = false)]
     pub contributors: Vec<Contributor>,
     /// The same in sentences, whose points add up to the score.
     pub reasons: Vec<Reason>,
     /// How exact the times are. The latest call was at the time that is given, or less than so many seconds later.
+    #[schema(required = false)]
     pub time_resolution_s: u32,
 }
 

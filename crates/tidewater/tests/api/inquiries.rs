@@ -204,3 +204,31 @@ async fn a_gateway_reads_numbers_as_an_import_does() {
     get(&cluster, "/v1/numbers?text=0740").await.assert_refused(422, "whole phone number");
     get(&cluster, "/v1/numbers?text=1&region=Mars").await.assert_refused(400, "two-letter");
 }
+
+/// Checks that a value has every field that a schema of the document requires.
+fn assert_fits(document: &Value, schema: &Value, value: &Value) {
+    let schema = schema["$ref"].as_str().map_or(schema, |path| document.pointer(&path[1..]).unwrap());
+    let each = |list: &Value| list.as_array().cloned().unwrap_or_default();
+    each(&schema["allOf"]).iter().for_each(|part| assert_fits(document, part, value));
+    each(value).iter().for_each(|item| assert_fits(document, &schema["items"], item));
+    let Some(fields) = value.as_object() else { return };
+    for name in each(&schema["required"]) {
+        assert!(fields.contains_key(name.as_str().unwrap()), "{value} lacks {name}");
+    }
+    fields.iter().for_each(|(name, field)| assert_fits(document, &schema["properties"][name], field));
+}
+
+#[tokio::test]
+async fn every_programs_explanations_and_lookups_have_what_the_description_requires() {
+    let cluster = start(&["--workers=1", "--programs=suspicion,degrees"]).await;
+    apply(&cluster, "a", &[insert(1, 2, 1, 0)]).await;
+    let document = get(&cluster, "/openapi.json").await.json();
+    let lookup = post(&cluster, "/v1/lookup?program=degrees", "application/json", r#"{"ids": [1]}"#).await;
+    for (name, reply) in [("Explanation", get(&cluster, "/v1/subscribers/1/explanation").await), ("Found", lookup)] {
+        assert_fits(
+            &document,
+            document.pointer(&format!("/components/schemas/Stamped_{name}")).unwrap(),
+            &reply.json(),
+        );
+    }
+}
