@@ -155,7 +155,7 @@ impl<'a> Planner<'a> {
         !self.catalog.absent_ids.contains(&id)
     }
 
-    fn statement(self, query: &ast::Query) -> Result<Plan> {
+    pub(crate) fn statement(self, query: &ast::Query) -> Result<Plan> {
         let mut plan = self.query(query)?;
         plan.doubtful_ids.extend(self.doubtful_ids.take());
         if self.programs_read.take().into_iter().any(|program| !self.catalog.programs[program].has_converged) {

@@ -16,7 +16,7 @@ pub async fn plan_rule(text: &str, catalog: &Catalog) -> Result<Rule> {
     on_large_stack(move || plan(&text, &catalog)).await
 }
 
-fn plan(text: &str, catalog: &Catalog) -> Result<Rule> {
+pub(crate) fn plan(text: &str, catalog: &Catalog) -> Result<Rule> {
     let planner = Planner::new(catalog);
     let mut binder = Binder::new(&planner, Some((Table::Subscribers, "subscribers")));
     // As in a `WHERE`, a row for which the condition is null does not match.

@@ -1,5 +1,6 @@
 //! The planner's refusals, its choices of what to read, and a fuzzer. The Python tests hold answers against DuckDB's.
 
+mod costs;
 mod literals;
 mod nestings;
 mod nulls;

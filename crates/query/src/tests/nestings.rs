@@ -3,7 +3,7 @@
 use super::*;
 
 /// What may stand before and after an expression.
-const NESTINGS: [(&str, &str); 26] = [
+pub(super) const NESTINGS: [(&str, &str); 26] = [
     ("(", ")"),
     ("NOT ", ""),
     ("NOT(", ")"),
