@@ -86,6 +86,16 @@ pub(crate) mod rounds_handsets_pair_table {
 }
 
 pub(crate) mod rounds_programs {
+    /// Beside a score, one superstep may take a program so many exchanges,
+    pub(crate) const EXCHANGES_MAX: u64 = 50_000;
+    /// or add so many bytes to its long histories,
+    pub(crate) const HISTORY_GROWTH_BYTES_MIN: u64 = 16 << 20;
+    /// and so many more for each vertex,
+    pub(crate) const HISTORY_GROWTH_VERTEX_BYTES: u64 = 256;
+    /// or have it look for so many triangles, which takes about a second,
+    pub(crate) const PROBES_MIN: u64 = 1 << 25;
+    /// and so many more for each pair that has changed.
+    pub(crate) const PROBES_PER_PAIR: u64 = 256;
     /// Each round of a full run has at most this many slices,
     pub(crate) const SLICES_MAX: usize = 16;
 }

@@ -124,6 +124,11 @@ trait Computation: Send {
         0
     }
 
+    /// Whether this superstep has cost it far more than as many ordinary changes would.
+    fn is_overworked(&self) -> bool {
+        false
+    }
+
     /// Computes a round: 0 is the start, and the last one sends outcomes to their groups. Later ones do nothing.
     fn compute(&mut self, round: usize, partition: &Partition, outbox: &mut Outbox);
 

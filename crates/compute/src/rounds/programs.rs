@@ -25,7 +25,9 @@ use super::publication::Publication;
 use super::watch::Computations;
 use super::{Computation, Slice};
 use crate::exchange::{Aggregate, Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::limits::rounds_programs::SLICES_MAX;
+use crate::limits::rounds_programs::{
+    EXCHANGES_MAX, HISTORY_GROWTH_BYTES_MIN, HISTORY_GROWTH_VERTEX_BYTES, SLICES_MAX,
+};
 use crate::rounds::hubs;
 use crate::shard::Shard;
 
@@ -98,6 +100,7 @@ impl Programs {
     /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.
     pub async fn run(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<Vec<Publication>, EpochError> {
         let slice_vertices = slice_vertices(shard.partition().counts().vertices as usize, peers);
+        let history_bytes = Vec::from_iter(self.computations.iter().map(|it| it.long_history_bytes()));
         self.computations.iter_mut().for_each(|mut computation| computation.begin(slice_vertices, shard.partition()));
         if shard.partition().changes().is_everything() {
             if let Some(common) = &mut self.common {
@@ -109,8 +112,9 @@ impl Programs {
         }
         // No fixed round is left, so the other programs do nothing in these exchanges.
         let beyond = Slice { round: self.last_round() + 1, is_first: false, slots: &[] };
-        loop {
+        for exchanges in 0.. {
             self.ensure_histories_fit(peers.memory())?;
+            self.ensure_scores_go_on(shard.partition(), &history_bytes, exchanges)?;
             if !self.computations.iter().any(|computation| computation.is_unfinished()) {
                 break;
             }
@@ -191,6 +195,33 @@ impl Programs {
              worker's memory_limit"
         );
         Err(SwitchOff { program: heavy.schema().name.clone(), cause: Cause::Misfit, detail })
+    }
+
+    /// Anyone can shape a call graph, and a chosen chain or clique would keep every score waiting for one program. A full
+    /// run is never cut short, so that an operator can switch that program on again.
+    fn ensure_scores_go_on(
+        &self,
+        partition: &Partition,
+        bytes_before: &[u64],
+        exchanges: u64,
+    ) -> Result<(), SwitchOff> {
+        let is_scoring = |computation: &dyn Computation| computation.schema().column("score").is_some();
+        let growth_max = HISTORY_GROWTH_BYTES_MIN + HISTORY_GROWTH_VERTEX_BYTES * partition.index().used_count() as u64;
+        let heavy = self.computations.iter().zip(bytes_before).find(|&(it, &before)| {
+            let is_heavy =
+                it.is_overworked() || it.long_history_bytes() > before + growth_max || exchanges > EXCHANGES_MAX;
+            is_heavy && it.is_unfinished() && !is_scoring(&**it)
+        });
+        match heavy {
+            Some((heavy, _))
+                if !partition.changes().is_everything() && self.computations.iter().any(|it| is_scoring(&**it)) =>
+            {
+                let detail =
+                    "a chain or clique among the latest calls cost it far more than any ordinary calls do".into();
+                Err(SwitchOff { program: heavy.schema().name.clone(), cause: Cause::Stall, detail })
+            }
+            _ => Ok(()),
+        }
     }
 
     fn last_round(&self) -> usize {

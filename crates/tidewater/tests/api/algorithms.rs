@@ -91,3 +91,19 @@ async fn alerts_take_a_number_that_is_not_in_the_graph_for_unreachable_and_not_f
     let told = r#"[{"id":2,"depth":null,"previous_depth":1},{"id":5,"depth":1,"previous_depth":null}]"#;
     assert!(events.contains(told), "{events}");
 }
+
+#[tokio::test]
+async fn a_program_that_chosen_calls_would_keep_busy_is_switched_off_beside_a_score() {
+    let hashed = |place: u64| tidewater_model::hash::unmix(place + 1);
+    let chain = Vec::from_iter((0..4_000).map(|place| insert(hashed(place), hashed(place + 1), 1, 0)));
+    let clique = Vec::from_iter((0..140).flat_map(|src| (0..src).map(move |dst| insert(src, dst, 1, 0))));
+    for (program, callers_each, calls) in [("wcc", 10, chain), ("lcc", 6_000, clique)] {
+        let cluster = start(&["--workers=1", &format!("--programs=fraud,{program}")]).await;
+        let ordinary = Vec::from_iter((0..140 * callers_each).map(|src| insert(10_000 + src, src % 140, 1, 0)));
+        apply(&cluster, "ordinary", &ordinary).await;
+        apply(&cluster, "chosen", &calls).await;
+        let programs = cluster.client().status(Wanted::LATEST).await.unwrap().value.programs;
+        let causes = Vec::from_iter(programs.iter().map(|it| Some(&*it.switched_off.as_ref()?.cause)));
+        assert_eq!(causes, [None, Some("stall")], "{program}");
+    }
+}

@@ -31,8 +31,10 @@ use super::Computation;
 use super::publication::{Publication, PublicationWriter};
 use super::slot_vec::SlotVec;
 use super::vertex::OwnedVertex;
+use super::watch::note_progress;
 use super::wire::{Keyed, known_slot};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
+use crate::limits::rounds_programs::{PROBES_MIN, PROBES_PER_PAIR};
 
 /// The stages, in their order. All workers are in the first that any has not finished.
 const SIZES: u32 = 0;
@@ -40,6 +42,8 @@ const LISTS: u32 = 1;
 
 /// A slice of lists has at most so many neighbours for each vertex that a slice may have.
 const NEIGHBOURS_PER_SLICE_VERTEX: usize = 32;
+/// A list counts against its slice once for each so many pairs that it is searched for.
+const PAIRS_PER_LISTING: usize = 16;
 
 /// One of a list's neighbours, and whether the list was sent for the side that leads there.
 type Listed<Vertex> = (Vertex, Side, bool);
@@ -62,6 +66,8 @@ pub(super) struct Triangles<P> {
     credits: Map<Slot, i64>,
     /// The vertices whose rows may have changed.
     stale: SlotSet,
+    /// How many more triangles this superstep has looked for than its changed pairs allow.
+    excess_probes: u64,
     writer: PublicationWriter,
 }
 
@@ -79,6 +85,7 @@ impl<P: TriangleProgram> Triangles<P> {
             sizes: SlotVec::zeroed(),
             credits: Map::default(),
             stale: SlotSet::default(),
+            excess_probes: 0,
         }
     }
 
@@ -115,7 +122,8 @@ impl<P: TriangleProgram> Triangles<P> {
                 buffers.get_or_insert_default().write(rank, &(partition.id(slot), &by_id));
                 listed += list.len();
             }
-            listed += list.len();
+            // The work is the square of a dense vertex's list, and only between slices can it be given up.
+            listed += list.len() * list.iter().filter(|it| it.2).count().div_ceil(PAIRS_PER_LISTING);
             self.look_up(slot, &list, partition);
         }
         buffers
@@ -136,6 +144,8 @@ impl<P: TriangleProgram> Triangles<P> {
         };
         for &(receiver, base, _) in list.iter().filter(|&&(other, _, is_asked)| is_asked && partition.owns(other)) {
             let (receivers_sides, base_ids) = (self.sides.at(receiver, partition), ids(sender, receiver));
+            note_progress();
+            self.excess_probes = (self.excess_probes + list.len() as u64).saturating_sub(PROBES_PER_PAIR);
             for &(third, at_sender, _) in list {
                 let comes_first = |end, side: Side| side.has_changed() && ids(end, third) < base_ids;
                 if third == receiver || comes_first(sender, at_sender) {
@@ -208,7 +218,7 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
     }
 
     fn begin(&mut self, slice_vertices: usize, partition: &Partition) {
-        (self.stage, self.slice_vertices) = (Some(SIZES), slice_vertices);
+        (self.stage, self.slice_vertices, self.excess_probes) = (Some(SIZES), slice_vertices, 0);
         self.sides = Sides::of(partition);
         let (vertices, changes) = (self.sides.vertices(partition), partition.changes());
         changes.created.as_slice().iter().for_each(|&slot| _ = self.counts.set(slot, 0));
@@ -260,6 +270,10 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
             self.write_results(partition);
         }
         Ok(())
+    }
+
+    fn is_overworked(&self) -> bool {
+        self.excess_probes > PROBES_MIN
     }
 
     fn is_unfinished(&self) -> bool {
