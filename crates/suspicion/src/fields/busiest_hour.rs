@@ -59,6 +59,22 @@ mod tests {
     use super::*;
     use crate::{ActivitiesBuilder, Input};
 
+    /// So nothing that reads stored activities can always name the busiest hour of the clock.
+    #[test]
+    fn two_calls_in_one_hour_can_leave_the_same_activity_as_two_that_are_a_day_apart() {
+        const NOW: Time = 1_800_000_000;
+        let activity = |times: [Time; 2]| {
+            let mut activities = ActivitiesBuilder::new(Window::new(28 * 86_400), NOW);
+            for time in times {
+                let fields = Some(Fields::from_outcome_bits(0, 0, 0));
+                activities.add(Input::Call(Edge { src: 1, dst: 2, weight: 1, time }, fields));
+            }
+            Vec::from_iter(activities.finish().get(1).buckets())
+        };
+        let mut times = (10..12).map(|days| NOW - days * 86_400);
+        assert!(times.any(|time| activity([time, time]) == activity([time, time + 86_400])));
+    }
+
     #[test]
     fn the_busiest_hour_can_be_counted_in_the_calls_under_any_window() {
         const NOW: Time = 1_800_000_000;
