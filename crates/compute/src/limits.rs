@@ -33,8 +33,6 @@ pub(crate) mod migrate_rebuild {
 }
 
 pub(crate) mod publish_history {
-    /// A gateway holds all homes' crossings of one superstep at once, so more than this many are told as a gap.
-    pub(crate) const CROSSINGS_MAX: usize = 1 << 20;
     /// A search ends its run after about this many operations, so that a long rule is answered in time.
     pub(crate) const SEARCH_WORK_MAX: usize = 1 << 24;
     /// It gives way to other searches after about this many.

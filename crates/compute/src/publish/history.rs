@@ -20,7 +20,7 @@ use tidewater_model::{Rank, Superstep, VertexId};
 use tidewater_programs::{Meaning, Schema};
 use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::results::{
-    Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Layout, Summary, Threshold, Trigger,
+    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Layout, Summary, Threshold, Trigger,
 };
 use tidewater_protocol::settings::Limits;
 use tidewater_scan::{Batch, Expr, Value};
@@ -187,9 +187,9 @@ impl History {
                 }
                 if found.crossings.len() * self.layout.epoch.members.len() > CROSSINGS_MAX {
                     // The supersteps before this one are told first, and then it has a run to itself.
-                    let Some(through) = previous else { return Some(Crossings::gap(changes.stamp.superstep)) };
+                    let Some(through) = previous else { return Some(Crossings::gap(changes.stamp.superstep).into()) };
                     found.crossings.retain(|crossing| crossing.stamp.superstep <= through);
-                    return Some(Crossings { through, ..found });
+                    return Some(Crossings { through, ..found }.into());
                 }
             }
             previous = Some(changes.stamp.superstep);

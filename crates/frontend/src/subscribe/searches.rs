@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_host::Host;
 use tidewater_model::Superstep;
 use tidewater_protocol::messages::to_worker;
-use tidewater_protocol::results::{CrossingSearch, Crossings, Proof, Trigger};
+use tidewater_protocol::results::{CROSSINGS_MAX, CrossingSearch, Crossings, Proof, Trigger};
 use tidewater_protocol::rpc::ask;
 
 use crate::limits::subscribe::SEARCH_LIMIT;
@@ -52,6 +52,9 @@ impl Searches {
                 let (search, spent) = ask(host, &epoch.member(rank).address, &request, SEARCH_LIMIT).await??;
                 let Some(mut whole) = earlier else { return Some((search, spent)) };
                 whole.extend(search);
+                if whole.found.crossings.len() * epoch.members.len() > CROSSINGS_MAX {
+                    whole = Crossings::gap(whole.found.through).into();
+                }
                 Some((whole, spent))
             }
         }));

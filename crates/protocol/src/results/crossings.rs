@@ -11,6 +11,8 @@ use super::answer::Stamp;
 
 /// With several replicas a history reaches back over this many meetings, so that it outlasts a feed's wait for a lost one.
 pub const HISTORY_MEETINGS: usize = 3;
+/// A gateway holds all homes' crossings of one superstep at once, so more than this many are told as a gap.
+pub const CROSSINGS_MAX: usize = 1 << 20;
 
 /// A level in one column of a program's results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,12 @@ pub struct CrossingSearch {
     pub found: Crossings,
     /// If it ran out of time within the last superstep of that run, how many of that one's changes it has searched.
     pub stopped_at: Option<usize>,
+}
+
+impl From<Crossings> for CrossingSearch {
+    fn from(found: Crossings) -> Self {
+        Self { found, stopped_at: None }
+    }
 }
 
 impl CrossingSearch {

@@ -8,7 +8,9 @@ mod scans;
 mod summary;
 
 pub use self::answer::{Layout, News, ProgramSet, Proof, Stamp, Stamped, VertexResult};
-pub use self::crossings::{Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Rule, Threshold, Trigger};
+pub use self::crossings::{
+    CROSSINGS_MAX, Crossing, CrossingSearch, Crossings, HISTORY_MEETINGS, Rule, Threshold, Trigger,
+};
 pub use self::digests::Digests;
 pub use self::pins::{
     Contact, Contacts, Cursor, PIN_LEASE, Page, PinId, PinMoment, PinnedQuery, Selection, pinned_query,
