@@ -53,6 +53,8 @@ Nothing tells a program that never returns from a slow one: a full run of the fu
 a sound score on the day that a machine is slow. So that is left to an operator, who has `tidewater program off`. The same goes for an overflow of the stack, and for a panic in a hand-written `PartialEq` or `Drop`,
 which the engine calls without a guard.
 
+That reasoning was wrong: a slow program finishes vertices, and one that never returns does not. [All of these are now caught](bugs/program-that-never-returns.md).
+
 ## What the simulator found
 
 Its new scenarios keep only 20 records behind the control log's snapshot in half their seeds. In 3 seeds of 800, the log was trimmed between a new reader's finding a snapshot and its reading on from there, and the

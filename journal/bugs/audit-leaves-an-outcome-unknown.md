@@ -24,6 +24,13 @@ Holding the acknowledgement until the outcome is written would stop marks whenev
 
 `lines_that_are_written_after_their_request_has_ended_are_withdrawn`, and `audited_marks::the_successor_of_a_gateway_that_was_killed_writes_the_outcomes_that_it_had_not_heard`, which was an expected failure. No test has a failed append or a shut-out writer.
 
+## Power cuts and repeats
+
+The first fix synced nothing, wrote the note after the marks' lines, and repeated an outcome if the gateway died before removing its note. Now the note is synced first, and goes only once the outcome is synced.
+A successor reads the audit file from where the note says that it ended, and any file that was rotated since, and writes only the lines that are missing. It cannot read one that was compressed meanwhile.
+
+`a_successor_repeats_no_line_that_is_in_the_file_or_in_one_that_was_rotated` failed on the old build. `a_mark_gets_no_line_until_its_note_is_synced` injects a failing sync, which the old code had no place for. No test cuts the power.
+
 ## Cost
 
-A request with marks makes and removes one small file. That is not synced, so a power cut can still leave an outcome out, as can a crash if the audit log is a pipe. A leader forgets outcomes from before the checkpoint that it has loaded.
+A request with marks waits for three syncs in place of one. Calls wait for none. If the audit log is a pipe, a gateway has no place for notes, so a crash can still leave an outcome out. A leader forgets outcomes from before the checkpoint that it has loaded.

@@ -9,3 +9,5 @@
 **Fix.** Only the id and the stamp are required.
 
 **Test.** `the_description_requires_no_field_that_some_programs_read_lacks`. The tester's script showed the failure.
+
+**The first fix fell short.** Another tester (a model) found the same in explanations and lookups. `every_programs_explanations_and_lookups_have_what_the_description_requires` follows the document's references.

@@ -18,3 +18,5 @@ since stored models depend on it, and its definition now says what it counts.
 
 `the_busiest_hour_can_be_counted_in_the_calls_under_any_window` counts 2,000 callers' figures again, under five windows.
 `every_reason_about_fields_states_what_can_be_counted_in_the_calls` had copied the mistake. It now counts true hours of the clock, and fails on the release.
+
+`two_calls_in_one_hour_can_leave_the_same_activity_as_two_that_are_a_day_apart` shows that no reading of the stored buckets can always give the true hour. Every figure that a reason states is true, so what is left is a limit of what is kept.

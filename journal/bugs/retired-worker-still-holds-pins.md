@@ -6,6 +6,9 @@
 
 **Cause.** The command waits only for a superstep without the worker. Older pins still read from it.
 
-**Fix.** None yet.
+**Fix.** A heartbeat says whether its worker is at work or holds a pin. Until neither is so, the coordinator lists a retired worker as `retiring`, and the command waits. A silent worker is `retired` at once.
+Asking the gateways was not tried, since nobody has a list of them. Moving the pins to other workers would copy a whole partition.
 
-**Test.** [Its script](../../testing/open-bugs/retired_worker_still_holds_pins.py), which is expected to fail.
+**Test.** `retire_returns_only_once_no_pin_needs_the_worker`, for a worker that leaves by a term and for the leader. It failed on the old build.
+
+**Cost.** The command takes up to a second more, and as long as the oldest export, which is six hours at most.

@@ -22,4 +22,13 @@ Other orders bring the revision of the orders that their client has just read. A
 
 ## Cost
 
-A handover takes one more request, and the update log has a new kind of record. Any other order takes one more request. An order without its condition, as from an earlier client, is carried out whenever it arrives.
+A handover takes one more request, and the update log has a new kind of record. Any other order takes one more request.
+
+## Orders without a condition
+
+Earlier clients and `curl` send none, and to refuse them would break them. So the gateway supplies one: what it knew when the order arrived. It notes that every 50 ms, and an order that is read just after a gap in those notes counts as having arrived before the gap.
+The condition binds only once the order is half a second old, so orders in quick succession or at once are carried out as before. A failure is a 503, which only a client that still waits tries again.
+
+The kernel's time of a socket's last data was not used, since it is Linux's alone and misses a frozen machine. No gateway can see a delay in a proxy or the network, so the header is still the better way.
+
+`an_order_without_a_condition_that_lay_in_a_frozen_gateway_undoes_no_later_one` failed on the old build. For half a second after any pause, a second order in a row gets 503.
