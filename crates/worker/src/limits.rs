@@ -276,6 +276,8 @@ pub(crate) mod watchdog {
     pub(crate) const TICK: Duration = Duration::from_millis(250);
     /// Half a minute. The largest hub takes a sound program well under a second.
     pub(crate) const STALL_TICKS: u32 = 120;
+    /// So many more for each GiB of the worker's memory, since the engine's own passes over a partition finish no vertex.
+    pub(crate) const STALL_TICKS_PER_GIBIBYTE: u32 = 40;
     /// How long a worker that has lost its computing thread waits for the coordinators to act on its report.
     pub(crate) const REPORT_TICKS_MAX: u32 = 40;
 }

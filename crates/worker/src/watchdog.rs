@@ -4,21 +4,22 @@ use tidewater_compute::rounds::watch::{running_program, take_progress};
 use tidewater_protocol::control::{Cause, SwitchOff};
 
 use crate::WorkerState;
-use crate::limits::watchdog::{REPORT_TICKS_MAX, STALL_TICKS, TICK};
+use crate::limits::watchdog::{REPORT_TICKS_MAX, STALL_TICKS, STALL_TICKS_PER_GIBIBYTE, TICK};
 
 /// Returns once the thread is lost, and the coordinators have been told whose fault that is.
 pub(crate) async fn watch(worker: &WorkerState, has_overflowed: fn() -> bool) -> String {
     let WorkerState { host, status, .. } = worker;
     // Ticks are counted, and not time, so that the time for which the process was frozen is nobody's fault.
     let mut stalled_ticks = 0;
+    let extra_ticks = || STALL_TICKS_PER_GIBIBYTE * (host.runtime.resident_bytes() >> 30) as u32;
     let (number, cause, detail) = loop {
         host.runtime.sleep(TICK).await;
         stalled_ticks = if take_progress() { 0 } else { stalled_ticks + 1 };
         match running_program() {
             None => stalled_ticks = 0,
             Some(number) if has_overflowed() => break (number, Cause::Panic, "it overflowed its stack".to_owned()),
-            Some(number) if stalled_ticks >= STALL_TICKS => {
-                break (number, Cause::Stall, format!("it finished no vertex in {:?}", TICK * STALL_TICKS));
+            Some(number) if stalled_ticks >= STALL_TICKS && stalled_ticks - STALL_TICKS >= extra_ticks() => {
+                break (number, Cause::Stall, format!("it finished no vertex in {:?}", TICK * stalled_ticks));
             }
             Some(_) => {}
         }
