@@ -98,7 +98,7 @@ impl Policy {
             "/metrics" | "/v1/status" | "/v1/timeline" | "/v1/pins/{pin}" => Self::Exempt,
             "/v1/export/{table}" | "/v1/log" | "/v1/admin/retire" | "/v1/admin/migration" => Self::Exempt,
             "/v1/subscribers/{id}" | "/v1/updates" | "/v1/sources" | "/v1/sources/reserve" => Self::Counted,
-            "/v1/admin/shadow" => Self::Counted,
+            "/v1/admin/shadow" | "/v1/region" => Self::Counted,
             "/v1/admin/objects" | "/v1/admin/indexes" => Self::CountedAfterFirst,
             _ if needed == Role::Admin => Self::Each,
             _ if needed == Role::Writer => Self::Counted,
@@ -374,6 +374,11 @@ mod tests {
         assert_eq!(Policy::of("/v1/new", Role::Reader), Policy::CountedAfterFirst);
         assert_eq!(Policy::of("/v1/new", Role::Writer), Policy::Counted);
         assert_eq!(Policy::of("/v1/new", Role::Admin), Policy::Each);
+    }
+
+    #[test]
+    fn what_an_import_asks_first_does_not_wait_for_the_file() {
+        assert_eq!(Policy::of("/v1/region", Role::Reader), Policy::Counted);
     }
 
     #[tokio::test]
