@@ -519,9 +519,11 @@ impl Sources {
             return Some(Verdict::Foreign(source.clone()));
         }
         let held = self.held_by(token).sources;
+        // A retry under a source that has been put away must not be refused.
+        let are_spent = || new.iter().all(|source| self.appendix.spent.highest(source).is_some());
         if new.is_empty() {
             None
-        } else if held + new.len() as u64 > sources_max {
+        } else if !are_spent() && held + new.len() as u64 > sources_max {
             Some(Verdict::TooManySources { held, new: new.len() as u64 })
         } else {
             Some(Verdict::Unclaimed(new.into_iter().cloned().collect()))

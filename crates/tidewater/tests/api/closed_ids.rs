@@ -69,7 +69,7 @@ async fn a_long_run_of_late_calls_is_refused_though_its_source_has_used_a_higher
 
 #[tokio::test]
 async fn reserving_in_each_epoch_takes_one_source_and_the_old_ids_still_apply_once() {
-    const OPTIONS: [&str; 2] = ["--workers=1", "--checkpoint-interval=50ms"];
+    const OPTIONS: [&str; 3] = ["--workers=1", "--checkpoint-interval=50ms", "--sources-per-token=1"];
     let (mut cluster, mut batches) = (start(&OPTIONS).await, Vec::new());
     for restarts in 0..3 {
         if restarts > 0 {
@@ -90,4 +90,14 @@ async fn reserving_in_each_epoch_takes_one_source_and_the_old_ids_still_apply_on
         assert_eq!(edges(cluster).await, [[1, 2, 3, 0]]);
         run(cluster, &["verify"]).unwrap();
     }
+}
+
+#[tokio::test]
+#[should_panic = "is not told"]
+async fn open_bug_a_write_under_a_closed_id_gets_a_plain_acknowledgement_while_no_worker_answers() {
+    let cluster = start(&["--workers=1"]).await;
+    await_position(&cluster, cluster.client().close(source("switch"), 10).await.unwrap()).await;
+    cluster.node("worker-0").freeze();
+    let reply = post_rows(&cluster, "switch,5,insert,1,2,1,0").await;
+    assert!(reply.status != 200 || reply.json()["skipped"] == 1, "the writer is not told");
 }

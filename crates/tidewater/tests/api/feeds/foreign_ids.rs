@@ -25,3 +25,20 @@ async fn a_feed_gets_every_call_in_or_stops_though_another_holder_of_its_token_t
     let _feed = follow();
     assert_eq!(await_calls(&cluster, 89).await, 89);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "has dropped a call"]
+async fn open_bug_a_holder_of_a_feeds_token_that_forges_its_marks_makes_it_drop_a_call() {
+    let (kafka, cluster) = (Kafka::start(), start(&["--workers", "1"]).await);
+    kafka.create("calls", PARTITIONS).await;
+    let _feed = kafka.feed(&cluster, "calls --topic calls --src from.number --dst to");
+    kafka.send_to("calls", 0, calls(0..1)).await;
+    await_calls(&cluster, 1).await;
+    let (impostor, source) = (cluster.client().for_feed(), |name| Source::new(name).unwrap());
+    impostor.close(source("kafka:calls:0:used"), 2).await.unwrap();
+    impostor.write(&Batch::numbered(source("kafka:calls:0"), 1, [Change::Unflag(1)])).await.unwrap();
+    kafka.send_to("calls", 0, calls(1..3)).await;
+    let has_last = async || edges(&cluster).await.iter().any(|edge| edge[0] % CALLERS == 2);
+    eventually("the last call", has_last).await;
+    assert_eq!(await_calls(&cluster, 2).await, 3, "the feed has dropped a call");
+}
