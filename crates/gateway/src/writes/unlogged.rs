@@ -44,14 +44,20 @@ impl<'a> UnloggedChunks<'a> {
         if self.keys_of(digest).next().is_some() {
             return Ok(());
         }
-        if self.markers.len() >= UNLOGGED_CHUNKS_MAX {
-            return Err(Refusal::busy(format!(
-                "this token has used its budget of {UNLOGGED_CHUNKS_MAX} chunks that are stored and not logged. \
-                 Each counts until it is logged, or for {} hours",
-                UNLOGGED_CHUNK_SECONDS / 3600
-            )));
+        if self.markers.len() < UNLOGGED_CHUNKS_MAX {
+            let key = format!("{}/{now}-{digest}", self.folder);
+            self.store.put(&key, Bytes::new()).await?;
+            // Only a look after the put sees the uploads that were counted at the same moment.
+            if self.store.list(&self.folder).await?.len() <= UNLOGGED_CHUNKS_MAX {
+                return Ok(());
+            }
+            self.store.delete(&key).await?;
         }
-        Ok(self.store.put(&format!("{}/{now}-{digest}", self.folder), Bytes::new()).await?)
+        Err(Refusal::busy(format!(
+            "this token has used its budget of {UNLOGGED_CHUNKS_MAX} chunks that are stored and not logged. \
+             Each counts until it is logged, or for {} hours",
+            UNLOGGED_CHUNK_SECONDS / 3600
+        )))
     }
 
     /// Stops counting a chunk that has been logged.

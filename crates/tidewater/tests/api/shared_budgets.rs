@@ -4,7 +4,7 @@ use std::fs::File;
 
 use futures::future::join_all;
 use tidewater_gateway::Role;
-use tidewater_model::{IndexEntry, IndexNode};
+use tidewater_model::{BulkChunk, IndexEntry, IndexNode};
 
 use super::admission::Site;
 use super::memory::strangers;
@@ -122,4 +122,23 @@ async fn the_index_of_rows_that_were_never_sent_has_a_budget_and_that_of_other_r
         outcomes.push(outcome.map_err(|refusal| refusal.to_string().contains("rows that it has not sent")));
     }
     assert_eq!(outcomes, [Ok(()), Ok(()), Err(true), Ok(())]);
+}
+
+#[tokio::test]
+async fn chunks_that_are_stored_side_by_side_do_not_pass_their_budget() {
+    let cluster = start(&OPTIONS).await;
+    let gateways = impatient_gateways(cluster.client());
+    let store = async |src: u64| {
+        let (chunk, object) =
+            BulkChunk::pack(Source::new("bulk").unwrap(), src, &[Edge { src, dst: 0, weight: 1, time: 0 }]);
+        gateways[src as usize % 2].store_chunk(&chunk, object).await.is_ok()
+    };
+    for src in 0..60 {
+        assert!(store(src).await);
+    }
+    let mut taken = join_all((60..160).map(store)).await.into_iter().filter(|&is_taken| is_taken).count();
+    for src in 160..170 {
+        taken += usize::from(store(src).await);
+    }
+    assert_eq!(taken, 4);
 }
