@@ -6,7 +6,7 @@
 
 **Cause.** The log is trimmed only behind two checkpoints that share no object. Witnesses asked for one.
 
-**Fix.** They ask for two as well (`fallback_cutoff`). While any witness is low on room, leaders save further bases, since none would come once writes have stopped.
+**Fix.** They ask for two as well (`fallback_cutoff`). While any witness is low on room, leaders save further bases, since none would come once writes have stopped. At first, after a store had lost objects of every checkpoint, the two bases came a minute apart, and 11 seeds in 80 of `full-witnesses` ran out of patience. The second now follows at once.
 
 **Test.** `witnesses_that_have_made_room_can_do_without_the_newest_checkpoint` in `faults/witness_disks/rebuilds.rs`, and the scenes in `control/scenes/kept.rs`.
 

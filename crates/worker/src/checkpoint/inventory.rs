@@ -32,9 +32,16 @@ impl Inventory {
         let _task = Task::spawn(&**runtime, async move {
             let note = |base: Option<u64>| finding.update(|finding: &mut Option<u64>| *finding = base.max(*finding));
             let listing = async {
+                let mut spent = None;
                 loop {
-                    control.host().runtime.sleep(PAUSE).await;
-                    note(find_spent_base(&control, replica, epoch).await);
+                    // One whole checkpoint is not enough for the witnesses, and writes may be waiting for the second.
+                    let following_up = async {
+                        await_successor(&control, replica, epoch, spent?).await?;
+                        find_spent_base(&control, replica, epoch).await.filter(|it| it.is_whole).map(|it| it.base)
+                    };
+                    join(control.host().runtime.sleep(PAUSE), following_up.map(note)).await;
+                    spent = find_spent_base(&control, replica, epoch).await.map(|it| it.base);
+                    note(spent);
                 }
             };
             let asking = async {
@@ -67,7 +74,20 @@ fn base_without_fallback(replica: &ReplicaState, epoch: u64, is_whole: impl Fn(&
     newest_of(replica, epoch).filter(|newest| newest.cutoff > fallback + ANCHORED_RECORDS_MIN).map(|newest| newest.base)
 }
 
-async fn find_spent_base(control: &Control, replica: usize, epoch: u64) -> Option<u64> {
+async fn await_successor(control: &Control, replica: usize, epoch: u64, base: u64) -> Option<u64> {
+    let parts =
+        |state: &ControlState| state.base_parts(newest_of(state.replica(replica), epoch).filter(|it| it.base > base)?);
+    control.host().runtime.within(PAUSE, control.until(parts)).await?.ok()
+}
+
+/// The newest base, which needs a successor.
+struct SpentBase {
+    base: u64,
+    /// Whether its checkpoint is whole, and lacks only a fallback.
+    is_whole: bool,
+}
+
+async fn find_spent_base(control: &Control, replica: usize, epoch: u64) -> Option<SpentBase> {
     let (host, state) = (control.host(), Box::new(control.read(ControlState::clone)));
     let newest = newest_of(state.replica(replica), epoch).filter(|newest| state.base_parts(newest).is_some())?;
     host.runtime.sleep(LISTING_DELAY).await;
@@ -76,5 +96,5 @@ async fn find_spent_base(control: &Control, replica: usize, epoch: u64) -> Optio
     let listed = BTreeSet::from_iter(host.store.list(&folder).await.ok()?);
     let is_whole = |kept: &Checkpoint| state.is_whole_in(kept, &listed);
     let keeps_records = is_filling && base_without_fallback(state.replica(replica), epoch, is_whole).is_some();
-    (keeps_records || !is_whole(newest)).then_some(newest.base)
+    (keeps_records || !is_whole(newest)).then(|| SpentBase { base: newest.base, is_whole: is_whole(newest) })
 }

@@ -22,14 +22,11 @@ fn with_unsaved_records() -> Nodes {
     nodes
 }
 
-/// Each object of a checkpoint with its barrier, in order.
-fn stored(nodes: &Nodes) -> Vec<(u64, PathBuf)> {
+fn newest_base(nodes: &Nodes) -> PathBuf {
     let folders = fs::read_dir(nodes.path("store/checkpoints")).unwrap().flatten();
-    let files = folders.flat_map(|folder| fs::read_dir(folder.path()).into_iter().flatten().flatten());
-    let barrier = |file: fs::DirEntry| Some((file.file_name().to_str()?.split('.').next()?.parse().ok()?, file.path()));
-    let mut objects = Vec::from_iter(files.filter_map(barrier));
-    objects.sort();
-    objects
+    let files = folders.flat_map(|folder| fs::read_dir(folder.path()).unwrap().flatten());
+    let bases = files.filter(|file| file.path().extension().is_some_and(|kind| kind == "base-0"));
+    bases.max_by_key(|base| base.metadata().unwrap().modified().unwrap()).unwrap().path()
 }
 
 #[test]
@@ -60,8 +57,9 @@ fn each_witness_mends_its_own_damage_so_that_all_can_lose_the_same_records_in_tu
 #[test]
 fn witnesses_that_have_made_room_can_do_without_the_newest_checkpoint() {
     in_namespaces(|| {
-        let mut nodes = Nodes::start();
-        nodes.stream(DISK_BYTES / 4);
+        let mut nodes = with_unsaved_records();
+        nodes.stream(DISK_BYTES / 6);
+        nodes.start_node("worker");
         nodes.await_checkpoint();
         for name in COORDINATORS {
             nodes.disk(name).leave(DISK_BYTES / 10);
@@ -71,8 +69,7 @@ fn witnesses_that_have_made_room_can_do_without_the_newest_checkpoint() {
         };
         wait_for("the witnesses to make room", || COORDINATORS.iter().all(has_trimmed).then_some(()));
         nodes.kill_all();
-        let newest = stored(&nodes).into_iter().rfind(|(_, path)| path.extension().unwrap() == "base-0").unwrap();
-        fs::write(newest.1, "rot").unwrap();
+        fs::write(newest_base(&nodes), "rot").unwrap();
         COORDINATORS.into_iter().for_each(|name| nodes.disk(name).free());
         nodes.assert_rebuilt_whole();
     });
