@@ -176,3 +176,14 @@ async fn stray_dates_are_refused_before_so_many_wait_that_they_would_count() {
     send(&cluster, Way::Batches, 4, &[START + 30 * DAY; 15_000]).await.unwrap();
     assert_eq!(status(&cluster).await.waiting_calls, None);
 }
+
+/// The first call after a weekend gives the same file.
+#[tokio::test]
+#[should_panic(expected = "one wrong date left")]
+async fn open_bug_one_wrong_date_can_end_a_part_of_the_window() {
+    let cluster = start(&OPTIONS).await;
+    send(&cluster, Way::File, 1, &week()).await.unwrap();
+    drop(send(&cluster, Way::File, 2, &[START + WEEK + 2 * DAY]).await);
+    let edges = status(&cluster).await.edges;
+    assert!(edges >= CALLS, "one wrong date left {edges} edges");
+}
