@@ -74,3 +74,15 @@ The changes, with some moving of modules, left a cluster's own speed as it was. 
 
 freshness p99 was 215, 182, 257 and 301 ms at `2a6b085`, and 266, 367, 209 and 163 at `6271ca2`. With records that large, `verify` gains
 little: 20 to 24 s, against 16 to 19.
+
+## With repairs, the soak fails on the cut and the store
+
+An hour of `0b5cf309` (seed 7351, four cores of a machine that was otherwise overloaded) had 60 faults. All nine verifications among them were exact, as was the last. Memory and freshness did not drift.
+Freshness was 459 ms at p50, 6.4 s at p99 and 11.8 s at worst. Acknowledgements took 36, 98 and 1,148 ms.
+
+It failed all the same: the median cut rose by 32% from the first third to the last, where 10 is allowed, and the store by 34%, where 25 is.
+
+Neither grows with age. Whenever two minutes passed without a lost worker, the cut came back to between 0.113 and 0.124, late as well as early. But each repaired loss raises it by about 0.06 for 80 s or more, and losses in a row add up to 0.32.
+The store's peaks follow the same losses. The last third had more of them than the first. A recovery, for which the judge was written, gave a restarted worker its own vertices back.
+
+The judge and its limits were left as they are. Giving a returning worker its old vertices would be the cure, and was not tried.
