@@ -9,10 +9,20 @@ use tidewater_programs::ProgramSpec;
 use super::claims::Configuration;
 use super::state::ControlState;
 
+/// The digest of the built-in model in the release that logged only that, and not [`Configuration::BUILT_IN`].
+const UNMARKED_BUILT_IN_MODEL: &str = "21e74a0648b3cc8819aa4eccf4b4b4950230265c44fccaf11818610a46036dd2";
+
 impl Configuration {
+    /// In `programs_as_written`, this follows the digest of a model that the settings call the built-in one.
+    pub const BUILT_IN: &str = " built-in";
+
+    fn names_built_in_model(&self) -> bool {
+        [Self::BUILT_IN, UNMARKED_BUILT_IN_MODEL].iter().any(|end| self.programs_as_written.ends_with(end))
+    }
+
     /// The programs' names as they were written, which may be none, and the program that was given a model.
     fn written(&self) -> (&str, Option<&ProgramSpec>) {
-        let written = self.programs_as_written.as_str();
+        let written = self.programs_as_written.trim_end_matches(Self::BUILT_IN);
         let (names, last) = written.rsplit_once(',').unwrap_or(("", written));
         match last.len() == 2 * size_of::<Digest>() && last.bytes().all(|digit| digit.is_ascii_hexdigit()) {
             true => (names, self.settings.programs.iter().find(|spec| spec.model.is_some())),
@@ -27,9 +37,13 @@ impl ControlState {
         let Some(old) = &self.configured else { return Some(new.settings.programs.clone()) };
         let ((old_names, old_modelled), (names, modelled)) = (old.written(), new.written());
         let are_names_new = !names.is_empty() && names != old_names;
-        let modelled = modelled.filter(|spec| old_modelled.is_none_or(|old| old.model != spec.model));
         let pending = self.served.trial.as_ref().filter(|trial| trial.is_automatic);
         let present = pending.map_or(&self.served.programs, |trial| &trial.programs);
+        // A release's new built-in model takes the place of the old one, but not of a model that was promoted since.
+        let is_overruled = old.names_built_in_model()
+            && new.names_built_in_model()
+            && old_modelled.is_some_and(|old| present.iter().all(|spec| spec.model != old.model));
+        let modelled = modelled.filter(|spec| !is_overruled && old_modelled.is_none_or(|old| old.model != spec.model));
 
         let mut programs = if are_names_new { new.settings.programs.clone() } else { present.clone() };
         for spec in &mut programs {
@@ -116,6 +130,29 @@ mod tests {
         ] {
             let record = ControlRecord::Configure { term: 0, configuration: configuration(names, model, built_in) };
             assert_eq!(start(&mut state, record), served, "{names:?} with {model:?}");
+        }
+    }
+
+    #[test]
+    fn a_new_built_in_model_replaces_the_old_one_but_not_a_promoted_one() {
+        let settings = |model: &str, written: String| {
+            let configuration = Configuration { programs_as_written: written, ..*configuration(&[], None, model) };
+            ControlRecord::Configure { term: 0, configuration: Box::new(configuration) }
+        };
+        let as_file = |model| ModelFile::new(model).digest().to_string();
+        let as_built_in = |model| as_file(model) + Configuration::BUILT_IN;
+        for (written, is_promoted, served) in [
+            (as_built_in("v3"), true, "learned(promoted)"),
+            (UNMARKED_BUILT_IN_MODEL.into(), true, "learned(promoted)"),
+            (as_built_in("v3"), false, "learned(v4)"),
+            (as_file("v3"), true, "learned(v4)"),
+        ] {
+            let mut state = ControlState::default();
+            start(&mut state, settings("v3", written.clone()));
+            if is_promoted {
+                state.served.programs[0].model = Some(ModelFile::new("promoted"));
+            }
+            assert_eq!(start(&mut state, settings("v4", as_built_in("v4"))), served, "{written}");
         }
     }
 

@@ -10,6 +10,7 @@ use tidewater_client::BUILT_IN_MODEL;
 use tidewater_compute::Catalog;
 use tidewater_placement::Strategy;
 use tidewater_programs::{ModelFile, ProgramSpec};
+use tidewater_protocol::control::Configuration;
 use tidewater_protocol::route::Route;
 use tidewater_protocol::settings::Settings;
 use tidewater_protocol::sources::SourceBudgets;
@@ -142,7 +143,9 @@ impl Engine {
     pub fn programs_as_written(&self, resolved: &[ProgramSpec]) -> String {
         let model = resolved.iter().find_map(|spec| spec.model.as_ref()).filter(|_| self.model.is_some());
         let names = self.programs.iter().flatten().cloned();
-        Vec::from_iter(names.chain(model.map(|model| model.digest().to_string()))).join(",")
+        let is_built_in = self.model.as_ref().is_some_and(|path| path.as_os_str() == BUILT_IN_MODEL);
+        let mark = if is_built_in { Configuration::BUILT_IN } else { "" };
+        Vec::from_iter(names.chain(model.map(|model| format!("{}{mark}", model.digest())))).join(",")
     }
 }
 

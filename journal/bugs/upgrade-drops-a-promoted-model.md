@@ -1,0 +1,16 @@
+# An upgrade replaced a promoted model
+
+An independent tester (a model) found it by upgrading with unchanged settings that said `--model built-in`. A restart kept a model that a shadow had promoted, and the upgrade did not.
+
+## Cause
+
+The settings were logged with the model's digest in the place of the word. So another release's built-in model looked like an operator's new request.
+
+## Fix
+
+The word is logged too. Where it stands before and after, the new built-in model replaces only the old one. The one release that logged no word is known by its model's digest.
+To go from a promoted model to the built-in one, try that on a shadow and promote it.
+
+## Test
+
+`a_new_built_in_model_replaces_the_old_one_but_not_a_promoted_one`.
