@@ -57,6 +57,6 @@ async fn a_store_that_is_exchanged_and_put_back_never_vouches_for_the_others_obj
     let [own, other] = ["store", "other"].map(open);
     own.put("checkpoint", Bytes::new()).await.unwrap();
     other.put("chunk", Bytes::new()).await.unwrap();
-    let search = Search { key: "chunk".into(), checkpoint_keys: vec!["checkpoint".into()] };
+    let search = Search { key: "chunk".into(), checkpoint_keys: vec!["checkpoint".into()], needs_seal: false };
     assert_eq!(search.run(&Exchanged(own, folder)).await, None);
 }
