@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::{FromRef, FromRequestParts};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use tidewater_api::Wanted;
@@ -10,6 +11,7 @@ use tidewater_api::Wanted;
 use crate::cluster::Cluster;
 use crate::cluster::anchored::{ensure_logged, named_write};
 use crate::http::Query;
+use crate::limits::WAIT_MAX;
 use crate::refusal::Refusal;
 
 /// What a read wants, with a floor: its own, or else one that is no older than any gateway's earlier answers.
@@ -45,7 +47,13 @@ where
         struct Floor {
             min_superstep: Option<u64>,
         }
-        let Query(wanted) = Query::from_request_parts(parts, state).await?;
+        let Query(wanted) = Query::<Wanted>::from_request_parts(parts, state).await?;
+        if wanted.wait() > WAIT_MAX {
+            return Err(Refusal::new(
+                StatusCode::BAD_REQUEST,
+                format!("wait_ms may be at most {}", WAIT_MAX.as_millis()),
+            ));
+        }
         let Query(Floor { min_superstep }) = Query::from_request_parts(parts, state).await?;
         let cluster: Arc<Cluster> = FromRef::from_ref(state);
         let wanted = match named_write(&parts.headers)? {

@@ -37,6 +37,8 @@ async fn answers_have_the_documented_shapes() {
         json!({"rings": [{"label": 1, "score": 153, "size": 4, "flagged": 1}]})
     );
     assert_eq!(read("/v1/rings?limit=100000").await["rings"][1]["score"], 97);
+    assert_eq!(get(&cluster, "/v1/rings?wait_ms=600000").await.status, 200);
+    assert_eq!(get(&cluster, "/v1/rings?wait_ms=600001").await.status, 400);
     let status = read("/v1/status?workers=true").await;
     assert_eq!([&status["vertices"], &status["edges"], &status["workers"][0]["load"]], [8, 10, 28]);
 
