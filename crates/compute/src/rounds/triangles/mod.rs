@@ -42,8 +42,6 @@ const LISTS: u32 = 1;
 
 /// A slice of lists has at most so many neighbours for each vertex that a slice may have.
 const NEIGHBOURS_PER_SLICE_VERTEX: usize = 32;
-/// A list counts against its slice once for each so many pairs that it is searched for.
-const PAIRS_PER_LISTING: usize = 16;
 
 /// One of a list's neighbours, and whether the list was sent for the side that leads there.
 type Listed<Vertex> = (Vertex, Side, bool);
@@ -66,7 +64,7 @@ pub(super) struct Triangles<P> {
     credits: Map<Slot, i64>,
     /// The vertices whose rows may have changed.
     stale: SlotSet,
-    /// How many more triangles this superstep has looked for than its changed pairs allow.
+    /// How many more triangles this worker's lists have had looked for in this superstep than their pairs allow.
     excess_probes: u64,
     writer: PublicationWriter,
 }
@@ -103,7 +101,10 @@ impl<P: TriangleProgram> Triangles<P> {
     /// Sends a slice of the lists, and looks up those that are needed here. Returns `None` if none is for another worker.
     fn send_lists(&mut self, partition: &Partition) -> Option<SendBuffers> {
         let (mut buffers, mut listed) = (None::<SendBuffers>, 0);
+        // The work is the square of a dense vertex's list, and only between slices can it be given up.
+        let excess_max = self.excess_probes + PROBES_MIN;
         while listed < self.slice_vertices * NEIGHBOURS_PER_SLICE_VERTEX
+            && self.excess_probes <= excess_max
             && let Some(slot) = self.waiting[LISTS as usize].pop()
         {
             let (sides, order) = (self.sides.at(slot, partition), self.order(slot, partition));
@@ -122,8 +123,10 @@ impl<P: TriangleProgram> Triangles<P> {
                 buffers.get_or_insert_default().write(rank, &(partition.id(slot), &by_id));
                 listed += list.len();
             }
-            // The work is the square of a dense vertex's list, and only between slices can it be given up.
-            listed += list.len() * list.iter().filter(|it| it.2).count().div_ceil(PAIRS_PER_LISTING);
+            listed += list.len();
+            let pairs = list.iter().filter(|&&(_, _, is_asked)| is_asked).count() as u64;
+            self.excess_probes =
+                (self.excess_probes + pairs * list.len() as u64).saturating_sub(pairs * PROBES_PER_PAIR);
             self.look_up(slot, &list, partition);
         }
         buffers
@@ -145,7 +148,6 @@ impl<P: TriangleProgram> Triangles<P> {
         for &(receiver, base, _) in list.iter().filter(|&&(other, _, is_asked)| is_asked && partition.owns(other)) {
             let (receivers_sides, base_ids) = (self.sides.at(receiver, partition), ids(sender, receiver));
             note_progress();
-            self.excess_probes = (self.excess_probes + list.len() as u64).saturating_sub(PROBES_PER_PAIR);
             for &(third, at_sender, _) in list {
                 let comes_first = |end, side: Side| side.has_changed() && ids(end, third) < base_ids;
                 if third == receiver || comes_first(sender, at_sender) {
