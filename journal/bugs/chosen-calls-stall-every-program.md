@@ -10,7 +10,7 @@
 
 A full run is never cut short, or a dense graph could not be imported and the program could not be switched on again. So such calls still delay an import or a recovery that contains them. A secret hash would change every stored label.
 
-The first version counted triangles where they are looked up, and checked between slices. On a large worker the whole clique fitted one slice. They are now counted where lists are sent, and a slice ends at the budget.
+The first version checked only after the score's own rounds, in whose exchanges `lcc` had already done all its work. Smaller slices were tried first, and did not help. It now checks before every exchange, and a slice ends at the budget.
 
 **Test.** `a_program_that_chosen_calls_would_keep_busy_is_switched_off_beside_a_score`.
 

@@ -85,6 +85,8 @@ pub struct Programs {
     common: Option<CommonNeighbours>,
     /// Of the programs' settings and models, as they were made.
     settings_crc: CrcHasher,
+    /// What each computation's long histories took when this superstep began.
+    history_bytes_before: Vec<u64>,
 }
 
 impl Programs {
@@ -94,13 +96,19 @@ impl Programs {
         let limit = computations.iter().find_map(|computation| computation.triangle_limit());
         let switched_off: Vec<usize> = specs.iter().positions(|spec| spec.is_off).collect();
         let settings_crc = settings_crc(&computations, &switched_off);
-        Ok(Self { computations, switched_off, common: limit.map(CommonNeighbours::new), settings_crc })
+        Ok(Self {
+            computations,
+            switched_off,
+            common: limit.map(CommonNeighbours::new),
+            settings_crc,
+            history_bytes_before: Vec::new(),
+        })
     }
 
     /// Brings every program up to date with the shard's changes. Returns the results that changed, by program.
     pub async fn run(&mut self, peers: &mut Peers, shard: &mut Shard) -> Result<Vec<Publication>, EpochError> {
         let slice_vertices = slice_vertices(shard.partition().counts().vertices as usize, peers);
-        let history_bytes = Vec::from_iter(self.computations.iter().map(|it| it.long_history_bytes()));
+        self.history_bytes_before = Vec::from_iter(self.computations.iter().map(|it| it.long_history_bytes()));
         self.computations.iter_mut().for_each(|mut computation| computation.begin(slice_vertices, shard.partition()));
         if shard.partition().changes().is_everything() {
             if let Some(common) = &mut self.common {
@@ -114,7 +122,7 @@ impl Programs {
         let beyond = Slice { round: self.last_round() + 1, is_first: false, slots: &[] };
         for exchanges in 0.. {
             self.ensure_histories_fit(peers.memory())?;
-            self.ensure_scores_go_on(shard.partition(), &history_bytes, exchanges)?;
+            self.ensure_scores_go_on(shard.partition(), exchanges)?;
             if !self.computations.iter().any(|computation| computation.is_unfinished()) {
                 break;
             }
@@ -199,15 +207,10 @@ impl Programs {
 
     /// Anyone can shape a call graph, and a chosen chain or clique would keep every score waiting for one program. A full
     /// run is never cut short, so that an operator can switch that program on again.
-    fn ensure_scores_go_on(
-        &self,
-        partition: &Partition,
-        bytes_before: &[u64],
-        exchanges: u64,
-    ) -> Result<(), SwitchOff> {
+    fn ensure_scores_go_on(&self, partition: &Partition, exchanges: u64) -> Result<(), SwitchOff> {
         let is_scoring = |computation: &dyn Computation| computation.schema().column("score").is_some();
         let growth_max = HISTORY_GROWTH_BYTES_MIN + HISTORY_GROWTH_VERTEX_BYTES * partition.index().used_count() as u64;
-        let heavy = self.computations.iter().zip(bytes_before).find(|&(it, &before)| {
+        let heavy = self.computations.iter().zip(&self.history_bytes_before).find(|&(it, &before)| {
             let is_heavy =
                 it.is_overworked() || it.long_history_bytes() > before + growth_max || exchanges > EXCHANGES_MAX;
             is_heavy && it.is_unfinished() && !is_scoring(&**it)
@@ -312,6 +315,7 @@ impl Programs {
         shard: &mut Shard,
     ) -> Result<(Inbox, Vec<Slot>), EpochError> {
         shard.check_owners()?;
+        self.ensure_scores_go_on(shard.partition(), 0)?;
         let created = shard.partition().changes().created.as_slice().len();
         for mut computation in self.computations.iter_mut() {
             peers.memory().ensure_room_for_step(created, 0)?;
