@@ -15,3 +15,4 @@ The first version checked only after the score's own rounds, in whose exchanges 
 **Test.** `a_program_that_chosen_calls_would_keep_busy_is_switched_off_beside_a_score`.
 
 **Cost.** Whoever can place such calls can now switch that program off, which costs the score one recovery. It cannot be repeated until an operator switches it on.
+For one small clique that is the worse deal: in the test's scene the score waited 11.8 s, against 5.6 s without the budget (one run each, on a busy machine).
