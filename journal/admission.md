@@ -123,3 +123,5 @@ fetched them. One turn for a token would halve that, but its feeds would then ch
 
 **A test that passed by luck.** The scene of a replica with one worker had been raised to 70 batches, so that the leaner graph would still overflow that worker. But 70 took the other replica's five workers to 102 MiB, where
 they are full and rightly refuse. That replica now has eight.
+
+Eight were later found at that line too: in a plain run they were full after 62 to 64 batches, and the test once got their rightful 429. So that replica has twelve, and the short one still reloads on eight.

@@ -345,9 +345,10 @@ impl Sources {
         Overlap { files_changed_at: self.imports.files_changed_at(), streamed: self.appendix.streamed.spans().into() }
     }
 
-    /// Forgets the index of each file that has no call after this time, which has left the window.
+    /// Forgets the index of each file that has no call after this time, which has left the window, and such streamed times.
     pub fn expire_indexes(&mut self, expired: Time) {
         self.imports.expire_indexes(expired);
+        self.appendix.streamed.forget_through(expired);
     }
 
     /// Whether a source has been handed to another token after this position.

@@ -33,6 +33,11 @@ impl StreamedTimes {
         }
     }
 
+    /// Drops the spans that end at this time or earlier.
+    pub(super) fn forget_through(&mut self, expired: Time) {
+        self.0.retain(|span| span[1] > expired);
+    }
+
     pub(super) fn spans(&self) -> &[[Time; 2]] {
         &self.0
     }

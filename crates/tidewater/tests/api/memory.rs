@@ -162,7 +162,8 @@ async fn a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_
     eventually("inserts are refused while the only replica that is left cannot take them", is_refused).await;
     roomy.iter().for_each(|worker| worker.thaw());
 
-    for number in 13..24 {
+    // Eight workers are only just enough to load it.
+    for number in 13..20 {
         client.retire(&format!("worker-{number}"), false).await.unwrap();
     }
     await_replica(&|replica| replica["in_step"] == true && replica["cutoff"].as_u64() > Some(position)).await;
