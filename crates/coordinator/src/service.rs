@@ -212,7 +212,7 @@ impl CoordinatorState {
         Some(all)
     }
 
-    /// One that is not ready has the lowest standing, so that a standby takes over.
+    /// One that could not decide has the lowest standing, so that a standby takes over.
     pub(crate) fn standing(&self) -> Standing {
         let count = |()| self.with_pool(self.replicas() - 1, |pool, now| pool.detector().responsive(now).count());
         let workers_heard = self.readiness().map_or(0, count);
@@ -255,7 +255,10 @@ impl CoordinatorState {
     pub(crate) fn vitals(&self, address: &Address) -> CoordinatorVitals {
         let standing = |state: &ControlState| (state.coordinator() == Some(address), state.position());
         let (is_active, control_position) = self.control().map(|control| control.read(standing)).unwrap_or_default();
-        let readiness = self.readiness().map_err(Into::into);
+        // An outage of the store must not lower its standing this far, since epochs are claimed without the store.
+        let fitness =
+            if self.fitness.lock().is_surely_unfit() { Err("its store or its own disk fails") } else { Ok(()) };
+        let readiness = self.readiness().and(fitness).map_err(Into::into);
         CoordinatorVitals {
             is_active,
             workers_heard: self.standing().workers_heard,

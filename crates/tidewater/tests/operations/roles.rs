@@ -393,3 +393,20 @@ async fn of_two_machines_the_one_with_a_copy_of_the_store_is_left_out() {
     extend_and_check(&site.client(), 1).await;
     site.await_control(|state| is_saved(state) && state.members().all(|member| member.name == "ash")).await;
 }
+
+#[tokio::test]
+async fn a_coordinator_is_not_ready_while_its_store_fails() {
+    let site = Site::new("");
+    let (store, metrics) = (site.folder.path().join("store"), format!("127.0.0.1:{}", site.ports.at(2)));
+    let _coordinator = site.start(&["coordinator", "--metrics", &metrics]);
+    let _others = ["gateway", "worker"].map(|role| site.start(&[role]));
+    site.await_control(|state| state.checkpoints().next().is_some()).await;
+    await_page(&metrics, "/readyz", "200 OK");
+    let (checkpoints, away) = (store.join("checkpoints"), store.join("away"));
+    std::fs::rename(&checkpoints, &away).unwrap();
+    std::os::unix::fs::symlink(&checkpoints, &checkpoints).unwrap();
+    await_page(&metrics, "/readyz", "its store or its own disk fails");
+    std::fs::remove_file(&checkpoints).unwrap();
+    std::fs::rename(&away, &checkpoints).unwrap();
+    await_page(&metrics, "/readyz", "200 OK");
+}
