@@ -27,7 +27,7 @@ The first version of this fix also believed a machine that was up first after a 
 several machines asks the coordinator how many workers there should be, and believes one machine only if none is missing. A gateway that starts after the epoch has shrunk, or in a
 new cluster whose first epoch is short, still takes it for a cluster of one machine. Refusing there would stop inserts on any single machine that lacks a worker.
 
-Later rules narrow what that belief can cost. After a shrinking, the note of the time holds the lone clock back: see `a_new_gateway_does_not_believe_the_last_of_two_machines_against_what_both_had_said`. A new cluster has no note, and its one clock has nothing to be held against. A few calls that it dates far ahead wait, and the machines that join outvote it: see `a_new_cluster_whose_clocks_are_all_far_ahead_keeps_its_graph_and_goes_on_once_they_are_mended`. If it dates very many, stream time follows them.
+Later rules narrow what that belief can cost. After a shrinking, the note of the time holds the lone clock back: see `a_new_gateway_does_not_believe_the_last_of_two_machines_against_what_both_had_said`. A new cluster has no note, and its one clock has nothing to be held against. A few calls that it dates far ahead wait, and the machines that join outvote it: see `a_new_cluster_whose_clocks_are_all_far_ahead_keeps_its_graph_and_goes_on_once_they_are_mended`. If it dated very many, stream time followed them, until [it came to be doubted too](first-machine-is-taken-for-the-only-one.md).
 
 ## Test
 

@@ -21,11 +21,11 @@ and the contract lets no one bad clock empty the graph. Only a fixed date tells 
 
 [Evidence for leaps](../leaps.md) does not help. A sender on the wrong machine would soon supply it, and one wrong clock would have emptied the graph.
 
-The argument needs there to be no third clock. A coordinator on a third machine has one, and is not asked to break the tie. It would have to be shown to be another machine, since containers on one host have
-different names and one clock. That was not built.
+The argument needs there to be no third clock. A coordinator on a third machine has one, and now breaks the tie. Containers on one host have different names and one clock,
+so it must also have booted at another moment than the workers' machines. `a_coordinator_on_a_third_machine_decides_between_two_clocks_that_have_never_agreed` tests that.
 
 By reading, the same happens at the first lull in the stream if a machine that is behind joins a lone one. That argument does not cover this, since stream time then speaks for the first machine. But that may have dated the calls itself,
-[by a wrong clock](lone-machines-note-stops-inserts.md), so the gateway stays in doubt. No cure was built.
+[by a wrong clock](lone-machines-note-stops-inserts.md), so the gateway stays in doubt. Only a third machine ends that.
 
 ## Test
 

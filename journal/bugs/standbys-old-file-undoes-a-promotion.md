@@ -14,7 +14,7 @@ Neither rebuilt logs nor an earlier release's have the coordinators' [last start
 
 The control state remembers the configuration that it had before any start. While that is in force by some coordinator's start, a listed witness's first start with another asks for nothing. Carrying the starts through a rebuild would not have helped an upgrade.
 
-A standby that starts before A still has its way until A starts, since that looks like an operator's change.
+A standby that started before A still had its way until A started. So a new record, `StaleStarts`, names the coordinators that the cluster did not go by: an earlier release's standbys, or at a rebuild those whose last start differs from the settings. Their next start asks for nothing, if it lists another coordinator that is not named. `a_standby_with_older_settings_never_has_its_way_after_a_rebuild_or_an_upgrade` tests that.
 
 ## Test
 

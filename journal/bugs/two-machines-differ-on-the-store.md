@@ -9,15 +9,16 @@ With a third machine, the one on the copy was left out within seconds.
 
 [Each machine has one vote](one-machine-outvotes-the-store.md), and a fresh copy has the same mark and checkpoints as the original.
 
-## What was tried
+## Fix
 
-Nothing was built. Neither store has anything that the other lacks, so a rule could only choose by chance. If it chose the copy, bulk imports would be acknowledged into that, and the log trimmed behind it.
-To stop saving loses nothing, and `checkpoints_failing` reports it.
+It was first argued that neither store has anything that the other lacks. But a copy's objects were written at another time, or to other inodes. So the cluster *seals* its mark, with an empty object that is named after the mark's time and tag. In a tie, stores without that seal do not vote, unless one has a newer checkpoint.
+
+A store that all nodes have moved to is sealed anew. A copy of a whole disk keeps its seal, so that tie remains, and nothing is saved until the mount is corrected.
 
 ## Test
 
-The script exits 1, and its control 0.
+`of_two_machines_the_one_with_a_copy_of_the_store_is_left_out`, and `a_tie_goes_to_the_only_sealed_store_unless_that_is_behind`.
 
 ## Cost
 
-None.
+One more object, two more looks at the store as a node saves its first, and a second round of questions in a tie.
