@@ -122,3 +122,11 @@ The import of 3.51 billion edges took 1,514 s. A replica settled at 76 bytes an 
 - **One replica kept its first epoch throughout. The other was recovering at every look after the first fault.** The frozen filer made one of its workers sick, which reloaded all of them. That worker's return reloaded them again, and it reached epoch 8. Loading alone took 87 to 247 s. Repairs serve only a lone replica, and at this size two need them as well. Not mended.
 - **The senders counted their reads as unanswered throughout,** as in the trial after its zone was lost. They spent six cores looking up the gateways' names: a read that times out drops its connection, and each new one began a lookup that could not be cancelled. Names are now looked up once, which has not been tried at scale. Two separate reads were answered, in 403 and 457 ms.
 - The store was refusing checkpoints at the last look. That was not traced.
+
+## A frozen store and a surge, on one machine
+
+Single runs on four shared cores, with fields and two replicas.
+
+- **The drill,** with 300,000 subscribers, 5,000 updates a second and a store machine frozen for 130 s across the surge, ended verified, with both replicas in step and no new epoch. Results were up to 8.2 s late. For about 70 s SeaweedFS assigned no volume, and one machine's checkpoints failed.
+- **A fivefold surge of 90 s** from 14,000 a second, on 400,000 subscribers, left results 12 s late. They had caught up 25 s after it.
+- **From 40,000 a second, under a `memory_limit` of 512 MiB,** results fell 43 s behind, and then no update showed for three minutes, until the run was ended. The load average was up to 400. Whether memory was full or the cluster had stalled was not traced, so that issue is open.
