@@ -16,6 +16,8 @@ The control state remembers the configuration that it had before any start. Whil
 
 A standby that started before A still had its way until A started. So a new record, `StaleStarts`, names the coordinators that the cluster did not go by: an earlier release's standbys, or at a rebuild those whose last start differs from the settings. Their next start asks for nothing, if it lists another coordinator that is not named. `a_standby_with_older_settings_never_has_its_way_after_a_rebuild_or_an_upgrade` tests that.
 
+A tester found that this also ignored settings that were edited at a rebuild. A rebuild now carries the real checksums, in `LastStarts`. An upgrade has none.
+
 ## Test
 
 `inherited_settings_outlast_standbys_with_older_ones_in_any_order_of_first_starts`.

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_host::Address;
 use tidewater_model::format::{Format, FormatError};
 use tidewater_programs::ProgramSpec;
 
@@ -78,19 +77,19 @@ impl Inheritance {
         // Programs that the settings have asked for wait only for a reload, and a rebuild is one.
         let waiting = served.trial.as_ref().filter(|trial| trial.is_automatic);
         let programs = waiting.map_or(&served.programs, |trial| &trial.programs);
-        Some(Self::new(configured.clone()?, programs.clone(), orders.clone(), state.stale_coordinators()))
+        Some(Self::new(configured.clone()?, programs.clone(), orders.clone(), state.stale_starts()))
     }
 
     /// As much as an earlier release kept of a cluster whose rebuild it had prepared.
     pub fn of_held(held: Held) -> Self {
-        Self::new(held.configuration, held.settings.programs, Orders::default(), Vec::new())
+        Self::new(held.configuration, held.settings.programs, Orders::default(), ControlRecord::LastStarts(Vec::new()))
     }
 
-    fn new(configuration: Configuration, served: Vec<ProgramSpec>, orders: Orders, stale: Vec<Address>) -> Self {
+    fn new(configuration: Configuration, served: Vec<ProgramSpec>, orders: Orders, starts: ControlRecord) -> Self {
         let records = [
             ControlRecord::Inherit { configuration: Box::new(configuration), served },
             ControlRecord::Orders(Orders { revision: 1, ..orders }),
-            ControlRecord::StaleStarts(stale),
+            starts,
         ];
         Self(records.iter().map(|record| record.encode().into()).collect())
     }

@@ -108,10 +108,12 @@ impl ControlState {
         is_new.then(|| ControlRecord::Start { revision: self.starts.revision + 1, start: Box::new(start.clone()) })
     }
 
-    /// The coordinators whose own settings may be older than the cluster's, if there is one whose are not.
-    pub(super) fn stale_coordinators(&self) -> Vec<Address> {
+    /// What tells rebuilt logs whose settings may be older than the cluster's, if there is a coordinator whose are not.
+    pub(super) fn stale_starts(&self) -> ControlRecord {
         let Some((configuration, supervision)) = self.configured.clone().zip(self.supervision()) else {
-            return self.standbys_of_earlier_release(self.witnesses().into_iter().collect());
+            return ControlRecord::StaleStarts(
+                self.standbys_of_earlier_release(self.witnesses().into_iter().collect()),
+            );
         };
         let mut current = Start { coordinator: "".into(), configuration, supervision, site: self.site.clone() };
         let mut stale = self.starts.checksums.clone();
@@ -120,7 +122,7 @@ impl ControlState {
             current.checksum() != *checksum
         });
         let is_any_current = stale.len() < self.starts.checksums.len();
-        stale.into_iter().filter(|_| is_any_current).map(|(coordinator, _)| coordinator).collect()
+        ControlRecord::LastStarts(if is_any_current { stale } else { Vec::new() })
     }
 
     /// An earlier release logged no starts, and went by the settings of its active coordinator.
@@ -131,8 +133,12 @@ impl ControlState {
     }
 
     pub(super) fn note_stale_starts(&mut self, coordinators: Vec<Address>) {
+        self.note_last_starts(coordinators.into_iter().map(|coordinator| (coordinator, STALE)).collect());
+    }
+
+    pub(super) fn note_last_starts(&mut self, checksums: Vec<(Address, u64)>) {
         if self.starts.checksums.is_empty() && self.starts.supervision.is_none() {
-            coordinators.into_iter().for_each(|coordinator| self.starts.remember(coordinator, STALE));
+            checksums.into_iter().for_each(|(coordinator, checksum)| self.starts.remember(coordinator, checksum));
         }
     }
 
@@ -321,6 +327,13 @@ mod tests {
         for mut state in rebuilt_and_upgraded() {
             assert_eq!(run(&mut state, &with_replicas('b', 3, "bc")), 3, "nobody is left who knows better");
         }
+    }
+
+    #[test]
+    fn a_standbys_settings_that_are_edited_at_a_rebuild_count() {
+        let [mut rebuilt, _] = rebuilt_and_upgraded();
+        assert_eq!(run(&mut rebuilt, &with_replicas('b', 3, "abc")), 3);
+        assert_eq!(run(&mut rebuilt, &with_replicas('c', 1, "abc")), 3);
     }
 
     #[test]

@@ -160,6 +160,8 @@ pub enum ControlRecord {
     InheritLosses { cluster: ClusterId, positions: BTreeSet<Position> },
     /// Before a rebuild or an upgrade, the cluster did not go by these coordinators' settings. Void after any `Start`.
     StaleStarts(Vec<Address>),
+    /// The same with the checksums of their last starts, so that settings which have been edited since do count.
+    LastStarts(Vec<(Address, u64)>),
 }
 
 /// Why a position may not be skipped.
@@ -525,6 +527,7 @@ impl ControlState {
             }
             ControlRecord::Need { term, need } if term == self.term => self.need = need,
             ControlRecord::Start { revision, start } => self.note_start(revision, *start),
+            ControlRecord::LastStarts(checksums) => self.note_last_starts(checksums),
             ControlRecord::StaleStarts(coordinators) => self.note_stale_starts(coordinators),
             ControlRecord::Relist { revision, start } => self.relist(revision, &start),
             ControlRecord::ServeUntried { revision } => self.serve_untried(revision),
