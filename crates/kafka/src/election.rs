@@ -262,9 +262,14 @@ mod tests {
 
         // A lone holder cannot show that its disk is not old.
         let has_two_holders = logs.iter().filter(|log| log.ends_with('*') && !log.starts_with('?')).count() >= 2;
-        let are_all_four_there = logs.len() == 4 && !logs.iter().any(|log| log.starts_with(['?', '-']));
-        let is_one_fault = harm.is_none() || away == 0;
-        assert!(verdict.contains('B') || !(is_one_fault && (has_two_holders || are_all_four_there)), "{logs:?}");
+        // Without holders, a pair of logs may be what is left of three, if the third is gone or is one that differs.
+        let copies = |start: &str| logs.iter().filter(|log| log.starts_with(start)).count();
+        let is_one_gone = copies("?") + copies("-") > 0;
+        let is_tied = logs.len() == 5
+            && [["11", "12"], ["122", "123"]].iter().any(|it| it.iter().all(|start| copies(start) >= 2));
+        let needs_holders = !knows_holders && (is_tied || is_one_gone && copies("122") >= 2 && copies("123") == 1);
+        let must_elect = if away == 0 { !needs_holders } else { harm.is_none() && has_two_holders };
+        assert!(verdict.contains('B') || !must_elect, "{logs:?}");
     }
 
     #[test]
