@@ -572,6 +572,16 @@ fn workers_on_several_machines_that_stay_without_the_store_are_left_out_in_the_e
     assert_eq!(scene.run("abcde", 20), ["abc"]);
 }
 
+/// That machine may have served a part of the store.
+#[test]
+fn a_worker_without_the_store_is_given_as_long_while_another_machine_is_silent() {
+    let mut scene = Scene::running(5, "abcde");
+    assert_eq!(scene.run("abcd", 10), ["abcd"]);
+    scene.worker('d').checks.store = Some(FAILED);
+    assert!(scene.run("abcd", 110).is_empty());
+    assert_eq!(scene.run("abcd", 20), ["abc"]);
+}
+
 #[test]
 fn a_worker_that_was_only_silent_is_taken_back_while_the_store_is_down() {
     for (restarts, epochs) in [(0, 1), (1, 0)] {
