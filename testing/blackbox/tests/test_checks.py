@@ -91,6 +91,12 @@ class Checks(unittest.TestCase):
         self.events["refusal"]["body"]["row"] = 2
         self.found("refusals")
 
+    def test_an_import_of_new_calls_that_is_refused_as_a_repeat(self) -> None:
+        self.events["again"] = self.events["repeat taken"] | {"status": None, "body": None, "said": "no answer"}
+        self.found()
+        self.events["again"]["said"] = "Give --same-calls to leave those rows out"
+        self.found("refusals")
+
     def test_a_refusal_without_a_reason(self):
         del self.events["refusal"]["body"]["detail"]
         self.found("refusals")

@@ -52,6 +52,9 @@ def refusals(history, verdict):
         if status not in TRY_AGAIN:
             proper = status in BAD_INPUT and body.get("row") == bad_row if bad_row else status == 200
             verdict.expect("refusals", proper, write, f"{status} {body} for a batch whose bad row is {bad_row}")
+        if "said" in write:
+            is_taken_for_a_repeat = status is None and "Give --same-calls" in write["said"]
+            verdict.expect("refusals", not is_taken_for_a_repeat, write, "new calls were refused as repeats")
     for read in history.events["read"]:
         if read["status"] not in TRY_AGAIN:
             lapsed = "pin" in read["query"] and read["status"] in (404, 410)

@@ -27,6 +27,7 @@ class Writers:
     def __init__(self, run):
         self.run = run
         self.highest = 0
+        self._imported: set[tuple[int, int, int]] = set()
         self._turns = [threading.Lock() for _ in range(run.population.substreams)]
         self._names = count()
         self._noting = threading.Lock()
@@ -74,22 +75,27 @@ class Writers:
 
     def import_file(self, rng, calls):
         """Imports with `tidewater import`, which is cut short or repeated at random, with and without --bulk."""
+        if rng.random() < 0.7:
+            calls = [call for call in calls if (call[0], call[1], call[3]) not in self._imported]
         name = next(self._names)
         rows = [["import", f"{name}:{number}", "insert", *call] for number, call in enumerate(calls)]
         self.run.recording.add("batch", name=name, rows=rows, bad_row=None, whole=False)
         file = self.run.recording.folder / "import.csv"
         file.write_text(as_csv(COLUMNS[3:], calls))
+        keys = {(src, dst, when) for src, dst, _, when in calls}
+        # Random calls may equal those of an earlier file, and each is a call of its own.
+        options = [] if keys.isdisjoint(self._imported) else ["--anyway"]
+        oldest = self.run.population.stream_time - self.run.population.window
+        self._imported = keys | {key for key in self._imported if key[2] >= oldest}
         patience = rng.choice((rng.uniform(0.02, 0.2), 60))
-        while not self._import(rng, name, file, patience) or rng.random() < 0.25:
+        while not self._import(rng, name, [file, *options], patience) or rng.random() < 0.25:
             patience = 60
             if self.run.abandoned.wait(0.05):
                 break
         file.unlink()
 
-    def _import(self, rng, name, file, patience):
-        command = [self.run.binary, "import", file, "--url", ",".join(self.run.urls)]
-        # Random calls may be equal, and each is a call of its own.
-        command += ["--anyway"]
+    def _import(self, rng, name, arguments, patience):
+        command = [self.run.binary, "import", *arguments, "--url", ",".join(self.run.urls)]
         command += ["--bulk"] * (rng.random() < 0.7)
         seen = {"start": time.monotonic(), "status": None, "body": None, "was_memory_full": False}
         has_ended = threading.Event()
