@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use rdkafka::ClientConfig;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use tempfile::TempDir;
-use tidewater_client::{Client, Wanted};
-use tidewater_harness::{Cluster, Ports, Process, wait_for};
+use tidewater_client::Wanted;
+use tidewater_harness::{Cluster, Folder, Ports, Process, wait_for};
 use tidewater_kafka::{Jars, Node, Voter};
 use tidewater_model::{Batch, Position};
 
@@ -148,12 +147,12 @@ struct PlainKafka {
     nodes: Vec<Node>,
     jars: Jars,
     _ports: Ports,
-    folder: TempDir,
+    folder: Folder,
 }
 
 impl PlainKafka {
     fn found() -> Self {
-        let (jars, ports, folder) = (Jars::fetch().unwrap(), Ports::reserve(), TempDir::new().unwrap());
+        let (jars, ports, folder) = (Jars::fetch().unwrap(), Ports::reserve(), Folder::default());
         let node = |id: u16| Node {
             cluster: "plain".into(),
             controllers: vec![Voter { id: 0, address: format!("127.0.0.1:{}", ports.at(0)) }],
@@ -233,22 +232,30 @@ async fn no_acknowledged_update_is_missing_after_kafka_has_elected_an_old_disk()
     kafka.await_in_sync(4);
     assert!(kafka.end_of_updates() < last, "the scene was not set: Kafka has kept the records");
 
-    // The control log has gone back too, so `up` ends as soon as one coordinator finds that, even before it has started.
-    let mut refused = cluster.attempt(&options);
-    wait_for("the loss to be found", || match refused.ended() {
-        Some(status) => {
-            assert!(!status.success(), "{}", refused.output());
-            refused.output().contains("`tidewater rebuild`").then_some(())
-        }
-        None => {
-            let has_started = cluster.dir().join("cluster.json").exists();
-            (has_started && cluster.log("coordinator-0").contains("`tidewater rebuild`")).then_some(())
-        }
+    // `up` would end with the first coordinator that finds the loss, and leave no gateway to refuse anything.
+    let settings: toml::Table = fs::read_to_string(cluster.dir().join("tidewater.toml")).unwrap().parse().unwrap();
+    let start = |arguments: String| {
+        let mut command = tidewater(&Vec::from_iter(arguments.split(' ')));
+        Process::spawn(command.arg("--config=tidewater.toml").current_dir(cluster.dir()))
+    };
+    let addresses = settings["cluster"]["coordinators"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+    let coordinator =
+        |(number, address)| start(format!("coordinator --listen={address} --dir=data/coordinator-{number}"));
+    let (coordinators, url) = (Vec::from_iter(addresses.enumerate().map(coordinator)), &cluster.gateways()[0]);
+    let gateway = start(format!("gateway --audit=audit --listen={}", url.trim_start_matches("http://")));
+    let worker = start("worker --name=worker-0 --dir=data/worker-0".into());
+    await_output(&gateway, "listening");
+    let http = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build());
+    wait_for("the loss to be found", || {
+        let is_found = coordinators.iter().any(|it| it.output().contains("`tidewater rebuild`"));
+        let rows = "source,seq,op,src,dst,weight,time\nlate,0,expire,1,2,,\n";
+        let written = http.post(format!("{url}/v1/updates")).content_type("text/csv").send(rows).unwrap();
+        assert_eq!(written.status(), 503, "logs that lack updates acknowledged another");
+        let read = http.get(format!("{url}/v1/status?min_superstep=0")).call().unwrap();
+        assert_eq!(read.status(), 503, "a graph that lacks updates was shown");
+        is_found.then_some(())
     });
-    let hasty = Client::new(cluster.gateways()).unwrap().with_patience(Duration::from_secs(2));
-    hasty.write(&Batch::default()).await.expect_err("logs that lack updates acknowledged another");
-    hasty.status(Wanted::LATEST).await.expect_err("a graph that lacks updates was shown");
-    refused.crash();
+    drop((coordinators, gateway, worker));
 
     succeed(tidewater(&["rebuild", "--dir"]).arg(cluster.dir()));
     cluster.resume(&options);
