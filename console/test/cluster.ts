@@ -165,6 +165,7 @@ export class Cluster {
 
   async stop() {
     if (this.supervisor.kill()) await once(this.supervisor, "exit");
-    rmSync(this.folder, { recursive: true });
+    // Only the end of the run tells whether a test has failed, and then its logs are kept.
+    process.once("exit", () => process.exitCode || rmSync(this.folder, { recursive: true }));
   }
 }

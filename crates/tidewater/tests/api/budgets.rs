@@ -48,10 +48,17 @@ impl Tenants {
         let (mut unread, began) = (Vec::new(), Instant::now());
         loop {
             let answer = self.ask(&self.greedy, path, body).await;
-            if answer.status() != 429 {
-                unread.push(answer);
-            } else if answer.text().await.is_ok_and(|it| it.contains("this token") && it.contains(budget)) {
-                return unread;
+            match answer.status().as_u16() {
+                200 => unread.push(answer),
+                // A refusal takes nothing from the budget.
+                status => {
+                    let text = answer.text().await.unwrap();
+                    assert!(matches!(status, 429 | 503), "{text}");
+                    if status == 429 && text.contains("this token") && text.contains(budget) {
+                        return unread;
+                    }
+                    eprintln!("{path} got {text}");
+                }
             }
             assert!(unread.len() < 40 && began.elapsed() < PATIENCE, "there is no end to its {budget}");
         }

@@ -29,8 +29,7 @@ use rdkafka::util::Timeout;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
-use tempfile::TempDir;
-use tidewater_harness::{Ports, Process, await_page, wait_for};
+use tidewater_harness::{Folder, Ports, Process, await_page, wait_for};
 use tidewater_kafka::{Jars, Node, Voter};
 
 use super::*;
@@ -47,7 +46,7 @@ struct Kafka {
     _processes: [tidewater_kafka::Process; 2],
     controller: Node,
     ports: Ports,
-    folder: TempDir,
+    folder: Folder,
 }
 
 impl Kafka {
@@ -57,7 +56,7 @@ impl Kafka {
 
     /// A broker that restarts may have to wait until its old session has ended.
     fn start_with(session_timeout: &str) -> Self {
-        let (jars, ports, folder) = (Jars::fetch().unwrap(), Ports::reserve(), TempDir::new().unwrap());
+        let (jars, ports, folder) = (Jars::fetch().unwrap(), Ports::reserve(), Folder::default());
         let settings = [
             // The default of four replicas is left, so feeds have to make their topics with fewer.
             "min.insync.replicas=1",

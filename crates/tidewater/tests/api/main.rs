@@ -177,7 +177,12 @@ impl Reply {
     async fn to(request: RequestBuilder) -> Self {
         let response = request.send().await.unwrap();
         let (status, headers) = (response.status().as_u16(), response.headers().clone());
-        Self { status, headers, body: response.bytes().await.unwrap().into() }
+        let (url, body) = (response.url().clone(), Vec::from(response.bytes().await.unwrap()));
+        if status >= 400 {
+            // Only a failing test shows this, and its assertion may name no more than the status.
+            eprintln!("{:.100} got {:.400}", url.as_str(), String::from_utf8_lossy(&body));
+        }
+        Self { status, headers, body }
     }
 
     fn text(&self) -> &str {

@@ -150,10 +150,16 @@ async fn a_replica_that_is_short_of_workers_stops_says_so_and_refuses_no_writer_
         position = client.write(&strangers(batch, 0)).await.unwrap();
         await_position(&cluster, position).await;
     }
-    let replicas = await_replica(&|replica| replica["health"].to_string().contains("out of memory")).await;
-    assert_eq!([&replicas[0]["in_step"], &replicas[1]["in_step"]], [true, false]);
-    let reply = post_rows(&cluster, "a,1,insert,1,2,1,0").await;
-    assert_eq!(reply.status, 200, "{}", reply.text());
+    // On starved cores the roomy replica falls out of step for moments too, and then inserts are rightly refused.
+    let mut taken_in_a_row = 0;
+    eventually("ten inserts in a row are taken while only the roomy replica is in step", async || {
+        let replicas = await_replica(&|replica| replica["health"].to_string().contains("out of memory")).await;
+        assert_eq!(replicas[1]["in_step"], false);
+        let is_taken = replicas[0]["in_step"] == true && post_rows(&cluster, "a,1,insert,1,2,1,0").await.status == 200;
+        taken_in_a_row = if is_taken { taken_in_a_row + 1 } else { 0 };
+        taken_in_a_row == 10
+    })
+    .await;
     assert_within_limit(&cluster);
 
     let roomy = Vec::from_iter((0..12).map(|number| cluster.node(&format!("worker-{number}"))));

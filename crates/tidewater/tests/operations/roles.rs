@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use tempfile::TempDir;
 use tidewater_client::{Client, Wanted};
-use tidewater_harness::{Node, PATIENCE, Ports, Process, await_page, wait_for};
+use tidewater_harness::{Folder, Node, PATIENCE, Ports, Process, await_page, wait_for};
 use tidewater_host::Log;
 use tidewater_model::Record;
 use tidewater_protocol::control::{ControlRecord, ControlState};
@@ -18,14 +17,14 @@ use crate::{assert_refused, extend_and_check, tidewater};
 
 /// A settings file, and the folder and ports that it names.
 pub struct Site {
-    pub folder: TempDir,
+    pub folder: Folder,
     pub ports: Ports,
 }
 
 impl Site {
     /// `more` is appended to the file, inside its `[gateway]` section.
     pub fn new(more: &str) -> Self {
-        let site = Self { folder: tempfile::tempdir().unwrap(), ports: Ports::reserve() };
+        let site = Self { folder: Folder::default(), ports: Ports::reserve() };
         let (folder, gateway, coordinator) = (site.folder.path().display(), site.ports.at(0), site.ports.at(1));
         let settings = format!(
             "[cluster]

@@ -4,7 +4,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
 
-use tidewater_harness::{Ports, Process, wait_for};
+use tidewater_harness::{Folder, Ports, Process, wait_for};
 use tidewater_kafka::{Jars, LocalKafka};
 
 use crate::roles::{Site, await_output};
@@ -48,7 +48,7 @@ fn forward(from: u16, to: u16) {
 
 #[test]
 fn a_broker_that_gives_up_on_its_controllers_is_started_again_until_they_come() {
-    let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve());
+    let (folder, ports) = (Folder::default(), Ports::reserve());
     // The command starts Kafka only once it has heard from the controllers, so Kafka alone is sent the wrong way.
     let detour = format!("--set=controller.quorum.bootstrap.servers=127.0.0.1:{}", ports.at(DETOUR));
     let impatient = ["--new", "--set=initial.broker.registration.timeout.ms=5000", &detour];
@@ -66,7 +66,7 @@ fn a_broker_that_gives_up_on_its_controllers_is_started_again_until_they_come() 
 
 #[test]
 fn a_setting_that_can_never_work_or_a_missing_disk_ends_the_command_with_the_reason() {
-    let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve());
+    let (folder, ports) = (Folder::default(), Ports::reserve());
     let _controller = Process::spawn(kafka_node(CONTROLLER, folder.path(), &ports).arg("--new"));
     let ends_with = |arguments: &[&str], reason: &str| {
         let mut broker = Process::spawn(kafka_node(BROKER, folder.path(), &ports).args(arguments));
