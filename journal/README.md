@@ -100,6 +100,7 @@ Each bug has a file of its own, in [bugs/](bugs/README.md).
 | [testing-programs](testing-programs.md) | A plain run of any program, and a randomised test that shows its author a small failing history |
 | [one-machine](one-machine.md), [peers](peers.md) | Bottlenecks at 10M subscribers; differential dataflow |
 | [blind-spots](blind-spots.md) | Why two audits and 100,000 storms missed 35 defects, and what mending them broke |
+| [stricter-tests](stricter-tests.md) | All planted bugs in one build, new faults, and the tests that were made strict again |
 | [check-of-adapted-tests](check-of-adapted-tests.md) | Whether the tests that replaced the scripts and scenarios of 0.1.0 are as strict |
 | [audit-of-the-witnesses](audit-of-the-witnesses.md) | The independent check after witnesses came in, and three faults in the check itself |
 | [audit-of-terms-and-fencing](audit-of-terms-and-fencing.md) | The independent check after terms, fencing and call fields came in, and the tests that became weaker |
