@@ -5,6 +5,8 @@
 `cargo xtask mutants` made a build for each of 155 bugs, and had never finished. It now makes one, in which a function begins with a faulty copy of its body behind a switch. Each bug names what is tried first, and the seeds are read from `seeds.rs`.
 Whatever caught a bug is run again with every bug off. That control proved its worth at once: it rejected two catches by a seed that a new check of warnings failed anyway.
 
+**In the whole run all 155 were caught,** 116 by the simulator, 33 by the tests of repairs and 6 by unit tests. The 101 trials that caught them passed with every bug off. It took seven minutes on 21 shared cores.
+
 | Bug | What was wrong | Now |
 |---|---|---|
 | A read with no floor trusts a log's end that is not proven | It no longer compiled, and then passed `hidden-floor` | That scenario has a broker which tells its end and takes no append |
@@ -37,6 +39,7 @@ None of these found a bug of the product.
 | `lost-coordinator` | The extra epoch is allowed only after a repair under hash placement |
 | The recorder's imports | Only a file that shares a row gets `--anyway`, and any other's refusal as a repeat is a violation |
 | Elections with no holders known | A leader is required as before, except in states like `122 122 123 ?`. The old rule elected `122` there, which loses `123` if one of the pair is an old disk |
+| Training on flagged offices | **Unchanged.** It once required under 22 alerts of 440 before the review too, and now only fewer than without training |
 | `short-rollback` | **Unchanged.** With every disk lost, nothing remembers the last second, which is a known issue |
 
 ## Starved cores
@@ -44,7 +47,7 @@ None of these found a bug of the product.
 62 tests of feeds, budgets, pressure, restores, reasons and memory ran once, six at a time on five cores, while about 200 threads waited for the machine. One failed: `a_replica_that_is_short_of_workers_…` got the 429 for full memory.
 The roomy replica was probably out of step for a moment, and then the fullest decides, by design. The test now waits for ten inserts in a row.
 
-Two [earlier failures](cost-of-correctness.md) did not recur, and were mended by reading. The test of unread answers no longer counts a 503 as one, and the backup of the restore tests has a failure timeout of three minutes.
+Two [earlier failures](cost-of-correctness.md) did not recur. The test of unread answers no longer counts a 503 as one. The restore tests' backup can still lack a starved worker's base: a longer failure timeout was tried, but `up` has no such flag.
 
 ## Scripts whose scenes can no longer be set
 

@@ -33,9 +33,7 @@ async fn backed_up() -> Cluster {
 
 /// With a delta, the import gets into the backup's log only if that is made before the next checkpoint.
 async fn backed_up_with(has_delta: bool) -> Cluster {
-    // Tests count on the parts of all three workers, so a starved one must not be taken for lost.
-    let options =
-        ["--workers=3", "--failure-timeout=3m", "--window=100s", "--programs=fraud,cdlp:2", "--checkpoint-interval"];
+    let options = ["--workers", "3", "--window", "100s", "--programs", "fraud,cdlp:2", "--checkpoint-interval"];
     let mut old = start(&[&options[..], &["50ms"]].concat()).await;
     await_checkpoint(&old, apply(&old, "a", &test_vector()).await).await;
     old.supervisor().stop();
