@@ -58,7 +58,7 @@ const CAUSES: &[(&str, &[&str])] = &[
     (FOREIGN_STORE, &[DAMAGED_CHECKPOINTS, PRIVATE_STORE]),
     ("this coordinator's disk is damaged", &[DAMAGED_WITNESSES]),
     ("waits for more witnesses", &[HINDERED_COORDINATORS, FAILED_STORE_REQUESTS, PRIVATE_STORE]),
-    ("nothing is trimmed or collected", &[FAILED_STORE_REQUESTS]),
+    ("nothing is trimmed or collected", &[FAILED_STORE_REQUESTS, HINDERED_COORDINATORS]),
 ];
 
 /// A check that failed.
