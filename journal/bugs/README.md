@@ -10,9 +10,11 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A feed seemed to exit with status 1 after a restore (refuted)](a-feed-in-a-test-died-of-a-hangup.md)
 - [A store that changed in the middle of a search could confirm an object that the cluster's store lacks](a-search-mixes-two-stores.md)
 - [A change of coordinators that was given up stayed in force](abandoned-coordinator-keeps-its-list.md)
+- [A query that was given up kept a gateway's thread](abandoned-query-goes-on.md)
 - [Accepting deleted records before a partition's first voided their letters](accepted-loss-before-the-first-record-voids-letters.md)
 - [A replica went on adding deltas to a base that the store had lost](adopted-store-leaves-a-replica-without-a-base.md)
 - [The remedy for a lost end counted every other partition twice](advice-after-a-lost-end-doubles-calls.md)
+- [A cluster that was sized as advised never repaired](advised-size-never-repairs.md)
 - [A store of the advised size filled under a steady stream](advised-store-fills.md)
 - [The advised zone doubled a Parquet export that had grown](advised-zone-doubles-a-grown-parquet.md)
 - [The ageing test compared a call on one worker with a call across two](ageing-compared-two-placements.md)
@@ -24,6 +26,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Alerts watched the fraud score while reads served the learned one](alerts-pass-over-the-learned-score.md)
 - [After a restore, a feed of alerts sent nothing, and later went on with no gap](alerts-stop-after-a-restore.md)
 - [A cluster that was given another's store deleted that one's checkpoints](another-cluster-deletes-checkpoints.md)
+- [Snapshots went by another program's `score`](another-programs-score-in-snapshots.md)
 - [Another token could use up a feed's ids before it started](another-token-uses-a-feeds-ids.md)
 - [An applied batch got 422 on its retry](applied-batch-gets-422-on-its-retry.md)
 - [The audit file claimed a mark whose condition had failed](audit-claims-a-mark-whose-condition-failed.md)
@@ -52,6 +55,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`certificates` made three files that every account could read](certificates-are-readable-by-all.md)
 - [A changed bit in bookkeeping went unnoticed](changed-bit-in-bookkeeping.md)
 - [A rule that was changed under its name went on with no gap](changed-rule-goes-on-without-a-gap.md)
+- [A chosen chain or clique stalled every program through `wcc` or `lcc`](chosen-calls-stall-every-program.md)
 - [A gateway and a coordinator on one copy of the store acknowledged a chunk while the workers were away](chunk-saved-on-a-coordinators-word.md)
 - [Two leads about the log's copies of chunks were no bugs](chunks-in-the-log-two-leads.md)
 - [Clients sent tokens and bodies in the clear to a gateway that was given as secured](clients-send-secrets-in-the-clear.md)
@@ -67,6 +71,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The console found the wrong subscriber, and its alerts could mislead](console-misleads.md)
 - [Seventeen ways in which the console misled](console-says-what-is-not-so.md)
 - [A control log whose first file was cut short stopped every node](control-file-cut-short-stops-the-cluster.md)
+- [A coordinator without its store said that it was ready](coordinator-is-ready-without-the-store.md)
 - [An active coordinator without the store stopped all collection](coordinator-without-the-store-stops-collection.md)
 - [Two coordinators that could not reach each other never replaced a lost majority](coordinators-apart-never-recover.md)
 - [Witnesses' records and old checkpoints went before a newer checkpoint was seen whole](copies-go-before-a-checkpoint-is-seen-whole.md)
@@ -88,6 +93,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A call counted once from its topic and again from its dead letter](dead-letter-counts-twice.md)
 - [A trial's dead letters brought back history that production had skipped](dead-letters-bring-back-skipped-history.md)
 - [While one replica was down, the other could not skip what it could not read](dead-replica-blocks-a-skip.md)
+- [Deleting the local control log's file ended the running coordinators, though its mirror was whole](deleted-control-file-ends-the-nodes.md)
 - [A feed whose topic was deleted as it asked for the policy blamed a missing right](deleted-topic-is-blamed-on-a-right.md)
 - [A Delta table's removed files were imported](delta-table-counts-removed-rows.md)
 - [A reader could take a deposed Kafka leader's word that records were lost](denied-reader-asks-too-seldom.md)
@@ -120,9 +126,11 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A file of release 0.1.0 counted twice with `--anyway`](file-of-the-first-release-counts-twice.md)
 - [A first batch was not told that a call waited](first-batch-hides-a-waiting-call.md)
 - [On a busy machine, the first epoch began without a worker that was still starting](first-epoch-leaves-out-a-slow-starter.md)
+- [A new cluster believed the clock of its first machine](first-machine-is-taken-for-the-only-one.md)
 - [A broker that had discarded its log still counted as fit to lead, and erased the others](fitness-outlives-a-discarded-log.md)
 - [Five copies of a log could be left without a leader by the loss of one machine or zone](five-copies-tie.md)
 - [`--if-ambiguous national` flagged the foreign number](flag-ignores-if-ambiguous.md)
+- [Floats in a program gave wrong results, or stopped all supersteps](floats-are-compared-by-value.md)
 - [Attempts that a token did not allow left no trace](forbidden-attempts-go-unaudited.md)
 - [In a Kafka that Tidewater does not run, one broker's old disk could erase acknowledged updates](foreign-kafka-elects-an-old-disk.md)
 - [A Python client that was used before a fork lost writes and mixed answers](forked-python-client-shares-its-connections.md)
@@ -141,8 +149,10 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A gateway that was left running across a restore went on acknowledging writes into the old logs](gateway-left-running-across-a-restore.md)
 - [A gateway on an old copy of the logs acknowledged writes that were never applied](gateway-on-a-copy-of-the-log.md)
 - [A gateway on a copy of the logs answered from an older superstep than another had shown](gateway-on-a-copy-reads-the-past.md)
+- [Several gateways, or heavy programs, overdrew the workers' memory](gateways-give-the-same-room-twice.md)
 - [`--give-up-after` failed on a topic of many partitions](giving-up-fails-with-many-partitions.md)
 - [The graph from before a leap was dropped at once](graph-before-a-leap-is-dropped-at-once.md)
+- [One reader can more than double everyone's delay](greedy-reader-doubles-freshness.md)
 - [Groups by callee get 422, though the manual says that they do not count](groups-by-callee-are-refused.md)
 - [A grown file was taken for an earlier release's](grown-file-is-taken-for-an-earlier-releases.md)
 - [A half-written last line was imported as a call](half-written-line-is-imported.md)
@@ -158,17 +168,21 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`hours_of_day` was not scaled as the definition said](hours-of-day-is-not-as-defined.md)
 - [A broker that hung while it loaded its logs undid every election of another](hung-broker-undoes-elections.md)
 - [An idle gateway called itself well on a full disk](idle-gateway-calls-itself-well.md)
+- [Ids out of order got a long run of late calls acknowledged](ids-out-of-order-pass-for-a-retry.md)
 - [After a skip, an import exited 0 without the lost rows](import-after-a-skip-exits-0-without-the-rows.md)
 - [After a skip, a file that had left rows out could not be imported again](import-after-a-skip-is-refused-for-ever.md)
 - [After a skip, an import exited 0 without lost rows whose ids were closed](import-after-a-skip-lacks-rows-under-closed-ids.md)
 - [One call without an id excused two records with ids](import-by-id-drops-a-second-call.md)
+- [`import` failed while the audit file's disk was full](import-fails-on-a-full-audit-disk.md)
 - [An import could be left to a store that was not trusted with the only copy](import-is-left-to-an-untrusted-store.md)
 - [An import's leap kept no old graph](import-keeps-no-graph-from-before-its-leap.md)
 - [A bulk import that was acknowledged into a copy of the store was missing when the original was back](import-lost-with-a-copy-of-the-store.md)
 - [An import was acknowledged into an unmounted share, and lost when the share came back](import-lost-with-an-unmounted-store.md)
 - [An import took scattered wrong dates](import-takes-scattered-wrong-dates.md)
 - [A bulk import waited for the store, though the log had a copy](import-waits-for-the-store.md)
+- [A row that was imported and also fed or sent counted twice](imported-row-is-also-streamed.md)
 - [An import was taken whatever the memory limit](imports-pass-the-memory-limit.md)
+- [The index of imported calls outlasted the window](index-outlasts-the-window.md)
 - [The index of an imported file is kept after its calls have left the window](indexes-outlast-the-window.md)
 - [Calls under a second header were imported backwards](joined-files-swap-caller-and-callee.md)
 - [A phone number with an escape was refused](json-escape-in-a-number-is-refused.md)
@@ -201,6 +215,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A long replay stalled after an upgrade](long-replay-stalls-after-an-upgrade.md)
 - [One reader's long rule holds up everyone's alerts](long-rule-holds-up-all-alerts.md)
 - [A streamed query that is silent for a minute never finishes](long-streamed-query-never-finishes.md)
+- [A `wait_ms` beyond its bound was not refused](long-wait-is-not-refused.md)
 - [With three of four workers frozen, a new epoch took 22 s](loss-of-most-workers-is-noticed-late.md)
 - [Under `kafka node`, losing one broker in a full stop left the logs without a leader for good](lost-broker-leaves-no-leader.md)
 - [A broker that has lost the first file of a log has the others delete theirs when it leads](lost-first-segment-trims-every-replica.md)
@@ -208,6 +223,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The loss of one replica filled the witnesses' disks](lost-replica-fills-the-witnesses.md)
 - [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
 - [Several machines that started with one wrong time emptied a windowed graph](machines-agree-on-a-wrong-time.md)
+- [Half of the edges ending at once can cost an epoch](mass-expiry-costs-an-epoch.md)
 - [A mended first row doubled its file after an upgrade](mended-first-row-doubles-a-file-after-an-upgrade.md)
 - [Mexico's old prefix changed numbers of other regions](mexican-prefix-doubles-a-file-after-an-upgrade.md)
 - [A halt on the update log's missing files blamed the checkpoints, and outlasted the files' return](missing-files-pass-for-a-trim.md)
@@ -215,6 +231,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
 - [A partition that was being moved to a lost broker was never whole again](move-waits-for-a-lost-broker.md)
 - [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
+- [The first coordinator of a new list stopped all writes](new-list-of-coordinators-stops-writes.md)
 - [A new number of replicas took recovery away from the sound replica](new-replica-count-stops-the-sound-replica.md)
 - [A witness kept no copy of what it caught up on](new-witness-drops-what-it-catches-up-on.md)
 - [A witness on a new disk lacked the records from before a leap](new-witness-lacks-the-records-before-a-leap.md)
@@ -224,6 +241,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`NULL` became a handset that strangers shared](null-is-a-shared-handset.md)
 - [A checkpoint's object that was put again vouched for a store that had been replaced](object-put-again-vouches-for-a-replaced-store.md)
 - [A header whose name is not UTF-8 aborted whatever read the dead letters](odd-header-aborts-a-recovery.md)
+- [A coordinator with the old logs stopped a rebuilt cluster](old-coordinator-draws-workers-away.md)
 - [In the local log, a damaged header of a segment that nobody needed halted the next recovery](old-header-halts-the-local-log.md)
 - [A source's old owner could write and close it after a handover was acknowledged](old-owner-writes-after-a-handover.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
@@ -254,6 +272,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [After a return to a cold copy, a nightly backup deleted the last copy of later updates](overwrite-replaces-a-backup-of-another-history.md)
 - [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
 - [A few kilobytes of compressed records could take all a feed's memory](packed-batches-fill-a-feed.md)
+- [Chunks that were stored side by side passed their budget](parallel-chunks-pass-their-budget.md)
 - [A Parquet copy with UUIDs counted twice](parquet-copy-with-uuids-counts-twice.md)
 - [A data frame's durations all became 65,535 seconds](parquet-durations-become-18-hours.md)
 - [A gateway whose clocks stood still across a handover acknowledged a write that had no effect](paused-gateway-passes-a-handover.md)
@@ -265,8 +284,10 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A power cut made `up` forget that its log was Kafka](power-cut-makes-up-forget-its-log.md)
 - [A trickling import kept a replica in its preview for minutes](preview-outlasts-its-hold.md)
 - [A program could not be switched on while a replica was lost](program-stays-off-while-a-replica-is-lost.md)
+- [A program that never returns, or overflows its stack, stopped all results](program-that-never-returns.md)
 - [A badly written line of Kafka's properties was echoed with its password](properties-line-echoes-its-password.md)
 - [A properties file could undo a fixed Kafka setting by its other name](properties-undo-fixed-settings.md)
+- [`backup --overwrite` refused for good once all of the old backup's snapshots had been deleted](pruned-snapshots-stop-nightly-backups.md)
 - [Python could not flag an id that looks like a national mobile](python-cannot-flag-a-forged-caller.md)
 - [Python said that a batch was not saved, though it applied](python-denies-a-write-that-applied.md)
 - [`write_calls` dropped a time that was the frame's index](python-drops-an-indexed-time.md)
@@ -280,7 +301,9 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [An idle gateway whose login may not write to the update log called itself well](read-only-login-looks-well.md)
 - [Reads alternated between replicas with different programs](reads-flap-between-programs.md)
 - [A reason's "N in one hour of the clock" could not be counted in the calls](reason-miscounts-the-busiest-hour.md)
+- [Rebuilt logs could not be rebuilt again before their first epoch](rebuild-before-the-first-epoch-fails.md)
 - [A rebuild silently ended the way back from a leap of stream time](rebuild-drops-the-graph-from-before-a-leap.md)
+- [A rebuild dropped a change of programs that was waiting for its promotion](rebuild-forgets-waiting-programs.md)
 - [A rebuild does not try the other replica's checkpoint](rebuild-ignores-the-other-replicas-checkpoint.md)
 - [A rebuild on nearly full disks gives a cluster that refuses writes](rebuild-leaves-no-room-for-writes.md)
 - [The rebuild of a folder that had been moved used an empty store at the old path](rebuild-of-a-moved-folder-uses-the-old-path.md)
@@ -310,6 +333,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Rows that were never applied held results back, and steered a first import](repeats-count-as-an-import.md)
 - [A replaced coordinator took its successor off the list](replaced-coordinator-brings-back-its-list.md)
 - [A leader that was cut off and replaced made a sound feed stop, and ask for a new source](replaced-leader-stops-a-feed.md)
+- [Logs that a rebuild had replaced could acknowledge writes again](replaced-logs-acknowledge-again.md)
 - [When a broker's replacement was lost too, a sound replica could be dropped, and a takeover be reported falsely](replacement-is-lost-too.md)
 - [A replica shrank to fewer workers than could hold the graph](replica-shrinks-below-its-graph.md)
 - [A reservation gave out ids that had been closed](reserve-hands-out-closed-ids.md)
@@ -332,6 +356,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A long recovery was thrown away when a worker returned](returning-worker-restarts-a-long-recovery.md)
 - [Training again after a review added false alerts](review-adds-false-alerts.md)
 - [Logs that went back while all was down were served, and superstep numbers were used again](rolled-back-logs.md)
+- [Witnesses made room behind a single checkpoint, whose damage then failed a rebuild](room-is-made-behind-one-checkpoint.md)
 - [Cells that Parquet had as floats were merged](rounded-cells-in-parquet-are-merged.md)
 - [Ids that were rounded or null made an import drop calls](rounded-ids-drop-calls.md)
 - [Calls above the first header were taken for titles](rows-above-a-header-are-dropped.md)
@@ -349,6 +374,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [With a short `failure_timeout` no dead worker was ever replaced](short-failure-timeout-never-recovers.md)
 - [A query of 349 bytes ended all inquiries of a gateway](short-query-hangs-a-gateway.md)
 - [Logs that lost their last second, with the leader's disk, used superstep numbers again](short-rollback.md)
+- [One sick worker made a whole replica reload](sick-worker-reloads-its-replica.md)
 - [A worker that fell silent for a moment was kept out for as long as the store was down](silent-worker-kept-out-for-a-whole-outage.md)
 - [The skip that a halt asked for was refused for good](skip-refused-for-good.md)
 - [With tokens, a node whose clock was two days behind could not join](slow-clock-refuses-certificates.md)
@@ -371,6 +397,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A leader's old copy of its sequencer halted a sound cluster](stale-sequencer-halts-a-sound-cluster.md)
 - [An audit file that stalled took the whole gateway down](stalled-audit-stops-calls.md)
 - [After a rebuild or an upgrade, a standby's older settings ended a served program](standbys-old-file-undoes-a-promotion.md)
+- [The status blamed Kafka's controllers whenever a broker was slow](status-blames-busy-controllers.md)
 - [The cost of a zone's loss left a promoted replica out](status-forgets-a-promoted-replica.md)
 - [The status said that any zone could be lost while Kafka's controllers could not do without it](status-of-zones-ignores-controllers.md)
 - [A steady replay stalled after an upgrade](steady-replay-stalls-after-an-upgrade.md)
@@ -382,6 +409,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A read with no floor could be older than another gateway's earlier answer](superstep-goes-back-across-gateways.md)
 - [For twelve days after a restore, superstep numbers could go back](supersteps-go-back-after-a-restore.md)
 - [Supersteps went back when the control log had lost them and no witness was left](supersteps-that-nobody-remembers.md)
+- [A running cluster waited for a lost worker though the rest could hold the graph](survivors-wait-though-the-graph-fits.md)
 - [A fault test failed when `up` ended a wiped broker before the test did](test-kills-a-broker-that-is-gone.md)
 - [A fault test gave up on making its own topics](test-of-a-stale-leader-gave-up-on-its-topics.md)
 - [Two tests could not see the guards against wrong clocks being undone](tests-blind-to-the-clock-guards.md)
@@ -424,12 +452,15 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`up --log kafka` still refused to start after a rebuild](up-refuses-to-start-after-a-rebuild.md)
 - [`up` took the dying nodes of a killed cluster for a running one](up-takes-dying-nodes-for-a-running-cluster.md)
 - [With a spare, an upgrade by shadow compared the old build with itself](upgrade-by-shadow-tries-the-old-build.md)
+- [An upgrade replaced a promoted model](upgrade-drops-a-promoted-model.md)
 - [Witnesses that the last release has filled stay full](upgrade-leaves-full-witnesses-full.md)
+- [The upgrade from 0.1.0 did not look for writes of which only workers' disks knew](upgrade-passes-over-workers-receipts.md)
 - [`verify` said "exact" without comparing who set a mark, when and why](verify-ignores-marks-notes.md)
 - [`verify` passed while reads gave wrong results](verify-passes-wrong-results.md)
 - [`verify` said "exact" after lost writes were given up](verify-says-exact-after-a-skipped-loss.md)
 - [`verify` took a program's convergence for a change of programs](verify-takes-convergence-for-a-change.md)
 - [TLS greetings that waited for their turn could take gigabytes of a gateway's memory](waiting-greetings-fill-a-gateway.md)
+- [While the leader's retirement waited for the store, no worker joined](waiting-retirement-keeps-workers-out.md)
 - [While a retirement waited for room, a restart stopped all results](waiting-retirement-makes-a-restart-an-outage.md)
 - [A topic that was weakened under a running cluster acknowledged updates with one copy](weakened-topic.md)
 - [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
