@@ -112,6 +112,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A writer that called itself a feed could stop another token's writes](false-feed-shuts-out-a-writer.md)
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [One worker's fast clock stopped all supersteps on Kafka](fast-clock-stops-supersteps-on-kafka.md)
+- [A feed and an import can miss each other's calls](feed-and-import-miss-each-other.md)
 - [A feed never read the calls of a skipped position again](feed-does-not-read-skipped-calls-again.md)
 - [A feed that started while Kafka was down exited](feed-exits-while-kafka-is-down.md)
 - [A feed only logged a dead letter that Kafka refused, and records that Kafka had deleted](feed-goes-on-past-lost-records.md)
@@ -243,6 +244,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A header whose name is not UTF-8 aborted whatever read the dead letters](odd-header-aborts-a-recovery.md)
 - [A coordinator with the old logs stopped a rebuilt cluster](old-coordinator-draws-workers-away.md)
 - [In the local log, a damaged header of a segment that nobody needed halted the next recovery](old-header-halts-the-local-log.md)
+- [The old logs can acknowledge writes just after a rebuild](old-logs-acknowledge-just-after-a-rebuild.md)
 - [A source's old owner could write and close it after a handover was acknowledged](old-owner-writes-after-a-handover.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
 - [One bad answer of the store halted the cluster, with advice to throw safe rows away](one-bad-answer-of-the-store.md)
