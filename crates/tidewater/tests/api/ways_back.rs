@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 
+use tidewater_protocol::control::PAST_MARKS;
+
 use super::restore::{await_checkpoint, files};
 use super::*;
 
@@ -42,10 +44,13 @@ async fn unusual_settings_orders_and_cases_outlast_each_way_back() {
         let (edges, region) = (edges(cluster).await, cluster.client().region().await.unwrap());
         (edges, region, status_of(cluster, &["window_s"]).await, past)
     };
-    let (expected, orders) = (state(&cluster).await, status_of(&cluster, &["orders"]).await);
+    let (mut expected, orders) = (state(&cluster).await, status_of(&cluster, &["orders"]).await);
     assert_eq!(expected.3.len(), 2);
 
     run(&cluster, &["backup", "--out", "backup"]).unwrap();
+    // The first backup marks the place, and that mark must come back too.
+    expected.3.extend(state(&cluster).await.3.into_iter().filter(|(path, _)| path.starts_with(PAST_MARKS)));
+    assert_eq!(expected.3.len(), 3);
     for _ in 0..2 {
         rebuild(&mut cluster).unwrap();
         resume(&mut cluster, &options).await;
