@@ -72,8 +72,9 @@ impl Producer {
         }
         let (header, body) = records[offset(start)..][..size].split_at(HEADER_WORDS);
         header[0].store(message.len() as u64, Relaxed);
-        // With the position for its seed, a record of an earlier lap cannot pass for this one.
-        header[1].store(checksum(start, message), Relaxed);
+        // The seed is where the previous record ended, so only the very next record passes: not one of an earlier lap,
+        // and not a later one that a false `WRAP` leads to.
+        header[1].store(checksum(self.written, message), Relaxed);
         let (whole, rest) = message.as_chunks();
         body.iter().zip(whole).for_each(|(word, &bytes)| word.store(u64::from_le_bytes(bytes), Relaxed));
         if let Some(last) = body.get(whole.len()) {
@@ -146,7 +147,7 @@ impl Consumer {
         let mut message = Vec::from_iter(body.iter().map(|word| word.load(Relaxed).to_le_bytes())).into_flattened();
         message.truncate(length);
         let end = start + (HEADER_WORDS + body.len()) as u64;
-        (checksum(start, &message) == sum.load(Relaxed)).then(|| (message.into(), end))
+        (checksum(self.read, &message) == sum.load(Relaxed)).then(|| (message.into(), end))
     }
 }
 
@@ -212,6 +213,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_length_that_is_damaged_into_a_wrap_skips_no_message() {
+        let (mut producer, mut consumer) = ring();
+        let long = message(0, RING_WARM_BYTES - 8 * WORD_BYTES);
+        assert!(producer.push(&long));
+        assert_eq!(consumer.pop().unwrap().unwrap(), long);
+        assert!(producer.push(b"the last of its lap") && producer.push(&message(1, 500)));
+        assert!(producer.written > CAPACITY as u64);
+        producer.region.words()[FIRST_RECORD + offset(consumer.read)].store(WRAP, Relaxed);
+        assert!(matches!(consumer.pop(), Err(Failure::DamagedRing)));
     }
 
     #[test]
