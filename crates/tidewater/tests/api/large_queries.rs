@@ -1,11 +1,16 @@
 //! Queries with many groups or values: what is answered, and what a worker spends on the rest.
 
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
 use serde_json::json;
 use tidewater_client::AlertEvent;
 
 use super::*;
 
 const CALLEES_EACH: u64 = 60_000;
+/// How long a gateway waits for one page from a worker, which is the shortest of its limits on a query.
+const PAGE_LIMIT: Duration = Duration::from_secs(10);
 
 #[tokio::test]
 async fn groups_by_a_number_are_not_counted_and_no_query_takes_a_worker_past_its_limit() {
@@ -73,13 +78,33 @@ async fn a_query_that_would_take_too_much_of_a_gateway_fails_alone_and_the_large
     assert!(largest.text().ends_with(",63,64]]}") && largest.text().matches('[').count() == 100_002);
 }
 
-/// The processor time that the nodes of one role have had, in hundredths of a second.
-fn processor_time(cluster: &Cluster, role: &str) -> u64 {
-    let of_node = |node: &tidewater_harness::Node| {
-        let figures = std::fs::read_to_string(format!("/proc/{}/stat", node.pid)).unwrap();
-        figures.split_whitespace().skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
-    };
-    cluster.nodes().iter().filter(|node| node.name.starts_with(role)).map(of_node).sum()
+/// What the kernel says of a process or a thread.
+struct Activity {
+    /// It has a processor, or waits for one.
+    is_at_work: bool,
+    /// In hundredths of a second.
+    processor_time: u64,
+    niceness: i32,
+}
+
+impl Activity {
+    fn read(folder: &Path) -> Option<Self> {
+        let text = std::fs::read_to_string(folder.join("stat")).ok()?;
+        let figures = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
+        let processor_time = figures[11..13].iter().map(|ticks| ticks.parse::<u64>().unwrap()).sum();
+        Some(Self { is_at_work: figures[0] == "R", processor_time, niceness: figures[16].parse().unwrap() })
+    }
+}
+
+fn processor_time(processes: &[PathBuf]) -> u64 {
+    processes.iter().map(|process| Activity::read(process).unwrap().processor_time).sum()
+}
+
+/// Queries run on threads of a lower priority than their process has.
+fn may_be_querying(process: &Path) -> bool {
+    let threads = process.join("task").read_dir().unwrap().flatten();
+    let usual = Activity::read(process).unwrap().niceness;
+    threads.filter_map(|thread| Activity::read(&thread.path())).any(|it| it.niceness > usual && it.is_at_work)
 }
 
 #[tokio::test]
@@ -90,15 +115,25 @@ async fn a_long_query_that_is_given_up_takes_no_more_time_of_a_gateway_or_a_work
     // The gateway finishes the groups of the first, and the caller's owner those of the second.
     for (keys, role) in [("dst + 1", "gateway"), ("src, dst + 1", "worker")] {
         let sql = format!("SELECT sum(dst){long} AS long FROM edges GROUP BY {keys} HAVING false{conditions}");
-        let idle = processor_time(&cluster, role);
+        let nodes = cluster.nodes().into_iter().filter(|node| node.name.starts_with(role));
+        let processes = Vec::from_iter(nodes.map(|node| PathBuf::from(format!("/proc/{}", node.pid))));
+        let (idle, began) = (processor_time(&processes), Instant::now());
         tokio::select! {
-            reply = post_sql(&cluster, &sql) => panic!("it was to take longer: {}", reply.text()),
-            () = eventually("the work", async || processor_time(&cluster, role) > idle + 100) => {}
+            () = eventually("the work", async || processor_time(&processes) > idle + 100) => {}
+            // On a busy machine, one of the gateway's time limits gives the query up before its client does.
+            reply = post_sql(&cluster, &sql) => {
+                assert!(reply.status == 503 && began.elapsed() >= PAGE_LIMIT, "it ended early: {}", reply.text());
+            }
         }
-        let given_up = processor_time(&cluster, role);
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        let more = processor_time(&cluster, role) - given_up;
-        assert!(more < 150, "the {role} went on for {more}0 ms");
+        // A worker rests between its turns, so one look does not show that it has stopped.
+        let (given_up, mut quiet_looks) = (processor_time(&processes), 0);
+        eventually("the end of the work", async || {
+            let more = processor_time(&processes) - given_up;
+            assert!(more < 150, "the {role} went on for {more}0 ms");
+            quiet_looks = if processes.iter().any(|process| may_be_querying(process)) { 0 } else { quiet_looks + 1 };
+            quiet_looks == 20
+        })
+        .await;
     }
 }
 
