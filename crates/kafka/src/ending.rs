@@ -3,7 +3,7 @@
 //! Kafka exits with 1 whether its controllers were slow or its settings are wrong, so only its log tells them apart.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 const EXIT: &str = "ERROR Exiting Kafka due to fatal exception";
@@ -22,11 +22,15 @@ const BAD_SETTINGS: [&str; 6] = [
 pub(crate) const IMPATIENCE: &str = "unable to register with the controller quorum";
 /// What Java says if the jars are not Kafka's.
 const NO_KAFKA: &str = "Could not find or load main class";
+/// A log begins with the date and the time to the millisecond, so this much tells it from one that follows it.
+const HEAD_BYTES: u64 = 32;
 
 /// The place in a node's log at which one process begins to write.
 pub struct LogMark {
     pub folder: PathBuf,
     pub length: usize,
+    /// The first bytes of the file that had that length.
+    pub head: Vec<u8>,
 }
 
 /// What a process said as it ended.
@@ -43,18 +47,18 @@ pub struct Ending {
 impl LogMark {
     /// Marks the log in a node's `folder`, just before a process is started there.
     pub fn new(folder: &Path) -> Self {
-        let length = fs::metadata(folder.join("kafka.log")).map_or(0, |file| file.len() as usize);
-        Self { folder: folder.into(), length }
+        let measure = |log: File| Ok((log.metadata()?.len() as usize, head_of(&log)?));
+        let (length, head) = File::open(folder.join("kafka.log")).and_then(measure).unwrap_or_default();
+        Self { folder: folder.into(), length, head }
     }
 
     /// What that process has said so far.
     pub fn since(&self) -> String {
         let mut own = Vec::new();
         drop(File::open(self.folder.join("kafka.log")).and_then(|mut log| {
-            // A log that is shorter than it was has been rolled over.
-            if log.metadata()?.len() >= self.length as u64 {
-                log.seek(SeekFrom::Start(self.length as u64))?;
-            }
+            // Its length cannot tell: nothing syncs this log, so a power cut shortens it too.
+            let is_rolled_over = !head_of(&log)?.starts_with(&self.head);
+            log.seek(SeekFrom::Start(if is_rolled_over { 0 } else { self.length as u64 }))?;
             log.read_to_end(&mut own)
         }));
         String::from_utf8_lossy(&own).into()
@@ -86,6 +90,12 @@ impl Ending {
             is_impatience,
         }
     }
+}
+
+fn head_of(log: &File) -> io::Result<Vec<u8>> {
+    let mut head = Vec::new();
+    log.take(HEAD_BYTES).read_to_end(&mut head)?;
+    Ok(head)
 }
 
 /// Kafka quotes the words of a login that it cannot parse, and those may be a password's.
@@ -129,6 +139,18 @@ mod tests {
     fn a_login_is_not_quoted() {
         let ending = at_startup("IllegalArgumentException: Value not specified for key 'sesame' in JAAS config");
         assert!(ending.is_final && !ending.reason.unwrap().contains("sesame"));
+    }
+
+    #[test]
+    fn a_log_that_has_been_rolled_over_is_read_whole_however_long_it_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("kafka.log");
+        fs::write(&path, "12:00 INFO earlier\n").unwrap();
+        let mark = LogMark::new(folder.path());
+        for said in ["12:01 up\n", "12:01 INFO later, and at greater length\n"] {
+            fs::write(&path, said).unwrap();
+            assert_eq!(mark.since(), said);
+        }
     }
 
     #[test]

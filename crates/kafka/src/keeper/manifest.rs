@@ -20,6 +20,9 @@ pub(super) struct Manifest {
     logs: BTreeMap<String, Contents>,
     /// Where that process begins to write in `kafka.log`.
     mark: usize,
+    /// How that file began.
+    #[serde(default)]
+    head: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +60,7 @@ impl Manifest {
     /// Puts it on the disk, for a process that is about to start.
     pub fn seal(&mut self, folder: &Path) -> Result<(), Error> {
         let path = folder.join(FILE);
-        self.mark = LogMark::new(folder).length;
+        LogMark { length: self.mark, head: self.head, .. } = LogMark::new(folder);
         if self.logs.is_empty() && !path.exists() {
             return Ok(());
         }
@@ -89,7 +92,7 @@ impl Manifest {
         }
         // The files come first, since Kafka may delete some once it has said what it found.
         let logs = Vec::from_iter(self.logs.iter().map(|(name, contents)| (name, contents, self.misses(folder, name))));
-        let said = LogMark { folder: folder.into(), length: self.mark }.since();
+        let said = LogMark { folder: folder.into(), length: self.mark, head: self.head.clone() }.since();
         let falls_short = |&(name, contents, misses): &(&String, &Contents, bool)| match loaded(&said, name) {
             Some([count, start, end]) => {
                 count < contents.segments.len() as i64 || start > contents.segments[0] || end < contents.end
@@ -169,6 +172,19 @@ mod tests {
         let (folder, _) = sealed();
         load(folder.path(), [3, 0, 8]);
         assert!(falls_short(folder.path()));
+    }
+
+    #[test]
+    fn an_earlier_start_is_not_held_against_a_log_after_a_power_cut_has_shortened_what_kafka_said() {
+        let (folder, _) = sealed();
+        let path = folder.path().join("kafka.log");
+        fs::remove_file(&path).unwrap();
+        load(folder.path(), [1, 0, 2]);
+        let synced = fs::read(&path).unwrap();
+        load(folder.path(), [2, 0, 5]);
+        Manifest::recall(folder.path()).seal(folder.path()).unwrap();
+        fs::write(&path, synced).unwrap();
+        assert!(!falls_short(folder.path()));
     }
 
     #[test]
