@@ -97,6 +97,14 @@ async fn one_replica_changes_only_what_an_option_names_and_a_cutoff_with_two_mod
     assert!(past(&cluster, cutoff, &["--superstep", &superstep]).unwrap() == before, "the past has changed");
 }
 
+/// A coordinator that got a file in its place would take the next release's model for a new request.
+#[tokio::test]
+async fn up_tells_its_nodes_that_the_model_is_the_built_in_one() {
+    let cluster = start(&["--workers", "1", "--model", "built-in"]).await;
+    let settings: toml::Table = std::fs::read_to_string(cluster.dir().join("tidewater.toml")).unwrap().parse().unwrap();
+    assert_eq!(settings["engine"]["model"].as_str(), Some("built-in"));
+}
+
 #[tokio::test]
 async fn a_restored_cluster_does_not_go_back_to_its_backups_model_and_does_not_guess_at_its_past() {
     let first = start(&["--workers", "1", "--programs", "suspicion,fraud"]).await;

@@ -19,6 +19,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
+use tidewater_client::BUILT_IN_MODEL;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
 use tidewater_compute::Catalog;
@@ -125,7 +126,8 @@ pub async fn run(arguments: Arguments, catalog: &Catalog) -> Result<()> {
     };
     folder.remove(REPORT_FILE)?;
     security::secure(&mut settings, &folder)?;
-    if let (Some(path), Some(model)) = (&mut settings.engine.model, programs.iter().find_map(|it| it.model.as_ref())) {
+    let model_file = settings.engine.model.as_mut().filter(|path| path.as_os_str() != BUILT_IN_MODEL);
+    if let (Some(path), Some(model)) = (model_file, programs.iter().find_map(|it| it.model.as_ref())) {
         // A coordinator that restarts reads the model again, and the user's file may have been replaced by then.
         folder.replace_durably(MODEL_FILE, model.text()?)?;
         *path = folder.join(MODEL_FILE);
