@@ -20,6 +20,7 @@ pub struct Snapshot {
     starts: Vec<usize>,
     window: Option<Time>,
     activities: BTreeMap<VertexId, ActivityContents>,
+    marks: BTreeMap<VertexId, Mark>,
     notes: BTreeMap<VertexId, MarkNote>,
 }
 
@@ -81,6 +82,7 @@ impl Snapshot {
             starts,
             window: None,
             activities: BTreeMap::new(),
+            marks: marks.clone(),
             notes: BTreeMap::new(),
         }
     }
@@ -104,13 +106,9 @@ impl Snapshot {
         &self.notes
     }
 
-    /// The mark of each vertex that has one, by ascending id, with the checksum of its note, or 0 without a note.
+    /// Every mark, even of a number that is no vertex, by ascending id, with the checksum of its note, or 0 without a note.
     pub fn exported_marks(&self) -> impl Iterator<Item = (VertexId, (Mark, u64))> {
-        self.vertices.iter().enumerate().filter_map(|(vertex, id)| {
-            let mark =
-                self.flagged[vertex].then_some(Mark::Flagged).or(self.cleared[vertex].then_some(Mark::Cleared))?;
-            Some((*id, (mark, self.notes.get(id).map_or(0, MarkNote::checksum))))
-        })
+        self.marks.iter().map(|(&id, &mark)| (id, (mark, self.notes.get(&id).map_or(0, MarkNote::checksum))))
     }
 
     /// Each caller's activity. A caller whose edges have been expired is no vertex, and may still have one.
@@ -120,8 +118,7 @@ impl Snapshot {
 
     /// The rows of `export activity`, by ascending id.
     pub fn exported_activities(&self) -> impl Iterator<Item = (VertexId, [u64; 8])> {
-        let of_vertices = self.activities.iter().filter(|(id, _)| self.vertices.binary_search(id).is_ok());
-        of_vertices.map(|(&id, activity)| (id, crate::activity_totals(activity)))
+        self.activities.iter().map(|(&id, activity)| (id, crate::activity_totals(activity)))
     }
 
     /// The ends of the edges and the flagged ids, ascending.

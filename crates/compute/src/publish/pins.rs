@@ -172,7 +172,7 @@ impl Pinned {
             }
             PinnedQuery::Marked { is_cleared, cursor: Cursor(first, _), reply } => {
                 let has_mark = |slot| if is_cleared { graph.is_cleared(slot) } else { graph.is_flagged(slot) };
-                let marked = graph.index().slots_from(first).filter(|&slot| graph.exists(slot) && has_mark(slot));
+                let marked = graph.index().slots_from(first).filter(|&slot| graph.owns(slot) && has_mark(slot));
                 let page = self.page(marked.map(|slot| (Cursor(slot, 0), graph.id(slot))));
                 ensure_whole(page.1.is_some() || graph.are_marks_whole());
                 reply.with(Some(page))
@@ -243,10 +243,10 @@ impl Pinned {
         page(items, self.page_items_max())
     }
 
-    /// The vertices that have an activity.
+    /// The owned slots that have an activity, which can outlast their edges.
     fn callers_from(&self, first: Slot) -> impl Iterator<Item = Slot> {
         let slots = self.graph.index().slots_from(first);
-        slots.filter(|&slot| !self.graph.activity(slot).is_empty() && self.graph.exists(slot))
+        slots.filter(|&slot| !self.graph.activity(slot).is_empty() && self.graph.owns(slot))
     }
 
     /// The table's slots, without the second copies.

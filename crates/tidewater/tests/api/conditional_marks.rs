@@ -52,6 +52,18 @@ async fn a_condition_is_judged_in_the_order_of_the_log_and_again_so_after_a_reco
 }
 
 #[tokio::test]
+async fn exports_have_the_clearance_and_the_activity_of_a_number_that_has_no_edge_left() {
+    let cluster = start(&["--workers", "3", "--window", "7d"]).await;
+    let header = "source,seq,op,src,dst,weight,time,duration,kind,answered,imei,cell";
+    let rows = "s,1,insert,1,2,1,1000,30,,,,\ns,2,clear,1,,,,,,,,\ns,3,clear,7,,,,,,,,\ns,4,expire,1,2,,,,,,,\n";
+    let reply = post(&cluster, "/v1/updates", "text/csv", format!("{header}\n{rows}")).await;
+    await_position(&cluster, reply.json()["position"].as_u64().unwrap()).await;
+    assert_eq!(listed(&cluster, Export::Cleared).await, [1, 7]);
+    assert_eq!(listed(&cluster, Export::Activity).await, [1]);
+    run(&cluster, &["verify"]).unwrap();
+}
+
+#[tokio::test]
 async fn the_command_that_removes_clearances_leaves_a_flag() {
     let cluster = start(&["--workers", "2"]).await;
     apply(&cluster, "marks", &[insert(1, 2, 1, 0), Change::Clear(1), Change::Clear(2), Change::Flag(2)]).await;
