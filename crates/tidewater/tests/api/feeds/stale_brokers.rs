@@ -10,6 +10,7 @@ use rdkafka::bindings as native;
 use rdkafka::message::Header;
 use rdkafka::producer::{BaseProducer, Producer};
 use rdkafka::types::RDKafkaApiKey;
+use tidewater_harness::Ports;
 
 use super::remedies::{assert_each_once, printed_option, run_printed};
 use super::stops::{MAPPING, assert_stops};
@@ -72,11 +73,6 @@ impl View {
         unsafe { native::rd_kafka_mock_broker_set_host_port(self.mock, broker, c"127.0.0.1".as_ptr(), port) };
     }
 
-    fn set_running(&self, is_running: bool) {
-        let set = if is_running { native::rd_kafka_mock_broker_set_up } else { native::rd_kafka_mock_broker_set_down };
-        (1..=self.addresses.len() as i32).for_each(|broker| _ = unsafe { set(self.mock, broker) });
-    }
-
     fn delay(&self, broker: i32, delay: Duration) {
         unsafe { native::rd_kafka_mock_broker_set_rtt(self.mock, broker, delay.as_millis() as i32) };
     }
@@ -98,13 +94,17 @@ impl View {
 
     /// A feed that first turns to this broker.
     fn feed(&self, broker: i32, cluster: &Cluster, arguments: &str) -> Process {
+        Self::feed_at(self.address(broker), cluster, arguments)
+    }
+
+    fn feed_at(address: &str, cluster: &Cluster, arguments: &str) -> Process {
         let mut command = Command::new(BINARY);
         command.args(format!("feed calls {MAPPING} {arguments}").split(' '));
         command.env("TIDEWATER_URL", cluster.gateways().join(","));
         // Unlike Kafka, the mock times out a member that waits to rejoin, and never answers it. So no session may end.
         let properties = cluster.dir().join("feed.properties");
         fs::write(&properties, "session.timeout.ms=300000").unwrap();
-        let url = format!("kafka://{}?properties={}", self.address(broker), properties.display());
+        let url = format!("kafka://{address}?properties={}", properties.display());
         Process::spawn(command.env("TIDEWATER_KAFKA", url))
     }
 }
@@ -245,16 +245,27 @@ async fn a_leader_that_was_replaced_is_not_taken_for_a_partition_that_lost_its_e
     assert_eq!(await_calls(&cluster, 4).await, 4);
 }
 
+/// Passes each connection to one address on to another.
+async fn relay(from: String, to: String) {
+    let listener = tokio::net::TcpListener::bind(from).await.unwrap();
+    while let Ok((mut client, _)) = listener.accept().await {
+        let mut server = tokio::net::TcpStream::connect(&to).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut server).await });
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_that_starts_while_kafka_is_away_waits_for_it() {
     let (kafka, cluster) = (View::new(&[1], 1), start(&["--workers", "1"]).await);
     send(&kafka.config(1).create().unwrap(), 0, calls(0..1)).await;
-    kafka.set_running(false);
-    let mut feed = kafka.feed(1, &cluster, "--topic calls --group first");
+    // The mock cannot be taken down: it aborts if a child that another test has just forked still holds its port.
+    let ports = Ports::reserve();
+    let address = format!("127.0.0.1:{}", ports.at(0));
+    let mut feed = View::feed_at(&address, &cluster, "--topic calls --group first");
     wait_for("the feed to ask again", || {
         assert_eq!(feed.ended(), None, "{}", feed.output());
         feed.output().contains("waiting for Kafka").then_some(())
     });
-    kafka.set_running(true);
+    tokio::spawn(relay(address, kafka.address(1).into()));
     await_calls(&cluster, 1).await;
 }
