@@ -21,10 +21,10 @@ In each case it first lists the store, and goes only by a control state that its
 Four later stops had one cause: some step of making room still needed room, on this disk or for a vote. Now a witness needs only its own disk and the store.
 
 - If it can neither sync the control log nor get a vote, it goes by the state that its own copy folds into, which is what a rebuild would see.
-- A backlog is written in slices, the control log's first. Updates that checkpoints stand in for are left out.
+- A backlog is written in slices of at most a segment, the control log's first. Updates that checkpoints stand in for are left out.
 - It reads from the bases the counts of parts that earlier releases did not log.
 - A segment that is needed only for control records is compacted in place if no draft fits.
-- If even the smallest sync fails, it moves its oldest updates to `spilled/` in the store. A rebuild reads them there, and the collector deletes them.
+- If even the smallest sync fails, it moves its oldest updates to `spilled/` in the store, a backlog's too. A rebuild reads them there, and the collector deletes them.
 
 ## What lost
 
@@ -39,4 +39,5 @@ Four later stops had one cause: some step of making room still needed room, on t
 
 ## What is left
 
+- Only updates that a superstep has declared are moved to the store. So a backlog that no worker has read, and that is larger than the disk, waits for a worker.
 - A witness always keeps the last 64 records of each log, which its anchors cover, and its open segment of up to 32 MiB. A disk on which other files leave less than that above the margin takes no writes.

@@ -185,10 +185,12 @@ pub(crate) mod witness_disk {
     use super::Duration;
 
     pub(crate) const FAILURE_PAUSE: Duration = Duration::from_secs(1);
-    /// How much of what it has had to read again goes into one sync.
+    /// How much of what it has had to read again goes into one sync, unless the disk frees room in smaller steps.
     pub(crate) const BACKFILL_BYTES: usize = 16 << 20;
     /// That shrinks to this while the disk refuses it.
     pub(crate) const SLICE_BYTES_MIN: usize = 64 << 10;
+    /// What has been read in one go is a backlog too, if it would take so many of those steps.
+    pub(crate) const BATCH_STEPS_MAX: usize = 4;
     /// So much is moved to the store at a time, which is sure to free a whole segment.
     pub(crate) const SPILL_BYTES: usize = 128 << 20;
     pub(crate) const ROOM_INTERVAL: Duration = Duration::from_secs(1);

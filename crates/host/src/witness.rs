@@ -151,6 +151,11 @@ pub trait WitnessDisk: Send + Sync {
     /// How full the disk was at the end of the last append or summary.
     fn room(&self) -> Room;
 
+    /// In what steps the disk frees room. A larger batch is kept or freed as a whole, however little of it is needed.
+    fn step_bytes(&self) -> usize {
+        usize::MAX
+    }
+
     /// Begins again as an empty disk, even if it was damaged. A real disk sets what it had aside, and deletes nothing.
     async fn reset(&self) -> Result<(), LogError>;
 

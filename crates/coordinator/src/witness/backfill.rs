@@ -11,7 +11,7 @@ use tidewater_model::Position;
 use tidewater_protocol::record_id::RecordId;
 
 use super::{Followed, Known, Witness, anchored_after, disk, log_of, never_trimmed_after};
-use crate::limits::witness_disk::{BACKFILL_BYTES, ROOM_INTERVAL};
+use crate::limits::witness_disk::ROOM_INTERVAL;
 use crate::limits::witness_follower::LOOK_LIMIT;
 
 /// A record that has been read and not synced, without its payload.
@@ -36,7 +36,7 @@ impl Followed {
         self.unsynced_bytes = 0;
     }
 
-    fn first_unwritten(&self) -> Position {
+    pub(super) fn first_unwritten(&self) -> Position {
         let first = self.dropped.front().map(|it| it.anchor).or(self.unsynced.first().map(|it| it.anchor));
         first.map_or(self.chain.end() + 1, |anchor| anchor.position)
     }
@@ -157,7 +157,7 @@ impl Witness {
         let mut done = end.max(wanted.start() - 1);
         while done < last {
             let (mut reader, mut updates, mut bytes) = (host.updates.read_after(done), Vec::new(), 0);
-            while done < last && bytes < BACKFILL_BYTES {
+            while done < last && bytes < disk::slice_bytes_max(host) {
                 match host.runtime.within(LOOK_LIMIT, reader.next()).await {
                     Some(Ok(Entry { position, payload })) => {
                         (bytes, done) = (bytes + payload.len(), position);

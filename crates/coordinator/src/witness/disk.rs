@@ -11,7 +11,7 @@ use tidewater_protocol::record_id::RecordId;
 
 use super::chain::Chain;
 use super::{Known, Witness, anchored_after};
-use crate::limits::witness_disk::{BACKFILL_BYTES, FAILURE_PAUSE, SLICE_BYTES_MIN};
+use crate::limits::witness_disk::{BACKFILL_BYTES, BATCH_STEPS_MAX, FAILURE_PAUSE, SLICE_BYTES_MIN};
 
 /// The disk has lost or changed what it had synced.
 pub(super) struct Damaged;
@@ -47,7 +47,8 @@ impl Witness {
         let host = control.host();
         // After a start or a failure, the disk may have more than its anchors say.
         let mut is_in_doubt = true;
-        let mut slice_bytes = BACKFILL_BYTES;
+        let mut slice_bytes = slice_bytes_max(host);
+        let batch_bytes_max = host.witness.step_bytes().max(SLICE_BYTES_MIN).saturating_mul(BATCH_STEPS_MAX);
         loop {
             let has_news = |known: &Known, log: LogName| {
                 known.logs[log].chain.end() > known.on_disk.map_or(0, |anchors| anchors.ranges[log].until)
@@ -59,6 +60,7 @@ impl Witness {
                 .known
                 .until(|known| is_due(known).then(|| PerLog::from_fn(|log| known.logs[log].chain.end())))
                 .await;
+            self.known.with(|known| LogName::BOTH.map(|log| known.logs[log].drop_payloads_over(batch_bytes_max)));
             let has_dropped = |log: &LogName| self.known.with(|known| !known.logs[*log].dropped.is_empty());
             let has_backlog = LogName::BOTH.iter().any(has_dropped);
             if is_in_doubt || has_backlog {
@@ -67,7 +69,7 @@ impl Witness {
                     self.known.with(|known| known.is_stuck = is_in_doubt && slice_bytes == SLICE_BYTES_MIN);
                 }
                 slice_bytes = (if is_in_doubt { slice_bytes / 4 } else { slice_bytes * 2 })
-                    .clamp(SLICE_BYTES_MIN, BACKFILL_BYTES);
+                    .clamp(SLICE_BYTES_MIN, slice_bytes_max(host));
                 continue;
             }
             let (cluster, starts) =
@@ -92,6 +94,11 @@ impl Witness {
             });
         }
     }
+}
+
+/// The most of a backlog that one sync writes. One needed record must not keep much of the disk from being freed.
+pub(super) fn slice_bytes_max(host: &Host) -> usize {
+    host.witness.step_bytes().clamp(SLICE_BYTES_MIN, BACKFILL_BYTES)
 }
 
 /// The records of this anchor, as the disk has them. Without them the chain is empty, and the log is read anew.

@@ -18,7 +18,6 @@ use tidewater_protocol::store::checkpoint_keys::{Kind, Origin, key};
 use tidewater_protocol::store::checkpoint_objects::{open, split_part};
 
 use super::Witness;
-use super::spilling::spill;
 use crate::garbage_collector::list_checkpoints;
 use crate::limits::witness::VOTE_LIMIT;
 use crate::limits::witness_disk::{ROOM_INTERVAL, TRIM_INTERVAL};
@@ -53,7 +52,7 @@ impl Witness {
             self.known.with(|known| known.saved = saved);
             let Some(anchors) = self.known.with(|known| known.on_disk.filter(|_| known.is_sound())) else { continue };
             if room == Room::Margin && self.known.with(|known| known.is_stuck) && !store.is_foreign() {
-                spilled = spill(control, &anchors, saved.max(spilled)).await;
+                spilled = self.spill(control, anchors, saved.max(spilled)).await;
             } else if room < Room::Margin {
                 spilled = 0;
             }

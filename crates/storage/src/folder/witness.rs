@@ -43,6 +43,7 @@ pub struct FolderWitnessDisk {
     trimmer: Arc<Mutex<Trimmer>>,
     /// The disk's size and its free bytes, as of the end of the last turn.
     space: Arc<parking_lot::Mutex<(u64, u64)>>,
+    segment_bytes: u64,
     runtime: Handle,
 }
 
@@ -71,20 +72,21 @@ impl FolderWitnessDisk {
 
     /// [`FolderWitnessDisk::open`], choosing the size at which a segment is full.
     pub fn with_segment_bytes(dir: &Path, segment_bytes: u64, runtime: &Handle) -> Result<Option<Self>, OpenError> {
-        let open = || -> io::Result<Option<OpenCopy>> {
+        let open = || -> io::Result<Option<(OpenCopy, Layout)>> {
             let Some(lock) = lock(dir)? else { return Ok(None) };
             let share = Some(size_and_free(dir).0 / SEGMENTS_PER_DISK_MIN).filter(|&bytes| bytes > 0);
             let layout = Layout { segment_bytes: segment_bytes.min(share.unwrap_or(u64::MAX)), is_mirrored: false };
             let segments = Segments::at(&dir.join(RECORDS_FOLDER), layout)?;
             let mut copy =
                 OpenCopy { dir: dir.into(), segments, awaits_first_segment: false, writing: None, heading: None, lock };
-            copy.prepare().map(|()| Some(copy))
+            copy.prepare().map(|()| Some((copy, layout)))
         };
         let copy = open().map_err(|error| OpenError::new(format!("the folder {}", dir.display()), error))?;
-        Ok(copy.map(|copy| Self {
+        Ok(copy.map(|(copy, layout)| Self {
             copy: Arc::new(Mutex::new(copy)),
             trimmer: Arc::default(),
             space: Arc::new(size_and_free(dir).into()),
+            segment_bytes: layout.segment_bytes,
             runtime: runtime.clone(),
         }))
     }
@@ -178,6 +180,10 @@ impl WitnessDisk for FolderWitnessDisk {
     fn room(&self) -> Room {
         let (size, free) = self.size_and_free();
         Room::of_disk(size, free)
+    }
+
+    fn step_bytes(&self) -> usize {
+        self.segment_bytes as usize
     }
 
     async fn reset(&self) -> Result<(), LogError> {

@@ -90,6 +90,23 @@ fn a_witness_that_was_away_for_more_than_its_disk_holds_takes_the_place_of_one_t
     });
 }
 
+/// No checkpoint has any of its backlog, and none can come before it votes.
+#[test]
+fn a_returning_witness_moves_to_the_store_the_backlog_that_its_disk_cannot_hold() {
+    in_namespaces(|| {
+        let mut nodes = with_unsaved_records();
+        nodes.kill(COORDINATORS[2]);
+        nodes.stream(DISK_BYTES / 2);
+        nodes.kill(COORDINATORS[1]);
+        nodes.disk(COORDINATORS[2]).leave(DISK_BYTES * 2 / 5);
+        nodes.start_node(COORDINATORS[2]);
+        nodes.start_node("worker");
+        nodes.call();
+        assert!(nodes.path("store/spilled").exists());
+        nodes.assert_rebuilt_whole();
+    });
+}
+
 #[test]
 fn disks_that_are_quite_full_at_a_start_make_room_with_no_sync_and_no_vote() {
     in_namespaces(|| {
