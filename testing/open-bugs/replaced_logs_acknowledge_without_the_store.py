@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # It runs only with --all.
-"""After a rebuild from copies of the coordinators' disks, the originals acknowledge on the old logs if the store is unmounted.
+"""A rebuild reaches neither the old logs nor the coordinators' own disks. Those acknowledge again while the store is unmounted.
 
 Nothing within their reach tells of the rebuild. With --control the store stays.
 """
@@ -13,8 +13,10 @@ with Witnessed(workers=1) as cluster:
     cluster.end()
     copies = [shutil.copytree(cluster.witness(number), cluster.folder / f"copy-{number}") for number in cluster.listed]
     disks = [f"--witness={copy}" for copy in copies]
+    away = Path(cluster.log).rename(cluster.folder / "away")
     rebuilt = cluster.run("rebuild", "--config", cluster.settings, "--into", cluster.folder / "new-log", *disks)
     assert rebuilt.returncode == 0, rebuilt.stderr
+    away.rename(cluster.log)
     if not IS_CONTROL:
         cluster.store.rename(cluster.folder / "unmounted")
     for number in cluster.listed:

@@ -72,6 +72,9 @@ use crate::worker_pool::WorkerPool;
 /// its waits again. So that must be a few ticks, or no wait would ever end.
 pub const FAILURE_TIMEOUT_MIN: Duration = TICK.saturating_mul(10);
 
+/// How long running coordinators are given to find a rebuild's word in the store, and to leave their last anchors there.
+pub const REPLACEMENT_WAIT: Duration = limits::witness_store::INTERVAL.saturating_mul(4);
+
 /// A coordinator's configuration. What concerns the whole cluster counts only if it differs from that of its last start.
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {

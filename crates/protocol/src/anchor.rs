@@ -114,6 +114,11 @@ pub fn replacement_key(cluster: ClusterId) -> String {
     format!("{FOLDER}/{cluster}.replaced")
 }
 
+/// The key of the empty object by which an operator, having deleted that one, says that the old logs are to go on.
+pub fn revival_key(cluster: ClusterId) -> String {
+    format!("{FOLDER}/{cluster}.revived")
+}
+
 /// How durably a witness must hold a range before it votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Depth {

@@ -55,7 +55,7 @@ struct Known {
     saved: Position,
     /// Whether its disk refuses even the smallest sync.
     is_stuck: bool,
-    /// Whether the store says that a rebuild has replaced these logs.
+    /// Whether a rebuild has replaced these logs.
     is_replaced: bool,
     /// How far its anchors in the store reach, and how far votes are waiting for them to.
     in_store: PerLog<Position>,
@@ -267,7 +267,7 @@ impl Witness {
             self.keep_storing(control, store).boxed(),
             self.keep_trimming(control, store).boxed(),
             self.keep_scrubbing(control).boxed(),
-            self.keep_looking_for_replacement(control).map(Ok).boxed(),
+            self.keep_looking_for_replacement(control).boxed(),
             self.enrol(control).boxed(),
             self.keep_handing_over(control).boxed(),
         ];

@@ -104,6 +104,11 @@ impl ControlState {
         &self.lost_writes
     }
 
+    /// Where the log last says that a rebuild has replaced it. Only the store can say that an operator has undone that.
+    pub fn replaced_at(&self) -> Option<Position> {
+        self.replaced_at
+    }
+
     /// How supersteps get their numbers.
     pub fn numbering(&self) -> Numbering {
         self.numbering

@@ -73,6 +73,7 @@ impl Inheritance {
             repairs: _,
             renumbered_epoch: _,
             kept: _,
+            replaced_at: _,
         } = state;
         // Programs that the settings have asked for wait only for a reload, and a rebuild is one.
         let waiting = served.trial.as_ref().filter(|trial| trial.is_automatic);

@@ -162,6 +162,8 @@ pub enum ControlRecord {
     StaleStarts(Vec<Address>),
     /// The same with the checksums of their last starts, so that settings which have been edited since do count.
     LastStarts(Vec<(Address, u64)>),
+    /// A rebuild has replaced these logs, if they are this cluster's.
+    Replaced(ClusterId),
 }
 
 /// Why a position may not be skipped.
@@ -324,6 +326,8 @@ pub struct ControlState {
     pub(super) need: Need,
     /// The latest repairs and resizes, oldest first.
     pub(super) past_amendments: Vec<PastAmendment>,
+    /// The position of the last [`ControlRecord::Replaced`].
+    pub(super) replaced_at: Option<Position>,
 }
 
 impl ControlRecord {
@@ -527,6 +531,7 @@ impl ControlState {
             }
             ControlRecord::Need { term, need } if term == self.term => self.need = need,
             ControlRecord::Start { revision, start } => self.note_start(revision, *start),
+            ControlRecord::Replaced(cluster) if self.cluster == Some(cluster) => self.replaced_at = Some(position),
             ControlRecord::LastStarts(checksums) => self.note_last_starts(checksums),
             ControlRecord::StaleStarts(coordinators) => self.note_stale_starts(coordinators),
             ControlRecord::Relist { revision, start } => self.relist(revision, &start),

@@ -9,6 +9,7 @@ mod exits;
 #[cfg(target_os = "linux")]
 mod power_cuts;
 mod rebuild;
+mod replaced_logs;
 mod roles;
 mod secrets;
 mod secured_up;

@@ -15,12 +15,12 @@ use tidewater_model::{Batch, Position};
 use crate::roles::{Site, await_output};
 use crate::{BATCH_EDGES, BINARY, assert_refused, extend_and_check, tidewater, write};
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     drop(fs::remove_dir_all(to));
     assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
 }
 
-fn succeed(command: &mut Command) -> String {
+pub fn succeed(command: &mut Command) -> String {
     let mut process = Process::spawn(command);
     assert!(process.wait().success(), "{}", process.output());
     process.output()

@@ -15,7 +15,7 @@ use tidewater_gateway::ExportedLog;
 use tidewater_host::{Entry, Host, LogName, PerLog, StoreError};
 use tidewater_model::hash::checksum;
 use tidewater_model::{ClusterId, FileIndex, Omission, Position, Record};
-use tidewater_protocol::anchor::{Anchors, LogRange, replacement_key};
+use tidewater_protocol::anchor::{Anchors, LogRange};
 use tidewater_protocol::control::{ControlState, CopiedLog, Held, Inheritance, Vouched};
 use tidewater_protocol::store::Voters;
 
@@ -27,11 +27,11 @@ use crate::commands::backup::origin::{Exported, Origin};
 
 /// A cluster as far as its witnesses have seen it.
 pub struct History {
-    witnesses: Arc<Witnesses>,
+    pub witnesses: Arc<Witnesses>,
     /// Its update log is the witnesses' history.
-    host: Host,
-    state: ControlState,
-    held: Held,
+    pub host: Host,
+    pub state: ControlState,
+    pub held: Held,
     inheritance: Inheritance,
     lost_writes: BTreeSet<Position>,
     region: Option<String>,
@@ -85,28 +85,6 @@ impl History {
         let host = Host { updates: Arc::new(MergedUpdates(Arc::clone(&witnesses), end)), ..host.clone() };
         let lost_writes = state.lost_writes().missing_from_copy(end);
         Ok(Self { witnesses, host, held: Held { log_end: end, ..held }, state, inheritance, lost_writes, region })
-    }
-
-    /// Keeps the old logs from ever acknowledging again. Returns false if the witnesses have taken updates meanwhile.
-    pub async fn seal(&self) -> Result<bool> {
-        let mut is_unchanged = true;
-        for Witness { disk, ends, .. } in &self.witnesses.heard {
-            is_unchanged &= disk.seal().await?.anchors.updates.position == ends.updates;
-        }
-        let store = &*self.host.store;
-        persist(async || store.put(&replacement_key(self.cluster()), Bytes::new()).await).await?;
-        if !is_unchanged {
-            return Ok(false);
-        }
-        // The disks may be copies, whose coordinators have been started again.
-        let reached = self.witnesses.heard.iter().map(|it| it.ends.updates).fold(self.held.log_end, Position::max);
-        let is_beyond = |it: &Anchors| it.binds(&self.state) && it.ranges.updates.until > reached;
-        let has_news = persist(async || Anchors::list(store).await).await?.iter().any(is_beyond);
-        ensure!(
-            !has_news || self.witnesses.accepts_loss,
-            "the coordinators have taken updates meanwhile; run this again with their newest disks"
-        );
-        Ok(true)
     }
 
     /// A backup of all of it.

@@ -6,18 +6,21 @@
 pub mod disks;
 mod history;
 mod merge;
+mod seal;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tidewater_cluster::control::Control;
+use tidewater_host::Host;
 use tidewater_model::hash::Digest;
 use tidewater_protocol::control::Held;
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use self::disks::{Disk, DiskService};
 use self::history::History;
+use self::seal::{OldCluster, seal};
 use super::backup::Plan;
 use super::backup::archive::{Archive, Backup, INHERITANCE, Manifest};
 use super::{backup, restore, up};
@@ -47,26 +50,30 @@ pub async fn run(Arguments { dir, into, witness, accept_loss, common }: Argument
     let mut settings = common.resolve(Settings::default())?;
     let old_log = settings.cluster.log.replace(into.clone());
     node::prepare(&into, node::KAFKA_PATIENCE)?;
-    let is_old = old_log.is_some_and(|old| *old == *into);
+    let is_old = old_log.as_deref() == Some(&*into);
     ensure!(!is_old, "--into must name other logs than `log` does: the old ones are left as they are");
     let control = Control::connect(&node::host(&settings, None)?).await?;
     let is_unused = control.read(|state| state.term() == 0);
     ensure!(is_unused, "a cluster has run on {into}, and a rebuild never replaces data; choose other logs");
 
-    let (place, backup, _) = back_up(&settings, &witness, accept_loss).await?;
+    let old = OldCluster { coordinators: coordinators_disks(&settings, control.host())?, log: old_log.as_deref() };
+    let may_restore = async |backup: &Backup| restore::ensure_unused(&control, backup).await;
+    let (place, backup, _) = back_up(&settings, &witness, accept_loss, Some(&old), may_restore).await?;
     let cluster = restore::restore(&control, &backup, None).await?;
     println!("Rebuilt the logs to position {} in {into}, as cluster {cluster}.", backup.manifest.cutoff);
     println!("Stop every node, set `log` to {into}, and start them again. Then restart the clients.");
-    println!("The old logs are as they were. Once the cluster runs, you may delete them and the backup in {place}.");
+    println!("The old logs have lost nothing. Once the cluster runs, you may delete them and the backup in {place}.");
     Ok(())
 }
 
-/// Backs the cluster up into its own store, from the witnesses in `folders`, or else from the coordinators. From then on
-/// the old logs acknowledge nothing.
+/// Backs the cluster up into its own store, from the witnesses in `folders`, or else from the coordinators. Once
+/// `approve` has passed the backup, the old logs acknowledge nothing.
 pub async fn back_up(
     settings: &Settings,
     folders: &[PathBuf],
     accepts_loss: bool,
+    old: Option<&OldCluster<'_>>,
+    approve: impl AsyncFn(&Backup) -> Result<()>,
 ) -> Result<(Written<StoreSpec>, Backup, Held)> {
     let host = node::host(settings, None)?;
     let coordinators = required(&settings.cluster.coordinators, "cluster", "coordinators")?;
@@ -74,10 +81,7 @@ pub async fn back_up(
     let region = settings.gateway.region.as_ref().map(ToString::to_string);
     loop {
         let disks = match folders {
-            [] => coordinators
-                .iter()
-                .map(|it| Disk::Coordinator { address: it.0.clone(), network: host.network.clone() })
-                .collect(),
+            [] => coordinators_disks(settings, &host)?,
             _ => try_join_all(folders.iter().map(|folder| open_folder(folder))).await?.into_iter().flatten().collect(),
         };
         let history = History::gather(&host, disks, coordinators.len(), region.clone(), accepts_loss).await?;
@@ -93,14 +97,21 @@ pub async fn back_up(
         if !earlier.is_some_and(|it| is_current(&it.manifest)) {
             write(&history, &archive, plan).await?;
         }
+        let backup = archive.read().await?;
+        approve(&backup).await?;
         keep_graph_before_leap(&history, store).await?;
-        if history.seal().await? {
+        if seal(&history, old).await? {
             if history.has_operators_trial() {
                 println!("The shadow's trial ends with the old logs. Begin it again with `tidewater shadow start`.");
             }
-            return Ok((place, archive.read().await?, held.clone()));
+            return Ok((place, backup, held.clone()));
         }
     }
+}
+
+fn coordinators_disks(settings: &Settings, host: &Host) -> Result<Vec<Disk>> {
+    let coordinators = required(&settings.cluster.coordinators, "cluster", "coordinators")?.iter();
+    Ok(coordinators.map(|it| Disk::Coordinator { address: it.0.clone(), network: host.network.clone() }).collect())
 }
 
 /// Only a rebuild of this very cluster writes to the place, and it goes back with a cold copy's store. So whatever is

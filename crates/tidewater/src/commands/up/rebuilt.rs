@@ -48,7 +48,9 @@ pub async fn prepare(dir: &Path, accepts_loss: bool) -> Result<()> {
     let no_logs = tempfile::tempdir_in(folder.path())?;
     (settings.cluster.log, settings.security) = (Some(Written::of(no_logs.path().display())?), Security::default());
 
-    let (place, backup, held) = back_up(&settings, &coordinator_dirs(&folder), accepts_loss).await?;
+    // The folder is locked, and has the witnesses' own disks.
+    let disks = coordinator_dirs(&folder);
+    let (place, backup, held) = back_up(&settings, &disks, accepts_loss, None, async |_| Ok(())).await?;
     if rebuilds.count == 0 {
         rebuilds.restored_from = held.restored_from.map(|digest| digest.to_string());
     }
