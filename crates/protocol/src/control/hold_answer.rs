@@ -8,6 +8,7 @@ use tidewater_model::Position;
 use tidewater_model::format::{Format, FormatError};
 
 use super::backups::Held;
+use super::backups_begun::BackupsBegun;
 use super::replica::Declaration;
 use super::state::ControlState;
 use crate::anchor::LogRange;
@@ -28,15 +29,6 @@ pub struct Vouched {
     pub declared: Declaration,
     /// The records after about there, as a witness has read them.
     pub witnessed: LogRange,
-}
-
-/// The backups that were begun in this history, as far as the store tells.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct BackupsBegun {
-    /// The ids of their holds.
-    pub ids: BTreeSet<u64>,
-    /// How far those of earlier releases went, which have no ids.
-    pub released_through: Option<Position>,
 }
 
 impl ControlState {

@@ -16,7 +16,7 @@ use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_protocol::control::{
-    ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote,
+    BackupsBegun, ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote,
 };
 use tidewater_protocol::store::checkpoint_keys;
 use tidewater_records::with_source_marked_as_id;
@@ -26,8 +26,8 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::backup::archive::{
-    Archive, Backup, INHERITANCE, LOST_WRITES, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name, chunk_name,
-    index_name, persist, segment_name,
+    Archive, BACKUPS_BEGUN, Backup, INHERITANCE, LOST_WRITES, MODEL, OBJECTS_AT_ONCE, SETTINGS, TIME, checkpoint_name,
+    chunk_name, index_name, persist, segment_name,
 };
 use crate::node;
 use crate::settings::{self, Settings, Written};
@@ -213,6 +213,14 @@ pub async fn restore(control: &Control, backup: &Backup, past: Option<&Written<S
     }
     if let Some(inheritance) = backup.get_if_listed(INHERITANCE).await? {
         inherit(control, &Inheritance::decode(&inheritance)?).await?;
+    }
+    if let Some(notes) = backup.get_if_listed(BACKUPS_BEGUN).await? {
+        let begun: BackupsBegun = serde_json::from_slice(&notes)?;
+        let keys = stream::iter(control.read(|state| begun.keys(cluster, state))).map(Ok);
+        let put = async |key: String| persist(async || store.put(&key, Bytes::new()).await).await;
+        keys.try_for_each_concurrent(OBJECTS_AT_ONCE, put)
+            .await
+            .context("the restore stopped part way; run it again")?;
     }
     restoration.is_complete = true;
     ensure!(control.restore(&restoration).await?, overtaken);

@@ -40,6 +40,59 @@ async fn a_backup_from_after_a_cold_copy_outlasts_the_return_to_it_and_one_from_
     assert!(said.contains("cold copy") && said.contains("another --out"), "{said}");
     assert_eq!(files(&cluster.dir().join("backup")), kept);
     run(&cluster, &["backup", "--out", "weekly", "--overwrite"]).unwrap();
+
+    rebuild(&mut cluster).await;
+    assert!(nightly(&cluster).unwrap_err().contains("cold copy"));
+    assert_eq!(files(&cluster.dir().join("backup")), kept);
+}
+
+async fn rebuild(cluster: &mut Cluster) {
+    cluster.crash();
+    run(cluster, &["rebuild", "--dir", "."]).unwrap();
+    cluster.resume(&OPTIONS);
+    await_position(cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_backup_from_before_two_rebuilds_is_replaced() {
+    let mut cluster = start(&OPTIONS).await;
+    apply(&cluster, "monday", &test_vector()).await;
+    nightly(&cluster).unwrap();
+    // The rebuilt log begins after this, so it cannot be compared with the backup's.
+    super::restore::await_checkpoint(&cluster, apply(&cluster, "tuesday", &[insert(20, 21, 1, 70)]).await).await;
+    for _ in 0..2 {
+        rebuild(&mut cluster).await;
+    }
+    nightly(&cluster).unwrap();
+    assert_eq!(edges(&start_restored(&cluster, "backup", &OPTIONS).await).await, edges(&cluster).await);
+}
+
+#[tokio::test]
+async fn a_backup_outlasts_a_rebuild_that_has_lost_some_of_its_updates() {
+    let mut cluster = start(&OPTIONS).await;
+    let disks = |from: &Path, to: &Path| {
+        let names = fs::read_dir(from).unwrap().map(|entry| entry.unwrap().file_name());
+        let names = names.filter(|name| name.to_string_lossy().starts_with("coordinator"));
+        names.for_each(|name| copy(&from.join(&name), &to.join(&name)));
+    };
+    let (data, old) = (cluster.dir().join("data"), tempfile::tempdir().unwrap());
+    apply(&cluster, "sunday", &test_vector()).await;
+    cluster.supervisor().stop();
+    disks(&data, old.path());
+    cluster.resume(&OPTIONS);
+    apply(&cluster, "monday", &[insert(20, 21, 1, 70)]).await;
+    nightly(&cluster).unwrap();
+    let (kept, end) = (files(&cluster.dir().join("backup")), cluster.client().log_end().await.unwrap().position);
+    cluster.supervisor().stop();
+    disks(old.path(), &data);
+
+    run(&cluster, &["rebuild", "--dir", ".", "--accept-loss"]).unwrap();
+    cluster.resume(&OPTIONS);
+    for number in 0..end {
+        apply(&cluster, &format!("tuesday-{number}"), &[insert(30 + number, 21, 1, 70)]).await;
+    }
+    assert!(nightly(&cluster).unwrap_err().contains("cannot show that it has gone on"));
+    assert_eq!(files(&cluster.dir().join("backup")), kept);
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@
 //! | `backup-RUN/past/` | The gateway's cases and snapshots |
 //! | `backup-RUN/lost-writes.json` | The positions at which the log has lost acknowledged writes, if it has |
 //! | `backup-RUN/inheritance` | In a rebuild's backup, what the new control log takes over |
+//! | `backup-RUN/backups-begun.json` | There too, which backups the rebuilt cluster's may replace |
 //!
 //! No name is ever given two contents, and the manifest with the highest number counts. So a backup that is being replaced
 //! stays whole until the new one is, and a request that a frozen server carries out late spoils nothing.
@@ -48,6 +49,7 @@ pub const MODEL: &str = "model.json";
 pub const TIME: &str = "time";
 pub const LOST_WRITES: &str = "lost-writes.json";
 pub const INHERITANCE: &str = "inheritance";
+pub const BACKUPS_BEGUN: &str = "backups-begun.json";
 pub const OBJECTS_AT_ONCE: usize = 8;
 const ATTEMPTS: u32 = 5;
 
@@ -303,7 +305,7 @@ impl Archive {
             }
         }
         log.checksum = sequencer.log_checksum();
-        let is_single = |name: &str| [SETTINGS, MODEL, TIME, LOST_WRITES, INHERITANCE].contains(&name);
+        let is_single = |name: &str| [SETTINGS, MODEL, TIME, LOST_WRITES, INHERITANCE, BACKUPS_BEGUN].contains(&name);
         for name in manifest.objects.keys().filter(|name| is_single(name) || name.starts_with(PAST_PREFIX)) {
             self.get(manifest, name).await?;
         }

@@ -18,12 +18,12 @@ use tidewater_cluster::log::Segment;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
-use tidewater_protocol::control::{Held, HoldAnswer, Inheritance, PAST_PREFIX, Vouched};
+use tidewater_protocol::control::{BackupsBegun, Held, HoldAnswer, Inheritance, PAST_PREFIX, Vouched};
 use tidewater_storage::StoreSpec;
 
 use self::archive::{
-    Archive, INHERITANCE, LOST_WRITES, MODEL, Manifest, Occupant, SETTINGS, Saved, TIME, checkpoint_name, chunk_name,
-    index_name, segment_name,
+    Archive, BACKUPS_BEGUN, INHERITANCE, LOST_WRITES, MODEL, Manifest, Occupant, SETTINGS, Saved, TIME,
+    checkpoint_name, chunk_name, index_name, segment_name,
 };
 use self::checksums::Checksums;
 use self::hold::{Holding, Unusable, download};
@@ -78,6 +78,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         are_repairs_off: answer.are_repairs_off,
         lost_writes: &answer.lost_writes,
         past: past.as_ref(),
+        backups_begun: &answer.backups_begun,
         inheritance: None,
         cutoff,
         accepts_loss: accept_loss,
@@ -121,6 +122,7 @@ pub struct Plan<'a> {
     pub lost_writes: &'a BTreeSet<Position>,
     /// The keys of the cases and snapshots, or why they cannot be listed, if the origin has a place for them.
     pub past: Option<&'a Result<Vec<String>, String>>,
+    pub backups_begun: &'a BackupsBegun,
     /// Only a rebuild's backup has one.
     pub inheritance: Option<&'a Inheritance>,
     pub cutoff: Position,
@@ -148,7 +150,7 @@ pub async fn write(
     plan: Plan<'_>,
     approve: impl AsyncFnOnce(&Finished) -> Result<()>,
 ) -> Result<Manifest> {
-    ensure_may_follow(archive, replaced, plan.held, plan.cutoff)?;
+    ensure_may_follow(archive, replaced, plan)?;
     let mut draft = Draft { origin, archive, run: run_name(plan.id), objects: RefCell::default() };
     let writing = async {
         let old = replaced.sound_manifest(&archive.place)?;
@@ -197,6 +199,7 @@ impl<O: Origin> Draft<'_, O> {
         }
         if let Some(inheritance) = plan.inheritance {
             self.put(INHERITANCE, inheritance.encode()).await?;
+            self.put(BACKUPS_BEGUN, serde_json::to_vec(plan.backups_begun)?.into()).await?;
         }
 
         let repairs = plan.are_repairs_off.then_some(false);

@@ -7,20 +7,20 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
-use tidewater_model::Position;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::{Digest, checksum};
 use tidewater_past::case;
-use tidewater_protocol::control::{Held, HoldAnswer, PAST_MARKS, PAST_PREFIX};
+use tidewater_protocol::control::{BackupsBegun, Held, HoldAnswer, PAST_MARKS, PAST_PREFIX};
 
 use super::archive::{Archive, Manifest, Occupant};
 use super::origin::{Origin, is_trimmed};
-use super::{Finished, run_name};
+use super::{Finished, Plan, run_name};
 
 /// What can be told before anything is copied.
-pub fn ensure_may_follow(archive: &Archive, occupant: &Occupant, held: &Held, cutoff: Position) -> Result<()> {
+pub fn ensure_may_follow(archive: &Archive, occupant: &Occupant, plan: Plan<'_>) -> Result<()> {
+    let Plan { held, backups_begun, cutoff, .. } = plan;
     let Some(old) = occupant.sound_manifest(&archive.place)? else { return Ok(()) };
-    let is_ancestor = old.cluster == held.cluster || held.restored_from == occupant.digest();
+    let is_ancestor = is_of_same_cluster(&old, held, backups_begun) || held.restored_from == occupant.digest();
     ensure!(
         is_ancestor && old.cutoff <= cutoff,
         "the backup in {} is of cluster {} to position {}, and may hold updates that one of cluster {} to position \
@@ -31,6 +31,10 @@ pub fn ensure_may_follow(archive: &Archive, occupant: &Occupant, held: &Held, cu
         held.cluster
     );
     Ok(())
+}
+
+fn is_of_same_cluster(old: &Manifest, held: &Held, begun: &BackupsBegun) -> bool {
+    old.cluster == held.cluster || begun.rebuilt_from.contains(&old.cluster)
 }
 
 /// Refuses a backup that has had to leave out what the old one has.
@@ -73,7 +77,9 @@ pub async fn ensure_same_history(
     answer: &HoldAnswer,
     new: &Finished,
 ) -> Result<()> {
-    let old = occupant.sound_manifest(&archive.place)?.filter(|old| old.cluster == answer.held.cluster);
+    let old = occupant
+        .sound_manifest(&archive.place)?
+        .filter(|old| is_of_same_cluster(old, &answer.held, &answer.backups_begun));
     let Some(old) = old else { return Ok(()) };
     if answer.backups_begun.ids.iter().any(|&id| old.run.starts_with(&run_name(id))) {
         return Ok(());

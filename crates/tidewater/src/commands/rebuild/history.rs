@@ -16,7 +16,7 @@ use tidewater_host::{Entry, Host, LogName, PerLog, StoreError};
 use tidewater_model::hash::checksum;
 use tidewater_model::{ClusterId, FileIndex, Omission, Position, Record};
 use tidewater_protocol::anchor::{Anchors, LogRange};
-use tidewater_protocol::control::{ControlState, CopiedLog, Held, Inheritance, Vouched};
+use tidewater_protocol::control::{BackupsBegun, ControlState, CopiedLog, Held, Inheritance, Vouched};
 use tidewater_protocol::store::Voters;
 
 use super::disks::{Damaged, Disk};
@@ -33,6 +33,7 @@ pub struct History {
     pub state: ControlState,
     pub held: Held,
     inheritance: Inheritance,
+    backups_begun: BackupsBegun,
     lost_writes: BTreeSet<Position>,
     region: Option<String>,
 }
@@ -84,7 +85,10 @@ impl History {
         }
         let host = Host { updates: Arc::new(MergedUpdates(Arc::clone(&witnesses), end)), ..host.clone() };
         let lost_writes = state.lost_writes().missing_from_copy(end);
-        Ok(Self { witnesses, host, held: Held { log_end: end, ..held }, state, inheritance, lost_writes, region })
+        let notes = persist(async || host.store.list(&BackupsBegun::folder(held.cluster)).await).await?;
+        let backups_begun = BackupsBegun::of(&notes, held.cluster, &state).after_rebuild(held.cluster, accepts_loss);
+        let held = Held { log_end: end, ..held };
+        Ok(Self { witnesses, host, held, state, inheritance, backups_begun, lost_writes, region })
     }
 
     /// A backup of all of it.
@@ -97,6 +101,7 @@ impl History {
             lost_writes: &self.lost_writes,
             // Cases and snapshots stay where they are.
             past: None,
+            backups_begun: &self.backups_begun,
             inheritance: Some(&self.inheritance),
             cutoff: self.held.log_end,
             accepts_loss: self.witnesses.accepts_loss,
