@@ -93,6 +93,8 @@ pub struct CoordinatorConfig {
     pub failure_timeout: Duration,
     /// Whether the epochs that it claims for a lone replica are repaired in place when they lose workers.
     pub repairs: bool,
+    /// Whether the settings' `trim_after` is an operator's, and not the default for this store.
+    pub is_trim_after_given: bool,
     /// The settings for the epochs that it claims.
     pub settings: Settings,
     /// Any text that changes when an operator names other programs or another model, and not when a release has other
@@ -166,6 +168,7 @@ pub struct CoordinatorVitals {
 ///     expected_workers: 3,
 ///     failure_timeout: std::time::Duration::from_secs(2),
 ///     repairs: true,
+///     is_trim_after_given: false,
 ///     settings: Settings::default(),
 ///     programs_as_written: String::new(),
 ///     seed: 7,
@@ -198,7 +201,8 @@ impl Coordinator {
         let witness = Witness::new(config.seed, config.address.clone());
         let CoordinatorConfig { settings, replicas, programs_as_written, failure_timeout, repairs, .. } =
             config.clone();
-        let supervision = Supervision { workers: config.expected_workers, failure_timeout, repairs };
+        let CoordinatorConfig { expected_workers: workers, is_trim_after_given, .. } = config;
+        let supervision = Supervision { workers, failure_timeout, repairs, is_trim_after_given };
         let state = Arc::new(CoordinatorState::new(&host, appends, witness, &config, Policy { replicas, supervision }));
         let configuration = Configuration { settings, replicas, programs_as_written };
         let start = Start { coordinator: config.address.clone(), configuration, supervision, site: None };

@@ -21,6 +21,7 @@ pub fn example_cluster(workers: usize) -> MemoryCluster {
         expected_workers: workers,
         replicas: 1,
         repairs: true,
+        is_trim_after_given: false,
         failure_timeout: Duration::from_secs(2),
         settings: Settings { programs: vec!["cdlp".into()], ..Settings::default() },
         programs_as_written: String::new(),

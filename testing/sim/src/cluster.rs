@@ -252,6 +252,7 @@ impl Cluster {
             replicas,
             expected_workers,
             repairs,
+            is_trim_after_given: false,
             failure_timeout: FAILURE_TIMEOUT,
             programs_as_written: format!("{:?}", settings.programs),
             settings,

@@ -64,8 +64,8 @@ pub async fn hold(
         _ => cluster.update_log().await?.end_hint().await?,
     };
     let witnessed = witnessed.unwrap_or_default().updates;
-    let (held, declared, are_repairs_off) = control
-        .read(|state| (state.held(id, readable.max(witnessed.until)), state.declared(), state.are_repairs_off()));
+    let (held, declared, choices) =
+        control.read(|state| (state.held(id, readable.max(witnessed.until)), state.declared(), state.choices()));
     let mut held = held.ok_or_else(not_started)?;
     let mut backups_begun = BackupsBegun::default();
     if mark_end {
@@ -76,14 +76,8 @@ pub async fn hold(
     }
     let past = OptionFuture::from(past.store().ok().map(|store| list_past(store, id))).await;
     let lost_writes = control.read(|state| state.lost_writes().missing_from_copy(0));
-    let answer = HoldAnswer {
-        held,
-        vouched: Vouched { declared, witnessed },
-        backups_begun,
-        are_repairs_off,
-        lost_writes,
-        past,
-    };
+    let answer =
+        HoldAnswer { held, vouched: Vouched { declared, witnessed }, backups_begun, choices, lost_writes, past };
     Ok(([(CONTENT_TYPE, BINARY)], answer.encode()).into_response())
 }
 

@@ -31,12 +31,23 @@ pub struct Vouched {
     pub witnessed: LogRange,
 }
 
+/// What operators have set, of that which the engine's own settings do not show.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Choices {
+    pub are_repairs_off: bool,
+    pub is_trim_after_given: bool,
+}
+
 impl ControlState {
-    /// Whether an operator has set `repairs = false`.
-    pub fn are_repairs_off(&self) -> bool {
+    /// Those that a backup passes on.
+    pub fn choices(&self) -> Choices {
         // Coordinators of earlier releases have not logged it. Then it shows only in the epochs of a lone replica.
         let by_epoch = || self.newest_epoch().is_some_and(|epoch| epoch.replicas == 1 && !epoch.is_repairable);
-        self.supervision().map_or_else(by_epoch, |supervision| !supervision.repairs)
+        Choices {
+            are_repairs_off: self.supervision().map_or_else(by_epoch, |supervision| !supervision.repairs),
+            is_trim_after_given: self.supervision().is_some_and(|supervision| supervision.is_trim_after_given),
+        }
     }
 }
 
@@ -47,7 +58,7 @@ pub struct HoldAnswer {
     pub held: Held,
     pub vouched: Vouched,
     pub backups_begun: BackupsBegun,
-    pub are_repairs_off: bool,
+    pub choices: Choices,
     /// The positions at which the log has lost acknowledged writes.
     pub lost_writes: BTreeSet<Position>,
     /// The keys of the cases and snapshots, or why they cannot be listed. `None` if the gateway has no place for them.

@@ -53,7 +53,7 @@ pub use self::copied_log::CopiedLog;
 pub use self::cutoffs::Cutoffs;
 pub use self::disputes::{Dispute, TrustError};
 pub use self::history::{EpochEvent, PastAmendment, PastEpoch};
-pub use self::hold_answer::{HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
+pub use self::hold_answer::{Choices, HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
 pub use self::inheritance::Inheritance;
 pub use self::meetings::{Arrival, Meeting, Meetings};
 pub use self::need::Need;

@@ -240,6 +240,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
                     workers: 21,
                     failure_timeout: Duration::from_secs(2),
                     repairs: true,
+                    is_trim_after_given: true,
                 },
                 site: Some(crate::site::Site { coordinators: vec![], store: "/store".into() }),
             }),

@@ -29,6 +29,8 @@ pub struct Supervision {
     pub failure_timeout: Duration,
     /// Whether a lone replica's epochs are repaired in place when they lose workers.
     pub repairs: bool,
+    /// Whether an operator has set `trim_after`. A backup passes on no default that depends on the store.
+    pub is_trim_after_given: bool,
 }
 
 /// All that a coordinator was started with, of what concerns the whole cluster.
@@ -59,6 +61,12 @@ fn checksum_of(value: &impl Serialize) -> u64 {
     checksum(0, &bytes)
 }
 
+/// In place of the checksum of a last start that the cluster went by before a rebuild. That start is logged again, since
+/// the new logs need its supervision and its site.
+fn before_rebuild(checksum: u64) -> u64 {
+    !checksum
+}
+
 /// What the coordinators' starts have left in the control log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Starts {
@@ -70,6 +78,8 @@ pub(super) struct Starts {
     supervision: Option<Supervision>,
     /// The checksum of the configuration from before the first, which a rebuild or an earlier release has left.
     inherited: Option<u64>,
+    /// Whether any has had its way.
+    is_any_heeded: bool,
 }
 
 impl Starts {
@@ -108,7 +118,7 @@ impl ControlState {
         is_new.then(|| ControlRecord::Start { revision: self.starts.revision + 1, start: Box::new(start.clone()) })
     }
 
-    /// What tells rebuilt logs whose settings may be older than the cluster's, if there is a coordinator whose are not.
+    /// What tells rebuilt logs the coordinators' last starts, if the cluster goes by any of them.
     pub(super) fn stale_starts(&self) -> ControlRecord {
         let Some((configuration, supervision)) = self.configured.clone().zip(self.supervision()) else {
             return ControlRecord::StaleStarts(
@@ -116,13 +126,14 @@ impl ControlState {
             );
         };
         let mut current = Start { coordinator: "".into(), configuration, supervision, site: self.site.clone() };
-        let mut stale = self.starts.checksums.clone();
-        stale.retain(|(coordinator, checksum)| {
+        let (mut last, mut is_any_current) = (self.starts.checksums.clone(), false);
+        for (coordinator, checksum) in &mut last {
             current.coordinator = coordinator.clone();
-            current.checksum() != *checksum
-        });
-        let is_any_current = stale.len() < self.starts.checksums.len();
-        ControlRecord::LastStarts(if is_any_current { stale } else { Vec::new() })
+            if current.checksum() == *checksum {
+                (*checksum, is_any_current) = (before_rebuild(*checksum), true);
+            }
+        }
+        ControlRecord::LastStarts(if is_any_current { last } else { Vec::new() })
     }
 
     /// An earlier release logged no starts, and went by the settings of its active coordinator.
@@ -167,7 +178,10 @@ impl ControlState {
         if revision != self.starts.revision + 1 || !self.may_configure(&start.configuration) {
             return;
         }
-        let (checksum, is_outdated) = (start.checksum(), self.is_stale(&start) || self.is_outdated(&start));
+        let checksum = start.checksum();
+        let is_unchanged = self.starts.checksums.contains(&(start.coordinator.clone(), before_rebuild(checksum)));
+        let is_outdated =
+            (is_unchanged && self.starts.is_any_heeded) || self.is_stale(&start) || self.is_outdated(&start);
         if revision == 1 {
             self.starts.inherited = self.configured.as_ref().map(checksum_of);
         }
@@ -177,7 +191,7 @@ impl ControlState {
             if site.is_some() {
                 self.change_witnesses(|state| state.site = site);
             }
-            self.starts.supervision = Some(supervision);
+            (self.starts.supervision, self.starts.is_any_heeded) = (Some(supervision), true);
         }
         self.starts.supervision.get_or_insert(supervision);
         self.starts.remember(coordinator, checksum);
@@ -210,6 +224,8 @@ impl ControlState {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
     use crate::settings::Settings;
 
@@ -217,7 +233,12 @@ mod tests {
         Start {
             coordinator: coordinator.into(),
             configuration: Configuration { settings: Settings::default(), replicas: 1, programs_as_written: "".into() },
-            supervision: Supervision { workers, failure_timeout: Duration::from_secs(2), repairs: true },
+            supervision: Supervision {
+                workers,
+                failure_timeout: Duration::from_secs(2),
+                repairs: true,
+                is_trim_after_given: false,
+            },
             site: Some(Site { coordinators: listed.chars().map(String::from).collect(), store: String::new() }),
         }
     }
@@ -290,21 +311,28 @@ mod tests {
         state.configured().unwrap().replicas
     }
 
-    /// A cluster after a rebuild and after an upgrade, in which only `a` had asked for a second replica.
-    fn rebuilt_and_upgraded() -> [ControlState; 2] {
+    fn folded(records: Vec<ControlRecord>) -> ControlState {
+        let mut state = ControlState::default();
+        records.into_iter().for_each(|record| state.apply(state.position + 1, record));
+        state
+    }
+
+    /// The new logs of a cluster whose coordinators had asked for so many replicas.
+    fn rebuilt(starts: [(char, usize); 3]) -> ControlState {
         let mut old = ControlState::default();
-        for (coordinator, replicas) in [('b', 1), ('c', 1), ('a', 2)] {
+        for (coordinator, replicas) in starts {
             run(&mut old, &with_replicas(coordinator, replicas, "abc"));
         }
+        folded(crate::control::Inheritance::of(&old).unwrap().records().unwrap())
+    }
+
+    /// A cluster after a rebuild and after an upgrade, in which only `a` had asked for a second replica.
+    fn rebuilt_and_upgraded() -> [ControlState; 2] {
         let released = vec![
             ControlRecord::TakeOver { term: 1, coordinator: "a".into() },
             ControlRecord::Configure { term: 1, configuration: Box::new(with_replicas('a', 2, "").configuration) },
         ];
-        [crate::control::Inheritance::of(&old).unwrap().records().unwrap(), released].map(|records| {
-            let mut state = ControlState::default();
-            records.into_iter().for_each(|record| state.apply(state.position + 1, record));
-            state
-        })
+        [rebuilt([('b', 1), ('c', 1), ('a', 2)]), folded(released)]
     }
 
     #[test]
@@ -334,6 +362,25 @@ mod tests {
         let [mut rebuilt, _] = rebuilt_and_upgraded();
         assert_eq!(run(&mut rebuilt, &with_replicas('b', 3, "abc")), 3);
         assert_eq!(run(&mut rebuilt, &with_replicas('c', 1, "abc")), 3);
+    }
+
+    #[test]
+    fn one_coordinators_edit_at_a_rebuild_counts_wherever_it_comes_among_the_unchanged_starts() {
+        for (order, others) in ["abc", "bac", "cab"].into_iter().cartesian_product([1, 2]) {
+            let mut state = rebuilt([('b', others), ('c', others), ('a', 2)]);
+            for coordinator in order.chars() {
+                let own = [('a', 2), ('b', 3), ('c', others)].into_iter().find(|it| it.0 == coordinator).unwrap().1;
+                run(&mut state, &with_replicas(coordinator, own, "abc"));
+            }
+            assert_eq!(state.configured().unwrap().replicas, 3, "{order}, where b and c had {others}");
+        }
+    }
+
+    #[test]
+    fn an_unchanged_start_gives_rebuilt_logs_its_supervision_and_its_site() {
+        let (mut state, start) = (rebuilt([('b', 2), ('c', 2), ('a', 2)]), with_replicas('c', 2, "abc"));
+        run(&mut state, &start);
+        assert!(state.has_settings_of(&start));
     }
 
     #[test]

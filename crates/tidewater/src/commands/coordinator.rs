@@ -68,6 +68,7 @@ pub async fn run(Arguments { common, coordinator, engine, region }: Arguments, c
         failure_timeout,
         programs_as_written: settings.engine.programs_as_written(&engine.programs),
         repairs: settings.engine.repairs.unwrap_or(true),
+        is_trim_after_given: settings.engine.trim_after.is_some(),
         settings: tidewater_protocol::settings::Settings { trim_after: settings.trim_after(), ..engine },
         seed: getrandom::u64()?,
     };

@@ -10,7 +10,7 @@ use tidewater_client::BUILT_IN_MODEL;
 use tidewater_compute::Catalog;
 use tidewater_placement::Strategy;
 use tidewater_programs::{ModelFile, ProgramSpec};
-use tidewater_protocol::control::Configuration;
+use tidewater_protocol::control::{Choices, Configuration};
 use tidewater_protocol::route::Route;
 use tidewater_protocol::settings::Settings;
 use tidewater_protocol::sources::SourceBudgets;
@@ -105,18 +105,18 @@ impl Engine {
     }
 
     /// The inverse of [`Engine::resolve`], without the model, which is a file of its own.
-    pub fn of(settings: &Settings) -> anyhow::Result<Self> {
+    pub fn of(settings: &Settings, choices: Choices) -> anyhow::Result<Self> {
         Ok(Self {
             programs: Some(settings.programs.iter().map(ToString::to_string).collect()),
             model: None,
             window: settings.window.map(|seconds| Written::of(format!("{seconds}s"))).transpose()?,
             placement: Some(Written::of(settings.placement)?),
             route: Some(settings.route),
-            repairs: None,
+            repairs: choices.are_repairs_off.then_some(false),
             checkpoint_interval: Some(Written::of(humantime::format_duration(settings.checkpoint_interval))?),
             trim_after: match settings.trim_after {
                 // The default depends on the store, and a restored cluster may have another.
-                Some(DEFAULT_TRIM_AFTER) => None,
+                Some(DEFAULT_TRIM_AFTER) if !choices.is_trim_after_given => None,
                 Some(time) => Some(Written::of(humantime::format_duration(time))?),
                 None => Some(Written::of("never")?),
             },

@@ -76,6 +76,18 @@ async fn a_backup_of_several_replicas_keeps_repairs_off() {
 }
 
 #[tokio::test]
+async fn a_backup_keeps_a_trim_after_of_an_hour_only_if_that_was_given() {
+    for (options, is_kept) in [(&["--workers=1", "--trim-after=1h"][..], true), (&ONE_WORKER, false)] {
+        let cluster = start(options).await;
+        apply(&cluster, "a", &test_vector()).await;
+        run(&cluster, &["backup", "--out", "backup"]).unwrap();
+        let restored = start_restored(&cluster, "backup", &ONE_WORKER).await;
+        let settings = fs::read_to_string(restored.dir().join("tidewater.toml")).unwrap();
+        assert_eq!(settings.contains("trim_after = \"1h\""), is_kept, "{settings}");
+    }
+}
+
+#[tokio::test]
 async fn a_restored_cluster_is_started_as_before_after_a_rebuild_and_another_backup_changes_nothing() {
     let old = start(&ONE_WORKER).await;
     apply(&old, "a", &test_vector()).await;

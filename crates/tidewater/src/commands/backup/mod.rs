@@ -18,7 +18,7 @@ use tidewater_cluster::log::Segment;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
-use tidewater_protocol::control::{BackupsBegun, Held, HoldAnswer, Inheritance, PAST_PREFIX, Vouched};
+use tidewater_protocol::control::{BackupsBegun, Choices, Held, HoldAnswer, Inheritance, PAST_PREFIX, Vouched};
 use tidewater_storage::StoreSpec;
 
 use self::archive::{
@@ -75,7 +75,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         id: holding.id,
         held,
         vouched: *vouched,
-        are_repairs_off: answer.are_repairs_off,
+        choices: answer.choices,
         lost_writes: &answer.lost_writes,
         past: past.as_ref(),
         backups_begun: &answer.backups_begun,
@@ -118,7 +118,7 @@ pub struct Plan<'a> {
     pub id: u64,
     pub held: &'a Held,
     pub vouched: Vouched,
-    pub are_repairs_off: bool,
+    pub choices: Choices,
     pub lost_writes: &'a BTreeSet<Position>,
     /// The keys of the cases and snapshots, or why they cannot be listed, if the origin has a place for them.
     pub past: Option<&'a Result<Vec<String>, String>>,
@@ -202,8 +202,7 @@ impl<O: Origin> Draft<'_, O> {
             self.put(BACKUPS_BEGUN, serde_json::to_vec(plan.backups_begun)?.into()).await?;
         }
 
-        let repairs = plan.are_repairs_off.then_some(false);
-        let mut file = settings::Engine { repairs, ..settings::Engine::of(&settings)? }.to_file()?;
+        let mut file = settings::Engine::of(&settings, plan.choices)?.to_file()?;
         file.extend(self.origin.region().await?.map(|region| format!("\n[gateway]\nregion = {region:?}\n")));
         self.put(SETTINGS, file.into()).await?;
         if let Some(model) = settings.programs.iter().find_map(|program| program.model.as_ref()) {

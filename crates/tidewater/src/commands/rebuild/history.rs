@@ -97,7 +97,7 @@ impl History {
             id: getrandom::u64()?,
             held: &self.held,
             vouched: Vouched { declared: self.state.declared(), ..Vouched::default() },
-            are_repairs_off: self.state.are_repairs_off(),
+            choices: self.state.choices(),
             lost_writes: &self.lost_writes,
             // Cases and snapshots stay where they are.
             past: None,
