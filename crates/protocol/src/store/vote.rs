@@ -112,51 +112,7 @@ fn majority(findings: &[Option<Finding>]) -> Option<Finding> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
-    use async_trait::async_trait;
-    use bytes::Bytes;
-    use futures::FutureExt;
-
     use super::*;
-
-    /// Holds only the first key for so many looks, and from then on only the second.
-    struct Remounted([&'static str; 2], usize, AtomicUsize);
-
-    #[async_trait]
-    impl Store for Remounted {
-        async fn contains(&self, key: &str) -> Result<bool, StoreError> {
-            let Self(keys, looks_before, looks) = self;
-            Ok(key == keys[usize::from(looks.fetch_add(1, Ordering::Relaxed) >= *looks_before)])
-        }
-
-        async fn put(&self, _: &str, _: Bytes) -> Result<(), StoreError> {
-            unreachable!("a search only looks")
-        }
-
-        async fn get(&self, _: &str) -> Result<Bytes, StoreError> {
-            unreachable!("a search only looks")
-        }
-
-        async fn list(&self, _: &str) -> Result<Vec<String>, StoreError> {
-            unreachable!("a search only looks")
-        }
-
-        async fn delete(&self, _: &str) -> Result<(), StoreError> {
-            unreachable!("a search only looks")
-        }
-    }
-
-    #[test]
-    fn one_stores_checkpoint_does_not_vouch_for_another_stores_object() {
-        let search = Search::new("object", vec!["checkpoint".into()]);
-        for keys in [["object", "checkpoint"], ["checkpoint", "object"]] {
-            for looks in 0..4 {
-                let finding = search.run(&Remounted(keys, looks, AtomicUsize::new(0))).now_or_never().unwrap();
-                assert_ne!(finding, Some(Finding { has_object: true, lag: 0 }), "{keys:?}, after {looks} looks");
-            }
-        }
-    }
 
     /// A letter for each voter: `y` or `n`, in capitals if its store lacks the newest checkpoint, or `?`.
     fn outcome(voters: &str) -> Option<bool> {

@@ -37,6 +37,17 @@ async fn a_field_that_different_calls_share_is_refused_as_an_id() {
     assert_eq!(total_weight(&cluster).await, 5);
 }
 
+/// One call that was exported twice makes the same files, and must count once.
+#[tokio::test]
+#[should_panic = "pass for one"]
+async fn open_bug_two_calls_with_one_id_between_the_same_numbers_pass_for_one() {
+    let cluster = start(&OPTIONS).await;
+    write(&cluster, "one-switch", "1,1,2,10\n2,3,4,11\n");
+    write(&cluster, "other-switch", "1,1,2,10\n3,5,6,12\n");
+    assert_imported(&cluster, &["one-switch", "other-switch", "--id=id"]);
+    assert_eq!(total_weight(&cluster).await, 4, "the two calls pass for one");
+}
+
 #[tokio::test]
 async fn an_id_of_a_call_that_has_left_the_window_excuses_no_call_within_it() {
     let cluster = start(&["--workers=1", "--window=1h", "--programs=degrees"]).await;
