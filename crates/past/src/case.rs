@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use tidewater_model::VertexId;
 use tidewater_model::hash::Digest;
 use utoipa::ToSchema;
@@ -124,6 +124,16 @@ pub fn encode(mut evidence: Value, note: Option<&str>, request: Option<(VertexId
     let id = format!("{:.ID_DIGITS$}", Digest::of(&serde_json::to_vec(&identity)?));
     fields.insert("case".into(), json!(id));
     Ok((CaseId(id), serde_json::to_vec_pretty(&evidence)?.into()))
+}
+
+/// A case that is opened again differs only in its time.
+pub(crate) fn supersedes(file: &Bytes, other: &Bytes) -> bool {
+    let timeless = |file: &Bytes| {
+        Case::decode(file.clone()).ok()?;
+        let mut fields: Map<String, Value> = serde_json::from_slice(file).ok()?;
+        fields.remove("exported_at").map(|_| fields)
+    };
+    timeless(file).is_some_and(|own| timeless(other).is_none_or(|other| own == other))
 }
 
 impl Case {

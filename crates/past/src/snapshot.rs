@@ -17,6 +17,7 @@ use parquet::record::{Field, Row, RowAccessor};
 use parquet::schema::types::Type;
 use serde::Serialize;
 use serde_json::{Map, Value};
+use tidewater_model::hash::checksum;
 use tidewater_model::{ClusterId, Position, Superstep, Time, VertexId};
 use tidewater_programs::ABSENT;
 use utoipa::ToSchema;
@@ -209,6 +210,22 @@ pub fn scores(file: Bytes) -> Result<(Metadata, Vec<Scored>)> {
     Ok((metadata, rows.collect::<Result<_>>()?))
 }
 
+/// A snapshot that is taken again in one superstep has the same rows, and more if its `min_score` is lower.
+pub(crate) fn supersedes(file: Bytes, other: Bytes) -> bool {
+    let read = |file: Bytes| {
+        let reader = SerializedFileReader::new(file)?;
+        let metadata = metadata_of(&reader)?;
+        let digests = reader.get_row_iter(None)?.map_ok(|row| checksum(0, row.to_string().as_bytes()));
+        anyhow::Ok((metadata, digests.collect::<Result<Vec<_>, _>>()?))
+    };
+    let Ok((own, own_rows)) = read(file) else { return false };
+    let Ok((other, other_rows)) = read(other) else { return true };
+    let mut own_rows = own_rows.into_iter();
+    (own.cluster, own.cutoff, own.model) == (other.cluster, other.cutoff, other.model)
+        && own.min_score <= other.min_score
+        && other_rows.into_iter().all(|row| own_rows.any(|own| own == row))
+}
+
 fn metadata_of(reader: &SerializedFileReader<Bytes>) -> Result<Metadata> {
     let entry = |key: &str| {
         let mut entries = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
@@ -246,6 +263,23 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn only_a_snapshot_with_all_of_anothers_rows_supersedes_it() {
+        let file = |min_score, ids: &[u64]| {
+            let (cluster, rises, namesakes) = Default::default();
+            let metadata = Metadata { cluster, cutoff: 4, model: None, min_score, region: None, namesakes, rises };
+            let ids = Column { name: "id".into(), is_boolean: false, has_nulls: false, values: ids.into() };
+            encode(&metadata, &[ids]).unwrap()
+        };
+        let (few, more, changed) = (file(300, &[2, 4]), file(0, &[1, 2, 3, 4]), file(0, &[1, 2, 3, 5]));
+        let cut = more.slice(..more.len() / 2);
+        for (one, other, outcomes) in
+            [(&more, &few, [true, false]), (&few, &cut, [true, false]), (&changed, &few, [false, false])]
+        {
+            assert_eq!([(one, other), (other, one)].map(|(a, b)| supersedes(a.clone(), b.clone())), outcomes);
+        }
+    }
 
     #[test]
     fn a_row_is_found_in_any_group_whatever_its_id() {

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Segment;
-use tidewater_host::{LogError, Store};
+use tidewater_host::{LogError, Store, StoreError};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
 use tidewater_protocol::control::{
     BackupsBegun, ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote,
@@ -235,7 +235,7 @@ pub async fn inherit(control: &Control, inheritance: &Inheritance) -> Result<()>
     Ok(())
 }
 
-/// The place may have outlived the old cluster, so no file in it is replaced.
+/// The place may have outlived the old cluster, so a file in it is replaced only by a better one.
 async fn copy_past(backup: &Backup, place: Option<&Written<StoreSpec>>) -> Result<()> {
     let keys = Vec::from_iter(backup.manifest.objects.keys().filter_map(|name| name.strip_prefix(PAST_PREFIX)));
     if keys.is_empty() {
@@ -251,11 +251,22 @@ async fn copy_past(backup: &Backup, place: Option<&Written<StoreSpec>>) -> Resul
     };
     let store = super::past::create_store(place.clone())?;
     for key in keys {
-        if !persist(async || store.contains(key).await).await? {
-            let file = backup.get(&format!("{PAST_PREFIX}{key}")).await?;
-            let outcome = persist(async || store.put(key, file.clone()).await).await;
-            outcome.with_context(|| format!("cannot write {key} in {place}"))?;
+        let file = backup.get(&format!("{PAST_PREFIX}{key}")).await?;
+        let supersedes = |one: &Bytes, other: &Bytes| tidewater_past::supersedes(key, one.clone(), other.clone());
+        match persist(async || store.get(key).await).await {
+            Err(StoreError::Missing(_)) => {}
+            Err(error) => return Err(error).with_context(|| format!("cannot read {key} in {place}")),
+            Ok(found) if found == file || supersedes(&found, &file) => continue,
+            Ok(found) if supersedes(&file, &found) => {}
+            Ok(_) => {
+                eprintln!(
+                    "{key} in {place} differs from the backup's, so one of them is damaged. It is left as it is."
+                );
+                continue;
+            }
         }
+        let outcome = persist(async || store.put(key, file.clone()).await).await;
+        outcome.with_context(|| format!("cannot write {key} in {place}"))?;
     }
     Ok(())
 }

@@ -199,6 +199,38 @@ async fn old_snapshots_may_be_deleted_but_the_last_copy_of_a_lost_place_or_of_a_
 }
 
 #[tokio::test]
+async fn a_case_a_snapshot_and_an_index_that_have_been_damaged_come_back_sound() {
+    let cluster = start(&OPTIONS).await;
+    fs::write(cluster.dir().join("calls"), "src,dst,weight,time\n900,901,3,70\n").unwrap();
+    run(&cluster, &["import", "calls"]).unwrap();
+    apply(&cluster, "a", &test_vector()).await;
+    for command in ["case open id:3 --in past --note sound", "snapshot --to past --min-score 0"] {
+        run(&cluster, &Vec::from_iter(command.split(' '))).unwrap();
+    }
+    nightly(&cluster).unwrap();
+    let kept_files = |cluster: &Cluster| {
+        ["past/cases", "past/snapshots", "data/store/indexes"].map(|it| files(&cluster.dir().join(it)).remove(0))
+    };
+    let contents = |cluster: &Cluster| kept_files(cluster).map(|file| fs::read(file).unwrap());
+    let ([case, snapshot, index], sound) = (kept_files(&cluster), contents(&cluster));
+    // This one can still be read.
+    fs::write(&case, fs::read_to_string(&case).unwrap().replace("sound", "round")).unwrap();
+    for (file, sound) in [&snapshot, &index].into_iter().zip(&sound[1..]) {
+        fs::write(file, &sound[..sound.len() / 2]).unwrap();
+    }
+    for _ in 0..2 {
+        nightly(&cluster).unwrap();
+    }
+    assert!(contents(&start_restored(&cluster, "backup", &OPTIONS).await) == sound, "a sound copy is lost");
+
+    let settings = cluster.dir().join("same-place.toml");
+    fs::write(&settings, format!("[gateway]\npast = '{}'", cluster.dir().join("past").display())).unwrap();
+    start_restored(&cluster, "backup", &[OPTIONS[0], &format!("--config={}", settings.display())]).await;
+    assert!(fs::read(snapshot).unwrap() == sound[1], "the restore has left a snapshot that cannot be read");
+    assert!(fs::read_to_string(case).unwrap().contains("round"), "either case might have been the sound one");
+}
+
+#[tokio::test]
 async fn of_an_earlier_releases_backup_and_a_numbered_one_in_one_place_the_later_counts() {
     let cluster = start(&OPTIONS).await;
     let [released, place] = ["released", "backup"].map(|name| cluster.dir().join(name));

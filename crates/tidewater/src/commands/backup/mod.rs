@@ -28,7 +28,9 @@ use self::archive::{
 use self::checksums::Checksums;
 use self::hold::{Holding, Unusable, download};
 use self::origin::{Exported, Origin};
-use self::succession::{ADVICE, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots};
+use self::succession::{
+    ADVICE, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots, supersedes,
+};
 use crate::connection::Connection;
 use crate::settings::{self, Written};
 
@@ -186,10 +188,11 @@ impl<O: Origin> Draft<'_, O> {
         let after = saved.as_ref().map_or(0, |saved| saved.cutoff);
         self.copy_log(after, cutoff, accepts_loss, &mut skipped).await?;
         let mut unread_folders = Vec::new();
-        if !self.origin.copy_indexes(async |name, object| self.put(&index_name(name), object).await).await? {
+        let keep_index = async |name: &str, object| self.put_better(&index_name(name), object, old).await;
+        if !self.origin.copy_indexes(keep_index).await? {
             unread_folders.push(index_name(""));
         }
-        if !self.copy_past(plan).await? {
+        if !self.copy_past(plan, old).await? {
             unread_folders.push(PAST_PREFIX.into());
         } else if let Some(old) = old {
             self.keep_lost_snapshots(old).await?;
@@ -291,7 +294,7 @@ impl<O: Origin> Draft<'_, O> {
     }
 
     /// Returns whether it has copied all cases and snapshots. One may be large, so they go one at a time.
-    async fn copy_past(&self, plan: Plan<'_>) -> Result<bool> {
+    async fn copy_past(&self, plan: Plan<'_>, old: Option<&Manifest>) -> Result<bool> {
         let go_without = |why: &dyn std::fmt::Display| {
             ensure!(
                 plan.accepts_loss,
@@ -307,7 +310,7 @@ impl<O: Origin> Draft<'_, O> {
         };
         for name in keys.iter().map(|key| format!("{PAST_PREFIX}{key}")) {
             match self.origin.object(&name).await {
-                Ok(Some(file)) => self.put(&name, file).await?,
+                Ok(Some(file)) => self.put_better(&name, file, old).await?,
                 Ok(None) => eprintln!("{name} is left out: it has just been deleted, or Tidewater did not name it."),
                 Err(error) => return go_without(&error),
             }
@@ -330,6 +333,22 @@ impl<O: Origin> Draft<'_, O> {
             );
         }
         Ok(())
+    }
+
+    /// Puts a case, a snapshot or an index, or the old backup's copy if this one has been damaged since.
+    async fn put_better(&self, name: &str, object: Bytes, old: Option<&Manifest>) -> Result<()> {
+        let differs = |old: &&Manifest| old.objects.get(name).is_some_and(|digest| *digest != Digest::of(&object));
+        let Some(old) = old.filter(differs) else { return self.put(name, object).await };
+        let earlier = self.archive.get(old, name).await;
+        let earlier = earlier.with_context(|| format!("{name} has changed, and cannot be compared; {ADVICE}"))?;
+        if supersedes(name, &object, &earlier) {
+            return self.put(name, object).await;
+        }
+        eprintln!(
+            "The cluster's {name} seems damaged, so the old backup's is kept. To mend it, copy {}/{name} from {}.",
+            self.run, self.archive.place
+        );
+        self.put(name, earlier).await
     }
 
     async fn put(&self, name: &str, object: Bytes) -> Result<()> {

@@ -64,17 +64,20 @@ impl Origin for Client {
             );
         };
         let Ok(names) = self.index_names().await.map_err(warn) else { return Ok(false) };
+        let is_absent =
+            |error: &_| matches!(error, tidewater_client::Error::Refused(it) if [400, 404].contains(&it.status));
         let fetch = async |name: String| (self.index_segment(&name).await, name);
         let mut segments = std::pin::pin!(stream::iter(names).map(fetch).buffer_unordered(OBJECTS_AT_ONCE));
         while let Some((object, name)) = segments.next().await {
             match object {
                 Ok(object) => keep(&name, object).await?,
+                // It has just left the window, or is no index.
+                Err(error) if is_absent(&error) => warn(error),
                 // Each of the others would use up the patience again.
-                Err(error) if error.is_temporary() => {
+                Err(error) => {
                     warn(error);
                     return Ok(false);
                 }
-                Err(error) => warn(error),
             }
         }
         Ok(true)

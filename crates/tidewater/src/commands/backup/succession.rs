@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use futures::TryStreamExt;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::{Digest, checksum};
+use tidewater_model::{IndexNode, IndexSegment};
 use tidewater_past::case;
 use tidewater_protocol::control::{BackupsBegun, Held, HoldAnswer, PAST_MARKS, PAST_PREFIX};
 
@@ -54,6 +56,14 @@ pub fn ensure_lacks_no_more(archive: &Archive, old: &Manifest, new: &Finished) -
     match old.objects.keys().find(is_missed) {
         Some(name) => anyhow::bail!("the backup in {place} has {name}, which this one would lack; {ADVICE}"),
         None => Ok(()),
+    }
+}
+
+/// Whether a case, a snapshot or an index may take the place of the `earlier` one with its name.
+pub fn supersedes(name: &str, object: &Bytes, earlier: &Bytes) -> bool {
+    match name.strip_prefix(PAST_PREFIX) {
+        Some(key) => tidewater_past::supersedes(key, object.clone(), earlier.clone()),
+        None => IndexNode::decode(object).is_ok() || IndexSegment::decode(object).is_ok(),
     }
 }
 
