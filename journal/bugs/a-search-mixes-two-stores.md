@@ -16,8 +16,15 @@ A store that went and came back between the first look and the last still passed
 
 ## Test
 
-`one_stores_checkpoint_does_not_vouch_for_another_stores_object` in `crates/engine/src/shared_store/vote.rs` changes the store in both directions, after each number of looks. It failed without the fix. `operations/exchanged_store.rs` exchanges two real folders as fast as it can.
+`operations/exchanged_store.rs` sends the looks to two stores in every order. With one exchange, it failed without the fix.
 
 ## Cost
 
 A search takes three round trips to the store where it took one, within the same ten seconds. That delays checkpoints and the chunks of imports, and no superstep.
+
+## What stays open
+
+On S3, the chunk's put and the look for it can go to one server, and the looks before and after to another. That takes two exchanges and two returns within one upload, at the right moments for most voters.
+Each read names one object, and no answer names its server, so further looks only ask for further exchanges. A listing is one answer, but a page need not hold both keys.
+A multipart copy of both objects would tie them to one server. It was not built: every voter would write for each chunk, and the store's client has no such call.
+`open_bug_a_server_that_is_exchanged_and_put_back_vouches_for_the_others_object` is expected to fail. It has stores in memory in the servers' place.

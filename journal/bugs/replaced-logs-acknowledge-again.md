@@ -10,4 +10,4 @@
 
 **Test.** `coordinators_give_their_records_over_the_network_and_then_vote_for_the_old_logs_no_more` returns to the old logs a second time.
 
-**Cost.** One more request to the store each second from each coordinator. Unsealed coordinators that cannot reach the store, or that run all through a rebuild from copies, can still acknowledge until their next look succeeds.
+**Cost.** One more request to the store each second from each coordinator. It [left a gap](old-logs-acknowledge-just-after-a-rebuild.md).

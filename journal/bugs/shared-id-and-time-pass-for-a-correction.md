@@ -23,3 +23,8 @@ Every such row is refused, until `--corrected-numbers` says that they are the sa
 ## Cost
 
 A job whose exports correct numbers needs the option. Two calls with one id between the same two numbers still pass for one with a corrected time.
+
+## What no fix can reach
+
+Such rows are the same bytes as one record that was exported twice, or corrected, and leaving that out is what `--id` is for. A duration tells nothing either, since records of calls in progress come again with a longer one.
+Asking would stop every overlapping export. `open_bug_two_calls_with_one_id_between_the_same_numbers_pass_for_one` is expected to fail.

@@ -25,3 +25,13 @@ A tester found that this also ignored settings that were edited at a rebuild. A 
 ## Cost
 
 One more field in the control log's snapshots. New settings that only a standby is given at that first start have no effect.
+
+## Edits that were still ignored
+
+An independent tester (a model) suspected that edits of a standby's settings are ignored after an upgrade. A unit test showed that they were after a rebuild too, which carried only the checksums that differed from the cluster's settings.
+If none did, an edit counted only at the first coordinator to start. Otherwise the unchanged start of the one that the cluster had gone by undid it.
+
+A rebuild now carries every checksum. An unchanged start still gives the new logs their site and supervision, unless another has done so. `one_coordinators_edit_at_a_rebuild_counts_wherever_it_comes_among_the_unchanged_starts` tests that.
+
+After an upgrade nothing can tell. An earlier release kept a standby's settings neither in the log nor on its disk, so a file that was edited at the upgrade is the same bytes as one that has long been out of date.
+Obeying it would bring back the bug above. So the changelog says to give changed settings to every coordinator.

@@ -32,10 +32,6 @@ impl Copied {
         extend_and_check(&copied.site.client(), 0).await;
         copied.cluster = copied.site.client().status(Wanted::LATEST).await.unwrap().value.cluster;
         drop(nodes);
-        // The disk is to have all that the log has, so that a restart adds no update to it.
-        let nodes = copied.start_writing();
-        write(&copied.site.client(), 0).await;
-        drop(nodes);
         copy(&copied.path("witness"), &copied.path("copy"));
         copied
     }
