@@ -35,6 +35,7 @@ witness that was not heard on both sides. If both can, the command refuses. Taki
 
 **The seal.** The old logs might be put back, and acknowledge writes that the new ones lack. So once the backup is written, each witness's disk is sealed and takes no more records of that cluster, through any restart.
 If a witness has taken updates meanwhile, the backup is written again. Sealing first would save that, but a refusal would then leave a sound cluster stopped.
+The disks may be copies, so [the store and the old control log are told too](bugs/old-logs-acknowledge-just-after-a-rebuild.md).
 
 **Under `up`** the command writes the backup and the next start restores it, since only `up` has the folder's Kafka running. The note that says so is cleared afterwards. Otherwise logs that were lost a
 second time would silently be filled from the first backup.

@@ -16,7 +16,7 @@ A store that went and came back between the first look and the last still passed
 
 ## Test
 
-`operations/exchanged_store.rs` sends the looks to two stores in every order. With one exchange, it failed without the fix.
+`operations/exchanged_store.rs` sends the looks to two stores in every order. Its forerunner, with one exchange, failed without the fix.
 
 ## Cost
 
