@@ -43,6 +43,7 @@ use anyhow::{Context, Result};
 use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
+use tokio::runtime::{Builder, Runtime};
 
 pub(crate) use self::import::{LocalImport, LocalOptions, RowsLeftOut};
 
@@ -204,18 +205,42 @@ impl Command {
 
 /// Runs an asynchronous command on all cores.
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Runtime::new().context("cannot start threads")?;
-    let outcome = runtime.block_on(command);
-    // After an interruption, nobody wants to wait for a computation that was under way.
-    runtime.shutdown_background();
-    outcome
+    run_last(Runtime::new().context("cannot start threads")?, command)
 }
 
 /// Runs an asynchronous command on this thread alone, for processes of which a machine may hold a thousand.
 fn block_on_this_thread(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().context("cannot start I/O")?;
+    run_last(Builder::new_current_thread().enable_all().build().context("cannot start I/O")?, command)
+}
+
+/// Leaves the runtime to end with the process. Shutting it down would pull the timers from under any thread that outlives
+/// the command, such as a worker's computing thread, a feed's monitor or an importer's reader, and that would panic.
+fn run_last(runtime: Runtime, command: impl Future<Output = Result<()>>) -> Result<()> {
     let outcome = runtime.block_on(command);
-    // Dropping it would wait for background work, and pull timers from under a worker's computing thread.
     std::mem::forget(runtime);
     outcome
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_outlives_its_command_keeps_its_timers() {
+        let ((ended, has_ended), mut thread) = (mpsc::channel(), None);
+        let command = async {
+            let runtime = tokio::runtime::Handle::current();
+            thread = Some(std::thread::spawn(move || {
+                has_ended.recv().unwrap();
+                runtime.block_on(async { tokio::time::sleep(Duration::from_millis(200)).await });
+            }));
+            Ok(())
+        };
+        block_on(command).unwrap();
+        ended.send(()).unwrap();
+        thread.unwrap().join().unwrap();
+    }
 }
