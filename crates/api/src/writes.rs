@@ -99,6 +99,10 @@ pub struct ImportOverlap {
     pub files_changed_at: u64,
     /// Every call that came from no file is dated within one of these spans. Each has its first and last second, in order.
     pub streamed: Vec<[u32; 2]>,
+    /// No such call was logged after this position.
+    pub streamed_at: u64,
+    /// No feed's batch after this position has been left without effect because the files had changed.
+    pub outdated_at: u64,
 }
 
 /// The longest [`MarkReason`].

@@ -100,7 +100,11 @@ impl Writer {
             }
             earliest = if updates.len() == BATCH_UPDATES_MAX { now } else { now + BATCH_INTERVAL };
             under_way
-                .send(state, Batch { sources: vec![self.source.clone()], updates, fields, note: None }, due_times)
+                .send(
+                    state,
+                    Batch { sources: vec![self.source.clone()], updates, fields, ..Batch::default() },
+                    due_times,
+                )
                 .await?;
         }
         under_way.await_fewer_than(1).await

@@ -16,7 +16,7 @@ use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{Message, Offset, TopicPartitionList};
 use tidewater_client::Client;
 use tidewater_model::ReadAgain;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
@@ -26,8 +26,7 @@ use crate::figures::unix_time;
 use crate::fingerprint::{Change, Fingerprint, find_change};
 use crate::group::{Group, Places};
 use crate::holes::{Finding, Holes};
-use crate::imported::ImportedCalls;
-use crate::inserts::write;
+use crate::inserts::CallWriter;
 use crate::kafka::{RETRY_PAUSE, Rebalances, is_lost_place, leader_epoch_of, next_arrivals, server_of, sift};
 use crate::ledger::{CLOSINGS_AT_ONCE, Ledger, Standing, Standings};
 use crate::mapping::Flaw;
@@ -62,7 +61,7 @@ pub(crate) struct Follower<'a> {
     topic_id: TopicId,
     holes: Holes<'a>,
     ids: RecordIds<'a>,
-    imported: ImportedCalls<'a>,
+    writer: Mutex<CallWriter<'a>>,
     /// How far each partition's ids were used when the feed last resumed, and found them to be its own.
     judged_below: RefCell<BTreeMap<i32, u64>>,
     /// How many partitions the topic had when the feed started. More may be added.
@@ -108,7 +107,7 @@ impl<'a> Follower<'a> {
             topic_id,
             holes,
             ids,
-            imported: ImportedCalls::new(client, feed.equal_calls),
+            writer: Mutex::new(CallWriter::new(client, feed.equal_calls)),
             judged_below: RefCell::default(),
             claimed,
             group,
@@ -186,6 +185,8 @@ impl<'a> Follower<'a> {
 
     /// Moves to where the cluster stands in each partition that the consumer has.
     async fn resume(&self) -> Result<Partitions, Error> {
+        // Any unconfirmed call that had no effect has left its id open, and is read again.
+        *self.writer.lock().await = CallWriter::new(self.client, self.feed.equal_calls);
         let topic = &self.feed.topic;
         let assigned = Vec::from_iter(self.consumer.assignment()?.elements().iter().map(|it| it.partition()));
         self.ledger.claim(&Vec::from_iter(assigned.iter().copied().filter(|&it| it >= self.claimed))).await?;
@@ -245,12 +246,13 @@ impl<'a> Follower<'a> {
             let (probe, offsets) = (Probe::new(&self.feed.kafka, &self.feed.topic)?, from..standing.read_below);
             let (calls, next) = first_calls(&probe, &self.topic, &self.ids, (partition, &source), offsets).await?;
             if calls.is_empty() || self.is_of_this_topic(&probe.servers())? {
-                write(self.client, &self.imported, calls).await?;
+                self.writer.lock().await.write(calls).await?;
                 from = next;
             } else {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
         }
+        self.writer.lock().await.confirm().await?;
         self.ledger.note_read_again(partition, skipped).await
     }
 
@@ -265,6 +267,7 @@ impl<'a> Follower<'a> {
     /// Gives the partitions back, unless they must be read again: the cluster has lost calls, a gap is in doubt, or
     /// someone else has taken the cluster further, as an operator does who skips history.
     async fn settle(&self, mut partitions: Partitions) -> Result<Option<Partitions>, Error> {
+        self.writer.lock().await.confirm().await?;
         self.ensure_same_topic().await?;
         let standings = self.ledger.standings(partitions.keys().copied()).await?;
         for (&partition, progress) in &partitions {
@@ -363,8 +366,8 @@ impl<'a> Follower<'a> {
             return Ok(false);
         }
         let newest_calls = BTreeMap::from_iter(inserts.iter().map(|it| (it.origin.partition(), it.call.time)));
-        flawed
-            .extend(write(self.client, &self.imported, inserts).await?.into_iter().map(|record| (record, Flaw::Early)));
+        let refused = self.writer.lock().await.write(inserts).await?;
+        flawed.extend(refused.into_iter().map(|record| (record, Flaw::Early)));
         self.findings.have_ambiguous.update(|have| have || flawed.iter().any(|(_, flaw)| flaw.is_ambiguous()));
         dead_letters.send(&flawed).await?;
         flawed.iter().for_each(|(record, _)| progress_of(partitions, record.partition()).note_letter());

@@ -4,20 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_client::Client;
-use tidewater_model::{Edge, IndexEntry, IndexNode, IndexRun, KnownFile, NodeRef, Position, Source};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tidewater_model::{Edge, IndexEntry, IndexNode, IndexRun, KnownFile, NodeRef, Position, RowClaim, Source};
 
 use crate::inserts::Insert;
 use crate::{Error, persist};
 
-/// How long calls wait to hear whether there are new files. None can be imported while the workers do not answer.
-const NEWS_WAIT: Duration = Duration::from_millis(500);
-/// For how long the cluster is then left in peace.
-const SILENCE_PAUSE: Duration = Duration::from_secs(2);
 /// They take 32 bytes each.
 const CACHED_ENTRIES_MAX: usize = 1 << 21;
 
@@ -32,25 +25,28 @@ pub enum EqualCalls {
     CountAgain,
 }
 
+/// The files as of one position.
 pub(crate) struct ImportedCalls<'a> {
     client: &'a Client,
     equal_calls: EqualCalls,
-    known: Mutex<Known>,
-}
-
-#[derive(Default)]
-struct Known {
     /// `None` until the files have been listed.
     listed_at: Option<Position>,
-    silent_since: Option<Instant>,
     runs: Vec<Run>,
     nodes: NodeCache,
+}
+
+/// An import that has claimed a row and not applied it. Until it does or gives up, that call can be neither sent nor left out.
+pub(crate) struct Unfinished {
+    pub file_name: String,
+    /// The command that gives the import up.
+    pub closing: String,
 }
 
 /// One run of a file's index.
 struct Run {
     source: Source,
     file_name: String,
+    seq_offset: u64,
     root: NodeRef,
     /// How many of its rows are claimed, and how many of those applied.
     claimed: u64,
@@ -66,54 +62,44 @@ struct NodeCache {
 
 impl<'a> ImportedCalls<'a> {
     pub fn new(client: &'a Client, equal_calls: EqualCalls) -> Self {
-        Self { client, equal_calls, known: Mutex::default() }
+        Self { client, equal_calls, listed_at: None, runs: Vec::new(), nodes: NodeCache::default() }
     }
 
-    /// Fails at a call that a file has, or makes it one that has no effect but to use up its id.
-    pub async fn screen<T>(&self, inserts: &mut [Insert<T>]) -> Result<(), Error> {
-        if self.equal_calls == EqualCalls::CountAgain || inserts.is_empty() {
-            return Ok(());
+    pub fn listed_at(&self) -> Option<Position> {
+        self.listed_at
+    }
+
+    /// Fails at a call that a file has, or makes it one that has no effect but to use up its id. If it returns an import,
+    /// the calls must be screened again.
+    pub async fn screen<T>(&mut self, inserts: &mut [Insert<T>]) -> Result<Option<Unfinished>, Error> {
+        if self.listed_at.is_none() && self.equal_calls != EqualCalls::CountAgain {
+            self.list().await?;
         }
-        let known = &mut *self.known.lock().await;
-        if known.is_out_of_date(self.client).await {
-            known.list(self.client).await?;
-        }
-        let mut found = known.find(self.client, inserts).await?;
-        if found.values().any(|(_, is_applied)| !is_applied) {
-            known.list(self.client).await?;
-            found = known.find(self.client, inserts).await?;
-        }
+        let (equal_calls, found) = (self.equal_calls, self.find(inserts).await?);
         for Insert { source, offset, call, fields, .. } in inserts.iter_mut().filter(|_| !found.is_empty()) {
-            let Some((file, is_applied)) = found.get(&IndexEntry::key_of(*call)) else { continue };
-            if self.equal_calls == EqualCalls::Stop || !is_applied {
-                let first = if *is_applied { "" } else { " That import has yet to be finished." };
+            let Some(&(run, is_applied)) = found.get(&IndexEntry::key_of(*call)) else { continue };
+            let file_name = run.file_name.escape_debug();
+            if !is_applied {
+                let below = RowClaim::revoked_below(run.seq_offset);
+                let closing = format!("tidewater sources close {} --below {below}", run.source);
+                return Ok(Some(Unfinished { file_name: file_name.to_string(), closing }));
+            }
+            if equal_calls == EqualCalls::Stop {
                 return Err(Error::Stuck(format!(
-                    "the call at offset {offset} of {source} is also in the imported file {}, and would count twice.{first} \
-                     Start the feed with --same-calls to leave such calls out, or with --anyway if they are different \
-                     calls that happen to be equal",
-                    file.escape_debug()
+                    "the call at offset {offset} of {source} is also in the imported file {file_name}, and would count \
+                     twice. Start the feed with --same-calls to leave such calls out, or with --anyway if they are \
+                     different calls that happen to be equal"
                 )));
             }
             (*call, *fields) = (Edge { src: 0, dst: 0, ..*call }, None);
         }
-        Ok(())
-    }
-}
-
-impl Known {
-    async fn is_out_of_date(&mut self, client: &Client) -> bool {
-        let Some(listed_at) = self.listed_at else { return true };
-        if self.silent_since.is_some_and(|since| since.elapsed() < SILENCE_PAUSE) {
-            return false;
-        }
-        let news = timeout(NEWS_WAIT, client.import_overlap(0)).await.ok().and_then(Result::ok);
-        self.silent_since = news.is_none().then(Instant::now);
-        news.is_some_and(|news| news.files_changed_at > listed_at)
+        Ok(None)
     }
 
-    async fn list(&mut self, client: &Client) -> Result<(), Error> {
+    /// Lists the files as of the log's end.
+    pub async fn list(&mut self) -> Result<(), Error> {
         let prefix = Source::new(KnownFile::SOURCE_PREFIX).ok();
-        let (position, sources) = persist(|| client.sources_as_of(prefix.clone(), 0)).await?;
+        let (position, sources) = persist(|| self.client.sources_as_of(prefix.clone(), 0)).await?;
         self.runs.clear();
         for status in sources {
             let Some(KnownFile { name, claim: Some(claim), .. }) = status.file else { continue };
@@ -122,6 +108,7 @@ impl Known {
                 self.runs.extend(run.calls.map(|root| Run {
                     source: status.source.clone(),
                     file_name: name.clone(),
+                    seq_offset: claim.seq_offset,
                     root,
                     claimed: claim.rows.saturating_sub(first),
                     applied: applied.saturating_sub(first),
@@ -132,12 +119,8 @@ impl Known {
         Ok(())
     }
 
-    /// By the key of each call that a file has, that file's name and whether its row has been applied.
-    async fn find<T>(
-        &mut self,
-        client: &Client,
-        inserts: &[Insert<T>],
-    ) -> Result<BTreeMap<u128, (String, bool)>, Error> {
+    /// By the key of each call that a file has, a run that has it and whether that row is applied. An applied one comes first.
+    async fn find<T>(&mut self, inserts: &[Insert<T>]) -> Result<BTreeMap<u128, (&Run, bool)>, Error> {
         let latest = self.runs.iter().map(|run| run.root.latest).max();
         let calls = inserts.iter().map(|it| it.call).filter(|call| Some(call.time) <= latest && call.src != call.dst);
         let keys = BTreeSet::from_iter(calls.map(IndexEntry::key_of));
@@ -146,7 +129,7 @@ impl Known {
         for run in self.runs.iter().filter(|run| is_wanted(&run.root)) {
             let mut wanted = vec![run.root];
             while let Some(node) = wanted.pop() {
-                match self.nodes.get(client, &run.source, node).await?.as_deref() {
+                match self.nodes.get(self.client, &run.source, node).await?.as_deref() {
                     Some(IndexNode::Branch(leaves)) if node == run.root => {
                         wanted.extend(leaves.iter().filter(|it| is_wanted(it)))
                     }
@@ -155,7 +138,10 @@ impl Known {
                             let entry = entries.get(entries.partition_point(|entry| entry.key < key));
                             let row = entry.filter(|entry| entry.key == key).map(|entry| u64::from(entry.row));
                             if let Some(row) = row.filter(|&row| row < run.claimed) {
-                                found.entry(key).or_insert((run.file_name.clone(), false)).1 |= row < run.applied;
+                                let known = found.entry(key).or_insert((run, false));
+                                if row < run.applied {
+                                    *known = (run, true);
+                                }
                             }
                         }
                     }

@@ -16,8 +16,8 @@ use tidewater_client::{Client, ClusterId};
 use tidewater_model::{BATCH_UPDATES_MAX, Source};
 
 use crate::dead_letters::Origin;
-use crate::imported::{EqualCalls, ImportedCalls};
-use crate::inserts::{Insert, write};
+use crate::imported::EqualCalls;
+use crate::inserts::{CallWriter, Insert};
 use crate::kafka::{RETRY_PAUSE, Reports, next_arrivals, sift};
 use crate::ledger::{Ledger, Standing};
 use crate::mapping::{Call, Flaw};
@@ -127,7 +127,7 @@ pub(crate) struct Recovery<'a> {
     places: BTreeMap<i32, Offset>,
     mapping: &'a Mapping,
     client: &'a Client,
-    imported: ImportedCalls<'a>,
+    writer: CallWriter<'a>,
     /// If it is given, only the letters of this feed's source are tried, and those of the sources that it succeeds.
     only: Option<&'a CallFeed>,
     /// What the cluster makes of each name and topic that have come up.
@@ -158,7 +158,7 @@ impl<'a> Recovery<'a> {
             places: unfinished.iter().map(|&partition| (partition, Offset::Beginning)).collect(),
             mapping,
             client,
-            imported: ImportedCalls::new(client, equal_calls),
+            writer: CallWriter::new(client, equal_calls),
             only,
             bindings: BTreeMap::new(),
             kin: BTreeMap::new(),
@@ -211,11 +211,12 @@ impl<'a> Recovery<'a> {
         }
         while !inserts.is_empty() {
             let batch = inserts.drain(..inserts.len().min(BATCH_UPDATES_MAX)).collect();
-            for is_doubtful in write(self.client, &self.imported, batch).await? {
+            for is_doubtful in self.writer.write(batch).await? {
                 *self.recovered.count_of(is_doubtful) -= 1;
                 self.recovered.unreadable += 1;
             }
         }
+        self.writer.confirm().await?;
         if is_blocked {
             self.pass_unreadable().await?;
         }

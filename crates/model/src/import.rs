@@ -78,6 +78,12 @@ impl RowClaim {
     /// and how many of them are kept for good.
     pub const LINES_KEPT: usize = 8;
 
+    /// A closing below this id [revokes](Self::revoke) a claim of this `seq_offset`. No file has so many rows, so it shuts
+    /// out every one that is on its way.
+    pub fn revoked_below(seq_offset: u64) -> u64 {
+        seq_offset.saturating_add(Self::RUNS_MAX as u64 * IndexRun::ROWS + 1)
+    }
+
     /// Gives up the rows that are not applied, since their ids have been closed from `lowest_open` to just `below`.
     /// Whichever of them are still on their way have no effect, and they can be claimed again under the ids that follow.
     pub fn revoke(&mut self, lowest_open: u64, below: u64) {

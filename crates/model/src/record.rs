@@ -204,6 +204,9 @@ pub struct BulkChunk {
     /// Only a [`Record`] stores it.
     #[serde(skip)]
     pub slices: BTreeMap<Time, Count>,
+    /// No call is dated before this. The gateway fills it in for a chunk from no file, and only a [`Record`] stores it.
+    #[serde(skip)]
+    pub earliest: Time,
 }
 
 impl BulkChunk {
@@ -237,6 +240,7 @@ impl BulkChunk {
                 latest,
                 sketch: Vec::new(),
                 slices: BTreeMap::new(),
+                earliest: 0,
             },
             object,
         )
@@ -244,7 +248,7 @@ impl BulkChunk {
 
     /// The record as workers need it. Only gateways read the sketch, which is nearly all of its bytes.
     pub fn without_sketch(&self) -> Self {
-        Self { source: self.source.clone(), sketch: Vec::new(), slices: BTreeMap::new(), ..*self }
+        Self { source: self.source.clone(), sketch: Vec::new(), slices: BTreeMap::new(), earliest: 0, ..*self }
     }
 
     /// The numbers of its rows, unless they run out of 64 bits. A chunk in the log always has them.

@@ -123,6 +123,10 @@ pub struct Batch {
     /// Who sent its marks, when and why. Only a gateway fills this in.
     #[serde(default)]
     pub note: Option<Box<MarkNote>>,
+    /// The position as of which a feed has held its calls against the imported files. If those have changed after it, the
+    /// batch has no effect and uses no id. Only a [`Record`](crate::Record) stores it.
+    #[serde(skip)]
+    pub based_on: Option<crate::Position>,
 }
 
 impl Batch {

@@ -116,11 +116,17 @@ impl Graph {
         self.ids.apply(self.position, &SourceChange::Close { source: mark.clone(), below: 0 });
     }
 
-    /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out.
+    /// Takes over when the imported files last changed there, and the sources of those that have a claim.
+    pub fn note_claims<'a>(&mut self, (changed_at, claimed): (Position, impl Iterator<Item = &'a Source>)) {
+        (self.ids.files_changed_at, self.ids.claimed_files) = (changed_at, claimed.cloned().collect());
+    }
+
+    /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out, or an import has outdated it.
     pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_rows: &Inserts) {
         let Attributed { record, token, yields_to_feeds, dating } = attributed;
         if token.as_ref().is_some_and(|token| self.ids.is_shut_out(token, record))
             || (*yields_to_feeds && self.ids.meets_a_feed(record))
+            || self.ids.is_outdated(record)
         {
             self.position += 1;
         } else {

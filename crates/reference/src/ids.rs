@@ -10,6 +10,9 @@ pub(crate) struct Ids {
     sources: Map<Source, Numbers>,
     /// The `kafka:NAME` of each topic whose feed has announced itself.
     fed_topics: BTreeSet<String>,
+    /// The position at which imported files last changed, and the sources of those whose rows are claimed.
+    pub files_changed_at: Position,
+    pub claimed_files: BTreeSet<Source>,
     pub repeats: u64,
 }
 
@@ -64,6 +67,11 @@ impl Ids {
         })
     }
 
+    /// Whether this is a batch whose writer has not seen the last change of the files.
+    pub(crate) fn is_outdated(&self, record: &Record) -> bool {
+        matches!(record, Record::Batch(batch) if batch.based_on.is_some_and(|seen| seen < self.files_changed_at))
+    }
+
     pub(crate) fn close(&mut self, source: &Source, first: u64, last: u64) {
         self.sources.entry(source.clone()).or_default().pass_over(first, last);
     }
@@ -72,6 +80,9 @@ impl Ids {
         match change {
             SourceChange::Close { source, below } => {
                 let numbers = self.sources.entry(source.clone()).or_default();
+                if self.claimed_files.contains(source) && numbers.lowest_open() < *below {
+                    self.files_changed_at = position;
+                }
                 numbers.closed_below = numbers.closed_below.max(*below);
                 let name = source.as_str();
                 let topic = name.strip_suffix(":0:read").or_else(|| name.strip_suffix(":0:lost"));
@@ -101,6 +112,13 @@ impl Ids {
                 let numbers = self.sources.entry(source.clone()).or_default();
                 if numbers.heirs.contains_key(handed_over) {
                     numbers.completed = numbers.completed.max(Some(*handed_over));
+                }
+            }
+            SourceChange::Files { based_on, files } if *based_on >= self.files_changed_at => {
+                self.files_changed_at = position;
+                for (source, file) in files {
+                    self.claimed_files.remove(source);
+                    self.claimed_files.extend(file.claim.is_some().then(|| source.clone()));
                 }
             }
             SourceChange::Claim { .. } => {}
@@ -141,6 +159,19 @@ impl Numbers {
             .flat_map(|(at, word)| (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| at * 64 + bit));
         let used = used.filter(|&seq| !all.is_passed_over(seq)).count() as u64;
         all.passed_over.iter().map(|(first, last)| (last - first).saturating_add(1)).fold(used, u64::saturating_add)
+    }
+
+    /// `u64::MAX` if there is none.
+    fn lowest_open(&self) -> u64 {
+        let mut seq = self.closed_below;
+        loop {
+            let used = self.words.get(&(seq / 64)).map_or(0, |word| (word >> (seq % 64)).trailing_ones());
+            let after_range = self.passed_over.range(..=seq).next_back().map_or(0, |(_, last)| last.saturating_add(1));
+            match seq.saturating_add(used.into()).max(after_range) {
+                next if next == seq => return seq,
+                next => seq = next,
+            }
+        }
     }
 
     fn is_passed_over(&self, seq: u64) -> bool {

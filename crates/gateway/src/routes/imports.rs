@@ -95,9 +95,9 @@ pub async fn overlap(
     State(cluster): State<Arc<Cluster>>,
     Query(AsOf { min_cutoff }): Query<AsOf>,
 ) -> Result<Json<ImportOverlap>, Refusal> {
-    let (position, Overlap { files_changed_at, streamed }) =
+    let (position, Overlap { files_changed_at, streamed, streamed_at, outdated_at }) =
         cluster.reader(LEADER_LIMIT).await?.overlap(min_cutoff, LEADER_LIMIT).await?;
-    Ok(Json(ImportOverlap { position, files_changed_at, streamed }))
+    Ok(Json(ImportOverlap { position, files_changed_at, streamed, streamed_at, outdated_at }))
 }
 
 /// Say which files some sources stand for

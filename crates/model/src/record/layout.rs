@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::leap::Count;
-use crate::{Batch, BulkChunk, FieldColumn, MarkNote, Omission, Record, Source, SourceChange, Time, Update};
+use crate::{Batch, BulkChunk, FieldColumn, MarkNote, Omission, Position, Record, Source, SourceChange, Time, Update};
 
 #[derive(Serialize, Deserialize)]
 enum Stored<'a> {
@@ -21,19 +21,28 @@ enum Stored<'a> {
     BatchWithFields(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>),
     BatchWithNote(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Cow<'a, MarkNote>),
     BulkWithSlices(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>),
+    BatchBasedOn(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Option<Cow<'a, MarkNote>>, Position),
+    BulkWithEarliest(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>, Time),
 }
 
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let stored = match self {
-            Self::Batch(Batch { sources, updates, fields, note: Some(note) }) => {
+            Self::Batch(Batch { sources, updates, fields, note, based_on: Some(position) }) => {
+                let note = note.as_deref().map(Cow::Borrowed);
+                Stored::BatchBasedOn(sources.into(), updates.into(), Cow::Borrowed(fields), note, *position)
+            }
+            Self::Batch(Batch { sources, updates, fields, note: Some(note), based_on: None }) => {
                 Stored::BatchWithNote(sources.into(), updates.into(), Cow::Borrowed(fields), Cow::Borrowed(note))
             }
-            Self::Batch(Batch { sources, updates, fields, note: None }) if fields.is_empty() => {
+            Self::Batch(Batch { sources, updates, fields, note: None, based_on: None }) if fields.is_empty() => {
                 Stored::Batch(sources.into(), updates.into())
             }
-            Self::Batch(Batch { sources, updates, fields, note: None }) => {
+            Self::Batch(Batch { sources, updates, fields, note: None, based_on: None }) => {
                 Stored::BatchWithFields(sources.into(), updates.into(), Cow::Borrowed(fields))
+            }
+            Self::Bulk(chunk) if chunk.earliest > 0 => {
+                Stored::BulkWithEarliest(Cow::Borrowed(chunk), Cow::Borrowed(&chunk.slices), chunk.earliest)
             }
             Self::Bulk(chunk) if chunk.slices.is_empty() => Stored::Bulk(Cow::Borrowed(chunk)),
             Self::Bulk(chunk) => Stored::BulkWithSlices(Cow::Borrowed(chunk), Cow::Borrowed(&chunk.slices)),
@@ -49,14 +58,27 @@ impl Serialize for Record {
 
 impl<'a> Deserialize<'a> for Record {
     fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
-        let batch = |sources: Cow<'_, [Source]>, updates: Cow<'_, [Update]>, fields, note| {
-            Self::Batch(Batch { sources: sources.into_owned(), updates: updates.into_owned(), fields, note })
+        let batch = |sources: Cow<'_, [Source]>,
+                     updates: Cow<'_, [Update]>,
+                     fields,
+                     note: Option<Cow<'_, MarkNote>>,
+                     based_on| {
+            let note = note.map(|note| Box::new(note.into_owned()));
+            Self::Batch(Batch { sources: sources.into_owned(), updates: updates.into_owned(), fields, note, based_on })
         };
         Ok(match Stored::deserialize(from)? {
-            Stored::Batch(sources, updates) => batch(sources, updates, FieldColumn::default(), None),
-            Stored::BatchWithFields(sources, updates, fields) => batch(sources, updates, fields.into_owned(), None),
+            Stored::Batch(sources, updates) => batch(sources, updates, FieldColumn::default(), None, None),
+            Stored::BatchWithFields(sources, updates, fields) => {
+                batch(sources, updates, fields.into_owned(), None, None)
+            }
             Stored::BatchWithNote(sources, updates, fields, note) => {
-                batch(sources, updates, fields.into_owned(), Some(Box::new(note.into_owned())))
+                batch(sources, updates, fields.into_owned(), Some(note), None)
+            }
+            Stored::BatchBasedOn(sources, updates, fields, note, position) => {
+                batch(sources, updates, fields.into_owned(), note, Some(position))
+            }
+            Stored::BulkWithEarliest(chunk, slices, earliest) => {
+                Self::Bulk(BulkChunk { slices: slices.into_owned(), earliest, ..chunk.into_owned() })
             }
             Stored::Bulk(chunk) => Self::Bulk(chunk.into_owned()),
             Stored::BulkWithSlices(chunk, slices) => {
@@ -100,6 +122,20 @@ mod tests {
         let plain = RECORD.open(&Record::Bulk(chunk.clone()).encode()).unwrap().to_vec();
         let record = Record::Bulk(BulkChunk { slices: [(7, Count { calls: 5, in_order: 4 })].into(), ..chunk });
         assert_eq!(*RECORD.open(&record.encode()).unwrap(), [&[0, 9], &plain[2..], &[1, 7, 5, 4]].concat());
+        assert_eq!(Record::decode(&record.encode()), Ok(record));
+    }
+
+    #[test]
+    fn a_batchs_basis_and_a_chunks_earliest_time_keep_their_layout() {
+        let source = || Source::new("s").unwrap();
+        let batch = Record::Batch(Batch { based_on: Some(8), ..Batch::numbered(source(), 9, [Change::Insert(CALL)]) });
+        assert_eq!(*RECORD.open(&batch.encode()).unwrap(), [0, 10, 1, 1, b's', 1, 0, 9, 0, 1, 2, 1, 3, 0, 0, 8]);
+        assert_eq!(Record::decode(&batch.encode()), Ok(batch));
+
+        let chunk = BulkChunk::pack(source(), 0, &[CALL]).0;
+        let plain = RECORD.open(&Record::Bulk(chunk.clone()).encode()).unwrap().to_vec();
+        let record = Record::Bulk(BulkChunk { earliest: 3, ..chunk });
+        assert_eq!(*RECORD.open(&record.encode()).unwrap(), [&[0, 11], &plain[2..], &[0, 3]].concat());
         assert_eq!(Record::decode(&record.encode()), Ok(record));
     }
 

@@ -124,7 +124,13 @@ impl Imports {
         Some(file)
     }
 
-    pub(super) fn files_changed_at(&self) -> Position {
+    /// The sources of the files that have a claim.
+    pub fn claimed(&self) -> impl Iterator<Item = &Source> {
+        self.files.iter().filter(|(_, file)| file.claim.is_some()).map(|(source, _)| source)
+    }
+
+    /// The position at which what is known of files last changed.
+    pub fn files_changed_at(&self) -> Position {
         self.files_changed_at
     }
 

@@ -126,6 +126,10 @@ pub struct Overlap {
     pub files_changed_at: Position,
     /// Every call that came from no file is dated within one of these spans, which are in order.
     pub streamed: Vec<[Time; 2]>,
+    /// No such call was logged after this position.
+    pub streamed_at: Position,
+    /// No batch after this one has been [outdated](Sources::is_outdated).
+    pub outdated_at: Position,
 }
 
 /// A page of the list of sources, which is in the order of their names.
@@ -161,6 +165,11 @@ pub struct Sources {
     losses: Losses,
     #[serde(skip)]
     appendix: Appendix,
+    /// See [`Overlap`] for these two. They decide nothing that is applied, so a checkpoint's position can stand in.
+    #[serde(skip)]
+    streamed_at: Position,
+    #[serde(skip)]
+    outdated_at: Position,
 }
 
 /// What a checkpoint has of the sources after their [`Losses`]. One of an earlier build lacks it.
@@ -219,6 +228,17 @@ impl Sources {
     /// Likewise for a record that yields to feeds.
     pub fn meets_a_feed(&self, record: &Record) -> bool {
         self.feeds.meet(record)
+    }
+
+    /// Whether a record would have no effect if it came next, because it is [based on](tidewater_model::Batch::based_on) a list
+    /// of files that has changed since.
+    pub fn is_outdated(&self, record: &Record) -> bool {
+        matches!(record, Record::Batch(batch) if batch.based_on.is_some_and(|it| !self.imports.is_unchanged_since(it)))
+    }
+
+    /// Takes note that the record at this position was.
+    pub fn note_outdated(&mut self, position: Position) {
+        self.outdated_at = position;
     }
 
     /// The sources by which Kafka feeds have announced themselves.
@@ -336,13 +356,19 @@ impl Sources {
 
     /// Takes note of calls from no file, which are dated from `first` to `last`.
     #[inline]
-    pub fn note_streamed(&mut self, first: Time, last: Time) {
+    pub fn note_streamed(&mut self, position: Position, first: Time, last: Time) {
+        self.streamed_at = position;
         self.appendix.streamed.add(first, last);
     }
 
     /// What importers and feeds need, so that neither brings a call of the other's.
     pub fn overlap(&self) -> Overlap {
-        Overlap { files_changed_at: self.imports.files_changed_at(), streamed: self.appendix.streamed.spans().into() }
+        Overlap {
+            files_changed_at: self.imports.files_changed_at(),
+            streamed: self.appendix.streamed.spans().into(),
+            streamed_at: self.streamed_at,
+            outdated_at: self.outdated_at,
+        }
     }
 
     /// Forgets the index of each file that has no call after this time, which has left the window, and such streamed times.
@@ -388,8 +414,9 @@ impl Sources {
         &self.appendix
     }
 
-    /// Takes both in again.
-    pub fn restore(&mut self, losses: Losses, appendix: Appendix) {
+    /// Takes both in again, from a checkpoint at this position.
+    pub fn restore(&mut self, position: Position, losses: Losses, appendix: Appendix) {
+        (self.streamed_at, self.outdated_at) = (position, position);
         (self.losses, self.appendix) = (losses, appendix);
     }
 

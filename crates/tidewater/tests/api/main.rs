@@ -20,6 +20,7 @@ mod feed_ids;
 mod feeds;
 mod files;
 mod floors;
+mod gate;
 mod halts;
 mod hubs;
 mod identity;

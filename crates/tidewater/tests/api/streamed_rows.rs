@@ -1,5 +1,10 @@
 //! A file's row that a writer has sent already does not count twice unasked.
 
+use tidewater_harness::Process;
+use tidewater_model::BulkChunk;
+
+use super::gate::Gate;
+use super::imports::import_command;
 use super::overlaps::{OPTIONS, assert_imported, assert_refused, total_weight};
 use super::*;
 
@@ -25,6 +30,51 @@ async fn a_row_that_may_have_been_sent_is_refused_even_after_a_restore_and_other
         assert_imported(cluster, &["same"]);
         assert_eq!(total_weight(cluster).await, sent.len() as u64 + 6);
     }
+}
+
+fn write_rows(cluster: &Cluster, name: &str, rows: &str) {
+    std::fs::write(cluster.dir().join(name), format!("src,dst,time\n{rows}")).unwrap();
+}
+
+#[tokio::test]
+async fn rows_that_a_killed_importer_had_claimed_are_held_against_what_was_sent_meanwhile() {
+    let cluster = start(&OPTIONS).await;
+    write_rows(&cluster, "calls", "8,9,10\n1,2,1000\n");
+    let gate = Gate::to(&cluster);
+    gate.hold("POST /v1/imports/begin");
+    let mut importer = Process::spawn(&mut import_command(&gate.url, cluster.dir(), &["calls"]));
+    gate.await_request().await;
+    importer.crash();
+    apply(&cluster, "switch", &[insert(1, 2, 1, 1_000)]).await;
+    assert_refused(&cluster, &["calls"], "line 3: a feed or another writer may have sent this call");
+    write_rows(&cluster, "rest", "8,9,10\n");
+    assert_imported(&cluster, &["rest"]);
+    assert_eq!(total_weight(&cluster).await, 2);
+}
+
+#[tokio::test]
+async fn a_row_is_refused_while_its_call_waits_for_a_leap() {
+    const START: u32 = 1_600_000_000;
+    const LATER: u32 = START + 30 * 86_400;
+    let cluster = start(&["--workers=1", "--window=7d"]).await;
+    let week = Vec::from_iter((0..5_000).map(|number| insert(100 + u64::from(number), 7, 1, START + number * 120)));
+    apply(&cluster, "week", &week).await;
+    let position = apply(&cluster, "early", &[insert(1, 2, 1, LATER)]).await;
+    assert!(cluster.client().status(Wanted::including(position)).await.unwrap().value.waiting_calls.is_some());
+    write_rows(&cluster, "calls", &format!("1,2,{LATER}\n"));
+    assert_refused(&cluster, &["calls", "--trust-times"], "another writer may have sent this call");
+}
+
+#[tokio::test]
+async fn a_chunk_from_no_file_casts_doubt_only_on_the_times_that_it_spans() {
+    let cluster = start(&OPTIONS).await;
+    let calls = [2_000, 3_000].map(|time| Edge { src: 1, dst: 2, weight: 1, time });
+    let (client, (chunk, object)) = (cluster.client(), BulkChunk::pack(Source::new("loader").unwrap(), 0, &calls));
+    client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap();
+    write_rows(&cluster, "same", "1,2,2000\n");
+    assert_refused(&cluster, &["same"], "another writer may have sent this call");
+    write_rows(&cluster, "earlier", "1,2,1999\n");
+    assert_imported(&cluster, &["earlier"]);
 }
 
 #[tokio::test]

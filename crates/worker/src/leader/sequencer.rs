@@ -112,7 +112,12 @@ impl Serialize for Sequencer {
 impl<'de> Deserialize<'de> for Sequencer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Stored(mut sequencer, losses, appendix) = Stored::deserialize(deserializer)?;
-        Arc::make_mut(&mut sequencer.sources).restore(losses.unwrap_or_default(), appendix.unwrap_or_default());
+        let position = sequencer.position();
+        Arc::make_mut(&mut sequencer.sources).restore(
+            position,
+            losses.unwrap_or_default(),
+            appendix.unwrap_or_default(),
+        );
         Ok(sequencer)
     }
 }
@@ -161,6 +166,11 @@ impl Sequencer {
     /// The marks by whose closing feeds have announced themselves.
     pub fn announced_feeds(&self) -> impl Iterator<Item = &Source> {
         self.sources.announced_feeds()
+    }
+
+    /// When the imported files last changed, and the sources of those that have a claim.
+    pub fn claims(&self) -> (Position, impl Iterator<Item = &Source>) {
+        (self.sources.imports().files_changed_at(), self.sources.imports().claimed())
     }
 
     /// The time from which the window is counted.
@@ -224,10 +234,15 @@ impl Sequencer {
     }
 
     /// Moves on to the next record, and empties it if its writer has been shut out of one of its sources, by a handover
-    /// or by a feed.
+    /// or by a feed, or has not seen the latest files.
     pub(super) fn enter(&mut self, logged: &mut Logged, settings: &Settings) {
         self.reach(logged.position, logged.checksum);
-        if logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record))
+        let is_outdated = self.sources.is_outdated(&logged.record);
+        if is_outdated {
+            Arc::make_mut(&mut self.sources).note_outdated(logged.position);
+        }
+        if is_outdated
+            || logged.token.as_ref().is_some_and(|token| self.sources.is_shut_out(token, &logged.record))
             || (logged.yields_to_feeds && self.sources.meets_a_feed(&logged.record))
         {
             if let Record::Batch(batch) = &logged.record {
@@ -347,9 +362,9 @@ impl Sequencer {
         settings: &Settings,
         mut apply: impl FnMut(Change, Option<Fields>),
     ) {
-        let mut now = self.stream_time();
+        let (mut now, position) = (self.stream_time(), self.position());
         let guard = self.leap_guard.as_mut().zip(settings.window);
-        let mut judge = guard.map(|(guard, window)| guard.judge(window, now, self.position.get(), dating));
+        let mut judge = guard.map(|(guard, window)| guard.judge(window, now, position, dating));
         let sources = Arc::make_mut(&mut self.sources);
         let mut indexes = 0..;
         let mut skipped_marks = Vec::new();
@@ -365,7 +380,7 @@ impl Sequencer {
                     && let Change::Insert(call) = update.change
                     && call.src != call.dst
                 {
-                    sources.note_streamed(call.time, call.time);
+                    sources.note_streamed(position, call.time, call.time);
                 }
                 let fields = batch.fields.get(index as usize);
                 match update.change {
@@ -379,7 +394,7 @@ impl Sequencer {
             }
         }
         self.stream_time = CrossChecked::new(now.into());
-        sources.note_skipped_marks(self.position.get(), skipped_marks, settings.limits.skipped_marks_max);
+        sources.note_skipped_marks(position, skipped_marks, settings.limits.skipped_marks_max);
     }
 
     /// `None` if every row was seen before.
@@ -389,9 +404,8 @@ impl Sequencer {
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
             self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
-            // A chunk's record does not have its earliest time.
             if let Some(latest) = chunk.latest.filter(|_| !KnownFile::is_source_of_rows(&chunk.source)) {
-                Arc::make_mut(&mut self.sources).note_streamed(0, latest);
+                Arc::make_mut(&mut self.sources).note_streamed(self.position.get(), chunk.earliest.min(latest), latest);
             }
             let chunk = chunk.without_sketch();
             AdmittedChunk { chunk, position: self.position(), repeats, horizon: Horizon::default() }

@@ -63,7 +63,7 @@ pub async fn claim_all(
     shared: Vec<SharedRows>,
     horizon: Horizon,
     counts: &mut Counts,
-    outbox: &mut Outbox,
+    outbox: &mut Outbox<'_>,
 ) -> Result<()> {
     let (sender, mut groups) = mpsc::channel(1);
     let mut grouper = Grouper { client: client.clone(), horizon, group: Group::default(), rows: 0, sender };
@@ -79,8 +79,8 @@ pub async fn claim_all(
         }
         let Outcome { has_effect, is_overtaken } = note(client, known, group.files, targets).await?;
         if has_effect {
+            outbox.send(group.blocks, known.position).await?;
             *counts += group.counts;
-            outbox.send(group.blocks).await?;
         }
         if is_overtaken {
             return Ok(());

@@ -16,6 +16,7 @@ use super::claims::Counts;
 use super::index::SentRows;
 use super::known::Target;
 use super::progress_bar;
+use super::streamed::Lookout;
 
 const UPLOADS_AT_ONCE: usize = 6;
 const STOPPED: &str = "the import has stopped";
@@ -49,14 +50,22 @@ impl Block {
 }
 
 /// Takes the rows that are to be sent.
-pub struct Outbox {
+pub struct Outbox<'a> {
+    client: &'a Client,
+    targets: &'a [Target],
+    /// `None` if the user has said that nobody else has sent these calls.
+    lookout: Option<Lookout>,
     blocks: mpsc::Sender<Vec<Block>>,
     rows_given: u64,
     rows_durable: watch::Receiver<u64>,
 }
 
-impl Outbox {
-    pub async fn send(&mut self, blocks: Vec<Block>) -> Result<()> {
+impl Outbox<'_> {
+    /// The rows' claims are logged by this position.
+    pub async fn send(&mut self, blocks: Vec<Block>, claimed_at: Position) -> Result<()> {
+        if let Some(lookout) = self.lookout {
+            lookout.before_sending(self.client, claimed_at, self.targets, &blocks).await?;
+        }
         self.rows_given += blocks.iter().map(|block| block.calls.edges.len() as u64).sum::<u64>();
         self.blocks.send(blocks).await.ok().context(STOPPED)
     }
@@ -74,7 +83,8 @@ pub async fn send(
     targets: &[Target],
     rows: u64,
     bulk: bool,
-    fill: impl AsyncFnOnce(Outbox) -> Result<()>,
+    lookout: Option<Lookout>,
+    fill: impl AsyncFnOnce(Outbox<'_>) -> Result<()>,
 ) -> Result<Position> {
     let sources = targets.iter().map(|target| target.source.clone()).collect();
     let latest = targets.iter().filter_map(|target| target.file.summary().times).map(|(_, latest)| latest).max();
@@ -94,8 +104,9 @@ pub async fn send(
             send_batches(&importer, blocks, note_durable).await
         }
     };
+    let outbox = Outbox { client, targets, lookout, blocks: sender, rows_given: 0, rows_durable };
     // Rows that are claimed are sent even if the rest cannot be, so that no other importer has to wait for them.
-    let (sent, filled) = tokio::join!(sending, fill(Outbox { blocks: sender, rows_given: 0, rows_durable }));
+    let (sent, filled) = tokio::join!(sending, fill(outbox));
     // The rows are durable or not whatever becomes of this. Without it, the cluster waits for a timeout.
     if let Err(error) = importer.end().await {
         tracing::debug!("could not end the import: {error}");
@@ -107,9 +118,10 @@ pub async fn send(
 pub async fn resend(
     client: &Client,
     target: &Target,
+    claimed_at: Position,
     expired: Option<Time>,
     counts: &mut Counts,
-    outbox: &mut Outbox,
+    outbox: &mut Outbox<'_>,
 ) -> Result<()> {
     let (client, Target { file, source, entry }) = (client.clone(), target.clone());
     let (unsent, (sent_as, first_seq)) = (target.unsent_rows(), target.first_unsent_id());
@@ -138,8 +150,8 @@ pub async fn resend(
         deliver(&mut block, &mut sent)
     });
     while let Some((block, sent)) = blocks.recv().await {
+        outbox.send(vec![block], claimed_at).await?;
         counts.sent += sent;
-        outbox.send(vec![block]).await?;
     }
     reading.await?
 }

@@ -21,7 +21,9 @@ use super::file::CheckedFile;
 use super::index::{self, Unusable};
 use super::known::{Entry, KnownFiles, Target};
 use super::search::Probes;
-use super::{PATIENCE, refusals, released, send, streamed, turns};
+use super::send::Outbox;
+use super::streamed::{Lookout, MaybeStreamed};
+use super::{PATIENCE, refusals, released, send, turns};
 
 pub const NOTHING_IMPORTED: &str = "nothing was imported";
 
@@ -54,6 +56,12 @@ pub struct Options {
     pub bulk: bool,
     /// Whether the index of each known file is to be made again.
     pub reindex: bool,
+}
+
+impl Options {
+    fn heeds_streams(self) -> bool {
+        self.equal_rows != EqualRows::CountAgain && !self.not_streamed
+    }
 }
 
 pub struct Session {
@@ -172,7 +180,7 @@ impl Session {
         Ok(())
     }
 
-    /// Sends the rows that an earlier import of these files has claimed. They were compared then.
+    /// Sends the rows that an earlier import of these files has claimed. They were compared with other files then.
     async fn finish_claimed(&mut self, targets: &[Target]) -> Result<()> {
         let expired = self.read_horizon().await?.expired;
         for Target { source, entry, .. } in targets {
@@ -183,14 +191,16 @@ impl Session {
             }
         }
         let rows = targets.iter().map(Target::unsent_rows).map(|rows| rows.end - rows.start).sum();
-        let Self { client, counts, .. } = self;
-        let resend = async |mut outbox| {
+        let lookout = self.options.heeds_streams().then_some(Lookout { cleared_at: 0, expired });
+        let Self { client, counts, known, .. } = self;
+        let resend = async |mut outbox: Outbox<'_>| {
             for target in targets {
-                send::resend(client, target, expired, counts, &mut outbox).await?;
+                send::resend(client, target, known.position, expired, counts, &mut outbox).await?;
             }
             Ok(())
         };
-        self.position = send::send(client, targets, rows, self.options.bulk, resend).await?;
+        let sent = send::send(client, targets, rows, self.options.bulk, lookout, resend).await;
+        self.position = self.give_up_if_streamed(sent, targets).await?;
         Ok(())
     }
 
@@ -242,8 +252,12 @@ impl Session {
     async fn import(&mut self, targets: &[Target]) -> Result<()> {
         let Some(shared) = self.shared_rows(targets).await? else { return Ok(()) };
         let Self { client, known, counts, horizon, .. } = self;
+        let mut lookout = None;
+        if self.options.heeds_streams() {
+            lookout = Some(Lookout::before_claims(client, known.position, targets, &shared, horizon.expired).await?);
+        }
         let rows = targets.iter().map(|target| target.rows() - target.entry.claimed()).sum();
-        let claim = async |mut outbox| {
+        let claim = async |mut outbox: Outbox<'_>| {
             claims::claim_all(client, known, targets, shared, *horizon, counts, &mut outbox).await?;
             // Only the list shows that no claim was revoked. Once the import has ended, the leader may compute for
             // minutes before it answers.
@@ -251,9 +265,18 @@ impl Session {
             *known = KnownFiles::read(client, 0).await?;
             Ok(())
         };
-        self.position = self.position.max(send::send(client, targets, rows, self.options.bulk, claim).await?);
+        let sent = send::send(client, targets, rows, self.options.bulk, lookout, claim).await;
+        self.position = self.position.max(self.give_up_if_streamed(sent, targets).await?);
         self.is_known_current = self.known.position >= self.position;
         Ok(())
+    }
+
+    /// Passes on how the sending of the targets' rows has ended.
+    async fn give_up_if_streamed(&self, sent: Result<Position>, targets: &[Target]) -> Result<Position> {
+        if sent.as_ref().is_err_and(anyhow::Error::is::<MaybeStreamed>) {
+            turns::give_up(&self.client, targets).await?;
+        }
+        sent
     }
 
     /// The rows to leave out, or `None` if something has been done that they depend on.
@@ -283,19 +306,7 @@ impl Session {
                 self.known.entries[&source].describe()
             );
         }
-        let Some(rival) = comparison.rival else {
-            if !only_ids && !self.options.not_streamed {
-                streamed::ensure_none(
-                    &self.client,
-                    self.known.position,
-                    targets,
-                    &comparison.shared,
-                    self.horizon.expired,
-                )
-                .await?;
-            }
-            return Ok(Some(comparison.shared));
-        };
+        let Some(rival) = comparison.rival else { return Ok(Some(comparison.shared)) };
         self.position =
             self.position.max(turns::settle(&self.client, &rival, &self.known.entries[&rival], PATIENCE).await?);
         Ok(None)

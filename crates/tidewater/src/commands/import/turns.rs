@@ -7,15 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tidewater_client::{Client, Error};
-use tidewater_model::{IndexRun, Position, RowClaim, Source};
+use tidewater_model::{Position, RowClaim, Source};
 
-use super::known::{Entry, KnownFiles};
+use super::known::{Entry, KnownFiles, Target};
 
 /// An importer that claims and sends nothing for this long has lost its turn.
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// No file has so many rows, so closing this many ids shuts out every row that is on its way.
-const IDS_CLOSED: u64 = RowClaim::RUNS_MAX as u64 * IndexRun::ROWS + 1;
 
 /// Waits until `is_done`, or the deadline. Returns the file as it last was if its importer is silent first.
 pub async fn wait_for(
@@ -56,10 +54,21 @@ pub async fn settle(client: &Client, source: &Source, entry: &Entry, patience: D
          index no longer says which rows it left out: put the index back, or import a file of just the missing calls with \
          --anyway and no --id"
     );
-    match client.close(source.clone(), silent.seq_offset().saturating_add(IDS_CLOSED)).await {
+    match client.close(source.clone(), RowClaim::revoked_below(silent.seq_offset())).await {
         Err(Error::Refused(problem)) if problem.status == 403 => bail!(
             "{stopped}, and is another token's. Have that token import it again first, or have an admin hand over {source}"
         ),
         position => Ok(position?),
     }
+}
+
+/// Gives up the targets' rows that are claimed and will not be sent, so that no feed or importer waits for them.
+pub async fn give_up(client: &Client, targets: &[Target]) -> Result<()> {
+    let known = KnownFiles::read(client, 0).await?;
+    for (source, entry) in targets.iter().filter_map(|target| known.entries.get_key_value(&target.source)) {
+        if entry.is_revocable() && entry.applied < entry.claimed() {
+            client.close(source.clone(), RowClaim::revoked_below(entry.seq_offset())).await?;
+        }
+    }
+    Ok(())
 }

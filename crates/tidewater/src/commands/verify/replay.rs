@@ -91,6 +91,7 @@ async fn load(client: &Client, checkpoint: Checkpoint, window: Option<Time>) -> 
             graph.note_handover(source, position, token, is_completed);
         }
         sequencer.announced_feeds().for_each(|mark| graph.note_feed(mark));
+        graph.note_claims(sequencer.claims());
         portable::contents(&checkpoint, &objects, window, |saved| match saved {
             Saved::Change(change) => graph.change(change),
             Saved::Activity(caller, activity) => graph.note_activity(caller, activity.into()),

@@ -1,6 +1,8 @@
 //! A call that is both in a file and in a topic counts once, whichever comes first, or else the second is refused.
 
 use super::*;
+use crate::gate::Gate;
+use crate::imports::import_command;
 use crate::overlaps::{assert_imported, assert_refused, total_weight};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -34,4 +36,130 @@ async fn a_feed_stops_at_an_imported_call_until_it_is_told_what_that_is() {
     send(1_000..1_003).await;
     let _feed = kafka.feed(&cluster, "calls --topic calls --anyway");
     assert_eq!(await_calls(&cluster, 70_043).await, 70_043);
+}
+
+/// A cluster with a running feed, and a file of [`Scene::ROWS`] calls that is yet to be imported.
+struct Scene<'a> {
+    kafka: &'a Kafka,
+    topic: String,
+    cluster: Cluster,
+    /// The feed's.
+    gate: Gate,
+    feed: Process,
+}
+
+impl<'a> Scene<'a> {
+    const ROWS: u64 = 100;
+    /// The calls of the topic alone. Each partition has one before the file's, and one after.
+    const OTHERS: u64 = 2 * PARTITIONS as u64;
+
+    async fn start(kafka: &'a Kafka, topic: String, options: &str) -> Self {
+        kafka.create(&topic, PARTITIONS).await;
+        let cluster = start(&["--workers", "1"]).await;
+        let rows = String::from_iter((1..=Self::ROWS).map(|src| format!("{src},0,1000\n")));
+        fs::write(cluster.dir().join("history"), format!("src,dst,time\n{rows}")).unwrap();
+        let gate = Gate::to(&cluster);
+        let feed = kafka.feed(&cluster, format!("calls --topic {topic} --url {} {options}", gate.url).trim());
+        kafka.send(&topic, "none", Self::others()).await;
+        await_calls(&cluster, PARTITIONS as u64).await;
+        Self { kafka, topic, cluster, gate, feed }
+    }
+
+    fn others() -> impl Iterator<Item = String> {
+        (0..PARTITIONS).map(|_| json!({"src": 500, "dst": 501, "time": 9_000}).to_string())
+    }
+
+    async fn send_the_files_calls(&self) {
+        let calls = (1..=Self::ROWS).map(|src| json!({"src": src, "dst": 0, "time": 1_000}).to_string());
+        self.kafka.send(&self.topic, "none", calls.chain(Self::others())).await;
+    }
+
+    /// An importer that has come as far as a request which begins so.
+    async fn import_up_to(&self, request: &'static str) -> (Process, Gate) {
+        let gate = Gate::to(&self.cluster);
+        gate.hold(request);
+        let importer = Process::spawn(&mut import_command(&gate.url, self.cluster.dir(), &["history"]));
+        gate.await_request().await;
+        (importer, gate)
+    }
+
+    async fn await_topics_end(&self) {
+        let has_ended = async || edges(&self.cluster).await.iter().any(|it| it[..3] == [500, 501, Self::OTHERS]);
+        eventually("the topic's last calls", has_ended).await;
+    }
+
+    async fn assert_each_counts_once(&self) {
+        self.await_topics_end().await;
+        assert_eq!(total_weight(&self.cluster).await, Self::ROWS + Self::OTHERS);
+    }
+
+    async fn fed_after_the_importers_look(self) {
+        let (mut importer, gate) = self.import_up_to("POST /v1/imports/files").await;
+        self.send_the_files_calls().await;
+        self.await_topics_end().await;
+        gate.open();
+        assert_eq!(importer.wait().code(), Some(1), "{}", importer.output());
+        assert!(importer.output().contains("line 2: a feed or another writer may have sent"), "{}", importer.output());
+        self.assert_each_counts_once().await;
+
+        // No claim is left behind for the feed to wait at.
+        self.send_the_files_calls().await;
+        await_calls(&self.cluster, 2 * Self::ROWS + Self::OTHERS).await;
+    }
+
+    async fn imported_after_the_feeds_look(mut self, is_told: bool) {
+        self.gate.hold("POST /v1/updates");
+        self.send_the_files_calls().await;
+        self.gate.await_request().await;
+        assert_imported(&self.cluster, &["history"]);
+        self.gate.open();
+        if !is_told {
+            stops::assert_stops(&mut self.feed, "is also in the imported file history");
+            self.feed = self.kafka.feed(&self.cluster, &format!("calls --topic {} --same-calls", self.topic));
+        }
+        self.assert_each_counts_once().await;
+        run(&self.cluster, &["verify"]).unwrap();
+    }
+
+    async fn imported_while_the_feed_hears_nothing(self) {
+        self.gate.hold("GET /v1/imports/overlap");
+        assert_imported(&self.cluster, &["history"]);
+        self.send_the_files_calls().await;
+        self.gate.await_request().await;
+        // The feed goes on to write, or else it is making sure of its earlier calls. It must end right either way.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        self.gate.open();
+        self.assert_each_counts_once().await;
+    }
+
+    async fn claimed_by_an_importer_that_dies(mut self, is_run_again: bool) {
+        self.import_up_to("POST /v1/imports/begin").await.0.crash();
+        self.send_the_files_calls().await;
+        let advice = wait_for("the feed to say what it waits for", || {
+            assert_eq!(self.feed.ended(), None, "{}", self.feed.output());
+            Some(self.feed.output().split_once("`tidewater sources close ")?.1.split_once('`')?.0.to_owned())
+        });
+        if is_run_again {
+            assert_imported(&self.cluster, &["history"]);
+        } else {
+            run(&self.cluster, &Vec::from_iter(["sources", "close"].into_iter().chain(advice.split(' ')))).unwrap();
+        }
+        self.assert_each_counts_once().await;
+        assert_eq!(self.feed.ended(), None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_counts_once_however_the_steps_of_a_feed_and_an_import_fall() {
+    let kafka = Kafka::start();
+    in_parallel(0..6, async |number| {
+        let scene =
+            Scene::start(&kafka, format!("calls-{number}"), if number == 1 { "" } else { "--same-calls" }).await;
+        match number {
+            0 => scene.fed_after_the_importers_look().await,
+            1 | 2 => scene.imported_after_the_feeds_look(number == 2).await,
+            3 => scene.imported_while_the_feed_hears_nothing().await,
+            _ => scene.claimed_by_an_importer_that_dies(number == 4).await,
+        }
+    });
 }
