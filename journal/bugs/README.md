@@ -107,10 +107,12 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Batches with no updates took the leader to many times its memory limit](empty-batches-exhaust-the-leader.md)
 - [A full cluster with an empty graph refused imports and flags for good](empty-graph-refuses-an-import.md)
 - [A cluster whose graph was empty refused inserts for good](empty-graph-stays-full.md)
+- [Exports left out the clearance and the activity of a number without edges](exports-omit-what-outlasts-edges.md)
 - [A coordinator's failover undid a promotion](failover-undoes-a-promotion.md)
 - [A feed passed on a wrong replica's crossings, and had no gap when that was found out](false-crossing-has-no-gap.md)
 - [A writer that called itself a feed could stop another token's writes](false-feed-shuts-out-a-writer.md)
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
+- [A damaged length in shared memory could skip messages](false-wrap-skips-messages.md)
 - [One worker's fast clock stopped all supersteps on Kafka](fast-clock-stops-supersteps-on-kafka.md)
 - [A feed and an import can miss each other's calls](feed-and-import-miss-each-other.md)
 - [A feed never read the calls of a skipped position again](feed-does-not-read-skipped-calls-again.md)
@@ -281,6 +283,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Ordinary batches took workers far past their `memory_limit`](plain-batches-kill-workers.md)
 - [An `http://` store was used despite `AWS_ALLOW_HTTP=false`](plain-store-despite-the-environment.md)
 - [With `poll_for_floor`, a read could go back for 15 s](polled-floor-goes-back.md)
+- [A power cut while Kafka's brokers restarted left no leader, for good](power-cut-during-a-restart-leaves-no-leader.md)
 - [A power cut emptied new certificates](power-cut-empties-new-certificates.md)
 - [A power cut left a hole in the control log's mirror for good](power-cut-leaves-a-hole-in-the-mirror.md)
 - [A power cut made `up` forget that its log was Kafka](power-cut-makes-up-forget-its-log.md)
@@ -370,6 +373,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A cluster's search ignored its region](search-source-ignores-the-region.md)
 - [A search's source stopped an upgraded cluster](search-source-stops-an-upgraded-cluster.md)
 - [On a Kafka with TLS or a login, `--replaces` never took over, and never said why](secured-kafka-never-replaces.md)
+- [A temporary token for the store was never renewed](session-token-is-never-renewed.md)
 - [Setting the clock of a cluster on one machine emptied its graph](shared-clock-empties-graph.md)
 - [Different calls with one id and one time passed for corrections](shared-id-and-time-pass-for-a-correction.md)
 - [A shifted first row admitted all shifted rows](shifted-first-row-admits-shifted-rows.md)
@@ -414,6 +418,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A running cluster waited for a lost worker though the rest could hold the graph](survivors-wait-though-the-graph-fits.md)
 - [A fault test failed when `up` ended a wiped broker before the test did](test-kills-a-broker-that-is-gone.md)
 - [A fault test gave up on making its own topics](test-of-a-stale-leader-gave-up-on-its-topics.md)
+- [The test of a query that is given up failed on a busy machine](test-of-an-abandoned-query-fails-on-a-busy-machine.md)
 - [Two tests could not see the guards against wrong clocks being undone](tests-blind-to-the-clock-guards.md)
 - [No test saw four fixes being undone](tests-blind-to-three-store-guards-and-the-key.md)
 - [A test of `verify` could go on for ever on a starved machine](tests-of-verify-never-end-on-a-starved-machine.md)
