@@ -92,8 +92,8 @@ pub(crate) mod rounds_programs {
     pub(crate) const HISTORY_GROWTH_VERTEX_BYTES: u64 = 256;
     /// or have it look for so many triangles, which takes about a second,
     pub(crate) const PROBES_MIN: u64 = 1 << 25;
-    /// and so many more for each pair that has changed.
-    pub(crate) const PROBES_PER_PAIR: u64 = 256;
+    /// and at least so many more for each end of a pair that has changed.
+    pub(crate) const PROBES_PER_END_MIN: u64 = 256;
     /// Each round of a full run has at most this many slices,
     pub(crate) const SLICES_MAX: usize = 16;
 }

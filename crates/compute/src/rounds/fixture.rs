@@ -76,7 +76,7 @@ impl Program for ByDegree {
     type Outcome = u64;
 
     fn schema(&self) -> Schema {
-        let columns = vec![Column::new("size", Meaning::Number, 8)];
+        let columns = vec![Column::new("score", Meaning::Number, 8)];
         Schema { name: "by-degree".into(), rounds: 1, columns: columns.clone(), group_columns: columns }
     }
 

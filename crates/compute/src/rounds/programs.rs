@@ -399,7 +399,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use tidewater_model::{Change, Edge, VertexId};
-    use tidewater_programs::{Cdlp, HUB_DEGREE, PageRank};
+    use tidewater_programs::{Cdlp, HUB_DEGREE, Lcc, PageRank};
     use tidewater_protocol::settings::Settings;
 
     use super::*;
@@ -469,5 +469,27 @@ mod tests {
             assert_eq!(results.len() as u64, 3 * (count + 1));
             assert!(results == run(1, &[supersteps[..end].concat()], None).0, "they differ after {end} supersteps");
         }
+    }
+
+    #[test]
+    fn a_backlog_of_calls_that_are_cheap_on_average_leaves_triangles_on_beside_a_score() {
+        const FIRMS: u64 = 200;
+        let catalog = Catalog::default().with("by-degree", |_| Ok(ByDegree)).with_triangles("lcc", |_| Ok(Lcc));
+        let insert = |(src, dst)| Change::Insert(Edge { src, dst, weight: 1, time: 0 });
+        let customers = |ids: std::ops::Range<u64>| ids.map(|id| (id, id % FIRMS));
+        let outcome = in_memory(1, Settings::default(), async |mut peers| {
+            let mut programs = Programs::new(&catalog, &["by-degree".into(), "lcc".into()], peers.homes())?;
+            let mut shard = Shard::empty(&peers);
+            // In the backlog, one call in ten is between two firms, each of which has thousands of customers.
+            let between_firms = (0..FIRMS).flat_map(|src| (0..src).map(move |dst| (src, dst)));
+            let earlier = Vec::from_iter((1..FIRMS).map(|id| (id, 0)).chain(customers(FIRMS..300_000)));
+            for calls in [earlier, Vec::from_iter(between_firms.chain(customers(300_000..480_000)))] {
+                shard.apply_changes(&mut peers, calls.into_iter().map(insert)).await?;
+                programs.run(&mut peers, &mut shard).await?;
+                shard.commit();
+            }
+            Ok(())
+        });
+        outcome.unwrap();
     }
 }

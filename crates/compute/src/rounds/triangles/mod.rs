@@ -11,6 +11,7 @@
 //!
 //! The counts of common neighbours that other programs read are no use here: those ignore directions, and leave out hubs.
 
+mod budget;
 mod sides;
 
 use std::hash::Hash;
@@ -26,6 +27,7 @@ use tidewater_protocol::epoch::Homes;
 use tidewater_protocol::error::EpochError;
 use tidewater_protocol::memory::CREDIT_BYTES_PER_SENT_BYTE;
 
+use self::budget::ProbeBudget;
 use self::sides::{Side, Sides};
 use super::Computation;
 use super::publication::{Publication, PublicationWriter};
@@ -34,7 +36,6 @@ use super::vertex::OwnedVertex;
 use super::watch::note_progress;
 use super::wire::{Keyed, known_slot};
 use crate::exchange::{Channel, Inbox, Outbox, Peers, SendBuffers};
-use crate::limits::rounds_programs::{PROBES_MIN, PROBES_PER_PAIR};
 
 /// The stages, in their order. All workers are in the first that any has not finished.
 const SIZES: u32 = 0;
@@ -50,7 +51,7 @@ pub(super) struct Triangles<P> {
     program: P,
     /// The program's position in the settings.
     number: u8,
-    /// For each owned vertex, the edges among its neighbours. Only this lasts from one superstep to the next.
+    /// For each owned vertex, the edges among its neighbours. Only this and the budget last from one superstep to the next.
     counts: SlotVec<u64>,
 
     stage: Option<u32>,
@@ -64,8 +65,7 @@ pub(super) struct Triangles<P> {
     credits: Map<Slot, i64>,
     /// The vertices whose rows may have changed.
     stale: SlotSet,
-    /// How many more triangles this worker's lists have had looked for in this superstep than their pairs allow.
-    excess_probes: u64,
+    budget: ProbeBudget,
     writer: PublicationWriter,
 }
 
@@ -83,7 +83,7 @@ impl<P: TriangleProgram> Triangles<P> {
             sizes: SlotVec::zeroed(),
             credits: Map::default(),
             stale: SlotSet::default(),
-            excess_probes: 0,
+            budget: ProbeBudget::default(),
         }
     }
 
@@ -102,9 +102,9 @@ impl<P: TriangleProgram> Triangles<P> {
     fn send_lists(&mut self, partition: &Partition) -> Option<SendBuffers> {
         let (mut buffers, mut listed) = (None::<SendBuffers>, 0);
         // The work is the square of a dense vertex's list, and only between slices can it be given up.
-        let excess_max = self.excess_probes + PROBES_MIN;
+        let spent_max = self.budget.next_check();
         while listed < self.slice_vertices * NEIGHBOURS_PER_SLICE_VERTEX
-            && self.excess_probes <= excess_max
+            && self.budget.spent() <= spent_max
             && let Some(slot) = self.waiting[LISTS as usize].pop()
         {
             let (sides, order) = (self.sides.at(slot, partition), self.order(slot, partition));
@@ -125,8 +125,7 @@ impl<P: TriangleProgram> Triangles<P> {
             }
             listed += list.len();
             let pairs = list.iter().filter(|&&(_, _, is_asked)| is_asked).count() as u64;
-            self.excess_probes =
-                (self.excess_probes + pairs * list.len() as u64).saturating_sub(pairs * PROBES_PER_PAIR);
+            self.budget.spend(pairs, list.len() as u64);
             self.look_up(slot, &list, partition);
         }
         buffers
@@ -220,8 +219,9 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
     }
 
     fn begin(&mut self, slice_vertices: usize, partition: &Partition) {
-        (self.stage, self.slice_vertices, self.excess_probes) = (Some(SIZES), slice_vertices, 0);
+        (self.stage, self.slice_vertices) = (Some(SIZES), slice_vertices);
         self.sides = Sides::of(partition);
+        self.budget.begin(self.sides.changed_ends() as u64);
         let (vertices, changes) = (self.sides.vertices(partition), partition.changes());
         changes.created.as_slice().iter().for_each(|&slot| _ = self.counts.set(slot, 0));
         // An edge that has only turned round changes no side, and yet the program can see it in an out-degree.
@@ -275,7 +275,7 @@ impl<P: TriangleProgram> Computation for Triangles<P> {
     }
 
     fn is_overworked(&self) -> bool {
-        self.excess_probes > PROBES_MIN
+        self.budget.is_overspent()
     }
 
     fn is_unfinished(&self) -> bool {

@@ -36,6 +36,11 @@ impl Sides {
         Self { changed, is_full_run: partition.changes().is_everything() }
     }
 
+    /// How many ends of changed sides are owned here, unless this is a full run.
+    pub(super) fn changed_ends(&self) -> usize {
+        self.changed.len()
+    }
+
     /// The vertices that have a changed side, in order.
     pub(super) fn vertices(&self, partition: &Partition) -> Vec<Slot> {
         if self.is_full_run {
