@@ -38,7 +38,7 @@ pub use latency::Latency;
 pub use periods::Periods;
 pub use plan::{EarlierRun, Fault, Harm, Plan, Sender, Start};
 pub use readers::ReadMix;
-pub use recorder::Second;
+pub use recorder::{Progress, Second};
 pub use report::{Check, Exported, OutOfStep, Recovery, Report, Setup, Usage};
 pub use sampled::{Checked, can_sample};
 pub use session::{Session, await_quiet};

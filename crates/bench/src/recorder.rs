@@ -51,6 +51,17 @@ pub struct Second {
     pub memory_bytes: Option<u64>,
 }
 
+/// What has happened in some stretch of time, however long before it was due.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The updates that reads have come to show.
+    pub shown_updates: u64,
+    /// The longest that any of those had been due.
+    pub freshness_max: Duration,
+    /// The reads that were given up.
+    pub unanswered_reads: u64,
+}
+
 /// When a batch's updates were due, in order, each time with a count.
 pub(crate) type DueTimes = Vec<(Duration, u64)>;
 
@@ -60,6 +71,7 @@ pub(crate) struct Recorder {
     pub periods: Periods,
     pub acknowledgement: Latencies,
     pub timeline: Vec<Second>,
+    pub progress: Progress,
     /// Both rise.
     sightings: Vec<(Position, Duration)>,
     unseen: Vec<(Position, DueTimes)>,
@@ -105,6 +117,7 @@ impl Recorder {
             Some(at) => self.periods.at(due).reads.record(at.saturating_sub(due), 1),
             None => self.periods.at(due).reads.miss(1),
         }
+        self.progress.unanswered_reads += u64::from(answered.is_none());
         let second = self.second(due);
         second.reads += 1;
         match answered {
@@ -153,6 +166,8 @@ impl Recorder {
             let lag = seen.saturating_sub(due);
             self.periods.at(due).freshness.record(lag, count);
             raise(&mut self.second(due).freshness_max_ms, lag);
+            self.progress.shown_updates += count;
+            self.progress.freshness_max = self.progress.freshness_max.max(lag);
         }
         self.stale
             .extend(due_times.first().map(|&(due, _)| due..seen).filter(|spell| spell.start + FRESH_LIMIT < seen));
@@ -197,6 +212,16 @@ mod tests {
         seen.into_iter().zip(0..).for_each(|(replicas, at)| recorder.second(ms(1000 * at)).out_of_step = replicas);
         let spells = recorder.out_of_step(ms(1000)).into_iter().map(|it| (it.replica, it.from_s, it.until_s));
         assert_eq!(Vec::from_iter(spells), [(1, 1, Some(4)), (0, 3, None)]);
+    }
+
+    #[test]
+    fn updates_that_show_minutes_after_they_were_due_are_progress() {
+        let mut recorder = Recorder::default();
+        recorder.acknowledged(1, vec![(ms(1_000), 7)], ms(200_000));
+        assert_eq!(recorder.progress, Progress::default());
+        recorder.sighted(1, ms(201_000));
+        recorder.read(ms(100_000), None);
+        assert_eq!(recorder.progress, Progress { shown_updates: 7, freshness_max: ms(200_000), unanswered_reads: 1 });
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::disturb::Injected;
 use crate::processes::Processes;
 use crate::state::{SECOND, SessionState};
 use crate::writers::Writer;
-use crate::{Error, Periods, Plan, Recovery, Report, Second, Setup, disturb, load, readers};
+use crate::{Error, Periods, Plan, Progress, Recovery, Report, Second, Setup, disturb, load, readers};
 
 /// How long after the end of a run the cluster may take to catch up. What it has not shown by then is missed.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(120);
@@ -43,6 +43,11 @@ impl Session {
     pub fn latest(&self, seconds: usize) -> Vec<Second> {
         let timeline = &self.state.recorder().timeline;
         timeline[timeline.len().saturating_sub(seconds)..].to_vec()
+    }
+
+    /// What has happened since the last call.
+    pub fn take_progress(&self) -> Progress {
+        std::mem::take(&mut self.state.recorder().progress)
     }
 
     /// Sends a slice of the base graph, through the log or as bulk chunks, and waits until reads show it.

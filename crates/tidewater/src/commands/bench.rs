@@ -8,8 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tidewater_bench::{
-    Abuse, Check, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, ReadMix, Report, Sender, Session, Start,
-    await_quiet, can_sample, check_agreement,
+    Abuse, Check, EarlierRun, Expected, Fault, Fingerprint, Greed, Plan, Progress, ReadMix, Report, Sender, Session,
+    Start, await_quiet, can_sample, check_agreement,
 };
 use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Status, Wanted};
 use tidewater_compute::Catalog;
@@ -329,12 +329,10 @@ fn runs_shipped_score(status: &Status, catalog: &Catalog) -> bool {
 async fn report_progress(session: &Session) -> Infallible {
     loop {
         tokio::time::sleep(Duration::from_secs(60)).await;
-        let minute = session.latest(60);
-        let updates: u64 = minute.iter().map(|second| second.updates).sum();
-        let latest_ms = minute.iter().filter_map(|second| second.freshness_max_ms).fold(0.0, f64::max);
-        let unanswered: u64 = minute.iter().map(|second| second.refused_reads).sum();
+        let Progress { shown_updates, freshness_max, unanswered_reads } = session.take_progress();
         eprintln!(
-            "In the last minute: {updates} updates, up to {latest_ms:.0} ms late; {unanswered} reads unanswered."
+            "In the last minute: {shown_updates} updates showed, up to {} ms late; {unanswered_reads} reads unanswered.",
+            freshness_max.as_millis()
         );
     }
 }

@@ -55,6 +55,7 @@ mod shadows;
 mod shared_budgets;
 mod sources;
 mod streamed_rows;
+mod surges;
 mod trimming;
 mod verify;
 mod ways_back;
