@@ -55,6 +55,11 @@ struct SlowLink {
 }
 
 impl Findings {
+    /// Whether the worker has peers, and none of those that it last asked has answered.
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.results.network == Some(FAILED)
+    }
+
     pub(crate) fn exchange(&mut self, slow_asker: Option<Member>) -> (CheckResults, Option<Member>) {
         self.slow_asker = slow_asker.or(self.slow_asker.take());
         (self.results, self.slow_link.as_ref().map(|link| link.peer.clone()))

@@ -111,7 +111,7 @@ pub struct WorkerVitals {
     pub is_at_work: bool,
     /// Its memory.
     pub resident_bytes: u64,
-    /// Whether it is at work or offering itself to a coordinator, as a spare does, or else why not.
+    /// Whether it is at work with its peers or offering itself to a coordinator, as a spare does, or else why not.
     pub readiness: Result<(), String>,
 }
 
@@ -214,10 +214,15 @@ impl Worker {
             let is_at_work = state.status.is_at_work().is_ok();
             let readiness = if state.store.is_foreign() {
                 Err("its store is not the cluster's".into())
-            } else if is_at_work || state.status.is_heard() {
+            } else if state.status.is_heard() {
                 Ok(())
-            } else {
+            } else if !is_at_work {
                 Err("it is not at work, and no coordinator answers it".into())
+            } else if state.findings.lock().is_isolated() {
+                // An idle leader waits for no peer, so without a coordinator nothing would end its epoch.
+                Err("neither a peer nor a coordinator answers it".into())
+            } else {
+                Ok(())
             };
             let epoch = state.status.epoch().map_or(0, |epoch| epoch.number);
             WorkerVitals { epoch, is_at_work, resident_bytes: state.host.runtime.resident_bytes(), readiness }

@@ -409,3 +409,22 @@ async fn a_coordinator_is_not_ready_while_its_store_fails() {
     std::fs::rename(&away, &checkpoints).unwrap();
     await_page(&metrics, "/readyz", "200 OK");
 }
+
+#[tokio::test]
+async fn an_idle_leader_that_hears_neither_a_peer_nor_a_coordinator_is_not_ready() {
+    let site = Site::new("");
+    let metrics = format!("127.0.0.1:{}", site.ports.at(2));
+    let (_gateway, mut coordinator) = (site.start(&["gateway"]), site.start(&["coordinator"]));
+    let _leader = site.start(&["worker", "--name", "ash", "--metrics", &metrics]);
+    site.await_control(|state| state.members().count() == 1).await;
+    let start_peer = || site.start(&["worker", "--name", "birch", "--dir", "birch"]);
+    let mut peer = start_peer();
+    site.await_control(|state| state.checkpoints().any(|saved| saved.epoch.members.len() == 2)).await;
+    await_page(&metrics, "/readyz", "200 OK");
+
+    coordinator.crash();
+    peer.crash();
+    await_page(&metrics, "/readyz", "503 Service Unavailable");
+    let _restarted = (site.start(&["coordinator"]), start_peer());
+    await_page(&metrics, "/readyz", "200 OK");
+}
