@@ -129,4 +129,4 @@ Single runs on four shared cores, with fields and two replicas.
 
 - **The drill,** with 300,000 subscribers, 5,000 updates a second and a store machine frozen for 130 s across the surge, ended verified, with both replicas in step and no new epoch. Results were up to 8.2 s late. For about 70 s SeaweedFS assigned no volume, and one machine's checkpoints failed.
 - **A fivefold surge of 90 s** from 14,000 a second, on 400,000 subscribers, left results 12 s late. They had caught up 25 s after it.
-- **From 40,000 a second, under a `memory_limit` of 512 MiB,** results fell 43 s behind, and then no update showed for three minutes, until the run was ended. The load average was up to 400. Whether memory was full or the cluster had stalled was not traced, so that issue is open.
+- **From 40,000 a second, under a `memory_limit` of 512 MiB,** results fell 43 s behind, and then no update seemed to show for three minutes, until the run was ended. The load average was up to 400. [A repeat](bugs/surge-seemed-never-to-end.md) traced that to the benchmark's own count.
