@@ -31,6 +31,13 @@ A successor reads the audit file from where the note says that it ended, and any
 
 `a_successor_repeats_no_line_that_is_in_the_file_or_in_one_that_was_rotated` failed on the old build. `a_mark_gets_no_line_until_its_note_is_synced` injects a failing sync, which the old code had no place for. No test cuts the power.
 
+## Pipes
+
+A gateway kept no notes if its audit log was a pipe. They now lie beside a named pipe, and for one without a name, such as `/dev/stdout`, in `tidewater-audit.pipe.pending` in the working directory. The store was no place for them, since marks must not wait for it.
+A pipe cannot be read back, so a crash just after an outcome can repeat its lines. That changes nothing of what they say.
+
+`audit_pipes::the_successor_of_a_gateway_that_was_killed_writes_the_outcomes_that_it_owes_to_a_pipe` failed on the old build.
+
 ## Cost
 
-A request with marks waits for three syncs in place of one. Calls wait for none. If the audit log is a pipe, a gateway has no place for notes, so a crash can still leave an outcome out. A leader forgets outcomes from before the checkpoint that it has loaded.
+A request with marks waits for three syncs in place of one. Calls wait for none. A leader forgets outcomes from before the checkpoint that it has loaded.

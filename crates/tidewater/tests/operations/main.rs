@@ -2,6 +2,8 @@
 #![cfg(test)]
 
 #[cfg(target_os = "linux")]
+mod audit_pipes;
+#[cfg(target_os = "linux")]
 mod clocks;
 mod exchanged_store;
 #[cfg(target_os = "linux")]

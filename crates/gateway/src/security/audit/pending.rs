@@ -3,13 +3,15 @@
 //! A note is synced before its marks' lines are written, and removed once their outcome is synced. So after any crash,
 //! the notes say which outcomes may be owed, and the audit file says which of those are.
 //!
+//! A pipe cannot be read back, so there an outcome whose note is still present is written again.
+//!
 //! Gateways may share an audit file. So each locks a numbered folder of its own, and inherits whatever is in it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -22,6 +24,9 @@ use super::file::{SyncFile, sync_if_possible, sync_name};
 use super::marks::PendingMarks;
 use crate::limits::AUDIT_WRITE_LIMIT;
 use crate::security::private_file::open_private;
+
+/// The notes for a pipe that has no folder of its own, such as `/dev/stdout`, are named for this, in the working directory.
+const NAMELESS_PIPE: &str = "tidewater-audit.pipe";
 
 /// A folder with a file for each request.
 pub(super) struct PendingNotes {
@@ -55,12 +60,14 @@ impl Drop for NewNote {
 }
 
 impl PendingNotes {
-    /// `None` if the audit log is no file, but a pipe or a terminal.
+    /// `None` if the audit log is a device, such as a terminal, which keeps nothing.
     pub fn open(audit_file: &Path, sync: SyncFile) -> io::Result<Option<Self>> {
-        if !audit_file.is_file() {
-            return Ok(None);
-        }
-        let audit_file = audit_file.canonicalize()?;
+        let kind = audit_file.metadata()?.file_type();
+        let audit_file = match audit_file.canonicalize() {
+            _ if !kind.is_file() && !kind.is_fifo() => return Ok(None),
+            Err(_) if kind.is_fifo() => std::path::absolute(NAMELESS_PIPE)?,
+            path => path?,
+        };
         let (mut root, mut number) = (audit_file.clone().into_os_string(), 0);
         root.push(".pending");
         loop {
@@ -105,7 +112,7 @@ impl PendingNotes {
         Ok(owed.into_values().collect())
     }
 
-    /// The audit file, and those that were rotated after this time.
+    /// The audit file, and those that were rotated after this time. To read a pipe would take lines from its reader.
     fn audit_files_since(&self, time: SystemTime) -> impl Iterator<Item = PathBuf> {
         let is_rotated = move |path: &PathBuf| {
             *path != self.audit_file
@@ -113,7 +120,10 @@ impl PendingNotes {
                 && path.metadata().is_ok_and(|it| it.is_file() && it.modified().is_ok_and(|modified| modified >= time))
         };
         let neighbours = fs::read_dir(self.audit_file.with_file_name("")).into_iter().flatten().flatten();
-        neighbours.map(|entry| entry.path()).filter(is_rotated).chain([self.audit_file.clone()])
+        neighbours
+            .map(|entry| entry.path())
+            .filter(is_rotated)
+            .chain(Some(self.audit_file.clone()).filter(|path| path.is_file()))
     }
 
     /// A note's second line says where the audit file ended, so that a successor need not read all of it.
