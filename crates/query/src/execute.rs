@@ -38,8 +38,7 @@ pub fn answer<'a>(plan: &'a Plan, pin: &'a Pin, memory: &'a Memory) -> BoxFuture
         let (run, _sets) = Run::new(plan, pin, memory, WORKERS_AT_ONCE).await?;
         let mut outcome = run.merge(run.partials(plan.source, memory).await?).await;
         // Groups by one end that are too many to merge can still be finished at the owners of that end.
-        let is_too_large = matches!(outcome, Err(QueryError::OverBudget(_) | QueryError::Memory { .. }));
-        if plan.source == Source::Table(Table::Edges) && is_too_large {
+        if plan.source == Source::Table(Table::Edges) && outcome.as_ref().is_err_and(is_too_large) {
             let has_read_callees = prefers_callees(&run.pipeline);
             if has_read_callees && run.pipeline.groups_by(SRC) {
                 outcome = run.merge(run.edges_by_caller().await?).await;
@@ -154,7 +153,7 @@ impl Run {
         let search = Self { pipeline: Arc::new(pipeline), ..self.clone() };
         match search.merge(search.scan_only(ScannedTable::EdgesByCallee, callees).await?).await {
             Ok(found) => callers.extend(found.into_iter().map(|id| id as VertexId)),
-            Err(QueryError::OverBudget(_)) => return self.scan(table).await,
+            Err(error) if is_too_large(&error) => return self.scan(table).await,
             Err(error) => return Err(error),
         }
         self.scan_only(table, Vec::from_iter(BTreeSet::from_iter(callers))).await
@@ -240,6 +239,11 @@ impl Run {
         }
         Ok(execution.into_partial())
     }
+}
+
+/// Whether another way of reading the same rows may yet succeed.
+fn is_too_large(error: &QueryError) -> bool {
+    matches!(error, QueryError::OverBudget(_) | QueryError::Memory { .. })
 }
 
 fn page_values_max(memory: &Memory, workers_at_once: usize) -> usize {

@@ -14,7 +14,7 @@ use crate::error::{QueryError, Result};
 
 const SMALL_BYTES_MAX: usize = 4 << 20;
 /// Enough for the most rows that an answer may have, with the most columns.
-const LARGE_BYTES_MAX: usize = 256 << 20;
+pub(crate) const LARGE_BYTES_MAX: usize = 256 << 20;
 
 /// One query's memory. Clones share it.
 #[derive(Clone)]

@@ -1,6 +1,7 @@
 //! The planner's refusals, its choices of what to read, and a fuzzer. The Python tests hold answers against DuckDB's.
 
 mod costs;
+mod fallbacks;
 mod literals;
 mod nestings;
 mod nulls;
