@@ -204,7 +204,8 @@ impl Catalog {
 }
 
 /// What answers, exports and alerts put beside a program's columns. A column with such a name would hide it.
-const RESERVED_COLUMNS: [&str; 7] = ["id", "worker", "converged", "superstep", "cutoff", "cluster", "type"];
+const RESERVED_COLUMNS: [&str; 11] =
+    ["id", "worker", "converged", "scored", "superstep", "cutoff", "time", "cluster", "type", "rule", "catch_up"];
 
 fn broken_rule(schema: &Schema, name: &str) -> Option<String> {
     let [columns, group_columns] = [&schema.columns, &schema.group_columns];
@@ -267,6 +268,9 @@ mod tests {
         assert!(is_sound(&["depth", "second_depth"]));
         for names in [&["converged"][..], &["depth", "id"], &["depth", "depth"], &["a,b"], &[""]] {
             assert!(!is_sound(names), "{names:?}");
+        }
+        for field_of_an_alert in ["time", "rule", "catch_up", "scored"] {
+            assert!(!is_sound(&[field_of_an_alert]), "{field_of_an_alert}");
         }
     }
 
