@@ -22,3 +22,5 @@ The error no longer says what is wrong with the line.
 
 The first version of the fix refused any value with `.password` in it, a valid password too. It now looks for that name followed by `=`, `:` or a space
 (`secrets::a_password_may_look_like_the_name_of_a_property`).
+
+A model that read the code later found that the library looks at `sasl.mechanism` only when it makes a client, and then repeats it: `Unsupported SASL mechanism: hunter2`. That value is now checked against the five mechanisms as the file is read, and the same test has such a line.

@@ -16,6 +16,8 @@ use crate::{OpenError, QUEUED_BYTES_MAX, RECORD_BYTES_MAX};
 pub(super) const BATCH_BYTES_MAX: usize = RECORD_BYTES_MAX + (64 << 10);
 const REFRESH_KEY: &str = "topic.metadata.refresh.interval.ms";
 const LINGER_KEY: &str = "linger.ms";
+/// An empty value stands for the library's default.
+const SASL_MECHANISMS: [&str; 6] = ["", "GSSAPI", "PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512", "OAUTHBEARER"];
 
 /// A frozen broker keeps its connections open. With the library's defaults, a client waits a minute for it.
 const EVERY_CLIENT: &[(&str, &str)] = &[
@@ -224,7 +226,9 @@ fn read_properties(file: &str) -> Result<BTreeMap<String, String>, String> {
 /// The library repeats a name or a value that it cannot use. In a badly written line either may hold a password.
 fn is_property(key: &str, value: &str) -> bool {
     let has_swallowed_a_line = [".password=", ".password:", ".password "].iter().any(|sign| value.contains(sign));
-    !has_swallowed_a_line && ClientConfig::new().set(key, value).create_native_config().is_ok()
+    // The library looks at a mechanism only when it makes a client.
+    let is_unknown_mechanism = matches!(key, "sasl.mechanism" | "sasl.mechanisms") && !SASL_MECHANISMS.contains(&value);
+    !has_swallowed_a_line && !is_unknown_mechanism && ClientConfig::new().set(key, value).create_native_config().is_ok()
 }
 
 /// The properties are left out, since they hold passwords.

@@ -60,6 +60,7 @@ fn a_badly_written_property_is_named_by_its_line_alone() {
         "hunter2=",
         "security.protocol=SASL_SSL sasl.password=hunter2",
         "sasl.mechanism=PLAIN, sasl.password=hunter2",
+        "sasl.mechanism=hunter2\nsecurity.protocol=SASL_PLAINTEXT",
     ] {
         fs::write(site.folder.path().join("login"), format!("# Kafka\n{line}")).unwrap();
         let mut command = site.command(&["coordinator", "--log=kafka://127.0.0.1:1?properties=login"]);
