@@ -19,7 +19,7 @@ It was argued that the acknowledgement cannot say more either: a retry of an app
 
 The acknowledgement need not tell the two apart. It says in `skipped` how many updates have no effect, and a writer knows whether it is retrying. The leader keeps, for each source, the highest id that was closed unused.
 A gateway asks for that after each such closing, and then asks only about writes below it. A closing waits up to a second for the superstep that tells the other gateways.
-While the workers do not answer, nobody knows, and the field is left out. So it is for closings that only an earlier build's checkpoint has.
+The field is left out for closings that only an earlier build's checkpoint has.
 
 `tidewater skip` reads the log after the lost record, and names the sources that have closed ids since. After the recovery it names those with gaps.
 
@@ -29,4 +29,19 @@ While the workers do not answer, nobody knows, and the field is left out. So it 
 
 ## Cost
 
-Nothing in a cluster where no unused id was closed. Otherwise one question to the leader for each source and gateway after each closing, for at most half a second.
+Nothing in a cluster where no unused id was closed. Otherwise one question to the leader for each source and gateway after each closing, for at most four seconds.
+
+## While the workers do not answer
+
+A gateway that got no answer from the leader used to acknowledge the write with no count. It now refuses it with 503, before logging it. A closing is refused likewise, since no superstep would tell the other gateways of it.
+`while_no_worker_answers_no_id_is_closed_and_a_write_that_may_be_under_a_closed_one_is_refused` got 200 on the old build.
+
+That costs availability. Once any unused id has been closed, other than by a feed, a source's first write through a gateway waits for the leader, as it always does with tokens. So does its first after each later closing.
+
+**What is open.** A gateway learns of closings from supersteps. So it knows of none if it started while the workers were down, nor of one that is still waiting for its superstep after a second, as in an import. Three cures were weighed, and none was built:
+
+- Refusing every write until a superstep is heard of would stop all writes in a recovery after a restart, even where nothing was ever closed.
+- Reading the log's tail whenever supersteps stand still would have a live write wait for all of an import's chunks, and finds no closing from before the gateway's start.
+- A record of each closing in the control log would mend both cases, but is a new format.
+
+`open_bug_a_gateway_that_has_heard_of_no_superstep_gives_a_write_under_a_closed_id_a_plain_acknowledgement` shows the first case.

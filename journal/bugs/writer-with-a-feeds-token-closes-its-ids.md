@@ -32,6 +32,14 @@ A write beyond them must be taken, since dead letters are applied so after a res
 
 What is left is a writer that does all that a feed does: one that forges the marks too, or uses ids that a running feed passes within the five seconds before it settles. That writer could as well expire the edges.
 
+## Why no gateway can mend the rest
+
+Take two runs. In one, a feed notes a record in its marks, applies it, and dies. In the other, a holder of its token sends the same requests with another call under that id. A gateway sees nothing but requests, and does not read the topic, so whatever rule admits the first run admits the second.
+The next feed keeps nothing outside the cluster, and the cluster keeps no call by its id. That feed must skip the record in the first run, and so skips it in the second.
+
+Two narrower rules would turn `open_bug_a_holder_of_a_feeds_token_that_forges_its_marks_makes_it_drop_a_call` green: only inserts under a partition's ids, and only an admin for `:used`. Neither was built, since the forger would send an insert and close `:read`, as a feed does.
+The defence is a token that only the feed has.
+
 ## Test
 
 `admission::a_feeds_ids_are_its_own_though_another_writer_has_its_token_or_nobody_has_one`, which was seen to fail without the first fix, and again without the refusal of the mark.

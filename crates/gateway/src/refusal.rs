@@ -48,6 +48,11 @@ impl Refusal {
     pub fn unavailable(why: impl ToString) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, why)
     }
+
+    /// The same failure, of a request that may already have changed something. Any 4xx would deny that.
+    pub fn in_doubt(self) -> Self {
+        Self::unavailable(format!("{}. Whether this request has taken effect is unknown", self.detail))
+    }
 }
 
 impl From<LogError> for Refusal {

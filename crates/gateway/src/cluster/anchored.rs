@@ -14,7 +14,7 @@ use tidewater_protocol::error::ControlError;
 use tidewater_protocol::record_id::RecordId;
 
 use super::Cluster;
-use super::arrivals::Arrival;
+use super::arrivals::{Arrival, outlast_pause};
 use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
 
@@ -85,14 +85,22 @@ async fn carry_out(
     if response.status().is_success() {
         // An order that has left the revision as it was must overtake the earlier ones all the same.
         if control.read(ControlState::orders_revision) == revision {
-            in_time(control.change_orders(|_| ())).await?;
+            in_time(control.change_orders(|_| ())).await.map_err(Refusal::in_doubt)?;
         }
         let anchoring = cluster.writer(ORDER_LIMIT).await?.await_anchored_orders();
         if tokio::time::timeout(ORDER_LIMIT, anchoring).await != Ok(true) {
-            return Err(Refusal::unavailable("the order is logged, but too few coordinators confirm it; try again"));
+            let why = "the order is logged, but too few coordinators confirm it; try again";
+            return Err(Refusal::unavailable(why).in_doubt());
         }
+        outlast_pause(cluster).await;
     }
     Ok(response)
+}
+
+/// The same as [`in_time`] for an order, which may be logged though it fails, unless it was overtaken.
+pub async fn order_in_time<T>(order: impl Future<Output = Result<T, ControlError>>) -> Result<T, Refusal> {
+    let judge = |why: Refusal| if why.status == StatusCode::PRECONDITION_FAILED { why } else { why.in_doubt() };
+    in_time(order).await.map_err(judge)
 }
 
 /// The control log's clients wait through any outage, and a request should not.

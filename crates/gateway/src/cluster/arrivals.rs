@@ -58,15 +58,25 @@ impl Arrival {
     }
 }
 
+impl Ticks {
+    fn add(&self, cluster: &Cluster) {
+        let mut ticks = self.0.lock();
+        ticks.extend(Arrival::now(cluster));
+        if ticks.len() > TICKS_KEPT {
+            ticks.pop_front();
+        }
+    }
+
+    /// The last tick before a pause in which a request that is read `now` may have arrived.
+    fn before_pause(&self, now: Arrival) -> Option<Arrival> {
+        let times = Vec::from_iter(self.0.lock().iter().copied().chain([now]));
+        times.windows(2).find(|pair| pair[1].uptime >= pair[0].uptime + HELD_UP).map(|pair| pair[0])
+    }
+}
+
 pub async fn keep_ticking(cluster: &Cluster) -> Infallible {
     loop {
-        {
-            let mut ticks = cluster.ticks.0.lock();
-            ticks.extend(Arrival::now(cluster));
-            if ticks.len() > TICKS_KEPT {
-                ticks.pop_front();
-            }
-        }
+        cluster.ticks.add(cluster);
         tokio::time::sleep(TICK).await;
     }
 }
@@ -74,9 +84,18 @@ pub async fn keep_ticking(cluster: &Cluster) -> Infallible {
 /// Puts its [`Arrival`] among a request's extensions.
 pub async fn note(State(cluster): State<Arc<Cluster>>, mut request: Request) -> Request {
     if let Some(now) = Arrival::now(&cluster) {
-        let times = Vec::from_iter(cluster.ticks.0.lock().iter().copied().chain([now]));
-        let pause = times.windows(2).find(|pair| pair[1].uptime >= pair[0].uptime + HELD_UP);
-        request.extensions_mut().insert(pause.map_or(now, |pair| pair[0]));
+        request.extensions_mut().insert(cluster.ticks.before_pause(now).unwrap_or(now));
     }
     request
+}
+
+/// Holds an order's answer back until its client's next order cannot be taken for one that arrived before it.
+pub async fn outlast_pause(cluster: &Cluster) {
+    // A gateway that pauses again and again must answer all the same.
+    for _ in 0..2 * TICKS_KEPT {
+        if Arrival::now(cluster).and_then(|now| cluster.ticks.before_pause(now)).is_none() {
+            return cluster.ticks.add(cluster);
+        }
+        tokio::time::sleep(TICK).await;
+    }
 }

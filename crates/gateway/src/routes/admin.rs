@@ -13,7 +13,7 @@ use tidewater_model::Omission;
 use tidewater_protocol::control::ControlState;
 
 use crate::cluster::Cluster;
-use crate::cluster::anchored::in_time;
+use crate::cluster::anchored::order_in_time;
 use crate::http::Upload;
 use crate::limits::ORDER_LIMIT;
 use crate::refusal::Refusal;
@@ -56,7 +56,7 @@ pub async fn retire(
 
 /// It is judged again as it is logged, since another request may have retired the last worker but one meanwhile.
 async fn order_retirement(control: &Control, worker: &str) -> Result<tidewater_protocol::control::Orders, Refusal> {
-    in_time(control.try_change_orders(|state, orders| {
+    order_in_time(control.try_change_orders(|state, orders| {
         may_retire(worker, state).map(|is_at_work| orders.retire(worker, is_at_work))
     }))
     .await?
@@ -109,7 +109,7 @@ pub async fn confirm_time(
 ) -> Result<Json<ConfirmedTime>, Refusal> {
     let why = "the machines' clocks differ, or too few can be read, so there is no one time to confirm; mend the clocks, \
                and start the workers";
-    let present = in_time(cluster.reader(ORDER_LIMIT).await?.confirm_time()).await?;
+    let present = order_in_time(cluster.reader(ORDER_LIMIT).await?.confirm_time()).await?;
     let present = present.ok_or_else(|| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(ConfirmedTime { present, position: writes.confirm_time(present).await? }))
 }
@@ -130,7 +130,7 @@ pub async fn program(
 ) -> Result<Json<ProgramSwitch>, Refusal> {
     let order: ProgramSwitch = body.json(&headers).await?;
     security.audit().record(&caller, vec![Action::SwitchProgram { program: &order.program, on: order.on }]).await?;
-    let outcome = in_time(control.switch(&order.program, order.on)).await?;
+    let outcome = order_in_time(control.switch(&order.program, order.on)).await?;
     outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(order))
 }
@@ -150,7 +150,7 @@ pub async fn skip(
 ) -> Result<Json<Vec<Skipped>>, Refusal> {
     let Skip { position, accept_loss } = body.json(&headers).await?;
     security.audit().record(&caller, vec![Action::Skip { position, accept_loss }]).await?;
-    let outcome = in_time(control.skip(position, accept_loss)).await?;
+    let outcome = order_in_time(control.skip(position, accept_loss)).await?;
     outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(control.read(skipped)))
 }
@@ -210,7 +210,7 @@ async fn change_orders(
     control: &Control,
     change: impl Fn(&mut tidewater_protocol::control::Orders),
 ) -> Result<Json<Orders>, Refusal> {
-    Ok(Json(describe(&in_time(control.change_orders(change)).await?)))
+    Ok(Json(describe(&order_in_time(control.change_orders(change)).await?)))
 }
 
 #[cfg(test)]

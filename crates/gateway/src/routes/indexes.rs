@@ -48,7 +48,7 @@ pub async fn store(
     let bytes = body.bytes.clone();
     let (node, _) = writes.parse(move || IndexNode::decode(&bytes)).await?.map_err(Refusal::malformed)?;
     let name = node.name(&source);
-    UnsentNodes::add(&caller, &cluster, &source, &name, body.bytes.len()).await?;
+    UnsentNodes::add(&caller, &cluster, writes.unsent_credits(), &source, &name, body.bytes.len()).await?;
     let key = Indexes::of(&cluster).await?.key(&name);
     Ok(Json(cluster.store().await?.put(&key, body.bytes.clone()).await?))
 }

@@ -15,7 +15,7 @@ use tidewater_protocol::control::{ControlState, Trial, TrialError};
 use tidewater_records::Numbering;
 
 use crate::cluster::Cluster;
-use crate::cluster::anchored::in_time;
+use crate::cluster::anchored::{in_time, order_in_time};
 use crate::http::{Upload, offload};
 use crate::limits::{BATCH_BODY, ORDER_LIMIT};
 use crate::programs::ResolvePrograms;
@@ -59,7 +59,7 @@ pub async fn start(
     let served = control.read(|state| state.served().programs.clone());
     let replica = order.replica.unwrap_or_else(|| control.read(|state| state.replica_numbers().end - 1));
     let programs = offload(move || programs_to_try(order, served, &*resolve_programs)).await??;
-    in_time(control.order_trial(Some(Trial { replica, programs, is_automatic: false }))).await??;
+    order_in_time(control.order_trial(Some(Trial { replica, programs, is_automatic: false }))).await??;
     Ok(Json(control.read(describe)))
 }
 
@@ -101,7 +101,7 @@ fn programs_to_try(
     responses((status = OK, description = "How things now stand", body = Serving)),
 )]
 pub async fn stop(Extension(control): Extension<Control>) -> Result<Json<Serving>, Refusal> {
-    in_time(control.order_trial(None)).await??;
+    order_in_time(control.order_trial(None)).await??;
     Ok(Json(control.read(describe)))
 }
 
@@ -113,7 +113,7 @@ pub async fn stop(Extension(control): Extension<Control>) -> Result<Json<Serving
     responses((status = OK, description = "How things now stand", body = Serving)),
 )]
 pub async fn promote(Extension(control): Extension<Control>) -> Result<Json<Serving>, Refusal> {
-    in_time(control.promote()).await??;
+    order_in_time(control.promote()).await??;
     Ok(Json(control.read(describe)))
 }
 
@@ -203,7 +203,7 @@ pub async fn trust(
     body: Upload,
 ) -> Result<Json<Trust>, Refusal> {
     let order: Trust = body.json(&headers).await?;
-    let outcome = in_time(control.trust(order.replica)).await?;
+    let outcome = order_in_time(control.trust(order.replica)).await?;
     outcome.map_err(|why| Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     Ok(Json(order))
 }

@@ -14,13 +14,15 @@ use tidewater_protocol::sources::{Intent, SourcePage, SourceReport};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
-use crate::cluster::arrivals::Arrival;
+use crate::cluster::arrivals::{Arrival, outlast_pause};
 use crate::http::{Query, Upload};
 use crate::limits::{LOOKUP_BODY, SOURCE_PAGE_COST};
 use crate::refusal::Refusal;
 use crate::security::audit::Action;
 use crate::security::{Caller, Security};
-use crate::writes::{Kind, LEADER_LIMIT, Write, Writes, announce_handover, await_closing, reserved_source};
+use crate::writes::{
+    Kind, LEADER_LIMIT, Write, Writes, announce_handover, await_closing, ensure_closable, reserved_source,
+};
 
 const PAGE_SOURCES: usize = 1_000;
 /// How much of the log a handover reads, before it asks the leader instead.
@@ -74,6 +76,9 @@ pub async fn close(
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let Closing { source, below, runs } = body.receive(LOOKUP_BODY).await?.json(&headers)?;
+    if !caller.is_feed {
+        ensure_closable(&cluster, &caller, &source).await?;
+    }
     let (token, runs) = (caller.name.as_deref(), Vec::from_iter(runs.into_iter().map(|[first, last]| first..=last)));
     let (intent, change) = match below {
         Some(below) if runs.is_empty() => {
@@ -176,10 +181,14 @@ pub async fn hand_over(
     // Only now, since any time may pass between a check and the append.
     match ensure_not_overtaken(&cluster, &source, &token, as_of, handed_over - 1).await {
         Err(refusal) if refusal.status == StatusCode::CONFLICT && given.is_none() => return Err(Arrival::overtaken()),
-        outcome => outcome?,
+        // The leader gives an overtaken handover no effect.
+        Err(refusal) if refusal.status == StatusCode::CONFLICT => return Err(refusal),
+        outcome => outcome.map_err(Refusal::in_doubt)?,
     }
-    announce_handover(cluster.reader(LEADER_LIMIT).await?.control(), cluster.update_log().await?, handed_over).await?;
+    let (control, log) = (cluster.reader(LEADER_LIMIT).await?.control(), cluster.update_log().await?);
+    announce_handover(control, log, handed_over).await.map_err(Refusal::in_doubt)?;
     let position = writes.complete_order(&Record::Source(SourceChange::ShutOut { source, handed_over })).await?;
+    outlast_pause(&cluster).await;
     Ok(Json(Acknowledgement { position }))
 }
 

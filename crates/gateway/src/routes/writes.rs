@@ -196,10 +196,13 @@ pub async fn log_chunk(
     let skipped = admitted.skipped();
     let last_piece = writes.keep_chunk(writer, &chunk, &copy).await?;
     let position = admitted.with_piece(last_piece).append().await?;
-    if !in_time(writer.is_chunk_kept(&chunk)).await? {
-        return Err(Refusal::unavailable("the chunk was stored too long ago"));
-    }
-    UnloggedChunks::of(&caller, &cluster, clock.now).await?.remove(chunk.digest).await?;
+    let settling = async {
+        if !in_time(writer.is_chunk_kept(&chunk)).await? {
+            return Err(Refusal::unavailable("the chunk was stored too long ago"));
+        }
+        UnloggedChunks::of(&caller, &cluster, clock.now).await?.remove(chunk.digest).await
+    };
+    settling.await.map_err(Refusal::in_doubt)?;
     Ok(Json(BatchAcknowledgement { position, late: 0, early: 0, skipped }))
 }
 

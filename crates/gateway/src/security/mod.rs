@@ -183,8 +183,10 @@ pub async fn with_role<Answering: Future<Output = Response>>(
     let response = tokio::select! {
         biased;
         _ = revoked.wait() => {
-            // A 403 would promise that nothing of a write applies, and this one may be on its way.
-            return Err(authorise().err().filter(|why| why.status != StatusCode::FORBIDDEN).unwrap_or_else(changed));
+            let refusal = authorise().err().unwrap_or_else(changed);
+            // A write or an order may be on its way to a log.
+            let may_change = needed >= Role::Analyst && !method.is_safe();
+            return Err(if may_change { refusal.in_doubt() } else { refusal });
         }
         response = answer => response,
     };

@@ -19,6 +19,7 @@ mod logged_gaps;
 mod memory_admission;
 mod reserved;
 mod unlogged;
+mod unsent_credits;
 mod unsent_nodes;
 
 use std::convert::Infallible;
@@ -47,7 +48,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use self::admission::Admission;
 pub use self::admission::Kind;
 use self::closed_ids::ClosedIds;
-pub use self::closed_ids::await_closing;
+pub use self::closed_ids::{await_closing, ensure_closable};
 pub use self::dating::{BatchDates, dating, ensure_timely, stream_counts};
 use self::declared::Declarations;
 pub use self::grants::LEADER_LIMIT;
@@ -58,6 +59,7 @@ use self::memory_admission::{MemoryAdmission, Reservation};
 use self::reserved::ReservedUse;
 pub use self::reserved::reserved_source;
 pub use self::unlogged::UnloggedChunks;
+use self::unsent_credits::UnsentCredits;
 pub use self::unsent_nodes::UnsentNodes;
 use crate::GatewayConfig;
 use crate::cluster::{Cluster, START_WAIT};
@@ -158,7 +160,12 @@ impl Admitted<'_> {
     }
 
     /// Logs it. It is durable when this returns, and neither a handover nor a feed has shut its writer out before it.
+    /// After a failure it may be in the log all the same.
     pub async fn append(self) -> Result<Position, Refusal> {
+        self.append_and_confirm().await.map_err(Refusal::in_doubt)
+    }
+
+    async fn append_and_confirm(self) -> Result<Position, Refusal> {
         let Self { writes, kind, record, updates, reservation, horizon, yielding, .. } = self;
         let (began, bytes) = (Instant::now(), record.len() + RECORD_OVERHEAD_BYTES);
         let position = writes.cluster.writer(START_WAIT).await?.append(record).await?;
@@ -194,6 +201,7 @@ pub struct Writes {
     declarations: Declarations,
     room: MemoryAdmission,
     late_calls: LateCalls,
+    unsent_credits: UnsentCredits,
     /// The inserts and marks that came before any superstep's figures.
     taken_unheard: AtomicU64,
     /// Whether the store has refused the last chunk's marker.
@@ -216,6 +224,7 @@ impl Writes {
             declarations: Declarations::default(),
             room: MemoryAdmission::default(),
             late_calls: LateCalls::default(),
+            unsent_credits: UnsentCredits::default(),
             taken_unheard: AtomicU64::new(0),
             is_marker_refused: AtomicBool::new(false),
             imports_in_store_only: config.imports_in_store_only,
@@ -268,9 +277,9 @@ impl Writes {
             }
             self.grants.confirm(caller, &intent, reader, position, budgets).await?;
         }
-        spend_allowance(caller, &record)?;
         let skipped =
-            if demand.updates > 0 { self.closed_ids.count_skipped(&self.cluster, caller, &intent).await } else { 0 };
+            if demand.updates > 0 { self.closed_ids.count_skipped(&self.cluster, caller, &intent).await? } else { 0 };
+        spend_allowance(caller, &record)?;
         let yielding = intent.may_meet_a_feed().then_some(intent);
         let record = if yielding.is_some() { self.parse(move || yield_to_feeds(&record)).await? } else { record };
         Ok(Admitted { writes: self, kind, record, updates: demand.updates, reservation, horizon, yielding, skipped })
@@ -409,6 +418,11 @@ impl Writes {
             let replicas = reader.control().read(ControlState::replica_numbers);
             replicas.filter_map(|replica| reader.latest_of(replica)).any(|it| it.value.limit_bytes().is_some())
         })
+    }
+
+    /// What tokens may store of indexes before their budgets are looked at again.
+    pub fn unsent_credits(&self) -> &UnsentCredits {
+        &self.unsent_credits
     }
 
     /// Holds a batch's dates against stream time.

@@ -12,6 +12,7 @@ use tidewater_model::hash::Digest;
 use tidewater_model::{IndexNode, IndexRun, Source, Time};
 
 use super::indexes::{Indexes, KnownFiles, OwnedFile, known_files};
+use super::unsent_credits::UnsentCredits;
 use crate::cluster::Cluster;
 use crate::limits::{NODE_BYTES_MIN, SOURCE_PAGE_COST, UNSENT_INDEX_BYTES_MAX};
 use crate::refusal::Refusal;
@@ -27,7 +28,6 @@ const STORING_SECONDS_MAX: Time = 600;
 /// One token's nodes that count against its budget.
 pub struct UnsentNodes<'a> {
     store: &'a dyn Store,
-    folder: String,
     /// By the node's name. Gateways that store one node at the same time leave a marker each.
     markers: BTreeMap<String, Vec<Marker>>,
     /// What is allowed beyond the budget.
@@ -42,46 +42,69 @@ struct Marker {
 }
 
 impl<'a> UnsentNodes<'a> {
-    /// Writers without a token count as one.
+    /// Lists them.
     pub async fn of(caller: &Caller, cluster: &'a Cluster) -> Result<Self, Refusal> {
-        let token = Digest::of(caller.name.as_deref().unwrap_or_default().as_bytes());
-        let (store, folder) = (cluster.store().await?, format!("unsent/{}/{token:.16}", cluster.known_id()?));
+        let (store, folder) = (cluster.store().await?, folder_of(caller, cluster)?);
         let mut markers = BTreeMap::<_, Vec<_>>::new();
         for (name, marker) in store.list(&folder).await?.into_iter().filter_map(Marker::parse) {
             markers.entry(name).or_default().push(marker);
         }
-        Ok(Self { store, folder, markers, extra_bytes: 0 })
+        Ok(Self { store, markers, extra_bytes: 0 })
     }
 
     /// Counts a node that is about to be stored, if the budget allows it. Storing one again is free.
     pub async fn add(
         caller: &Caller,
         cluster: &'a Cluster,
+        credits: &UnsentCredits,
         source: &Source,
         name: &str,
         bytes: usize,
     ) -> Result<(), Refusal> {
-        let (mut unsent, now) = (Self::of(caller, cluster).await?, unix_time());
-        if unsent.markers.contains_key(name) {
-            return Ok(());
+        let (folder, now) = (folder_of(caller, cluster)?, unix_time());
+        let is_new = match credits.spend(&folder, name, NODE_BYTES_MIN.max(bytes as u64)) {
+            Some(is_new) => is_new,
+            None => {
+                let mut unsent = Self::of(caller, cluster).await?;
+                let is_new = !unsent.markers.contains_key(name);
+                if is_new {
+                    unsent.ensure_room(caller, cluster, source, now).await?;
+                }
+                let room = unsent.room();
+                credits.renew(&folder, unsent.markers.into_keys().chain([name.into()]).collect(), room);
+                is_new
+            }
+        };
+        if is_new {
+            cluster.store().await?.put(&format!("{folder}/{now}-{bytes}-{name}"), Bytes::new()).await?;
         }
-        if unsent.is_full() {
+        Ok(())
+    }
+
+    async fn ensure_room(
+        &mut self,
+        caller: &Caller,
+        cluster: &Cluster,
+        source: &Source,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        if self.room() == 0 {
             caller.account.scans.admit(SOURCE_PAGE_COST).await;
             let (indexes, files) = (Indexes::of(cluster).await?, known_files(cluster).await?);
-            unsent.settle(&indexes, &files).await?;
-            unsent.forget_deleted(&indexes, now).await?;
+            self.settle(&indexes, &files).await?;
+            self.forget_deleted(&indexes, now).await?;
             // An index that is made again is stored whole before any record refers to it.
-            unsent.extra_bytes =
+            self.extra_bytes =
                 files.get(source).map_or(0, |file| file.rows_sent.saturating_mul(INDEX_BYTES_PER_ROW_MAX));
         }
-        if unsent.is_full() {
+        if self.room() == 0 {
             return Err(Refusal::busy(format!(
                 "this token has used its budget of {} GiB of index for rows that it has not sent. Finish its imports that \
                  stopped part way. An index that no file refers to counts for two hours",
                 UNSENT_INDEX_BYTES_MAX >> 30
             )));
         }
-        Ok(unsent.store.put(&format!("{}/{now}-{bytes}-{name}", unsent.folder), Bytes::new()).await?)
+        Ok(())
     }
 
     /// Stops counting the nodes of the runs whose rows have all come.
@@ -121,10 +144,16 @@ impl<'a> UnsentNodes<'a> {
         stream::iter(markers).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, delete).await
     }
 
-    fn is_full(&self) -> bool {
+    fn room(&self) -> u64 {
         let bytes: u64 = self.markers.values().map(|markers| markers[0].bytes.max(NODE_BYTES_MIN)).sum();
-        bytes.saturating_sub(self.extra_bytes) >= UNSENT_INDEX_BYTES_MAX
+        UNSENT_INDEX_BYTES_MAX.saturating_sub(bytes.saturating_sub(self.extra_bytes))
     }
+}
+
+/// Where a token's markers are. Writers without a token count as one.
+fn folder_of(caller: &Caller, cluster: &Cluster) -> Result<String, Refusal> {
+    let token = Digest::of(caller.name.as_deref().unwrap_or_default().as_bytes());
+    Ok(format!("unsent/{}/{token:.16}", cluster.known_id()?))
 }
 
 impl Marker {

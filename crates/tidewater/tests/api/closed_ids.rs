@@ -93,11 +93,38 @@ async fn reserving_in_each_epoch_takes_one_source_and_the_old_ids_still_apply_on
 }
 
 #[tokio::test]
-#[should_panic = "is not told"]
-async fn open_bug_a_write_under_a_closed_id_gets_a_plain_acknowledgement_while_no_worker_answers() {
+async fn while_no_worker_answers_no_id_is_closed_and_a_write_that_may_be_under_a_closed_one_is_refused() {
     let cluster = start(&["--workers=1"]).await;
     await_position(&cluster, cluster.client().close(source("switch"), 10).await.unwrap()).await;
+    assert_eq!(post_rows(&cluster, "other,0,insert,3,4,1,0").await.status, 200);
+
     cluster.node("worker-0").freeze();
-    let reply = post_rows(&cluster, "switch,5,insert,1,2,1,0").await;
-    assert!(reply.status != 200 || reply.json()["skipped"] == 1, "the writer is not told");
+    assert_eq!(post_rows(&cluster, "other,1,insert,3,4,1,0").await.status, 200, "its ids are known to be open");
+    let closing = serde_json::json!({"source": "other", "below": 10}).to_string();
+    let write = async || post_rows(&cluster, "switch,5,insert,1,2,1,0").await;
+    let replies = tokio::join!(write(), post(&cluster, "/v1/sources/close", "application/json", closing));
+    <[Reply; 2]>::from(replies).iter().for_each(|reply| reply.assert_refused(503, "which ids are closed"));
+
+    cluster.node("worker-0").thaw();
+    eventually("the count", async || write().await.json()["skipped"] == 1).await;
+    cluster.client().write(&Batch::numbered(source("other"), 2, [insert(3, 4, 1, 0)])).await.unwrap();
+    assert_eq!(edges(&cluster).await, [[3, 4, 3, 0]]);
+}
+
+#[tokio::test]
+#[should_panic = "is not told"]
+async fn open_bug_a_gateway_that_has_heard_of_no_superstep_gives_a_write_under_a_closed_id_a_plain_acknowledgement() {
+    let cluster = start(&["--workers=1"]).await;
+    await_position(&cluster, cluster.client().close(source("switch"), 10).await.unwrap()).await;
+    let gateway = cluster.node("gateway-0");
+    cluster.node("worker-0").freeze();
+    gateway.kill();
+    cluster.successor(&gateway);
+    eventually("the gateway", async || request(&cluster, Method::GET, "/healthz").send().await.is_ok()).await;
+    eventually("an acknowledgement", async || {
+        let reply = post_rows(&cluster, "switch,5,insert,1,2,1,0").await;
+        assert!(reply.status != 200 || reply.json()["skipped"] == 1, "the writer is not told");
+        reply.status == 200
+    })
+    .await;
 }

@@ -69,6 +69,27 @@ async fn an_order_without_a_condition_that_lay_in_a_frozen_gateway_undoes_no_lat
 }
 
 #[tokio::test]
+async fn an_order_that_follows_the_answer_to_another_is_taken_just_after_a_pause() {
+    let cluster = start(&["--workers=1"]).await;
+    let cap = async |cap: u64| {
+        post(&cluster, "/v1/admin/migration", "application/json", json!({"bytes_per_s": cap}).to_string()).await
+    };
+    // On a busy machine the control log may be too slow for an order, and then the pause proves nothing.
+    eventually("two orders after a pause", async || {
+        cluster.node("gateway-0").freeze();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.node("gateway-0").thaw();
+        if cap(1).await.status != 200 {
+            return false;
+        }
+        let second = cap(2).await;
+        assert!(!second.text().contains("held the order up"), "{}", second.text());
+        second.status == 200
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn clients_that_give_orders_at_once_all_succeed() {
     let cluster = start(&["--workers=1"]).await;
     let client = cluster.client();

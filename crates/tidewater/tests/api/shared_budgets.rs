@@ -99,29 +99,49 @@ async fn two_gateways_do_not_give_the_same_room_to_writes_that_are_on_their_way(
     assert!((1..=10).contains(&(held + others)), "{held} and {others} batches were taken");
 }
 
-/// The markers that count the nodes are given other sizes, so that the test need not store gigabytes.
+/// Gives the markers that count the nodes other sizes, so that a test need not store gigabytes.
+fn inflate_markers(cluster: &Cluster) {
+    for path in restore::files(&cluster.dir().join("data/store")) {
+        if path.components().any(|part| part.as_os_str() == "unsent") {
+            let parts = Vec::from_iter(path.file_name().unwrap().to_str().unwrap().splitn(3, '-'));
+            std::fs::rename(&path, path.with_file_name(format!("{}-{}-{}", parts[0], 1 << 30, parts[2]))).unwrap();
+        }
+    }
+}
+
 #[tokio::test]
 async fn the_index_of_rows_that_were_never_sent_has_a_budget_and_that_of_other_rows_has_none() {
     let cluster = start(&OPTIONS).await;
-    let inflate_markers = || {
-        for path in restore::files(&cluster.dir().join("data/store")) {
-            if path.components().any(|part| part.as_os_str() == "unsent") {
-                let parts = Vec::from_iter(path.file_name().unwrap().to_str().unwrap().splitn(3, '-'));
-                std::fs::rename(&path, path.with_file_name(format!("{}-{}-{}", parts[0], 1 << 30, parts[2]))).unwrap();
-            }
-        }
-    };
     write_busy(&cluster, "honest", 0..100_000);
     assert_imported(&cluster, &["honest"]);
     let (gateways, source, mut outcomes) =
         (impatient_gateways(cluster.client()), Source::new("import:false").unwrap(), Vec::new());
     for key in [0, 1, 2, 1] {
-        inflate_markers();
+        inflate_markers(&cluster);
         let (_, node) = IndexNode::Leaf { latest: u32::MAX, entries: vec![IndexEntry { key, row: 0 }] }.encode();
         let outcome = gateways[key as usize % 2].store_index(&source, node).await;
         outcomes.push(outcome.map_err(|refusal| refusal.to_string().contains("rows that it has not sent")));
     }
     assert_eq!(outcomes, [Ok(()), Ok(()), Err(true), Ok(())]);
+}
+
+/// Only a listing shows a gateway that the markers have grown.
+#[tokio::test]
+async fn many_markers_are_not_listed_for_each_node_but_before_an_eighth_as_many_more_have_come() {
+    let cluster = start(&OPTIONS).await;
+    let (gateways, source) = (impatient_gateways(cluster.client()), Source::new("import:false").unwrap());
+    let store = async |gateway: usize, key| {
+        let (_, node) = IndexNode::Leaf { latest: u32::MAX, entries: vec![IndexEntry { key, row: 0 }] }.encode();
+        gateways[gateway].store_index(&source, node).await
+    };
+    for key in 0..80 {
+        store(usize::from(key == 79), key).await.unwrap();
+    }
+    inflate_markers(&cluster);
+    for key in 80..90 {
+        store(1, key).await.unwrap();
+    }
+    assert!(store(1, 90).await.unwrap_err().to_string().contains("rows that it has not sent"));
 }
 
 #[tokio::test]
