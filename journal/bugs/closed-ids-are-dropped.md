@@ -29,19 +29,21 @@ The field is left out for closings that only an earlier build's checkpoint has.
 
 ## Cost
 
-Nothing in a cluster where no unused id was closed. Otherwise one question to the leader for each source and gateway after each closing, for at most four seconds.
+Nothing in a cluster where no unused id was closed. Otherwise each gateway reads the list of sources after each closing, for at most a fifth of its time.
 
 ## While the workers do not answer
 
-A gateway that got no answer from the leader used to acknowledge the write with no count. It now refuses it with 503, before logging it. A closing is refused likewise, since no superstep would tell the other gateways of it.
-`while_no_worker_answers_no_id_is_closed_and_a_write_that_may_be_under_a_closed_one_is_refused` got 200 on the old build.
+A gateway that got no answer from the leader used to acknowledge the write with no count.
 
-That costs availability. Once any unused id has been closed, other than by a feed, a source's first write through a gateway waits for the leader, as it always does with tokens. So does its first after each later closing.
+The first attempt refused every such write with 503. It passed its test, but stopped too much: after any closing, a new source, or a batch with one old retry in it, would wait out a whole recovery. The fault tests' writers send such batches, and are promised that writes go on.
 
-**What is open.** A gateway learns of closings from supersteps. So it knows of none if it started while the workers were down, nor of one that is still waiting for its superstep after a second, as in an import. Three cures were weighed, and none was built:
+So each gateway now lists, after each closing, how far each source is closed and its lowest open id. That replaces its question for each source. While the leader is silent, it counts the ids below the lowest open one itself. It refuses only a write with an id from there up to the last run that was closed singly.
+A closing is refused then too, since no superstep would tell the other gateways of it. `while_no_worker_answers_a_write_under_a_closed_id_is_told_or_refused_and_any_other_is_taken` fails on the old build.
+
+**What is open.** A gateway learns of closings from supersteps. So it knows of none if it started while the workers were down, nor of one that is still waiting for its superstep after a second, as in an import, nor of one whose leader fails before the list is made. Three cures were weighed, and none was built:
 
 - Refusing every write until a superstep is heard of would stop all writes in a recovery after a restart, even where nothing was ever closed.
 - Reading the log's tail whenever supersteps stand still would have a live write wait for all of an import's chunks, and finds no closing from before the gateway's start.
-- A record of each closing in the control log would mend both cases, but is a new format.
+- A record of each closing in the control log would mend all three, but is a new format.
 
 `open_bug_a_gateway_that_has_heard_of_no_superstep_gives_a_write_under_a_closed_id_a_plain_acknowledgement` shows the first case.

@@ -26,7 +26,7 @@ pub struct BatchAcknowledgement {
     #[serde(default, skip_serializing_if = "is_zero")]
     pub early: u64,
     /// How many of its updates have no effect, because their ids were closed or used before. They are counted only where
-    /// unused ids have been closed, and while the workers answer. Left out if none.
+    /// unused ids have been closed. Left out if none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub skipped: u64,
 }

@@ -76,9 +76,6 @@ pub async fn close(
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
     let Closing { source, below, runs } = body.receive(LOOKUP_BODY).await?.json(&headers)?;
-    if !caller.is_feed {
-        ensure_closable(&cluster, &caller, &source).await?;
-    }
     let (token, runs) = (caller.name.as_deref(), Vec::from_iter(runs.into_iter().map(|[first, last]| first..=last)));
     let (intent, change) = match below {
         Some(below) if runs.is_empty() => {
@@ -92,6 +89,10 @@ pub async fn close(
             return Err(Refusal::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
         }
     };
+    if !caller.is_feed {
+        cluster.ensure_running()?;
+        ensure_closable(&cluster).await?;
+    }
     let logged = change_source(&writes, &caller, intent, change).await?;
     if !caller.is_feed {
         await_closing(&cluster, logged.position).await;

@@ -33,7 +33,7 @@ use bytes::Bytes;
 use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_cluster::chunk_copy;
-use tidewater_frontend::Writer;
+use tidewater_frontend::{Reader, Writer};
 use tidewater_model::{
     Attributed, BATCH_UPDATES_MAX, Batch, BulkChunk, ChunkPiece, Dating, Position, Record, Sender, SourceChange, Time,
     TimeBasis, clock_lead_max,
@@ -373,6 +373,11 @@ impl Writes {
                 drop(self.take_census().await);
             }
         }
+    }
+
+    /// Keeps track of which ids are closed.
+    pub async fn keep_listing_closed_ids(&self, reader: &Reader) -> Infallible {
+        self.closed_ids.keep_listing(reader).await
     }
 
     async fn append_unbudgeted(&self, record: Bytes) -> Result<Position, Refusal> {

@@ -117,6 +117,12 @@ impl Intent {
         count_ids(self.runs.values().flatten())
     }
 
+    /// How many of its ids in this source are at most `last`.
+    pub fn count_through(&self, source: &Source, last: u64) -> u64 {
+        let runs = self.runs.get(source).into_iter().flatten().filter(|run| *run.start() <= last);
+        count_ids(&Vec::from_iter(runs.map(|run| *run.start()..=last.min(*run.end()))))
+    }
+
     /// Each source, with its lowest id if it has any.
     pub fn lowest_ids(&self) -> impl Iterator<Item = (&Source, Option<u64>)> {
         self.runs.iter().map(|(source, runs)| (source, runs.first().map(|run| *run.start())))

@@ -93,22 +93,39 @@ async fn reserving_in_each_epoch_takes_one_source_and_the_old_ids_still_apply_on
 }
 
 #[tokio::test]
-async fn while_no_worker_answers_no_id_is_closed_and_a_write_that_may_be_under_a_closed_one_is_refused() {
+async fn while_no_worker_answers_a_write_under_a_closed_id_is_told_or_refused_and_any_other_is_taken() {
     let cluster = start(&["--workers=1"]).await;
-    await_position(&cluster, cluster.client().close(source("switch"), 10).await.unwrap()).await;
-    assert_eq!(post_rows(&cluster, "other,0,insert,3,4,1,0").await.status, 200);
+    let other = cluster.client().for_each_gateway().nth(1).unwrap();
+    other.close(source("switch"), 10).await.unwrap();
+    await_position(&cluster, other.close_runs(source("switch"), &[20..=29]).await.unwrap()).await;
+    let write = async |source: &str, seqs: &[u64]| {
+        let rows = String::from_iter(seqs.iter().map(|seq| format!("{source},{seq},insert,1,2,1,0\n")));
+        post_rows(&cluster, &rows).await
+    };
+    // A gateway makes its list a moment after the superstep.
+    let worker = cluster.node("worker-0");
+    eventually("a refusal", async || {
+        worker.freeze();
+        let is_refused = write("switch", &[25]).await.text().contains("which ids are closed");
+        if !is_refused {
+            worker.thaw();
+            apply(&cluster, "marks", &[Change::Flag(1)]).await;
+        }
+        is_refused
+    })
+    .await;
 
-    cluster.node("worker-0").freeze();
-    assert_eq!(post_rows(&cluster, "other,1,insert,3,4,1,0").await.status, 200, "its ids are known to be open");
-    let closing = serde_json::json!({"source": "other", "below": 10}).to_string();
-    let write = async || post_rows(&cluster, "switch,5,insert,1,2,1,0").await;
-    let replies = tokio::join!(write(), post(&cluster, "/v1/sources/close", "application/json", closing));
-    <[Reply; 2]>::from(replies).iter().for_each(|reply| reply.assert_refused(503, "which ids are closed"));
+    assert_eq!(write("switch", &[5, 9, 30]).await.json()["skipped"], 2);
+    for reply in [write("switch", &[31]).await, write("new", &[5]).await] {
+        assert!(reply.status == 200 && reply.json()["skipped"].is_null(), "{}", reply.text());
+    }
+    write("switch", &[12]).await.assert_refused(503, "which ids are closed");
+    let closing = serde_json::json!({"source": "new", "below": 10}).to_string();
+    post(&cluster, "/v1/sources/close", "application/json", closing).await.assert_refused(503, "which ids are closed");
 
-    cluster.node("worker-0").thaw();
-    eventually("the count", async || write().await.json()["skipped"] == 1).await;
-    cluster.client().write(&Batch::numbered(source("other"), 2, [insert(3, 4, 1, 0)])).await.unwrap();
-    assert_eq!(edges(&cluster).await, [[3, 4, 3, 0]]);
+    worker.thaw();
+    cluster.client().write(&Batch::numbered(source("new"), 6, [insert(1, 2, 1, 0)])).await.unwrap();
+    assert_eq!(edges(&cluster).await, [[1, 2, 4, 0]]);
 }
 
 #[tokio::test]
