@@ -8,4 +8,7 @@
 
 **Fix.** They list whatever the owner keeps, and so does the reference.
 
-**Test.** `exports_have_the_clearance_and_the_activity_of_a_number_that_has_no_edge_left`, which failed before the fix.
+**The fix caused a new bug,** which an independent tester (a model) found by training on the new export. `train --sample` drew its marks from all that it was given, so 5,000 old clearances left it one flag of 18. Flags without calls had always done the same.
+It now draws among the marked numbers that have calls, while it reads those.
+
+**Tests.** `exports_have_the_clearance_and_the_activity_of_a_number_that_has_no_edge_left` and `marks_of_numbers_without_calls_change_nothing_about_the_subjects`. Both failed before their fixes.

@@ -32,18 +32,15 @@ impl Evidence {
         mut read: impl FnMut(&mut dyn FnMut(Input)) -> Result<(), Error>,
     ) -> Result<Self, Error> {
         let marks = BTreeSet::from_iter(flagged.iter().chain(cleared).copied());
-        let mut drawn = Vec::from_iter(marks.iter().copied());
-        drawn.sort_unstable_by_key(|&id| mix(!id));
-        drawn.truncate(people.div_ceil(PEOPLE_PER_MARK));
-        let marks_share = if marks.is_empty() { 1.0 } else { drawn.len() as f64 / marks.len() as f64 };
-
-        let (mut around_marks, mut random) = (Contacts::of(drawn), LowestHashes::new(people));
+        let (mut draw, mut random) = (MarkDraw::new(people.div_ceil(PEOPLE_PER_MARK)), LowestHashes::new(people));
         read(&mut |input| {
             let Input::Call(edge, _) = input else { return };
-            around_marks.add(edge);
+            [edge.src, edge.dst].into_iter().filter(|id| marks.contains(id)).for_each(|id| draw.enter(id));
+            draw.contacts.add(edge);
             [edge.src, edge.dst].into_iter().for_each(|id| random.add(id));
         })?;
-        let random_weight = (marks_share / random.share()).max(1.0) as f32;
+        let random_weight = (draw.share() / random.share()).max(1.0) as f32;
+        let around_marks = draw.contacts;
         let mut weights = Map::from_iter(random.hashes.into_iter().map(|(_, id)| (id, random_weight)));
         weights.extend(around_marks.with_contacts().into_iter().map(|id| (id, 1.0)));
         // A mark has had its chance to be drawn, and must not have a second as a contact or at random.
@@ -75,6 +72,38 @@ impl Evidence {
         let Self { network, .. } = Self::new(edges.collect(), flagged, cleared).with_fields(fields);
         let weights = network.ids().iter().map(|id| weights.get(id).copied().unwrap_or(0.0)).collect();
         Ok(Self { network, weights: Some(weights) })
+    }
+}
+
+/// A draw among the marked numbers that have calls, made while those are read. Marks outlast calls, so most may have none.
+struct MarkDraw {
+    size: usize,
+    entered: BTreeSet<VertexId>,
+    /// Those with the lowest hashes so far. One that stays has been here since its first call.
+    drawn: BTreeSet<(u64, VertexId)>,
+    contacts: Contacts,
+}
+
+impl MarkDraw {
+    fn new(size: usize) -> Self {
+        Self { size, entered: BTreeSet::new(), drawn: BTreeSet::new(), contacts: Contacts::of([]) }
+    }
+
+    fn enter(&mut self, id: VertexId) {
+        if !self.entered.insert(id) {
+            return;
+        }
+        self.drawn.insert((mix(!id), id));
+        self.contacts.0.insert(id, BTreeSet::new());
+        if self.drawn.len() > self.size
+            && let Some((_, dropped)) = self.drawn.pop_last()
+        {
+            self.contacts.0.remove(&dropped);
+        }
+    }
+
+    fn share(&self) -> f64 {
+        if self.entered.is_empty() { 1.0 } else { self.drawn.len() as f64 / self.entered.len() as f64 }
     }
 }
 
@@ -200,6 +229,23 @@ mod tests {
         let sample = Evidence::sample(2 * PEOPLE_PER_MARK, [&[1, 2], &[]], None, read).unwrap();
         assert_eq!(sample.network.ids()[..2], [1, 2]);
         assert_eq!((sample.weight(0), sample.network.links(0).len(), sample.weight(1)), (Some(1.0), 4_000, None));
+    }
+
+    #[test]
+    fn marks_of_numbers_without_calls_change_nothing_about_the_subjects() {
+        let read = |visit: &mut dyn FnMut(Input)| {
+            (0..5_000).for_each(|src| visit(Edge { src, dst: (src + 1) % 5_000, weight: 1, time: 0 }.into()));
+            Ok::<_, ()>(())
+        };
+        let flagged = Vec::from_iter((0..5_000).step_by(50));
+        let subjects = |cleared: &[VertexId]| {
+            let sample = Evidence::sample(10 * PEOPLE_PER_MARK, [&flagged, cleared], None, read).unwrap();
+            let ids = sample.network.ids().iter().enumerate();
+            Vec::from_iter(ids.filter_map(|(number, &id)| Some((id, sample.weight(number)?))))
+        };
+        let with_old_clearances = subjects(&Vec::from_iter(10_000..20_000));
+        assert_eq!(with_old_clearances.iter().filter(|(id, _)| flagged.contains(id)).count(), 10);
+        assert_eq!(with_old_clearances, subjects(&[]));
     }
 
     #[test]
