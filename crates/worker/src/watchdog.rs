@@ -28,10 +28,11 @@ pub(crate) async fn watch(worker: &WorkerState, has_overflowed: fn() -> bool) ->
     let program = epoch.settings.programs.iter().filter(|spec| !spec.is_off).nth(number);
     let failure = SwitchOff { program: program.map(|spec| spec.name.clone()).unwrap_or_default(), cause, detail };
     status.give_up(&epoch, &failure.clone().into());
-    for _ in 0..REPORT_TICKS_MAX {
-        if status.epoch().is_some_and(|newest| newest.number == epoch.number) {
-            host.runtime.sleep(TICK).await;
-        }
+    // A restart would lift a shadow's halt, which is all that keeps a failed release from being served.
+    let mut ticks = 0_u32;
+    while (epoch.is_shadow || ticks < REPORT_TICKS_MAX) && status.epoch().is_some_and(|it| it.number == epoch.number) {
+        host.runtime.sleep(TICK).await;
+        ticks = ticks.saturating_add(1);
     }
     failure.to_string()
 }

@@ -122,6 +122,33 @@ async fn a_program_that_never_returns_is_switched_off_unaided() {
 }
 
 #[tokio::test]
+async fn a_release_that_hangs_on_a_shadow_stays_halted_until_its_worker_is_restarted() {
+    let cluster = Cluster::start(BINARY, &["--workers", "1", "--replicas", "2", "--programs", "degree,fraud"]);
+    let client = cluster.client();
+    all_in_step(&cluster, &[0, 0]).await;
+    run(&cluster, &["shadow", "start"]).unwrap();
+    let processes = pids(&cluster);
+    set_fault(&cluster, 1, Some("hang"));
+    call(&client, 1).await;
+    let is_halted = async || status(&cluster).await.replicas[1].health.state == tidewater_client::State::Halted;
+    eventually("the halt", is_halted).await;
+
+    // A serving worker would have ended within this time, and been started again.
+    let watched_until = tokio::time::Instant::now() + Duration::from_secs(15);
+    while tokio::time::Instant::now() < watched_until {
+        assert!(run(&cluster, &["shadow", "stop"]).unwrap_err().contains("would now fail for every replica"));
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    assert_eq!(pids(&cluster), processes);
+
+    set_fault(&cluster, 1, None);
+    cluster.node("worker-1").kill();
+    eventually("the end of the trial", async || run(&cluster, &["shadow", "stop"]).is_ok()).await;
+    all_in_step(&cluster, &[0, 0]).await;
+    assert!(why_off(&cluster).await.is_none());
+}
+
+#[tokio::test]
 async fn a_program_that_overflows_its_stack_is_switched_off_unaided() {
     assert_switched_off_unaided("overflow", "panic", "overflowed its stack").await;
 }
