@@ -122,16 +122,17 @@ async fn a_long_query_that_is_given_up_takes_no_more_time_of_a_gateway_or_a_work
             () = eventually("the work", async || processor_time(&processes) > idle + 100) => {}
             // On a busy machine, one of the gateway's time limits gives the query up before its client does.
             reply = post_sql(&cluster, &sql) => {
-                assert!(reply.status == 503 && began.elapsed() >= PAGE_LIMIT, "it ended early: {}", reply.text());
+                let is_time_limit = ["cannot be reached", "this inquiry took over"].iter().any(|words| reply.text().contains(words));
+                assert!(is_time_limit && reply.status == 503 && began.elapsed() >= PAGE_LIMIT, "{}", reply.text());
             }
         }
         // A worker rests between its turns, so one look does not show that it has stopped.
-        let (given_up, mut quiet_looks) = (processor_time(&processes), 0);
+        let (given_up, watched_from, mut quiet_looks) = (processor_time(&processes), Instant::now(), 0);
         eventually("the end of the work", async || {
             let more = processor_time(&processes) - given_up;
             assert!(more < 150, "the {role} went on for {more}0 ms");
             quiet_looks = if processes.iter().any(|process| may_be_querying(process)) { 0 } else { quiet_looks + 1 };
-            quiet_looks == 20
+            quiet_looks >= 20 && watched_from.elapsed() >= Duration::from_secs(4)
         })
         .await;
     }
