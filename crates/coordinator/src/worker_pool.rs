@@ -9,7 +9,8 @@ use std::time::Duration;
 use itertools::Itertools;
 use tidewater_protocol::control::{ControlState, Need, ReplicaState, WorkerStatus, WorkerStatuses};
 use tidewater_protocol::epoch::{Epoch, Member};
-use tidewater_protocol::messages::{Heartbeat, Trouble};
+use tidewater_protocol::messages::{Heartbeat, Readers, Trouble};
+use tidewater_protocol::results::PIN_LEASE;
 use tidewater_protocol::sickness::{FAILED, Sickness};
 
 use crate::diagnosis::{Diagnoses, Excuses, Report};
@@ -232,8 +233,13 @@ impl WorkerPool {
         let describe = |heartbeat @ Heartbeat { member, .. }: &Heartbeat| {
             let name = &member.name;
             let (is_retired, is_silent) = (state.orders().retired.contains(name), self.detector.is_silent(name, now));
+            let has_readers = heartbeat.readers.is_some_and(|readers| match readers {
+                Readers::OfEpoch => !is_silent,
+                // Pins outlast a pause that is shorter than their lease.
+                Readers::OfPins => !self.detector.is_overdue(name, PIN_LEASE, now),
+            });
             let status = match self.sickness(member) {
-                _ if is_retired && heartbeat.has_readers && !is_silent => WorkerStatus::Retiring,
+                _ if is_retired && has_readers => WorkerStatus::Retiring,
                 _ if is_retired => WorkerStatus::Retired,
                 _ if is_silent => WorkerStatus::Silent,
                 Some(sickness) => WorkerStatus::Sick(sickness),
@@ -300,7 +306,7 @@ mod tests {
                     has_regained_object: false,
                     memory_limit: None,
                     has_read_store: true,
-                    has_readers: false,
+                    readers: None,
                     pace,
                     checks,
                 },

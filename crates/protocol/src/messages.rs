@@ -115,8 +115,8 @@ pub struct Heartbeat {
     pub has_regained_object: bool,
     /// Whether it has read anything from the store in that epoch.
     pub has_read_store: bool,
-    /// Whether readers may still need it: it is at work, or holds a pin from when it was.
-    pub has_readers: bool,
+    /// Why readers may still need it, if they may.
+    pub readers: Option<Readers>,
     /// Its `memory_limit` in bytes, if it has one.
     pub memory_limit: Option<u64>,
     /// How long its supersteps are taking just now.
@@ -126,6 +126,15 @@ pub struct Heartbeat {
     /// The coordinators in its settings.
     pub coordinators: Vec<Address>,
     pub checks: CheckResults,
+}
+
+/// What a worker answers readers from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readers {
+    /// It is at work.
+    OfEpoch,
+    /// It has left, and holds a pin from before.
+    OfPins,
 }
 
 /// What a coordinator needs to know of a worker in order to resize or repair its epoch.

@@ -12,7 +12,7 @@ use tidewater_model::ClusterId;
 use tidewater_protocol::control::ControlState;
 use tidewater_protocol::epoch::{Epoch, Member};
 use tidewater_protocol::error::EpochError;
-use tidewater_protocol::messages::{Ending, Heartbeat, TermReport, Trouble};
+use tidewater_protocol::messages::{Ending, Heartbeat, Readers, TermReport, Trouble};
 use tidewater_protocol::results::Summary;
 use tidewater_protocol::sickness::{CheckResults, FAILED};
 
@@ -242,7 +242,10 @@ impl EpochStatus {
         pins: &Pins,
     ) -> Heartbeat {
         // In this order, since a worker takes no more pins once it has left.
-        let has_readers = self.is_at_work().is_ok() || pins.count() > 0;
+        let readers = match self.is_at_work() {
+            Ok(_) => Some(Readers::OfEpoch),
+            Err(_) => (pins.count() > 0).then_some(Readers::OfPins),
+        };
         self.state.with(|state| Heartbeat {
             unix_time: self.runtime.unix_time(),
             coordinators,
@@ -255,7 +258,7 @@ impl EpochStatus {
             trouble: state.trouble.clone(),
             has_regained_object: state.has_regained_object,
             memory_limit,
-            has_readers,
+            readers,
             has_read_store: state.store.as_ref().is_some_and(|store| store.has_been_read()),
             pace: state.pace.at(self.runtime.now()),
             checks: if self.has_foreign_logs() { CheckResults { logs: Some(FAILED), ..checks } } else { checks },

@@ -62,7 +62,7 @@ impl Scene {
             has_regained_object: false,
             memory_limit: None,
             has_read_store: true,
-            has_readers: false,
+            readers: None,
             pace: Duration::ZERO,
             unix_time: Duration::ZERO,
             coordinators: Vec::new(),

@@ -118,3 +118,24 @@ async fn retire_returns_only_once_no_pin_needs_the_worker() {
         assert!(command.wait().success());
     }
 }
+
+#[tokio::test]
+async fn a_pause_of_a_retiring_worker_does_not_end_the_wait_for_its_pins() {
+    let cluster = start(&["--workers=3", "--programs=degrees"]).await;
+    let client = cluster.client();
+    apply(&cluster, "calls", &test_vector()).await;
+    let name = client.status_by_worker(Wanted::LATEST).await.unwrap().value.workers.remove(2).name;
+    let pin = client.pin(Wanted::LATEST).await.unwrap();
+    let mut command = Process::spawn(Command::new(BINARY).args(["retire", &name, "--url", &cluster.gateways()[0]]));
+    eventually("the wait for the pin", async || command.output().contains("waiting for the exports and pins")).await;
+
+    let worker = cluster.node(&name);
+    worker.freeze();
+    // This is twice the time after which a worker is silent, and shorter than that after which `up` ends it.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    worker.thaw();
+    pin.query::<Value>("SELECT count(*) FROM edges").await.unwrap();
+    assert!(command.ended().is_none(), "{}", command.output());
+    pin.release().await;
+    assert!(command.wait().success());
+}
