@@ -446,6 +446,31 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn lines_whose_request_ends_before_it_hears_of_them_or_whose_sync_fails_are_withdrawn() {
+        static DISK: Mutex<()> = Mutex::new(());
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("audit.log");
+        let file = AuditFile::open_with(&path, |_| {
+            drop(DISK.lock());
+            Ok(())
+        })
+        .unwrap();
+        let mut unheard = Box::pin(file.append_in_time("unheard\n".into(), "not unheard\n".into(), Durability::Synced));
+        {
+            let _stall = DISK.lock();
+            assert!(futures::FutureExt::now_or_never(&mut unheard).is_none());
+        }
+        file.append(Vec::new()).await.unwrap();
+        drop(unheard);
+        file.append(Vec::new()).await.unwrap();
+
+        let file = AuditFile::open_with(&path, |_| Err(std::io::Error::other("no sync"))).unwrap();
+        file.append_in_time("unsynced\n".into(), "not unsynced\n".into(), Durability::Synced).await.unwrap_err();
+        file.append(Vec::new()).await.unwrap();
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "unheard\nnot unheard\nunsynced\nnot unsynced\n");
+    }
+
+    #[tokio::test]
     async fn half_a_line_that_another_gateway_has_left_does_not_spoil_the_next() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("audit.log");

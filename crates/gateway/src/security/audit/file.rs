@@ -32,6 +32,25 @@ struct Job {
 #[error("{0}")]
 struct Unsynced(String);
 
+fn is_unsynced(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Unsynced>())
+}
+
+/// Lines that are written when this is dropped. It goes to a sender, which may stop waiting at any moment until it has it.
+struct Withdrawal {
+    lines: Vec<u8>,
+    jobs: mpsc::Sender<Job>,
+}
+
+impl Drop for Withdrawal {
+    fn drop(&mut self) {
+        let lines = std::mem::take(&mut self.lines);
+        if !lines.is_empty() {
+            drop(self.jobs.send(Job { lines, durability: Durability::Written, done: Box::new(drop) }));
+        }
+    }
+}
+
 pub(super) type SyncFile = fn(&File) -> io::Result<()>;
 
 /// Lines that are handed over are written in order, even if their sender has stopped waiting.
@@ -79,7 +98,7 @@ impl AuditFile {
     /// The same with a sync. Returns how far the lines have got, since to append them again would repeat them.
     pub async fn append_and_sync(&self, lines: Vec<u8>) -> io::Result<Durability> {
         match self.append_as(lines, Vec::new(), Durability::Synced).await {
-            Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Unsynced>()) => Ok(Durability::Written),
+            Err(error) if is_unsynced(&error) => Ok(Durability::Written),
             outcome => outcome.map(|()| Durability::Synced),
         }
     }
@@ -88,11 +107,11 @@ impl AuditFile {
         let (done, outcome) = oneshot::channel();
         let jobs = self.jobs.clone();
         self.hand_over(lines, durability, move |written| {
-            if matches!(done.send(written), Err(Ok(()))) && !withdrawal.is_empty() {
-                drop(jobs.send(Job { lines: withdrawal, durability: Durability::Written, done: Box::new(drop) }));
-            }
+            let is_in_file = written.as_ref().err().is_none_or(is_unsynced);
+            drop(done.send((written, Withdrawal { lines: if is_in_file { withdrawal } else { Vec::new() }, jobs })));
         });
-        outcome.await.map_err(io::Error::other)?
+        let (written, mut withdrawal) = outcome.await.map_err(io::Error::other)?;
+        written.map(|()| withdrawal.lines.clear())
     }
 
     /// Gives up on a file that stalls, which may take the lines later all the same. The `withdrawal` then follows them.
