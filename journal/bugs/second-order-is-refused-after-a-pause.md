@@ -1,6 +1,6 @@
 # An order was refused for its own client's previous one
 
-**Found by** a model, reading the code.
+**Found in** the project's own records, as the cost of [an earlier fix](thawed-gateway-undoes-a-handover.md).
 
 **How it showed.** A gateway was frozen for a second. Then one client gave two orders in turn, without `Tidewater-Orders-Revision`. The second got 503: "another has come meanwhile".
 

@@ -31,4 +31,4 @@ The condition binds only once the order is half a second old, so orders in quick
 
 The kernel's time of a socket's last data was not used, since it is Linux's alone and misses a frozen machine. No gateway can see a delay in a proxy or the network, so the header is still the better way.
 
-`an_order_without_a_condition_that_lay_in_a_frozen_gateway_undoes_no_later_one` failed on the old build. For half a second after any pause, a second order in a row gets 503.
+`an_order_without_a_condition_that_lay_in_a_frozen_gateway_undoes_no_later_one` failed on the old build. It had a cost, which was [mended later](second-order-is-refused-after-a-pause.md), and [missed a gateway that is starting](starting-gateway-undoes-an-order.md).

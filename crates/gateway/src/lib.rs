@@ -107,6 +107,7 @@ impl Gateway {
         let router = Arc::new(routes::Dispatcher::new(&self.state, hosts, is_local || self.insecure));
         tokio::select! {
             failure = self.state.follow_cluster(admission) => failure,
+            never = cluster::arrivals::keep_ticking(self.state.cluster()) => match never {},
             never = self.state.security().run() => match never {},
             never = server::serve(listener, self.tls.clone(), self.state.security(), router) => match never {},
         }

@@ -14,7 +14,6 @@ use tokio::time::sleep;
 
 use crate::GatewayConfig;
 use crate::cluster::Cluster;
-use crate::cluster::arrivals::keep_ticking;
 use crate::programs::ResolvePrograms;
 use crate::reads::past::Past;
 use crate::reads::pins::Pins;
@@ -106,7 +105,6 @@ impl GatewayState {
         let reader = &frontend.reader;
         tokio::select! {
             failure = reader.control().failure() => failure,
-            never = keep_ticking(&self.0.cluster) => match never {},
             never = self.0.timeline.follow(&self.0.cluster, &frontend) => match never {},
             never = self.0.security.audit().keep_writing_outcomes(reader) => match never {},
             never = self.0.security.audit().keep_seeking_marks(frontend.writer.log()) => match never {},

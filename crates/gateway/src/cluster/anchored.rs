@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
@@ -56,6 +57,7 @@ pub async fn ensure_logged(cluster: &Cluster, write: RecordId, wanted: Wanted) -
 /// The handler is given the [`Control`] to order through, which heeds the request's condition, or else its [`Arrival`].
 pub async fn await_order(
     State(cluster): State<Arc<Cluster>>,
+    Extension(arrival): Extension<Arrival>,
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
@@ -65,8 +67,8 @@ pub async fn await_order(
         let given = given.ok_or_else(|| Refusal::malformed("Tidewater-Orders-Revision must be a number"))?;
         return carry_out(&cluster, control, move |revision| revision == given, request, next).await;
     }
-    let (arrival, clock) = (request.extensions().get::<Arrival>().copied(), Arc::clone(&cluster));
-    let is_current = move |revision| arrival.is_none_or(|it| revision == it.orders_revision || !it.is_held_up(&clock));
+    let clock = Arc::clone(&cluster);
+    let is_current = move |revision| revision == arrival.orders_revision || !arrival.is_held_up(&clock);
     let response = carry_out(&cluster, control, is_current, request, next).await.into_response();
     if response.status() == StatusCode::PRECONDITION_FAILED { Err(Arrival::overtaken()) } else { Ok(response) }
 }

@@ -33,18 +33,14 @@ pub struct Arrival {
 }
 
 /// The last few times at which this gateway is known to have run, oldest first.
-#[derive(Default)]
 pub(super) struct Ticks(Mutex<VecDeque<Arrival>>);
 
 impl Arrival {
-    /// `None` until the gateway has joined its cluster.
-    fn now(cluster: &Cluster) -> Option<Self> {
-        let known = |state: &ControlState| Self {
-            uptime: cluster.host.runtime.uptime(),
-            orders_revision: state.orders_revision(),
-            position: state.declared().cutoff.max(state.acknowledged()),
-        };
-        Some(cluster.connected()?.control().read(known))
+    /// Until the gateway has joined its cluster, it knows of no order and no write.
+    fn now(cluster: &Cluster) -> Self {
+        let known = |state: &ControlState| (state.orders_revision(), state.declared().cutoff.max(state.acknowledged()));
+        let (orders_revision, position) = cluster.connected().map_or((0, 0), |reader| reader.control().read(known));
+        Self { uptime: cluster.host.runtime.uptime(), orders_revision, position }
     }
 
     /// Whether its client may have given it up by now.
@@ -59,9 +55,14 @@ impl Arrival {
 }
 
 impl Ticks {
+    /// The first must come before the gateway listens.
+    pub(super) fn begin(uptime: Duration) -> Self {
+        Self(Mutex::new([Arrival { uptime, orders_revision: 0, position: 0 }].into()))
+    }
+
     fn add(&self, cluster: &Cluster) {
         let mut ticks = self.0.lock();
-        ticks.extend(Arrival::now(cluster));
+        ticks.push_back(Arrival::now(cluster));
         if ticks.len() > TICKS_KEPT {
             ticks.pop_front();
         }
@@ -83,9 +84,8 @@ pub async fn keep_ticking(cluster: &Cluster) -> Infallible {
 
 /// Puts its [`Arrival`] among a request's extensions.
 pub async fn note(State(cluster): State<Arc<Cluster>>, mut request: Request) -> Request {
-    if let Some(now) = Arrival::now(&cluster) {
-        request.extensions_mut().insert(cluster.ticks.before_pause(now).unwrap_or(now));
-    }
+    let now = Arrival::now(&cluster);
+    request.extensions_mut().insert(cluster.ticks.before_pause(now).unwrap_or(now));
     request
 }
 
@@ -93,7 +93,7 @@ pub async fn note(State(cluster): State<Arc<Cluster>>, mut request: Request) -> 
 pub async fn outlast_pause(cluster: &Cluster) {
     // A gateway that pauses again and again must answer all the same.
     for _ in 0..2 * TICKS_KEPT {
-        if Arrival::now(cluster).and_then(|now| cluster.ticks.before_pause(now)).is_none() {
+        if cluster.ticks.before_pause(Arrival::now(cluster)).is_none() {
             return cluster.ticks.add(cluster);
         }
         tokio::time::sleep(TICK).await;

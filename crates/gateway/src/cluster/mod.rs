@@ -46,11 +46,11 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(host: Host) -> Self {
         Self {
+            ticks: Ticks::begin(host.runtime.uptime()),
             host,
             frontend: SetOnce::new(),
             monitor: SetOnce::new(),
             are_clocks_in_doubt: AtomicBool::new(false),
-            ticks: Ticks::default(),
         }
     }
 

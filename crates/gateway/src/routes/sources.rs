@@ -154,7 +154,7 @@ pub async fn hand_over(
     State(writes): State<Arc<Writes>>,
     State(security): State<Arc<Security>>,
     Extension(caller): Extension<Caller>,
-    arrival: Option<Extension<Arrival>>,
+    Extension(arrival): Extension<Arrival>,
     headers: HeaderMap,
     body: Upload,
 ) -> Result<Json<Acknowledgement>, Refusal> {
@@ -172,7 +172,7 @@ pub async fn hand_over(
         Some(as_of) => as_of,
         None => {
             let end = cluster.confirmed_end().await?;
-            arrival.filter(|it| it.is_held_up(&cluster)).map_or(end, |it| it.position)
+            if arrival.is_held_up(&cluster) { arrival.position } else { end }
         }
     };
     let record = Record::Source(SourceChange::HandOverAsOf { source: source.clone(), token: token.clone(), as_of });

@@ -17,6 +17,7 @@ mod secrets;
 mod secured_up;
 mod security;
 mod slow_kafka;
+mod starting_gateways;
 #[cfg(target_os = "linux")]
 mod syncs;
 mod up;
