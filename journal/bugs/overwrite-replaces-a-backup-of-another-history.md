@@ -25,3 +25,8 @@ Checksums alone fail on a trimmed log. Digests in the control log would need a b
 ## Cost
 
 An empty object for each backup, which is never deleted. A backup that was made while the store was down cannot be overwritten once the log after it is trimmed.
+
+## A second backup in the place
+
+An independent tester (a model) upgraded, went back as the changelog says, and upgraded again. The earlier release does not see numbered manifests, and had written its nightly backup beside one. The next `--overwrite` compared only the last, and deleted both.
+Now each must pass. `a_backup_beside_which_an_earlier_release_has_written_is_not_deleted_unless_it_too_may_be_replaced` tests that.

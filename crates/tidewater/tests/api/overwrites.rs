@@ -231,6 +231,22 @@ async fn a_case_a_snapshot_and_an_index_that_have_been_damaged_come_back_sound()
 }
 
 #[tokio::test]
+async fn a_backup_beside_which_an_earlier_release_has_written_is_not_deleted_unless_it_too_may_be_replaced() {
+    let (upgraded, returned) = tokio::join!(start(&OPTIONS), start(&OPTIONS));
+    let place = returned.dir().join("backup");
+    apply(&returned, "monday", &test_vector()).await;
+    nightly(&returned).unwrap();
+    fs::rename(&files(&place.join("manifests"))[0], place.join("manifest")).unwrap();
+    apply(&upgraded, "tuesday", &[insert(20, 21, 1, 70)]).await;
+    nightly(&upgraded).unwrap();
+    assert!(Command::new("cp").arg("-a").arg(upgraded.dir().join("backup/.")).arg(&place).status().unwrap().success());
+
+    let kept = files(&place);
+    assert!(nightly(&returned).unwrap_err().contains("would lack"));
+    assert_eq!(files(&place), kept);
+}
+
+#[tokio::test]
 async fn of_an_earlier_releases_backup_and_a_numbered_one_in_one_place_the_later_counts() {
     let cluster = start(&OPTIONS).await;
     let [released, place] = ["released", "backup"].map(|name| cluster.dir().join(name));

@@ -140,12 +140,19 @@ pub struct Occupant {
     stored: Option<Bytes>,
     /// The digest of the one that an earlier release wrote. Whichever replaces that has it in its name.
     unnumbered: Option<Digest>,
+    /// The last numbered one, if an earlier release has written after it. That release has not seen it, so it stands too.
+    unseen: Option<Box<Occupant>>,
 }
 
 impl Occupant {
     /// `None` if there is no backup.
     pub fn digest(&self) -> Option<Digest> {
         self.stored.as_deref().map(Digest::of)
+    }
+
+    /// Each backup that a new one would delete and that no other has replaced, last first.
+    pub fn each(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.unseen.as_deref())
     }
 
     /// `None` if no build could restore from the place.
@@ -210,7 +217,14 @@ impl Archive {
             };
             let keys = self.manifest_keys(unnumbered).await?;
             let Some(last) = keys.last() else { return Ok(Occupant::default()) };
-            Ok(Occupant { stored: Some(self.store.get(last).await?), keys, unnumbered })
+            let unseen = match keys.iter().nth_back(1).filter(|_| last == UNNUMBERED_MANIFEST) {
+                Some(key) => {
+                    let stored = Some(self.store.get(key).await?);
+                    Some(Box::new(Occupant { keys: vec![key.clone()], stored, ..Occupant::default() }))
+                }
+                None => None,
+            };
+            Ok(Occupant { stored: Some(self.store.get(last).await?), keys, unnumbered, unseen })
         };
         persist(look).await.with_context(|| format!("cannot read {}", self.place))
     }

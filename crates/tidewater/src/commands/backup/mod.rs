@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use itertools::Itertools;
 use tidewater_client::Client;
 use tidewater_cluster::log::Segment;
 use tidewater_model::export::as_logged;
@@ -86,7 +87,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         accepts_loss: accept_loss,
     };
     let origin = client.with_patience(PATIENCE);
-    let approve = async |new: &Finished| ensure_same_history(&origin, &archive, &replaced, answer, new).await;
+    let approve = async |new: &Finished| {
+        for occupant in replaced.each() {
+            ensure_same_history(&origin, &archive, occupant, answer, new).await?;
+        }
+        Ok(())
+    };
     let manifest = holding.during(write(&origin, &archive, &replaced, plan, approve), |it| Some(it.cutoff)).await?;
     let (Manifest { cluster, cutoff, .. }, saved) = (&manifest, manifest.saved_cutoff());
     let records = cutoff - saved;
@@ -152,14 +158,12 @@ pub async fn write(
     plan: Plan<'_>,
     approve: impl AsyncFnOnce(&Finished) -> Result<()>,
 ) -> Result<Manifest> {
-    ensure_may_follow(archive, replaced, plan)?;
+    replaced.each().try_for_each(|occupant| ensure_may_follow(archive, occupant, plan))?;
     let mut draft = Draft { origin, archive, run: run_name(plan.id), objects: RefCell::default() };
     let writing = async {
-        let old = replaced.sound_manifest(&archive.place)?;
-        let new = draft.write(plan, old.as_ref()).await?;
-        if let Some(old) = old {
-            ensure_lacks_no_more(archive, &old, &new)?;
-        }
+        let old: Vec<_> = replaced.each().map(|it| it.sound_manifest(&archive.place)).flatten_ok().try_collect()?;
+        let new = draft.write(plan, &old).await?;
+        old.iter().try_for_each(|old| ensure_lacks_no_more(archive, old, &new))?;
         approve(&new).await.map(|()| new.manifest)
     };
     match writing.await {
@@ -180,7 +184,7 @@ struct Draft<'a, O> {
 }
 
 impl<O: Origin> Draft<'_, O> {
-    async fn write(&mut self, plan: Plan<'_>, old: Option<&Manifest>) -> Result<Finished> {
+    async fn write(&mut self, plan: Plan<'_>, old: &[Manifest]) -> Result<Finished> {
         let Plan { held, vouched, cutoff, accepts_loss, .. } = plan;
         let saved = self.copy_checkpoint(plan).await?;
         let Held { cluster, settings, superstep, mut skipped, switched_off, time_note, .. } = held.clone();
@@ -194,8 +198,10 @@ impl<O: Origin> Draft<'_, O> {
         }
         if !self.copy_past(plan, old).await? {
             unread_folders.push(PAST_PREFIX.into());
-        } else if let Some(old) = old {
-            self.keep_lost_snapshots(old).await?;
+        } else {
+            for old in old {
+                self.keep_lost_snapshots(old).await?;
+            }
         }
         if !plan.lost_writes.is_empty() {
             self.put(LOST_WRITES, serde_json::to_vec(plan.lost_writes)?.into()).await?;
@@ -294,7 +300,7 @@ impl<O: Origin> Draft<'_, O> {
     }
 
     /// Returns whether it has copied all cases and snapshots. One may be large, so they go one at a time.
-    async fn copy_past(&self, plan: Plan<'_>, old: Option<&Manifest>) -> Result<bool> {
+    async fn copy_past(&self, plan: Plan<'_>, old: &[Manifest]) -> Result<bool> {
         let go_without = |why: &dyn std::fmt::Display| {
             ensure!(
                 plan.accepts_loss,
@@ -336,9 +342,9 @@ impl<O: Origin> Draft<'_, O> {
     }
 
     /// Puts a case, a snapshot or an index, or the old backup's copy if this one has been damaged since.
-    async fn put_better(&self, name: &str, object: Bytes, old: Option<&Manifest>) -> Result<()> {
+    async fn put_better(&self, name: &str, object: Bytes, old: &[Manifest]) -> Result<()> {
         let differs = |old: &&Manifest| old.objects.get(name).is_some_and(|digest| *digest != Digest::of(&object));
-        let Some(old) = old.filter(differs) else { return self.put(name, object).await };
+        let Some(old) = old.iter().find(differs) else { return self.put(name, object).await };
         let earlier = self.archive.get(old, name).await;
         let earlier = earlier.with_context(|| format!("{name} has changed, and cannot be compared; {ADVICE}"))?;
         if supersedes(name, &object, &earlier) {
