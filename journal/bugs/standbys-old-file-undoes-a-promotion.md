@@ -29,7 +29,7 @@ One more field in the control log's snapshots. New settings that only a standby 
 ## Edits that were still ignored
 
 An independent tester (a model) suspected that edits of a standby's settings are ignored after an upgrade. A unit test showed that they were after a rebuild too, which carried only the checksums that differed from the cluster's settings.
-If none did, an edit counted only at the first coordinator to start. Otherwise the unchanged start of the one that the cluster had gone by undid it.
+If none did, an edit counted only at the first coordinator to start. Otherwise the unchanged start of the one that the cluster had gone by undid it. Another tester saw that on real processes: a coordinator that had been down at the rebuild returned, and the served programs went back.
 
 A rebuild now carries every checksum. An unchanged start still gives the new logs their site and supervision, unless another has done so. `one_coordinators_edit_at_a_rebuild_counts_wherever_it_comes_among_the_unchanged_starts` tests that.
 

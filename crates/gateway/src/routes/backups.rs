@@ -76,8 +76,16 @@ pub async fn hold(
     }
     let past = OptionFuture::from(past.store().ok().map(|store| list_past(store, id))).await;
     let lost_writes = control.read(|state| state.lost_writes().missing_from_copy(0));
-    let answer =
-        HoldAnswer { held, vouched: Vouched { declared, witnessed }, backups_begun, choices, lost_writes, past };
+    let disputed = control.read(|state| state.disputed_checkpoints());
+    let answer = HoldAnswer {
+        held,
+        disputed,
+        vouched: Vouched { declared, witnessed },
+        backups_begun,
+        choices,
+        lost_writes,
+        past,
+    };
     Ok(([(CONTENT_TYPE, BINARY)], answer.encode()).into_response())
 }
 

@@ -4,11 +4,14 @@
 //! refuse it, and it recomputes from its own checkpoint. It is served again once it agrees with another at a later
 //! meeting, and it halts if it differs a second time.
 
+use std::cmp::Reverse;
+
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Position;
 
 use super::meetings::{Arrival, Meeting};
-use super::replica::{Dismissal, Halt, ReplicaState};
+use super::replica::{Checkpoint, Dismissal, Halt, ReplicaState};
 use super::state::ControlState;
 
 /// A replica's results have differed from another's, and it has not agreed with any since.
@@ -20,6 +23,15 @@ pub struct Dispute {
     pub cutoff: Position,
     /// Whether that epoch was itself a recomputation after an earlier difference.
     pub is_repeated: bool,
+}
+
+/// The checkpoints of disputed replicas, newest first. They are copied only if nothing else has the graph.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DisputedCheckpoints {
+    /// Those from before a meeting at which their replica still agreed with another.
+    pub agreed: Vec<Checkpoint>,
+    /// The rest, whose graphs may be wrong.
+    pub doubtful: Vec<Checkpoint>,
 }
 
 /// Why an operator's word is not taken for a replica.
@@ -90,6 +102,20 @@ impl ControlState {
                 replica.dismissal = Some(Dismissal::Disputed);
             }
         }
+    }
+
+    /// What a backup falls back on while every replica is disputed.
+    pub fn disputed_checkpoints(&self) -> DisputedCheckpoints {
+        let agreed = self.meetings.iter().filter(|meeting| meeting.arrivals.len() > 1).flat_map(|meeting| {
+            let majority = meeting.arrivals.iter().filter(|arrival| Some(arrival.digest) == meeting.majority());
+            majority.map(|arrival| (arrival.epoch, meeting.cutoff))
+        });
+        let is_agreed =
+            |it: &Checkpoint| agreed.clone().any(|(epoch, cutoff)| it.epoch.number == epoch && it.cutoff <= cutoff);
+        let disputed = self.replicas.iter().filter(|replica| replica.dispute.is_some());
+        let checkpoints = disputed.flat_map(|replica| &replica.checkpoints).sorted_by_key(|it| Reverse(it.cutoff));
+        let (agreed, doubtful) = checkpoints.cloned().partition(is_agreed);
+        DisputedCheckpoints { agreed, doubtful }
     }
 
     /// Whether two serving replicas are in step, and so agree with each other.

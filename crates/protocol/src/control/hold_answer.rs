@@ -9,6 +9,7 @@ use tidewater_model::format::{Format, FormatError};
 
 use super::backups::Held;
 use super::backups_begun::BackupsBegun;
+use super::disputes::DisputedCheckpoints;
 use super::replica::Declaration;
 use super::state::ControlState;
 use crate::anchor::LogRange;
@@ -56,6 +57,7 @@ impl ControlState {
 #[allow(missing_docs)]
 pub struct HoldAnswer {
     pub held: Held,
+    pub disputed: DisputedCheckpoints,
     pub vouched: Vouched,
     pub backups_begun: BackupsBegun,
     pub choices: Choices,

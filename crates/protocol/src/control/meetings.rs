@@ -51,7 +51,7 @@ pub struct Meetings(VecDeque<Meeting>);
 
 impl Meetings {
     /// Oldest first.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Meeting> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Meeting> + Clone {
         self.0.iter()
     }
 

@@ -51,7 +51,7 @@ pub use self::claims::{Configuration, Role};
 pub use self::completions::Completion;
 pub use self::copied_log::CopiedLog;
 pub use self::cutoffs::Cutoffs;
-pub use self::disputes::{Dispute, TrustError};
+pub use self::disputes::{Dispute, DisputedCheckpoints, TrustError};
 pub use self::history::{EpochEvent, PastAmendment, PastEpoch};
 pub use self::hold_answer::{Choices, HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
 pub use self::inheritance::Inheritance;

@@ -266,6 +266,17 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
 }
 
 #[test]
+fn only_a_checkpoint_from_before_an_agreement_outlasts_a_dispute_undoubted() {
+    let mut scene = Scene::new(2);
+    scene.save(0, 2);
+    scene.meet("ab");
+    scene.save(1, 2);
+    let super::DisputedCheckpoints { agreed, doubtful } = scene.state.disputed_checkpoints();
+    let cutoffs = [agreed, doubtful].map(|checkpoints| Vec::from_iter(checkpoints.iter().map(|it| it.cutoff)));
+    assert_eq!(cutoffs, [vec![1, 0, 0], vec![2]]);
+}
+
+#[test]
 fn a_replica_is_in_step_from_a_meeting_that_it_reaches_in_time_until_it_misses_one_or_starts_again() {
     let mut scene = Scene::new(2);
     scene.meet("a-");

@@ -25,6 +25,16 @@ async fn await_log(cluster: &Cluster, words: &str) {
     eventually(words, async || cluster.coordinators().iter().any(|node| cluster.log(&node.name).contains(words))).await;
 }
 
+/// Waits until readers are told that an operator must decide.
+async fn await_halt(cluster: &Cluster) {
+    let impatient = cluster.client().with_patience(Duration::ZERO);
+    eventually("the halt", async || {
+        let at_once = Wanted { wait_ms: 0, ..Wanted::LATEST };
+        impatient.subscriber(0, at_once).await.is_err_and(|error| error.to_string().contains("tidewater trust"))
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_majority_goes_on_and_the_odd_one_out_is_served_again_once_it_agrees() {
     let cluster = start(3).await;
@@ -59,13 +69,8 @@ async fn two_that_differ_twice_halt_until_an_operator_trusts_one() {
     let position = call(&cluster.client(), 2).await;
     await_log(&cluster, "its results differed from another replica's").await;
 
-    let impatient = cluster.client().with_patience(Duration::ZERO);
-    eventually("the halt", async || {
-        let at_once = Wanted { wait_ms: 0, ..Wanted::LATEST };
-        impatient.subscriber(0, at_once).await.is_err_and(|error| error.to_string().contains("tidewater trust"))
-    })
-    .await;
-    assert!(degree(&impatient, position).await.is_err());
+    await_halt(&cluster).await;
+    assert!(degree(&cluster.client().with_patience(Duration::ZERO), position).await.is_err());
 
     // The operator first chooses the wrong one.
     run(&cluster, &["trust", "1"]).unwrap();
@@ -76,6 +81,38 @@ async fn two_that_differ_twice_halt_until_an_operator_trusts_one() {
     set_faulty(&cluster, 1, false);
     cluster.node("worker-2").kill();
     all_in_step(&cluster, &[0, 0]).await;
+}
+
+#[tokio::test]
+async fn two_that_have_halted_are_backed_up_and_rebuilt_though_the_log_lacks_its_beginning() {
+    let first = start(2).await;
+    let [old, new] = ["old", "new"].map(|name| first.dir().join(name).display().to_string());
+    let has_checkpoint =
+        || !run(&first, &["backup", "--out", &old, "--overwrite"]).unwrap().contains("the graph at 0,");
+    eventually("a checkpoint", async || has_checkpoint()).await;
+    let options = ["--workers=1", "--replicas=2", "--programs=degree"];
+    let mut cluster = Cluster::start(BINARY, &[&options[..], &["--restore", &old]].concat());
+    all_in_step(&cluster, &[0, 0]).await;
+    set_faulty(&cluster, 1, true);
+    let position = call(&cluster.client(), 2).await;
+    await_halt(&cluster).await;
+
+    // Whether a checkpoint from before the difference is still kept depends on their pace.
+    let insist = |cluster: &Cluster, command: &[&str]| {
+        if let Err(refusal) = run(cluster, command) {
+            assert!(refusal.contains("after they last agreed"), "{refusal}");
+            run(cluster, &[command, &["--accept-loss"]].concat()).unwrap();
+        }
+    };
+    insist(&cluster, &["backup", "--out", &new]);
+    let restored = Cluster::start(BINARY, &["--workers=1", "--restore", &new]);
+    assert_eq!(degree(&restored.client(), position).await.unwrap(), 2);
+
+    cluster.crash();
+    insist(&cluster, &["rebuild", "--dir", cluster.dir().to_str().unwrap()]);
+    set_faulty(&cluster, 1, false);
+    cluster.resume(&options);
+    assert_eq!(degree(&cluster.client(), position).await.unwrap(), 2);
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 pub mod archive;
 mod checksums;
+pub mod disputed;
 pub mod hold;
 pub mod origin;
 mod succession;
@@ -27,8 +28,9 @@ use self::archive::{
     checkpoint_name, chunk_name, index_name, segment_name,
 };
 use self::checksums::Checksums;
+use self::disputed::fall_back_on_disputed;
 use self::hold::{Holding, Unusable, download};
-use self::origin::{Exported, Origin};
+use self::origin::{Exported, Origin, is_trimmed};
 use self::succession::{
     ADVICE, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots, supersedes,
 };
@@ -73,10 +75,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
     let holding = take_hold(&client, accept_loss || up_to.is_some()).await?;
     let answer @ HoldAnswer { held, vouched, past, .. } = &holding.answer;
+    let (origin, mut held) = (client.with_patience(PATIENCE), held.clone());
+    let first_record = async { Origin::log_after(&origin, 0, 1).await?.try_next().await };
+    let lacks_beginning = async || first_record.await.is_err_and(|error| is_trimmed(&error));
+    fall_back_on_disputed(&mut held, answer.disputed.clone(), accept_loss, lacks_beginning).await?;
     let cutoff = up_to.unwrap_or(held.log_end.max(min_cutoff));
     let plan = Plan {
         id: holding.id,
-        held,
+        held: &held,
         vouched: *vouched,
         choices: answer.choices,
         lost_writes: &answer.lost_writes,
@@ -86,7 +92,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         cutoff,
         accepts_loss: accept_loss,
     };
-    let origin = client.with_patience(PATIENCE);
     let approve = async |new: &Finished| {
         for occupant in replaced.each() {
             ensure_same_history(&origin, &archive, occupant, answer, new).await?;

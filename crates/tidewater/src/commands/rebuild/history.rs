@@ -23,6 +23,7 @@ use super::disks::{Damaged, Disk};
 use super::merge::{Merge, MergedUpdates, Witness, Witnesses};
 use crate::commands::backup::Plan;
 use crate::commands::backup::archive::persist;
+use crate::commands::backup::disputed::fall_back_on_disputed;
 use crate::commands::backup::origin::{Exported, Origin};
 
 /// A cluster as far as its witnesses have seen it.
@@ -65,15 +66,20 @@ impl History {
             state.witnesses().join(", ")
         );
         let begun = state.held_for_rebuild().zip(Inheritance::of(&state));
-        let (held, inheritance) = begun.context("the cluster had not begun its first epoch, so it has no updates")?;
+        let (mut held, inheritance) =
+            begun.context("the cluster had not begun its first epoch, so it has no updates")?;
         ensure!(
             accepts_loss || may_be_own_store(host, &state).await?,
             "the store has nothing of cluster {}: is the share mounted, and `store` right in the settings? Nothing has been \
              changed. If the store is gone for good, give --accept-loss",
             held.cluster
         );
+        let (first, last) = restored(&state).into_inner();
+        let lacks_beginning =
+            async || first > 1 || Merge::after(&witnesses, LogName::Updates, last).next().await.is_err();
+        fall_back_on_disputed(&mut held, state.disputed_checkpoints(), accepts_loss, lacks_beginning).await?;
         let saved = held.checkpoints.first().map_or(0, |newest| newest.cutoff);
-        let end = end_of_updates(&witnesses, saved.max(*restored(&state).end())).await?;
+        let end = end_of_updates(&witnesses, saved.max(last)).await?;
         // The store's anchors are one witness's, so they need not have been acknowledged. But that one must be heard.
         let reached = witnesses.heard.iter().map(|witness| witness.ends.updates).max().unwrap_or(0).max(end);
         if let Some(beyond) = stored.iter().map(|it| it.ranges.updates.until).filter(|&until| until > reached).max() {
