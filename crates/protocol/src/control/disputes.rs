@@ -106,9 +106,10 @@ impl ControlState {
 
     /// What a backup falls back on while every replica is disputed.
     pub fn disputed_checkpoints(&self) -> DisputedCheckpoints {
-        let agreed = self.meetings.iter().filter(|meeting| meeting.arrivals.len() > 1).flat_map(|meeting| {
-            let majority = meeting.arrivals.iter().filter(|arrival| Some(arrival.digest) == meeting.majority());
-            majority.map(|arrival| (arrival.epoch, meeting.cutoff))
+        let agreed = self.meetings.iter().flat_map(|meeting| {
+            let majority = meeting.majority().filter(|_| meeting.arrivals.len() >= 2);
+            let agreeing = meeting.arrivals.iter().filter(move |arrival| Some(arrival.digest) == majority);
+            agreeing.map(|arrival| (arrival.epoch, meeting.cutoff))
         });
         let is_agreed =
             |it: &Checkpoint| agreed.clone().any(|(epoch, cutoff)| it.epoch.number == epoch && it.cutoff <= cutoff);
