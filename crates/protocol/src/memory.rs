@@ -132,6 +132,9 @@ const _: () = assert!(
 const BUFFER_PERCENT: u64 = 2;
 /// The undo records of the graph may take this share, and so may those of each kind of the programs' state.
 const UNDO_PERCENT: u64 = 3;
+/// The changes since the last checkpoint may take this share. Saving them takes up to three times as much, while the
+/// next ones gather.
+const JOURNAL_PERCENT: u64 = 5;
 /// What the calls that end in an incremental superstep may take. Any more make it a full run.
 const EXPIRY_PERCENT: u64 = 10;
 /// The pages of all queries may take this share. A table that grows can double that before its page is ended.
@@ -446,6 +449,11 @@ impl MemoryGuard {
     /// The most that one kind of undo records may take. A superstep that needs more cannot be undone.
     pub fn undo_bytes_max(&self) -> usize {
         (self.limit_bytes().unwrap_or(ASSUMED_LIMIT_BYTES) / 100 * UNDO_PERCENT) as usize
+    }
+
+    /// The most that the changes since the last checkpoint may take. Any more are saved as a base, a part at a time.
+    pub fn journal_bytes_max(&self) -> usize {
+        self.limit_bytes.map_or(usize::MAX, |limit| (limit / 100 * JOURNAL_PERCENT) as usize)
     }
 
     /// How many edges may leave the window at one step.

@@ -11,6 +11,7 @@ use tidewater_graph::{Graph, Journal};
 use tidewater_host::{Host, Task};
 use tidewater_protocol::epoch::Epoch;
 use tidewater_protocol::error::EpochError;
+use tidewater_protocol::memory::MemoryGuard;
 use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin};
 
 use super::plan::Barrier;
@@ -67,6 +68,7 @@ impl Aggregate for SaveProgress {
 pub struct Checkpointer {
     host: Host,
     epoch: Arc<Epoch>,
+    memory: MemoryGuard,
     delta: Option<Upload>,
     base: Option<Upload>,
     has_gap: bool,
@@ -82,6 +84,7 @@ impl Checkpointer {
         Self {
             host: peers.host().clone(),
             epoch: Arc::clone(peers.epoch()),
+            memory: peers.memory().clone(),
             delta: None,
             base: None,
             has_gap: false,
@@ -101,7 +104,8 @@ impl Checkpointer {
         // From the graph, since the last base may be from before an import, or not yet encoded.
         let counts = shard.partition().counts();
         let graph_bytes = counts.load() as usize * BYTES_PER_LOAD + counts.activity_bytes as usize;
-        let mut journal = shard.journal().restart(self.epoch.settings.limits.journal_bytes_min.max(graph_bytes));
+        let worthwhile_bytes = self.epoch.settings.limits.journal_bytes_min.max(graph_bytes);
+        let mut journal = shard.journal().restart(worthwhile_bytes.min(self.memory.journal_bytes_max()));
         self.has_gap = journal.is_none();
         self.delta_bytes_since_base += journal.iter().flatten().map(Vec::len).sum::<usize>();
         journal.iter_mut().for_each(|parts| parts.push(Journal::closing_part(&counts)));
@@ -218,6 +222,26 @@ mod tests {
                 Ok((checkpointer.check().is_ok(), host.store.contains(&first_part).await?))
             });
             assert_eq!(outcome.unwrap(), [(!is_corrupt, !is_corrupt)]);
+        }
+    }
+
+    #[test]
+    fn changes_that_would_take_much_of_the_memory_limit_give_way_to_a_base() {
+        for (limit_bytes, gaps) in [(None, 0), (Some(4 << 20), 1)] {
+            let outcome = in_memory(1, Settings::default(), async move |peers| {
+                let mut peers = peers.with_memory_limit(limit_bytes);
+                let (mut shard, mut checkpointer) = (cycle(&mut peers, 20).await?, Checkpointer::new(&peers));
+                shard.commit();
+                checkpointer.save(Barrier { number: 1, base: Some(Urgency::Urgent) }, &mut shard, None::<()>);
+                // These take about a mebibyte in the journal.
+                shard.apply_changes(&mut peers, (0..40_000).map(|id| insert(id, id + 2))).await?;
+                shard.commit();
+                checkpointer.save(Barrier { number: 2, base: None }, &mut shard, None::<()>);
+                let mut outbox = Outbox::default();
+                checkpointer.report(&mut shard, &mut outbox);
+                Ok(peers.exchange(outbox).await?.sum::<SaveProgress>().gaps)
+            });
+            assert_eq!(outcome.unwrap(), [gaps]);
         }
     }
 
