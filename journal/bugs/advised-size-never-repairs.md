@@ -23,9 +23,12 @@ The rule alone could not be enough. These are the fullest of four workers, in Mi
 
 So the guide gives a limit for repairs, summed over the survivors. With 125 bytes an edge `fraud` repaired, but memory was full for a few seconds as the spare joined. It says 140, and 180 with fields. No stream ran meanwhile.
 
+Those figures left out the 40 MiB or so that an empty worker takes, so a small cluster still never repaired. With fields, 2.2M edges and four workers of 128 MiB, none was protected, and memory was full at times. The guide now adds 100 MiB a worker.
+Sized so, clusters of 1.7M and 8.8M edges with fields each repaired a kill under 2,000 updates a second, and memory was not seen full.
+
 ## Test
 
-`pieces_are_kept_with_over_half_of_the_limit_in_use` and `pieces_that_one_worker_drops_for_a_full_run_are_made_again`.
+`workers_with_the_limit_that_is_advised_for_repairs_with_fields_repair_a_loss` reads its figures from the guide. The rule has `pieces_are_kept_with_over_half_of_the_limit_in_use` and `pieces_that_one_worker_drops_for_a_full_run_are_made_again`.
 
 ## Cost
 

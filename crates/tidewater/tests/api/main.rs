@@ -53,6 +53,7 @@ mod security;
 mod served;
 mod shadows;
 mod shared_budgets;
+mod sizing;
 mod sources;
 mod streamed_rows;
 mod surges;
