@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::fs::{CWD, RenameFlags};
 use tidewater_model::{Attributed, BulkChunk, Record};
 
 use super::restore::{await_checkpoint, files};
@@ -55,6 +56,23 @@ async fn old_imports_are_collected_and_what_is_left_is_enough_to_verify_and_to_r
     assert_eq!(edges(&cluster).await, expected);
 }
 
+/// Writes until the log no longer has this position.
+async fn trim_past(cluster: &Cluster, position: Position) {
+    // The local log is trimmed a file at a time, and these repeats fill one.
+    let expire = Change::Expire { src: 1 << 63, dst: (1 << 63) + 1 };
+    let filler = Batch::numbered(Source::new("filler").unwrap(), 1 << 63, vec![expire; BATCH_UPDATES_MAX]);
+    let mut calls = 10;
+    eventually("the log to be trimmed", async || {
+        for _ in 0..8 {
+            cluster.client().write(&filler).await.unwrap();
+        }
+        calls += 1;
+        apply(cluster, &format!("call-{calls}"), &[insert(calls, calls + 1, 1, 1)]).await;
+        get(cluster, &format!("/v1/log?after={}&cutoff={position}", position - 1)).await.status == 410
+    })
+    .await;
+}
+
 /// Until the original is back, a copy of the store is a store that has been moved for good. So the log is trimmed into it.
 #[tokio::test]
 async fn a_store_that_goes_back_after_a_trim_halts_the_cluster_and_the_newer_one_brings_everything_back() {
@@ -66,20 +84,7 @@ async fn a_store_that_goes_back_after_a_trim_halts_the_cluster_and_the_newer_one
     assert!(Command::new("cp").arg("-r").args([&store, &original]).status().unwrap().success());
     cluster.resume(&options);
     let position = apply(&cluster, "second", &[insert(3, 4, 1, 1)]).await;
-
-    // The local log is trimmed a file at a time, and these repeats fill one.
-    let expire = Change::Expire { src: 1 << 63, dst: (1 << 63) + 1 };
-    let filler = Batch::numbered(Source::new("filler").unwrap(), 1 << 63, vec![expire; BATCH_UPDATES_MAX]);
-    let mut calls = 10;
-    eventually("the log to be trimmed", async || {
-        for _ in 0..8 {
-            cluster.client().write(&filler).await.unwrap();
-        }
-        calls += 1;
-        apply(&cluster, &format!("call-{calls}"), &[insert(calls, calls + 1, 1, 1)]).await;
-        get(&cluster, &format!("/v1/log?after={}&cutoff={position}", position - 1)).await.status == 410
-    })
-    .await;
+    trim_past(&cluster, position).await;
     let expected = edges(&cluster).await;
     cluster.crash();
     fs::rename(&store, &copy).and_then(|()| fs::rename(&original, &store)).unwrap();
@@ -93,4 +98,24 @@ async fn a_store_that_goes_back_after_a_trim_halts_the_cluster_and_the_newer_one
     cluster.resume(&options);
     eventually("the cluster to run", async || get(&cluster, "/v1/subscribers/1").await.status == 200).await;
     assert_eq!(edges(&cluster).await, expected);
+}
+
+/// Two workers keep no pieces of each other, so the store has the only other copy of the lost share.
+#[tokio::test]
+#[should_panic(expected = "results wait for the store")]
+async fn open_bug_a_recovery_from_a_trimmed_log_waits_for_all_of_an_outage_of_the_store() {
+    let cluster = start(&["--workers=2", "--placement=hash", "--trim-after=10ms", "--checkpoint-interval=100ms"]).await;
+    trim_past(&cluster, apply(&cluster, "first", &test_vector()).await).await;
+    // Nothing can be read under a file.
+    let (checkpoints, aside) = (cluster.dir().join("data/store/checkpoints"), cluster.dir().join("aside"));
+    fs::write(&aside, "").unwrap();
+    let swap = || rustix::fs::renameat_with(CWD, &checkpoints, CWD, &aside, RenameFlags::EXCHANGE).unwrap();
+    swap();
+    cluster.node("worker-1").wipe();
+    let flag = Batch::numbered(Source::new("second").unwrap(), 0, [Change::Flag(2)]);
+    let position = cluster.client().write(&flag).await.unwrap();
+    let shown = tokio::time::timeout(Duration::from_secs(20), await_position(&cluster, position)).await;
+    swap();
+    await_position(&cluster, position).await;
+    shown.expect("results wait for the store");
 }

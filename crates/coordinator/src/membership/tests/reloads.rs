@@ -144,3 +144,12 @@ fn a_slow_worker_is_left_out_by_a_repair() {
 fn open_bug_one_of_several_replicas_goes_on_without_a_slow_worker() {
     assert_eq!(epoch_after_a_slow_worker(false), 1, "every worker reloads");
 }
+
+/// In a trial of 20 ms of work, such a worker waits for 60 ms.
+#[test]
+#[should_panic(expected = "it is kept")]
+fn open_bug_a_worker_with_a_quarter_of_a_processor_is_left_out() {
+    let mut scene = Scene::running(3, "abcS");
+    scene.worker('c').checks.processor = Some(Duration::from_millis(60));
+    assert_eq!(scene.run("abcS", 600), ["Sab"], "it is kept");
+}
