@@ -333,17 +333,31 @@ async fn two_machines_outvote_the_lone_one_that_they_join_but_one_call_does_not_
 }
 
 /// With every clock a year later, these would be the readings of a cluster in which the calls must be refused.
+/// Two machines, of which the second has been a year behind from the start. Returns its worker, and the other nodes.
+async fn two_that_have_never_agreed(site: &Site) -> (Process, [Process; 3]) {
+    let (ash, coordinator) = (worker(site, "ash", 0), coordinator(site, 0));
+    let birch = worker(site, "birch", -YEAR);
+    let onlooker = start(site, &["gateway"], 0);
+    await_both_workers(site).await;
+    drop(onlooker);
+    let gateway = start(site, &["gateway"], 0);
+    // This is safe by either clock, and shows that both have been read.
+    fill(site, -YEAR).await;
+    (birch, [ash, coordinator, gateway])
+}
+
+#[tokio::test]
+#[should_panic(expected = "one wrong clock has stopped the calls")]
+async fn open_bug_one_wrong_clock_of_two_stops_punctual_calls() {
+    let site = Site::new("");
+    let _nodes = two_that_have_never_agreed(&site).await;
+    assert!(is_taken(&site, 1, Some(0)).await, "one wrong clock has stopped the calls");
+}
+
 #[tokio::test]
 async fn two_clocks_that_have_never_agreed_have_calls_refused_with_the_cause_and_lose_none() {
     let site = Site::new("");
-    let _ash = (worker(&site, "ash", 0), coordinator(&site, 0));
-    let birch = worker(&site, "birch", -YEAR);
-    let onlooker = start(&site, &["gateway"], 0);
-    await_both_workers(&site).await;
-    drop(onlooker);
-    let _gateway = start(&site, &["gateway"], 0);
-    // This is safe by either clock, and shows that both have been read.
-    fill(&site, -YEAR).await;
+    let (birch, _others) = two_that_have_never_agreed(&site).await;
     assert!(!is_taken(&site, 1, Some(0)).await && !is_taken(&site, 2, None).await);
     let status = site.client().status(Wanted::LATEST).await.unwrap().value;
     assert_eq!((status.present, status.edges, status.waiting_calls), (None, 100, None));

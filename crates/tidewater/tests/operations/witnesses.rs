@@ -261,6 +261,29 @@ async fn an_order_is_acknowledged_only_once_it_is_anchored() {
     cluster.await_health("too few coordinators").await;
 }
 
+/// What is left is also a sound cluster that stopped before the write.
+#[tokio::test]
+#[should_panic(expected = "the lost write's position")]
+async fn open_bug_a_write_that_the_logs_the_store_and_every_witness_have_lost_is_not_missed() {
+    let cluster = ByHand::new();
+    let nodes = cluster.start_all();
+    extend_and_check(&cluster.site.client(), 0).await;
+    drop(nodes);
+    let go_back = cluster.save(&["log", "store"]);
+    let nodes = cluster.start_all();
+    let lost = cluster.must_flag(0, 100).await;
+    drop(nodes);
+
+    go_back();
+    fs::remove_dir_all(cluster.path("disks")).unwrap();
+    let _nodes = cluster.start_all();
+    let status = cluster.site.client().status(Wanted::LATEST).await.unwrap();
+    if status.value.health.state != tidewater_client::State::Halted {
+        cluster.must_flag(0, 101).await;
+        panic!("the cluster goes on from before the lost write's position {lost}");
+    }
+}
+
 #[tokio::test]
 async fn numbers_rise_though_the_control_log_and_every_disk_go_back_to_one_moment_twice() {
     let cluster = ByHand::new();
