@@ -12,6 +12,8 @@ The report was false. The status, sampled every 5 s in that run, showed new supe
 
 So the backlog was the sender's, and four cores were too few to work it off within the run. The progress line counted updates by the second in which they were *due*. Once the sender was a minute behind, it counted none.
 
+With the mended line, and `lcc` beside the score, the same cluster showed a steady 42,000 updates a second. That leaves next to nothing over a stream of 40,000, so the run still ended behind. From 14,000 a second, a fivefold surge of 25 s left results up to 15 s late, and they were fresh again about 20 s after it, with none missed. These are single runs.
+
 The run at 40M subscribers, which never caught up, was not repeated. Its surge was twice its capacity, and its disks then filled.
 
 ## Fix
