@@ -105,7 +105,7 @@ each size is taken at its lowest over many checkpoints and trims. The checks of 
 | Gaps in ids | 0 | 0 | 0 |
 | The control log's records | 0 | 0 | 12 |
 | Bytes of memory | -8,149 to 7,993 | 12,288 | 52,000 |
-| The store's bytes | -550 to 513 | 1,024 | 3,500 |
+| The store's bytes ([since replaced](bugs/ageing-test-judges-luck.md)) | -550 to 513 | 1,024 | 3,500 |
 | The workers' disks, in bytes | -30 to 44 | 100 | 1,000 |
 
 These limits were set from those seeds, and sixteen new ones then passed. The counts of objects and of updates have no steady floor (-12 to 8, and -4 to 7),

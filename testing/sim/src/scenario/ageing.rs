@@ -11,6 +11,7 @@ use tidewater_frontend::Wanted;
 use tidewater_model::{Batch, Change, Edge, Record, Source, SourceChange, Time, Update, VertexId};
 use tidewater_protocol::control::ControlRecord;
 use tidewater_protocol::settings::{Limits, Settings};
+use tidewater_protocol::store::checkpoint_keys::FOLDER;
 
 use crate::Report;
 use crate::checks::{PATIENCE, Verdict, Violation, consistent, judge, litter, require};
@@ -60,9 +61,10 @@ pub struct Ageing {
 type Sizes = [(&'static str, u64, u64); 7];
 /// Which of them is the nodes' memory.
 const MEMORY: usize = 1;
+const STORE_BYTES: usize = 2;
 /// By how much each one's [`floor`] may differ by chance, in its own unit. The counts of objects and of updates have no
 /// steady floor, since they depend on where a collection falls between two checkpoints, so only their means are judged.
-const FLOOR_NOISE: [Option<u64>; 7] = [Some(0), Some(12 << 10), Some(1 << 10), None, Some(100), None, Some(0)];
+const FLOOR_NOISE: [Option<u64>; 7] = [Some(0), Some(12 << 10), Some(64), None, Some(100), None, Some(0)];
 
 impl Ageing {
     /// Runs the year of one seed. If `is_traced`, it prints each month's sizes among the nodes' lines.
@@ -164,7 +166,20 @@ async fn floor(cluster: &Arc<Cluster>, ageing: Ageing, traffic: &mut Traffic, mo
         samples.push(measure(cluster, ageing, false).await?);
     }
     let least = |index: usize| samples.iter().map(|sizes| sizes[index]).min().expect("there are samples");
-    Ok(std::array::from_fn(least))
+    let mut floors: Sizes = std::array::from_fn(least);
+    floors[STORE_BYTES].1 = bytes_of_one_barrier(cluster);
+    Ok(floors)
+}
+
+/// The store's bytes, but of checkpoints only those of one base's barrier. How many barriers it has depends on where a
+/// collection falls, and [`come_to_rest`] shows that none is left for good.
+fn bytes_of_one_barrier(cluster: &Cluster) -> u64 {
+    let control = cluster.control();
+    let settled = control.checkpoints().nth(1).expect("a month has many checkpoints");
+    let barrier = settled.key_of(&format!("{}.", settled.base));
+    let objects = cluster.world.store.objects.lock();
+    let counted = objects.iter().filter(|(key, _)| key.starts_with(&barrier) || !key.starts_with(FOLDER));
+    counted.map(|(_, object)| object.len() as u64).sum()
 }
 
 /// Whatever is bounded is given a bound that the first month reaches.
