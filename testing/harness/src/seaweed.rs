@@ -15,6 +15,7 @@ pub const S3_CREDENTIALS: [(&str, &str); 2] =
 
 /// What runs one server in `folder`.
 /// It takes eight ports from `port`: master, volume server, filer and S3, each followed by one for gRPC.
+/// They must come from [`Ports::reserve_for_seaweed`](crate::Ports::reserve_for_seaweed).
 pub fn weed_server(folder: &Path, port: u16) -> Command {
     let mut command = Command::new(weed());
     command.current_dir(folder).args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-filer", "-s3"]);

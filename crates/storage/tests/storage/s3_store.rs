@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use rustix::process::{Signal, kill_process};
-use tidewater_harness::{Process, weed, weed_server};
+use tidewater_harness::{Ports, Process, weed, weed_server};
 use tidewater_host::StoreError;
 use tidewater_storage::open_store;
 use tokio::net::{TcpListener, TcpStream};
@@ -60,7 +60,8 @@ async fn conforms_and_gets_past_failed_servers() {
         return assert!(said.contains("1 passed"), "{said}");
     }
     let (weed, site) = (weed(), Site::new().await);
-    let ports = [0, 8, 16].map(|step| site.first_port + step);
+    let block = Ports::reserve_for_seaweed();
+    let ports = [0, 8, 16].map(|step| block.at(step));
     let masters = ports.map(|port| format!("127.0.0.1:{port}.{}", port + 1)).join(",");
     let servers = ports.map(|port| start_server(&site.folder.path().join(port.to_string()), port, &masters));
     let open = |path: &str, ports: &[u16]| {
@@ -73,8 +74,16 @@ async fn conforms_and_gets_past_failed_servers() {
         until("a server takes objects", async || open("tide", &[port]).put("probe", "x".into()).await.is_ok()).await;
     }
 
+    // The servers tell each other of changes late, and a store leaves an endpoint that is slow for a second. So the
+    // suite's three endpoints lead to one server, and the others are held to its outcome afterwards.
+    any_store::conforms(open("tide/some/prefix", &[ports[0]; 3])).await;
+    for port in ports {
+        let is_level = async || open("tide/some/prefix", &[port]).list("a").await == Ok(vec!["a/b".into()]);
+        until("a server lists what is left", is_level).await;
+    }
     let store = open("tide/some/prefix", &ports);
-    any_store::conforms(store.clone()).await;
+    assert_eq!(store.get("none").await, Err(StoreError::Missing("none".into())));
+    assert_eq!(store.contains("none").await, Ok(false));
     assert_eq!(open("tide", &ports).get("some/prefix/a/b").await.unwrap(), "a/b");
 
     let hedged = open("tide/some/prefix", &[deaf_at_first(ports[0]).await]);

@@ -254,7 +254,7 @@ async fn a_restore_for_separate_machines_succeeds_only_once_the_workers_have_fou
 /// The old cluster has a real Kafka and the new one has a real S3 store, and then the other way round.
 #[tokio::test]
 async fn a_trimmed_cluster_is_backed_up_to_s3_under_load_and_restored_onto_either_log() {
-    let (ports, disk) = (Ports::reserve(), tempfile::tempdir().unwrap());
+    let (ports, disk) = (Ports::reserve_for_seaweed(), tempfile::tempdir().unwrap());
     let _server = Process::spawn(&mut weed_server(disk.path(), ports.at(0)));
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let probe = || http.put(format!("http://127.0.0.1:{}/buckets/tide/probe", ports.at(4))).body("probe").send();

@@ -82,7 +82,7 @@ fn a_trimmed_log_recovers_from_checkpoints_and_halts_without_them() {
 #[test]
 fn the_store_freezes_and_dies() {
     with_credentials("tidewater", "only-for-tests", || {
-        let (ports, disk) = (Ports::reserve(), tempfile::tempdir().unwrap());
+        let (ports, disk) = (Ports::reserve_for_seaweed(), tempfile::tempdir().unwrap());
         let server = start_seaweed(&ports, disk.path());
         let store = format!("--store=s3://tide/checkpoints?endpoints=http://127.0.0.1:{}", ports.at(6));
         let fixture = Fixture::start(&["--workers=3", WHOLE_RECOVERIES, WINDOW, ALWAYS_CHECKPOINTING, &store]);
