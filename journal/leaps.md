@@ -30,7 +30,7 @@ An ordinary call costs one comparison, one division and one counter. No time was
 
 If wrong dates go on, they become evidence. So a leap that ends over a third of the calls keeps the checkpoints before it, and `backup --up-to` reaches them. A backup's `Hold` would not do, since it lapses five minutes after its taker
 falls silent. The sequencer knows the leap, and the leader has the control log mirror that, so any later leader finishes the job. The hold ends once both stream time and real time have gone on for a window, or an operator confirms the time.
-Until then the log is not trimmed, which at the full rate is 3 TB for a week. That is why it raises an alert.
+At first the log was not trimmed until then, which at the full rate is 3 TB for a week. Now [the store gets the records that lead up to the leap](bugs/leap-stops-trimming.md).
 
 ## Files
 

@@ -14,7 +14,7 @@ Witnesses kept the log back to the oldest checkpoint of any replica, and of any 
 
 A filling witness goes only by the replicas that are in step. For a leap it keeps just the records from the last checkpoint to the leap, and for a backup's hold nothing, since a backup reads the log. See [Making room](../making-room.md).
 
-The update log itself is still kept throughout a leap's hold, since Kafka can trim only a prefix.
+The update log itself was [mended later](leap-stops-trimming.md).
 
 ## Test
 

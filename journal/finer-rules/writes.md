@@ -96,7 +96,7 @@ Stream time never goes back, so a cluster with a window guards it against wrong 
 | 422 | A time is ahead of the present by over a tenth of the window, or over an hour, or over five minutes if `recent` runs | Correct the sender's clock |
 | `late` in the acknowledgement, and `tidewater_gateway_late_inserts_total` | So many inserts, at least, had already left the window, and have no effect | The same |
 | `early` in the acknowledgement, and `waiting_calls` in the status and the metrics | Calls are [far ahead of stream time](#leaps), as one live call is during a replay. They are durable, but no read has them yet | None while more calls come. Otherwise run `tidewater confirm-time` if their dates are right, or expire their edges |
-| `position_before_leap` in the status | A leap has ended over a third of the graph. The graph before it is kept, and the log is not trimmed, until both stream time and real time have gone on for a window | If the dates were wrong, [restore](../../docs/backups.md) `tidewater backup --up-to` that position. If not, run `tidewater confirm-time` |
+| `position_before_leap` in the status | A leap has ended over a third of the graph. The graph before it is kept until both stream time and real time have gone on for a window | If the dates were wrong, [restore](../../docs/backups.md) `tidewater backup --up-to` that position. If not, run `tidewater confirm-time` |
 | 503 for live calls, and no `present` in the status | The [clocks](#clocks) are in doubt | Correct the `wrong_clocks`, and start the workers. If the date is right, run `tidewater confirm-time` |
 
 ### Leaps

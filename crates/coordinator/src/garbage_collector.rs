@@ -16,6 +16,7 @@ use tidewater_protocol::store::checkpoint_keys::{FOLDER, Origin, identifying_key
 
 use crate::CoordinatorError;
 use crate::chunk_collector::ChunkCollector;
+use crate::leap_copier::make_way_for_trim;
 use crate::limits::garbage_collector::{COUNTED_MAX, DOWNTIME_MIN, HOLD_LEASE, RELISTING};
 use crate::witness::Witness;
 
@@ -191,6 +192,8 @@ impl<'a> GarbageCollector<'a> {
         let (revision, due) = self.control.read(|state| (state.retention().revision(), state.retention().due()));
         self.counted = Some((revision, self.host.runtime.now()));
         let needed = due.min(point).min(state.held_position().unwrap_or(point));
+        let needed =
+            if needed > self.updates_trimmed { make_way_for_trim(self.host, state, needed).await } else { needed };
         if needed > self.updates_trimmed && can_recover(self.control, state, |_| true).await {
             trim(&*self.host.updates, needed, &mut self.updates_trimmed).await;
         }

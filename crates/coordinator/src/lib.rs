@@ -15,6 +15,7 @@ mod failure_detector;
 mod fitness;
 mod garbage_collector;
 mod halts;
+mod leap_copier;
 mod limits;
 mod meeting_scheduler;
 mod membership;

@@ -55,6 +55,12 @@ pub(crate) mod garbage_collector {
     pub(crate) const HOLD_LEASE: Duration = Duration::from_secs(300);
 }
 
+pub(crate) mod leap_copier {
+    pub(crate) const SEGMENT_BYTES: usize = 8 << 20;
+    /// One collection copies at most so many segments for a leap, so that its other work does not wait long.
+    pub(crate) const SEGMENTS_PER_RUN_MAX: usize = 16;
+}
+
 pub(crate) mod node {
     use super::Duration;
 

@@ -1,12 +1,11 @@
 //! Records of the update log that a witness has moved to the store, because its disk was too full to sync anything.
 
-use std::ops::RangeInclusive;
-
 use tidewater_host::{Entry, Store, StoreError};
 use tidewater_model::{ClusterId, Position};
 use tidewater_protocol::anchor::Anchors;
 
-use super::Segment;
+use super::shelf::{self, positions_in};
+use super::{BeforeLeaps, Segment};
 
 const FOLDER: &str = "spilled";
 
@@ -25,26 +24,14 @@ impl Spilled {
 
     /// Returns once the store has these records, and has given them back.
     pub async fn put(self, store: &dyn Store, segment: &Segment) -> Result<(), StoreError> {
-        let last = segment.first + segment.records.len() as Position - 1;
-        let (key, object) = (format!("{}/{}-{last}", self.folder(), segment.first), segment.encode());
-        store.put(&key, object.clone()).await?;
-        let is_sound = store.get(&key).await? == object;
-        is_sound
-            .then_some(())
-            .ok_or_else(|| StoreError::Unavailable(format!("{key} did not read back as it was written")))
+        shelf::put_segment(store, &self.folder(), segment).await
     }
 
-    /// Some consecutive records from `first` on, or none if no sound object has that one.
+    /// Some consecutive records from `first` on, or none if no sound object has that one. The records from before a leap
+    /// count too, since a witness on a new disk may have found them trimmed.
     pub async fn get(self, store: &dyn Store, first: Position) -> Result<Vec<Entry>, StoreError> {
-        for key in store.list(&self.folder()).await? {
-            if let Some(held) = positions_in(&key).filter(|held| held.contains(&first))
-                && let Ok(Segment { records, .. }) = Segment::decode(*held.start(), &store.get(&key).await?)
-            {
-                let entries = held.zip(records).map(|(position, payload)| Entry { position, payload });
-                return Ok(entries.filter(|entry| entry.position >= first).collect());
-            }
-        }
-        Ok(Vec::new())
+        let entries = shelf::get(store, &self.folder(), first).await?;
+        if entries.is_empty() { BeforeLeaps(self.cluster).get(store, first).await } else { Ok(entries) }
     }
 
     /// The keys of a cluster's objects that have only records before `saved`.
@@ -61,9 +48,4 @@ impl Spilled {
     fn folder(self) -> String {
         format!("{FOLDER}/{}/{}", self.cluster, self.losses_accepted)
     }
-}
-
-fn positions_in(key: &str) -> Option<RangeInclusive<Position>> {
-    let (first, last) = key.rsplit_once('/')?.1.split_once('-')?;
-    Some(first.parse().ok()?..=last.parse().ok()?)
 }

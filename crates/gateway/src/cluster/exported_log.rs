@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tidewater_cluster::chunk_copy;
+use tidewater_cluster::log::BeforeLeaps;
 use tidewater_host::{Entry, Host, Store, StoreError};
 use tidewater_model::export::EMPTY_POSITION;
 use tidewater_model::{ClusterId, Omission, Position, Record};
@@ -33,7 +34,13 @@ impl ExportedLog {
             }
             Err(error) => Omission::of_record(&error),
             Ok(Record::Bulk(chunk)) => {
-                let loss = match store.get(&chunk.key(self.cluster)).await {
+                let stored = match store.get(&chunk.key(self.cluster)).await {
+                    Err(StoreError::Missing(_)) => {
+                        store.get(&BeforeLeaps(self.cluster).chunk_key(entry.position)).await
+                    }
+                    outcome => outcome,
+                };
+                let loss = match stored {
                     Ok(object) => match chunk.check(&object) {
                         Ok(()) => return Ok((entry.payload, Some(object))),
                         Err(error) => Ok(error.to_string()),

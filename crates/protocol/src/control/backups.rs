@@ -138,13 +138,12 @@ impl ControlState {
 
     /// The checkpoints that are kept for holds, whether or not a replica keeps them too.
     pub fn held_checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
-        self.holds.values().flat_map(|hold| &hold.checkpoints).chain(self.leap_hold.checkpoints())
+        self.holds.values().flat_map(|hold| &hold.checkpoints).chain(self.checkpoints_before_leaps())
     }
 
-    /// The update log must be kept from here on, if there is any hold.
+    /// The update log must be kept from here on, if a backup or a verification is under way.
     pub fn held_position(&self) -> Option<Position> {
-        let held = self.holds.values().map(|hold| hold.checkpoints.last().map_or(0, |oldest| oldest.cutoff));
-        held.chain(self.leap_hold.log_after()).min()
+        self.holds.values().map(|hold| hold.checkpoints.last().map_or(0, |oldest| oldest.cutoff)).min()
     }
 
     /// The backup's last position, if this cluster was restored from one. Its own update log begins after that.
@@ -197,8 +196,11 @@ impl ControlState {
     /// The newest, and then those from before a leap, from which a backup up to an earlier position starts.
     fn checkpoints_to_hold(&self) -> Vec<Checkpoint> {
         let mut checkpoints = self.newest_checkpoints(Position::MAX);
-        let oldest = checkpoints.last().map_or(Position::MAX, |oldest| oldest.cutoff);
-        checkpoints.extend(self.leap_hold.checkpoints().iter().filter(|it| it.cutoff < oldest).cloned());
+        for held in self.checkpoints_before_leaps() {
+            if checkpoints.last().is_none_or(|oldest| held.cutoff < oldest.cutoff) {
+                checkpoints.push(held.clone());
+            }
+        }
         checkpoints
     }
 

@@ -36,6 +36,7 @@ impl Inheritance {
             skipped_strays: _,
             // What this keeps becomes a backup of its own.
             leap_hold: _,
+            later_leap_hold: _,
             // The nodes say these again.
             name: _,
             site: _,

@@ -8,7 +8,7 @@ use tidewater_model::Position;
 use super::replica::Checkpoint;
 use super::state::{ControlRecord, ControlState};
 
-/// The checkpoints from before a leap. They, and the log after them, are kept until a leader ends the hold.
+/// The checkpoints from before a leap. They, and the records from them to the leap, are kept until a leader ends the hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeapHold {
     /// The cutoff of the leader that last changed it. A replica that lags must not undo that.
@@ -17,17 +17,34 @@ pub struct LeapHold {
     leap: Option<Position>,
     /// Newest first.
     checkpoints: Vec<Checkpoint>,
-    /// The update log is kept after this. `None` if nothing from before the leap was left to keep.
+    /// Those records begin after this. `None` if nothing from before the leap was left to keep.
     log_after: Option<Position>,
 }
 
+/// The records that lead from the kept checkpoints to the graph just before a leap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WayBack {
+    /// The positions after which a backup can begin to read them, oldest first. There is at least one.
+    pub starts: Vec<Position>,
+    /// The last position before the leap.
+    pub last: Position,
+}
+
+impl WayBack {
+    /// All of its positions.
+    pub fn records(&self) -> RangeInclusive<Position> {
+        self.starts[0] + 1..=self.last
+    }
+}
+
 impl LeapHold {
-    pub(super) fn checkpoints(&self) -> &[Checkpoint] {
-        &self.checkpoints
+    fn way_back(&self) -> Option<WayBack> {
+        let newer = self.checkpoints.iter().rev().skip(1).map(|checkpoint| checkpoint.cutoff);
+        Some(WayBack { starts: [self.log_after?].into_iter().chain(newer).collect(), last: self.leap? - 1 })
     }
 
-    pub(super) fn log_after(&self) -> Option<Position> {
-        self.log_after
+    fn is_due(&self, cutoff: Position, leap: Option<Position>) -> bool {
+        cutoff > self.as_of && leap != self.leap
     }
 }
 
@@ -43,23 +60,43 @@ impl ControlState {
         Some(saved.max(self.restored_cutoff()) + 1..=self.position_before_leap()?)
     }
 
-    /// What a leader must log, if the graph from before `leap` is to be kept as of its `cutoff`.
-    pub fn due_leap_hold(&self, cutoff: Position, leap: Option<Position>) -> Option<ControlRecord> {
-        let is_due = cutoff > self.leap_hold.as_of && leap != self.leap_hold.leap;
-        is_due.then_some(ControlRecord::LeapHold { cutoff, leap })
+    /// What must be kept of the update log for each leap that is held, the later one first.
+    pub fn ways_back(&self) -> impl Iterator<Item = WayBack> {
+        [&self.later_leap_hold, &self.leap_hold].into_iter().filter_map(LeapHold::way_back)
     }
 
-    pub(super) fn hold_for_leap(&mut self, cutoff: Position, leap: Option<Position>) {
-        if self.due_leap_hold(cutoff, leap).is_none() {
-            return;
+    /// What a leader must log, if as of its `cutoff` the graphs from before the `first` leap and the `named` one are to be kept.
+    pub fn due_leap_holds(
+        &self,
+        cutoff: Position,
+        first: Option<Position>,
+        named: Option<Position>,
+    ) -> Vec<ControlRecord> {
+        let later = named.filter(|&named| first.is_some_and(|first| first < named));
+        let records = [
+            self.leap_hold.is_due(cutoff, first).then_some(ControlRecord::LeapHold { cutoff, leap: first }),
+            self.later_leap_hold.is_due(cutoff, later).then_some(ControlRecord::LaterLeapHold { cutoff, leap: later }),
+        ];
+        records.into_iter().flatten().collect()
+    }
+
+    /// Those of the later leap come first.
+    pub(super) fn checkpoints_before_leaps(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.later_leap_hold.checkpoints.iter().chain(&self.leap_hold.checkpoints)
+    }
+
+    /// What becomes of a hold by a leader's record.
+    pub(super) fn changed_hold(&self, hold: &LeapHold, cutoff: Position, leap: Option<Position>) -> LeapHold {
+        if !hold.is_due(cutoff, leap) {
+            return hold.clone();
         }
-        self.leap_hold = LeapHold { as_of: cutoff, leap, ..LeapHold::default() };
-        let Some(leap) = leap.filter(|&leap| leap > self.restored_cutoff()) else { return };
+        let bare = LeapHold { as_of: cutoff, leap, ..LeapHold::default() };
+        let Some(leap) = leap.filter(|&leap| leap > self.restored_cutoff()) else { return bare };
         let checkpoints = self.newest_checkpoints(leap - 1);
         // Until there is a checkpoint, the log is whole.
         let is_log_whole = self.checkpoints().next().is_none();
-        self.leap_hold.log_after = checkpoints.last().map(|oldest| oldest.cutoff).or(is_log_whole.then_some(0));
-        self.leap_hold.checkpoints = checkpoints;
+        let log_after = checkpoints.last().map(|oldest| oldest.cutoff).or(is_log_whole.then_some(0));
+        LeapHold { checkpoints, log_after, ..bare }
     }
 }
 
@@ -78,11 +115,29 @@ mod tests {
         let records = [claim, saved(1), saved(2), hold(21, Some(15)), hold(12, None)];
         let mut state = ControlState::default();
         records.into_iter().chain((3..9).map(saved)).zip(1..).for_each(|(record, at)| state.apply(at, record));
-        assert_eq!((state.position_before_leap(), state.held_position()), (Some(14), Some(10)));
+        assert_eq!(state.position_before_leap(), Some(14));
+        assert!(state.ways_back().eq([WayBack { starts: vec![10], last: 14 }]));
         assert!(state.held_checkpoints().map(|checkpoint| checkpoint.cutoff).eq([10]));
 
         state.apply(98, hold(90, None));
         state.apply(99, hold(21, Some(15)));
-        assert_eq!((state.position_before_leap(), state.held_position()), (None, None));
+        assert_eq!((state.position_before_leap(), state.ways_back().count()), (None, 0));
+    }
+
+    #[test]
+    fn a_later_leap_has_its_own_checkpoints_and_ends_with_the_first() {
+        let mut state = ControlState::default();
+        state.apply(1, ControlRecord::Claim(Arc::new(Epoch::on_machines(["m"]))));
+        let mut step = |base: u64, first, named| {
+            let saved = ControlRecord::Checkpoint { epoch: 1, term: 0, base, head: base, cutoff: 10 * base };
+            for record in state.due_leap_holds(10 * base, first, named).into_iter().chain([saved]) {
+                state.apply(state.position() + 1, record);
+            }
+            Vec::from_iter(state.ways_back().map(|way| (way.starts, way.last)))
+        };
+        step(1, None, None);
+        (2..8).for_each(|base| assert_eq!(step(base, Some(15), Some(15)), [(vec![10], 14)]));
+        (8..14).for_each(|base| assert_eq!(step(base, Some(15), Some(75)), [(vec![50, 60, 70], 74), (vec![10], 14)]));
+        assert_eq!(step(14, None, None), []);
     }
 }

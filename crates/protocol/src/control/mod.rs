@@ -55,6 +55,7 @@ pub use self::disputes::{Dispute, DisputedCheckpoints, TrustError};
 pub use self::history::{EpochEvent, PastAmendment, PastEpoch};
 pub use self::hold_answer::{Choices, HoldAnswer, PAST_MARKS, PAST_PREFIX, Vouched};
 pub use self::inheritance::Inheritance;
+pub use self::leap_hold::WayBack;
 pub use self::meetings::{Arrival, Meeting, Meetings};
 pub use self::need::Need;
 pub use self::numbering::{Numbering, REPLICAS_MAX, Turns};

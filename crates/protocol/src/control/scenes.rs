@@ -248,6 +248,7 @@ pub(super) fn every_kind_of_record() -> Vec<ControlRecord> {
         ControlRecord::Need { term: 1, need: super::need::Need { percent: 22, limit_bytes: 23 } },
         ControlRecord::InheritLosses { cluster: saved.epoch.cluster, positions: [24].into() },
         ControlRecord::Replaced(saved.epoch.cluster),
+        ControlRecord::LaterLeapHold { cutoff: 20, leap: Some(19) },
         ControlRecord::HandedOver(18),
         ControlRecord::Rename("moved".into()),
         ControlRecord::Settle(crate::site::Site { coordinators: vec![], store: "/store".into() }),

@@ -164,6 +164,8 @@ pub enum ControlRecord {
     LastStarts(Vec<(Address, u64)>),
     /// A rebuild has replaced these logs, if they are this cluster's.
     Replaced(ClusterId),
+    /// As [`ControlRecord::LeapHold`], for a later leap that operators are told of while the first is still held.
+    LaterLeapHold { cutoff: Position, leap: Option<Position> },
 }
 
 /// Why a position may not be skipped.
@@ -328,6 +330,8 @@ pub struct ControlState {
     pub(super) past_amendments: Vec<PastAmendment>,
     /// The position of the last [`ControlRecord::Replaced`].
     pub(super) replaced_at: Option<Position>,
+    /// The checkpoints that are kept from before a later leap than that of `leap_hold`.
+    pub(super) later_leap_hold: LeapHold,
 }
 
 impl ControlRecord {
@@ -516,7 +520,12 @@ impl ControlState {
             ControlRecord::Move(site) => self.change_witnesses(|state| state.site = Some(site)),
             ControlRecord::HandedOver(position) => _ = self.handover.take_if(|it| it.position == position),
             ControlRecord::Lease(reach) => self.leased = self.leased.max(reach),
-            ControlRecord::LeapHold { cutoff, leap } => self.hold_for_leap(cutoff, leap),
+            ControlRecord::LeapHold { cutoff, leap } => {
+                self.leap_hold = self.changed_hold(&self.leap_hold, cutoff, leap)
+            }
+            ControlRecord::LaterLeapHold { cutoff, leap } => {
+                self.later_leap_hold = self.changed_hold(&self.later_leap_hold, cutoff, leap)
+            }
             ControlRecord::Hold(id) => self.hold(id),
             ControlRecord::EndHold { id, backup } => self.end_hold(id, backup),
             ControlRecord::Restore(restoration) => self.restore(*restoration),

@@ -181,7 +181,7 @@ fn leaps(status: &Status) -> String {
     let leap = status.position_before_leap.map(|position| {
         format!(
             "; LEAPT, which ended many calls. If the dates were wrong, restore `tidewater backup --up-to {position}`, \
-             and otherwise run `tidewater confirm-time`, so that the log can be trimmed"
+             and otherwise run `tidewater confirm-time`, which frees the old graph"
         )
     });
     waiting.into_iter().chain(leap).collect()

@@ -25,10 +25,7 @@ async fn status(cluster: &Cluster) -> Status {
 
 /// Waits until only checkpoints tell what has been logged so far. That is so once a later chunk has been collected.
 async fn await_trim(cluster: &Cluster, name: &str) {
-    let client = cluster.client();
-    let self_call = Edge { src: 0, dst: 0, weight: 1, time: 0 };
-    let (chunk, object) = BulkChunk::pack(Source::new(name).unwrap(), 0, &[self_call]);
-    client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap();
+    import(cluster, name, &[Edge { src: 0, dst: 0, weight: 1, time: 0 }]).await;
     let store = cluster.dir().join("data/store");
     let mut round = 0;
     eventually("the log to be trimmed", async || {
@@ -94,6 +91,51 @@ async fn the_graph_from_before_a_leap_can_be_restored_although_the_log_is_trimme
 
     run(&cluster, &["confirm-time"]).unwrap();
     eventually("the hold to end", async || status(&cluster).await.position_before_leap.is_none()).await;
+}
+
+/// Logs these calls as a chunk, and gives its position.
+async fn import(cluster: &Cluster, name: &str, calls: &[Edge]) -> u64 {
+    let ((chunk, object), client) = (BulkChunk::pack(Source::new(name).unwrap(), 0, calls), cluster.client());
+    client.log_chunk(&client.store_chunk(&chunk, object).await.unwrap()).await.unwrap()
+}
+
+#[tokio::test]
+async fn the_log_is_trimmed_past_two_leaps_and_both_ways_back_stay_until_the_time_is_confirmed() {
+    let cluster = start(&OPTIONS).await;
+    let (client, mut time, mut ways) = (cluster.client(), now() - 100 * DAY, Vec::new());
+    for (round, days) in [1, 20].into_iter().enumerate() {
+        // The status names a second leap if the stream before it has lasted a window, and outweighs the first graph.
+        for step in 0..days {
+            time += DAY / 2;
+            apply(&cluster, &format!("calls-{round}-{step}"), &calls(step * 500..(step + 1) * 500, time)).await;
+        }
+        // So the oldest checkpoint that is held comes before the chunk.
+        for base in 0..3 {
+            outgrow_base(&cluster, &format!("base-{round}-{base}")).await;
+        }
+        let chunk =
+            import(&cluster, &format!("chunk-{round}"), &[Edge { src: 50_000, dst: 50_001, weight: 1, time }]).await;
+        client.status(Wanted::including(chunk)).await.unwrap();
+        let graph = edges(&cluster).await;
+        time += 30 * DAY;
+        let leap = apply(&cluster, &format!("wrong-{round}"), &calls(60_000..62_000, time)).await;
+        await_trim(&cluster, &format!("trim-{round}")).await;
+        assert_eq!(status(&cluster).await.position_before_leap, Some(leap - 1));
+        ways.push((chunk, leap - 1, graph));
+    }
+    for (chunk, last, graph) in ways {
+        // A checkpoint may have come just before the leap, and the backup would then read no record.
+        let entry = client.log_after(chunk - 1, last).await.unwrap().next_entry().await.unwrap().unwrap();
+        assert!(entry.object.is_some(), "the chunk at {chunk} is gone");
+        let backup = format!("backup-{last}");
+        run(&cluster, &["backup", "--out", &backup, "--up-to", &last.to_string()]).unwrap();
+        assert_eq!(edges(&start_restored(&cluster, &backup, &["--workers=1"]).await).await, graph);
+    }
+
+    run(&cluster, &["confirm-time"]).unwrap();
+    let is_copy = |file: &std::path::PathBuf| file.to_str().unwrap().contains("/before-leaps/");
+    let store = cluster.dir().join("data/store");
+    eventually("the copies to be collected", async || !restore::files(&store).iter().any(is_copy)).await;
 }
 
 #[tokio::test]

@@ -104,10 +104,10 @@ pub struct Leader {
     completing: Option<PendingRecord>,
     /// Set while that completion expects the next declaration.
     pairing: Option<Rendezvous>,
-    /// The tasks that are logging the last checkpoint, meeting and hold for a leap.
+    /// The tasks that are logging the last checkpoint, meeting and holds for leaps.
     committing: Option<Task>,
     meeting: Option<Task>,
-    holding: Option<Task>,
+    holding: Vec<Task>,
     waited: Duration,
 }
 
@@ -145,7 +145,7 @@ impl Leader {
             pairing: None,
             committing: None,
             meeting: None,
-            holding: None,
+            holding: Vec::new(),
             waited: Duration::ZERO,
         }
     }
@@ -371,8 +371,10 @@ impl Leader {
     fn declare(&mut self, applied: Applied) -> SuperstepPlan {
         let (now, taken) = (self.now(), applied.taken);
         let plan = self.control.read(|state| self.scheduler.plan(applied, state, now));
-        if let Some(record) = self.control.read(|state| state.due_leap_hold(plan.cutoff, plan.stream_time.kept_leap)) {
-            self.holding = Some(self.propose_in_background(record));
+        let (first, named) = (plan.stream_time.kept_leap, plan.stream_time.named_leap);
+        let holds = self.control.read(|state| state.due_leap_holds(plan.cutoff, first, named));
+        if !holds.is_empty() {
+            self.holding = holds.into_iter().map(|record| self.propose_in_background(record)).collect();
         }
         let record = ControlRecord::Declare {
             epoch: self.epoch.number,

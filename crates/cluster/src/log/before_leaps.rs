@@ -1,0 +1,102 @@
+//! The store's copy of the records that lead up to a leap of stream time, and of the chunks that they name.
+//!
+//! A log can be trimmed only from its beginning. With this copy it need not be kept for as long as the way back is.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tidewater_host::{Entry, Host, LogError, LogReader, Store, StoreError};
+use tidewater_model::{ClusterId, Position};
+use tidewater_protocol::control::ControlState;
+
+use super::Segment;
+use super::shelf::{self, positions_in};
+
+/// That copy, of one cluster.
+#[derive(Clone, Copy)]
+pub struct BeforeLeaps(pub ClusterId);
+
+impl BeforeLeaps {
+    /// Returns once the store has these records. Their chunks must have been put first.
+    pub async fn put(self, store: &dyn Store, segment: &Segment) -> Result<(), StoreError> {
+        shelf::put_segment(store, &self.records_folder(), segment).await
+    }
+
+    /// Returns once the store has this copy of the chunk that the record at `position` names.
+    pub async fn put_chunk(self, store: &dyn Store, position: Position, object: Bytes) -> Result<(), StoreError> {
+        shelf::put_checked(store, &self.chunk_key(position), object).await
+    }
+
+    /// Where that copy is.
+    pub fn chunk_key(self, position: Position) -> String {
+        format!("{}/chunks/{position}-{position}", self.folder())
+    }
+
+    /// The stretches that the store lists.
+    pub async fn list(self, store: &dyn Store) -> Result<Vec<RangeInclusive<Position>>, StoreError> {
+        Ok(store.list(&self.records_folder()).await?.iter().filter_map(|key| positions_in(key)).collect())
+    }
+
+    /// Whether this is the key of a copy that no leap needs any more. A backup that is under way may still read it.
+    ///
+    /// It must lie before what the caller has `trimmed`, since a stale `state` may not know of the leap that it is for.
+    pub fn is_garbage(self, key: &str, state: &ControlState, trimmed: Position) -> bool {
+        let is_needed = |held: RangeInclusive<Position>| {
+            *held.end() >= trimmed
+                || state.ways_back().any(|way| way.records().start() <= held.end() && *held.start() <= way.last)
+        };
+        key.starts_with(&self.folder()) && state.holds().is_empty() && !positions_in(key).is_some_and(is_needed)
+    }
+
+    /// Reads the update log after a position, and this copy where the log has been trimmed.
+    pub fn read_after(self, host: &Host, position: Position) -> Box<dyn LogReader> {
+        let log = host.updates.read_after(position);
+        Box::new(Reader { host: host.clone(), copy: self, log, position, unread: VecDeque::new() })
+    }
+
+    pub(super) async fn get(self, store: &dyn Store, first: Position) -> Result<Vec<Entry>, StoreError> {
+        shelf::get(store, &self.records_folder(), first).await
+    }
+
+    fn records_folder(self) -> String {
+        format!("{}/records", self.folder())
+    }
+
+    fn folder(self) -> String {
+        format!("log/{}/before-leaps", self.0)
+    }
+}
+
+struct Reader {
+    host: Host,
+    copy: BeforeLeaps,
+    /// It goes on after the unread records.
+    log: Box<dyn LogReader>,
+    /// The last record that was handed out.
+    position: Position,
+    unread: VecDeque<Entry>,
+}
+
+#[async_trait]
+impl LogReader for Reader {
+    async fn next(&mut self) -> Result<Entry, LogError> {
+        let entry = match self.unread.pop_front() {
+            Some(entry) => entry,
+            None => match self.log.next().await {
+                Err(trimmed @ LogError::Trimmed(_)) => {
+                    // This call may be dropped while it waits for the store.
+                    self.log = self.host.updates.read_after(self.position);
+                    let found = self.copy.get(&*self.host.store, self.position + 1).await;
+                    self.unread = found.map_err(|error| LogError::Unavailable(error.to_string()))?.into();
+                    self.log = self.host.updates.read_after(self.position + self.unread.len() as Position);
+                    self.unread.pop_front().ok_or(trimmed)?
+                }
+                outcome => outcome?,
+            },
+        };
+        self.position = entry.position;
+        Ok(entry)
+    }
+}
