@@ -6,7 +6,7 @@
 //! others to read. Each judges itself by all the outlines, and one that is safe has itself elected: see [`handover`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io};
 
 use base64::Engine;
@@ -14,6 +14,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::date_watch::DateWatch;
 use super::manifest::Manifest;
 use super::scrubber::Scrubber;
 use super::testimony::Testimony;
@@ -89,6 +90,7 @@ pub(super) struct Broker {
     scrubber: Option<Scrubber>,
     /// The revision of the metadata that was last noted on the disk.
     witnessed: u64,
+    date_watch: DateWatch,
 }
 
 impl Duty for Broker {
@@ -166,6 +168,7 @@ impl Duty for Broker {
         {
             process.open_gate();
         }
+        self.date_watch.note(SystemTime::now(), Instant::now(), quorum.is_ok() && self.is_out());
         let quorum = quorum?;
         if let Some(why) = self.is_in_the_way() {
             return Ok(Some(Restart::Because(why)));
@@ -235,6 +238,7 @@ impl Broker {
             manifest,
             scrubber: None,
             witnessed: 0,
+            date_watch: DateWatch::default(),
         }
     }
 
@@ -297,6 +301,9 @@ impl Broker {
         if !self.has_registered && self.loaded.is_some_and(is_over) {
             return Some("it has loaded its logs, but has not registered".into());
         }
+        if self.date_watch.is_stalled() {
+            return Some("its date was set back, and Kafka may not reconnect until that has caught up".into());
+        }
         // That order names no epoch, so it may have been meant for an earlier process.
         let is_replaced = image.note(self.id, repair::LOST_KEY).is_some() && image.held_by(self.id).next().is_none();
         if !is_replaced && self.admitted.is_some_and(|since| image.is_unregistered(self.id, since)) {
@@ -309,6 +316,15 @@ impl Broker {
         let mut stuck = image.partitions().filter(|it| it.leader < 0 && handover::usher(it).is_none());
         let awaiting = stuck.find(|it| it.eligible.contains(&self.id)).filter(|_| image.is_alive(self.id))?;
         Some(format!("{} waits for it, though it has been moved away", awaiting.name()))
+    }
+
+    /// Whether it is fenced, or else has fallen behind in one log and is not needed for another.
+    fn is_out(&self) -> bool {
+        let held = || self.metadata.image.held_by(self.id);
+        let is_in_sync = |partition: &PartitionState| partition.in_sync.contains(&self.id);
+        let is_behind = held().any(|it| it.leader >= 0 && !is_in_sync(it));
+        !self.metadata.image.is_alive(self.id)
+            || is_behind && held().all(|it| !is_in_sync(it) || self.can_be_spared(it, 0))
     }
 
     fn follows_any(&self) -> bool {

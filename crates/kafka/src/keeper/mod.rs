@@ -5,6 +5,7 @@
 
 mod broker;
 mod controller;
+mod date_watch;
 mod demand;
 mod full_stop;
 mod last_write;

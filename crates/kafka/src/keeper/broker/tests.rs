@@ -93,6 +93,24 @@ fn a_process_that_is_unregistered_starts_again_unless_it_has_been_replaced() {
 }
 
 #[test]
+fn a_broker_starts_again_if_it_stays_out_after_its_date_was_set_back() {
+    let (top, began, date) = (tempfile::tempdir().unwrap(), Instant::now(), SystemTime::now());
+    for (step_back_s, is_fenced, restarts) in
+        [(1800, true, true), (1800, false, false), (20, true, false), (0, true, false)]
+    {
+        let mut broker = Broker::new(&mut post(top.path(), Vec::new()));
+        (broker.admitted, broker.has_registered) = (Some(10), true);
+        broker.metadata.image.enter(1, 10, true);
+        broker.date_watch.note(date + Duration::from_secs(step_back_s), began, false);
+        let is_in_the_way = |passed: Duration| {
+            broker.date_watch.note(date + passed, began + passed, is_fenced && broker.is_out());
+            broker.is_in_the_way().is_some()
+        };
+        assert_eq!((0..60).map(Duration::from_secs).position(is_in_the_way), restarts.then_some(15), "{step_back_s}");
+    }
+}
+
+#[test]
 fn a_replica_counts_as_lost_when_it_is_declared_so_and_not_when_it_is_unregistered() {
     let mut image = Image::default();
     image.set_note(4, repair::LOST_KEY, "true");
