@@ -208,6 +208,20 @@ def test_fields_count_the_same_from_inserts_and_from_a_frame(start: Callable[...
         client.write_calls(frame, fields=["kind"])
 
 
+def test_durations_that_look_like_milliseconds_are_refused(start: Callable[..., Cluster]) -> None:
+    client = start("--window", "7d").client()
+
+    def write(durations: object) -> None:
+        client.write_calls(pd.DataFrame({"src": 1, "dst": 9, "duration": durations}), fields=["duration"])
+
+    for durations in ([74_000, 12_000, 0], [70_001, 80_002, 90_003, 4_500, None], ["74000", "", "12000"]):
+        with pytest.raises(ValueError, match="can hardly be seconds"):
+            write(durations)
+    write([74, 90_000, 3])
+    write(pd.to_timedelta([74_000, 12_000], unit="s"))
+    assert client.export("activity")["seconds"].to_pylist() == [74 + 3 + 12_000 + 2 * 65_535]
+
+
 def test_a_call_that_is_far_ahead_is_counted_and_shown_to_wait(start: Callable[..., Cluster]) -> None:
     client = Client(start("--window", "7d").urls[0], patience=PATIENCE)
     client.write([Insert(1, callee, time=1_000_000) for callee in range(2, 50)])

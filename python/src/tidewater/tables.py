@@ -12,6 +12,8 @@ import pyarrow.parquet
 
 _IDS = {"id", "community", "label", "src", "dst", "contacts", "lowest_open", "highest", "missing", "cleared", "next"}
 _FIELDS = ("duration", "kind", "answered", "imei", "cell")
+# The longest duration that a cluster keeps, which is over 18 hours.
+_SECONDS_MAX = 65_535
 
 
 def to_arrow(rows: Sequence[msgspec.Struct | int | str]) -> pa.Table:
@@ -84,7 +86,24 @@ def _checked_calls(calls: pa.Table | pd.DataFrame, fields: Sequence[str] = ()) -
         raise ValueError(f"`fields` is a list of some of {', '.join(_FIELDS)}")
     for name in _FIELDS if fields else ():
         columns[name] = _field(name, _column(table, name)) if name in fields else pa.nulls(table.num_rows, pa.string())
+    durations = _column(table, "duration") if "duration" in fields else None
+    if durations is not None and not pa.types.is_duration(durations.type):
+        _ensure_seconds(columns["duration"])
     return pa.table(columns)
+
+
+def _ensure_seconds(durations: pa.ChunkedArray) -> None:
+    """Judges a table as `tidewater import` does a file. The gateway sees only batches, and caps what is too long."""
+    numbers = pd.to_numeric(durations.to_pandas(), errors="coerce")
+    seconds = numbers[numbers > 0]
+    too_long = int((seconds > _SECONDS_MAX).sum())
+    are_many_too_long = too_long >= 3 and too_long > len(seconds) // 10
+    are_scaled = too_long > 0 and len(seconds) > 1 and bool((seconds % 1000 == 0).all())
+    if are_many_too_long or are_scaled:
+        raise ValueError(
+            "the column `duration` can hardly be seconds, with so many of over 18 hours; convert it, give it as time "
+            f"deltas, or clip it to {_SECONDS_MAX} if it is right"
+        )
 
 
 def _from_frame(frame: pd.DataFrame) -> pa.Table:
