@@ -11,7 +11,7 @@ use tidewater_client::{Client, ImportOverlap};
 use tidewater_model::{Batch, Change, Edge, Fields, Position, Source, Update};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::imported::{EqualCalls, ImportedCalls, Unfinished};
+use crate::imported::{EqualCalls, ImportedCalls, Obstacle};
 use crate::{Error, persist};
 
 /// How long calls wait to hear whether there are new files. Silence only risks that they must be sent again.
@@ -147,19 +147,34 @@ impl<'a> CallWriter<'a> {
 
     /// Holds the calls against the files, and waits for any import that has yet to decide on one of them.
     async fn screen<T>(&mut self, inserts: &mut [Insert<T>]) -> Result<(), Error> {
-        let (mut pause, mut next_warning) = (Duration::ZERO, Instant::now() + IMPORT_WARNING_EVERY);
+        let (mut last, mut next_warning) = (None, Instant::now() + IMPORT_WARNING_EVERY);
         while !inserts.is_empty()
-            && let Some(Unfinished { file_name, closing }) = self.imported.screen(inserts).await?
+            && let Some(obstacle) = self.imported.screen(inserts).await?
         {
             self.confirm().await?;
-            if Instant::now() >= next_warning {
-                next_warning = Instant::now() + IMPORT_WARNING_EVERY;
-                tracing::warn!(
-                    "waiting for the import of {file_name}, which has claimed some of these calls. If it has stopped, run \
-                     it again, or give up its other rows by `{closing}` with its token"
-                );
+            match &obstacle {
+                // The list may only be old.
+                Obstacle::Unfinished { .. } if last.is_none() => {}
+                Obstacle::Unfinished { file_name, closing } => {
+                    if Instant::now() >= next_warning {
+                        next_warning = Instant::now() + IMPORT_WARNING_EVERY;
+                        tracing::warn!(
+                            "waiting for the import of {file_name}, which has claimed some of these calls. If it has \
+                             stopped, run it again, or give up its other rows by `{closing}` with its token"
+                        );
+                    }
+                    sleep(IMPORT_POLL).await;
+                }
+                Obstacle::Unreadable { file_name, .. } if last.as_ref() == Some(&obstacle) => {
+                    return Err(Error::Stuck(format!(
+                        "it is not known whether some calls are also in the imported file {file_name}, because its \
+                         index is lost, damaged or of release 0.1.0. Import that file with --reindex and its own \
+                         token, or start the feed with --anyway if they are all different calls"
+                    )));
+                }
+                Obstacle::Unreadable { .. } => self.imported.follow_window().await?,
             }
-            sleep(std::mem::replace(&mut pause, IMPORT_POLL)).await;
+            last = Some(obstacle);
             self.imported.list().await?;
         }
         Ok(())

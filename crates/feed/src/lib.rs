@@ -18,6 +18,7 @@ mod inserts;
 mod kafka;
 mod ledger;
 mod mapping;
+mod matched_rows;
 mod matches;
 mod prefetch;
 mod probe;

@@ -210,9 +210,10 @@ impl KnownFile {
         Source::new(format!("lost:{file}")).ok()
     }
 
-    /// Whether a source is one of a file's two.
-    pub fn is_source_of_rows(source: &Source) -> bool {
-        source.as_str().trim_start_matches("lost:").starts_with(Self::SOURCE_PREFIX)
+    /// The source of the file whose rows come under this one, if it is one of a file's two.
+    pub fn source_of_file(source: &Source) -> Option<Source> {
+        let name = source.as_str().strip_prefix("lost:").unwrap_or(source.as_str());
+        name.starts_with(Self::SOURCE_PREFIX).then(|| Source::new(name).ok())?
     }
 
     /// The longest name.

@@ -204,7 +204,7 @@ pub struct BulkChunk {
     /// Only a [`Record`] stores it.
     #[serde(skip)]
     pub slices: BTreeMap<Time, Count>,
-    /// No call is dated before this. The gateway fills it in for a chunk from no file, and only a [`Record`] stores it.
+    /// No call is dated before this. The gateway fills it in, and only a [`Record`] stores it.
     #[serde(skip)]
     pub earliest: Time,
 }

@@ -16,7 +16,7 @@ use tidewater_frontend::Writer;
 use tidewater_host::{Store, StoreError};
 use tidewater_model::hash::Digest;
 use tidewater_model::leap::CallTimes;
-use tidewater_model::{BulkChunk, ClusterId, Inserts, KnownFile, Record, Source, Time};
+use tidewater_model::{BulkChunk, ClusterId, Inserts, Record, Source, Time};
 use tidewater_protocol::graph_sketch::GraphSketch;
 use tidewater_protocol::memory::EndCounts;
 use tidewater_protocol::record_id::RecordId;
@@ -264,7 +264,7 @@ fn describe(
     times.iter_mut().for_each(|times| dates().for_each(|time| times.add(time)));
     let slices = times.as_ref().map(|times| times.latest_slices(CHUNK_SLICES_MAX)).unwrap_or_default();
     let sketch = sketch_key.map(|key| GraphSketch::of_edges(edges.iter().copied(), key).into_bytes());
-    let earliest = if KnownFile::is_source_of_rows(&chunk.source) { 0 } else { dates().min().unwrap_or(0) };
+    let earliest = dates().min().unwrap_or(0);
     let (rows, sketch) = (edges.len() as u64, sketch.unwrap_or_default());
     let chunk = BulkChunk { rows, earliest, latest, sketch, slices, ..chunk };
     chunk.seqs().ok_or_else(|| Refusal::malformed("the numbers of its rows run out of 64 bits; start lower"))?;

@@ -124,6 +124,11 @@ impl Imports {
         Some(file)
     }
 
+    /// Whether a source brings the rows of a known file. Its name does not show that, since any writer may choose it.
+    pub fn brings_a_file(&self, source: &Source) -> bool {
+        KnownFile::source_of_file(source).is_some_and(|source| self.files.contains_key(&source))
+    }
+
     /// The sources of the files that have a claim.
     pub fn claimed(&self) -> impl Iterator<Item = &Source> {
         self.files.iter().filter(|(_, file)| file.claim.is_some()).map(|(source, _)| source)

@@ -18,7 +18,7 @@ use super::overlaps::{OPTIONS, assert_imported, assert_refused, total_weight, wr
 use super::*;
 
 /// In the order of their times.
-fn objects(cluster: &Cluster) -> Vec<PathBuf> {
+pub fn objects(cluster: &Cluster) -> Vec<PathBuf> {
     let mut paths = super::restore::files(&cluster.dir().join("data/store/indexes"));
     paths.sort();
     paths

@@ -20,17 +20,17 @@ const TABLES: [(&str, &[&str]); 5] = [
 ];
 
 /// The archive, unpacked.
-struct Release(TempDir);
+pub struct Release(TempDir);
 
 impl Release {
-    fn unpack() -> Self {
+    pub fn unpack() -> Self {
         let folder = TempDir::new().unwrap();
         let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/0.1.0/stored.tar.gz");
         assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&folder).status().unwrap().success());
         Self(folder)
     }
 
-    fn path(&self, name: &str) -> String {
+    pub fn path(&self, name: &str) -> String {
         self.0.path().join(name).to_str().unwrap().into()
     }
 

@@ -78,6 +78,16 @@ async fn a_chunk_from_no_file_casts_doubt_only_on_the_times_that_it_spans() {
 }
 
 #[tokio::test]
+async fn a_writers_calls_do_not_pass_for_a_files_by_the_name_of_their_source() {
+    let cluster = start(&OPTIONS).await;
+    for (source, time) in [("import:march", 1_000), ("lost:import:march", 2_000)] {
+        apply(&cluster, source, &[insert(1, 2, 1, time)]).await;
+        write_rows(&cluster, "calls", &format!("1,2,{time}\n"));
+        assert_refused(&cluster, &["calls"], "another writer may have sent this call");
+    }
+}
+
+#[tokio::test]
 #[should_panic = "counts twice"]
 async fn open_bug_a_row_that_is_imported_and_then_written_counts_twice() {
     let cluster = start(&OPTIONS).await;

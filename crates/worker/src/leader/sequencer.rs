@@ -8,8 +8,8 @@ use tidewater_graph::CrossChecked;
 use tidewater_model::format::{FormatError, take};
 use tidewater_model::leap::{LeapState, StreamCounts};
 use tidewater_model::{
-    Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, KnownFile, Position, Record, Sender, Source, SourceChange,
-    Time, Window,
+    Batch, BulkChunk, Change, Dating, Edge, Fields, Inserts, Position, Record, Sender, Source, SourceChange, Time,
+    Window,
 };
 use tidewater_protocol::log_mismatch::running_checksum;
 use tidewater_protocol::record_id::RecordId;
@@ -370,7 +370,7 @@ impl Sequencer {
         let mut skipped_marks = Vec::new();
         for (source, seqs, run) in batch.runs() {
             let repeats = sources.admit(source, seqs);
-            let is_streamed = !KnownFile::is_source_of_rows(source);
+            let is_streamed = !sources.imports().brings_a_file(source);
             for (update, index) in run.iter().zip(&mut indexes) {
                 if is_among(&repeats, update.seq) {
                     skipped_marks.extend(update.change.is_mark().then_some(index));
@@ -404,7 +404,7 @@ impl Sequencer {
         let repeats = Arc::make_mut(&mut self.sources).admit(&chunk.source, seqs.clone());
         (repeats != [seqs]).then(|| {
             self.stream_time = CrossChecked::new(self.stream_time().max(chunk.latest.unwrap_or(0)).into());
-            if let Some(latest) = chunk.latest.filter(|_| !KnownFile::is_source_of_rows(&chunk.source)) {
+            if let Some(latest) = chunk.latest.filter(|_| !self.sources.imports().brings_a_file(&chunk.source)) {
                 Arc::make_mut(&mut self.sources).note_streamed(self.position.get(), chunk.earliest.min(latest), latest);
             }
             let chunk = chunk.without_sketch();

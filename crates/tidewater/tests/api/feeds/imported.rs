@@ -4,6 +4,7 @@ use super::*;
 use crate::gate::Gate;
 use crate::imports::import_command;
 use crate::overlaps::{assert_imported, assert_refused, total_weight};
+use crate::released::Release;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_stops_at_an_imported_call_until_it_is_told_what_that_is() {
@@ -162,4 +163,90 @@ async fn a_call_counts_once_however_the_steps_of_a_feed_and_an_import_fall() {
             _ => scene.claimed_by_an_importer_that_dies(number == 4).await,
         }
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_stops_at_an_index_that_it_cannot_read_until_that_is_made_again() {
+    let kafka = Kafka::start();
+    in_parallel(0..2, async |number| {
+        let mut scene = Scene::start(&kafka, format!("calls-{number}"), "--same-calls").await;
+        assert_imported(&scene.cluster, &["history"]);
+        let [leaf] = &indexes::objects(&scene.cluster)[..] else { panic!("a small file has one leaf") };
+        let mut bytes = fs::read(leaf).unwrap();
+        bytes[100] ^= 1;
+        if number == 0 { fs::write(leaf, bytes) } else { fs::remove_file(leaf) }.unwrap();
+        scene.send_the_files_calls().await;
+        stops::assert_stops(&mut scene.feed, "--reindex");
+        assert_imported(&scene.cluster, &["history", "--reindex"]);
+        scene.feed = kafka.feed(&scene.cluster, &format!("calls --topic {} --same-calls", scene.topic));
+        scene.assert_each_counts_once().await;
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_needs_no_index_of_calls_that_have_left_the_window() {
+    const START: u32 = 1_600_000_000;
+    let (kafka, cluster) = (Kafka::start(), start(&["--workers", "1", "--window", "7d"]).await);
+    kafka.create("calls", PARTITIONS).await;
+    let later = START + 30 * 86_400;
+    fs::write(cluster.dir().join("history"), format!("src,dst,time\n1,2,{START}\n3,4,{later}\n")).unwrap();
+    assert_imported(&cluster, &["history", "--trust-times"]);
+    let is_kept = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(&START.to_string());
+    eventually("the old leaf to be deleted", async || !indexes::objects(&cluster).iter().any(is_kept)).await;
+    let calls = [(1, 2, START), (3, 4, later), (5, 6, later)];
+    let records = calls.map(|(src, dst, time)| json!({"src": src, "dst": dst, "time": time}).to_string());
+    kafka.send_to("calls", 0, records).await;
+    let _feed = kafka.feed(&cluster, "calls --topic calls --same-calls");
+    eventually("the last call", async || edges(&cluster).await.iter().any(|edge| edge[0] == 5)).await;
+    assert_eq!(total_weight(&cluster).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_stops_within_the_times_of_a_file_of_the_first_release_until_that_is_given_again() {
+    let (kafka, release) = (Kafka::start(), Release::unpack());
+    kafka.create("calls", PARTITIONS).await;
+    let cluster = start(&["--workers", "2", "--restore", &release.path("backup")]).await;
+    let (before, plain) = (total_weight(&cluster).await, release.path("plain.csv"));
+    let text = fs::read_to_string(&plain).unwrap();
+    let row = text.lines().skip(1).max_by_key(|row| row.rsplit(',').next()).unwrap();
+    let time = row.rsplit(',').next().unwrap();
+    kafka.send_to("calls", 0, [row.into(), format!("1,2,1,{time}")]).await;
+    let follow = || kafka.feed(&cluster, "calls --topic calls --csv src,dst,weight,time --same-calls");
+    stops::assert_stops(&mut follow(), "of release 0.1.0");
+    assert_imported(&cluster, &[&plain, &release.path("bulk.csv"), "--reindex"]);
+    let _feed = follow();
+    eventually("the last call", async || edges(&cluster).await.iter().any(|edge| edge[..2] == [1, 2])).await;
+    assert_eq!(total_weight(&cluster).await, before + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_leaves_a_call_out_only_as_often_as_files_have_it() {
+    let kafka = Kafka::start();
+    let scene = Scene::start(&kafka, "calls".into(), "--same-calls").await;
+    fs::write(scene.cluster.dir().join("twice"), "src,dst,time\n1,0,1000\n1,0,1000\n").unwrap();
+    assert_imported(&scene.cluster, &["history"]);
+    assert_imported(&scene.cluster, &["twice", "--anyway"]);
+    for round in 1..=4 {
+        scene.send_the_files_calls().await;
+        let others = (round + 1) * PARTITIONS as u64;
+        let has_ended = async || edges(&scene.cluster).await.iter().any(|it| it[..3] == [500, 501, others]);
+        eventually("the round's last calls", has_ended).await;
+        assert_eq!(total_weight(&scene.cluster).await, round.max(3) + round * (Scene::ROWS - 1) + others);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "has dropped the second"]
+async fn open_bug_a_feed_that_restarts_between_two_equal_calls_leaves_out_both_for_one_row() {
+    let (kafka, cluster) = (Kafka::start(), start(&["--workers", "1"]).await);
+    kafka.create("calls", PARTITIONS).await;
+    fs::write(cluster.dir().join("history"), "src,dst,time\n1,2,1000\n").unwrap();
+    assert_imported(&cluster, &["history"]);
+    for last in [10, 20] {
+        let records = [1, last].map(|src| json!({"src": src, "dst": 2, "time": 1_000}).to_string());
+        kafka.send_to("calls", 0, records).await;
+        let _feed = kafka.feed(&cluster, &format!("calls --topic calls --same-calls --group group-{last}"));
+        eventually("the last call", async || edges(&cluster).await.iter().any(|edge| edge[0] == last)).await;
+    }
+    assert_eq!(total_weight(&cluster).await, 4, "the feed has dropped the second call");
 }
