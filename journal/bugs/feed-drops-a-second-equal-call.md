@@ -16,7 +16,7 @@ Each row stands for one call. The feed keeps a bit for each row that it has used
 
 ## What is left
 
-Those bits are in one reader's memory. The second call is still dropped if the feed restarts or resumes between the two, if they go to different feeds, or if one is a dead letter.
+Those bits are in one reader's memory. The second call is still dropped if the feed restarts or resumes between the two, if they go to different feeds, or if one is a dead letter. By reading, a `skip` of the first one's batch can make both count, if they are read again in the other order.
 
 Keeping the bits across a resumption was rejected: a record that is read again would find its own row used, and count twice if its first batch had had no effect.
 Keeping them in the cluster, as ids under a source for each file, was worked out and not built. A topic has a file's rows in another order, so each would be a gap, far past the budget, and the leader would have to make one id's use depend on another's.

@@ -1,6 +1,6 @@
 //! The rows of files that a feed has taken for its own calls. A row stands for one call, so a further equal one counts.
 //!
-//! Only the feed's memory has this. Forgetting it leaves out a call too many, and never counts one twice.
+//! Only the feed's memory has this. If it is forgotten between two equal calls, both are left out.
 
 use std::collections::{HashMap, HashSet};
 
