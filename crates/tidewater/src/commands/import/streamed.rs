@@ -85,13 +85,16 @@ impl Lookout {
         expired: Option<Time>,
     ) -> Result<Self> {
         let look = Look::take(client, position, expired).await?;
-        for (Target { file, entry, .. }, shared) in targets.iter().zip(shared) {
+        for (Target { file, source, entry }, shared) in targets.iter().zip(shared) {
             if file.summary().times.and_then(|(earliest, latest)| look.span_within(earliest, latest)).is_none() {
                 continue;
             }
+            // If the log has lost a file's claim and kept its rows, they pass for streamed. Their ids make them repeats.
+            let own = client.sources(Some(source.clone()), position).await?.into_iter().find(|it| it.source == *source);
+            let repeats = own.and_then(|it| it.lowest_open).unwrap_or(0).saturating_sub(entry.seq_offset());
+            let first_new = entry.claimed().max(repeats);
             let judge = |batch: &[GoodRow]| {
-                let new =
-                    batch.iter().filter(|row| row.number >= entry.claimed() && shared.omission(row.number).is_none());
+                let new = batch.iter().filter(|row| row.number >= first_new && shared.omission(row.number).is_none());
                 match Handle::current().block_on(look.first_in_doubt(new.map(|row| (row.place, row.call))))? {
                     Some((place, refusal)) => bail!("{place}: {refusal}"),
                     None => Ok(()),
