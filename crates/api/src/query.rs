@@ -1,7 +1,8 @@
 //! Queries in SQL.
 
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 /// A question in SQL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -57,7 +58,19 @@ pub enum Cell {
     Null,
     Boolean(bool),
     Unsigned(u64),
+    #[schema(value_type = NegativeInteger)]
     Negative(i64),
     /// The kind of a call or a link.
     Kind(String),
+}
+
+/// A cell must fit exactly one variant's schema, and that of `i64` would fit most unsigned numbers too.
+struct NegativeInteger;
+
+impl ToSchema for NegativeInteger {}
+
+impl PartialSchema for NegativeInteger {
+    fn schema() -> RefOr<Schema> {
+        ObjectBuilder::new().schema_type(Type::Integer).maximum(Some(-1)).into()
+    }
 }

@@ -73,6 +73,15 @@ async fn monitors_and_generators_find_what_they_need() {
     let document = get(&cluster, "/openapi.json").await;
     let schemas = &document.json()["components"]["schemas"];
     assert!(document.json()["paths"]["/v1/updates"]["post"]["requestBody"]["content"]["text/csv"].is_object());
+    for number in [-1, 0, 1] {
+        let fits = |it: &&Value| {
+            let it = it["$ref"].as_str().map_or(*it, |path| &schemas[path.rsplit('/').next().unwrap()]);
+            let [least, most] = ["minimum", "maximum"].map(|bound| it[bound].as_i64().unwrap_or(number));
+            it["type"] == "integer" && (least..=most).contains(&number)
+        };
+        let fitting = schemas["Cell"]["oneOf"].as_array().unwrap().iter().filter(fits).count();
+        assert_eq!(fitting, 1, "{number} must be exactly one of {}", schemas["Cell"]);
+    }
     for reference in document.text().split("#/components/schemas/").skip(1) {
         let name = reference.split('"').next().unwrap();
         assert!(schemas[name].is_object(), "{name} is referred to, but not described");
