@@ -6,10 +6,11 @@
 
 **Cause.** The command waits only for a superstep without the worker. Older pins still read from it.
 
-**Fix.** A heartbeat says whether its worker is at work or holds a pin. Until neither is so, the coordinator lists a retired worker as `retiring`, and the command waits. One that falls silent at work is `retired` at once.
+**Fix.** A heartbeat says whether its worker is at work or holds a pin. Until neither is so, the coordinator lists a retired worker as `retiring`, and the command waits. A silent one that holds no pin is `retired` at once.
 Asking the gateways was not tried, since nobody has a list of them. Moving the pins to other workers would copy a whole partition.
 
-That first held for every silent worker. Another independent tester (a model) paused one for 4 s while it waited, and the command returned though the pin still worked. One that has left and holds pins now stays `retiring` until it has been silent for their lease of two minutes.
+That first held for every silent worker. Another independent tester (a model) paused one for 4 s while it waited, and the command returned though the pin still worked. One that holds pins now stays `retiring` until it has been silent for their lease of two minutes.
+My first version applied that only once the worker had left, and a third tester (a model) paused it before.
 `a_pause_of_a_retiring_worker_does_not_end_the_wait_for_its_pins` failed before that.
 
 **Test.** `retire_returns_only_once_no_pin_needs_the_worker`, for a worker that leaves by a term and for the leader. It failed on the old build.

@@ -131,9 +131,9 @@ pub struct Heartbeat {
 /// What a worker answers readers from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Readers {
-    /// It is at work.
+    /// It is at work, and holds no pin.
     OfEpoch,
-    /// It has left, and holds a pin from before.
+    /// It holds a pin, which outlasts its epoch.
     OfPins,
 }
 

@@ -242,10 +242,8 @@ impl EpochStatus {
         pins: &Pins,
     ) -> Heartbeat {
         // In this order, since a worker takes no more pins once it has left.
-        let readers = match self.is_at_work() {
-            Ok(_) => Some(Readers::OfEpoch),
-            Err(_) => (pins.count() > 0).then_some(Readers::OfPins),
-        };
+        let of_epoch = self.is_at_work().ok().map(|_| Readers::OfEpoch);
+        let readers = (pins.count() > 0).then_some(Readers::OfPins).or(of_epoch);
         self.state.with(|state| Heartbeat {
             unix_time: self.runtime.unix_time(),
             coordinators,

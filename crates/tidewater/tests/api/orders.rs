@@ -121,21 +121,31 @@ async fn retire_returns_only_once_no_pin_needs_the_worker() {
 
 #[tokio::test]
 async fn a_pause_of_a_retiring_worker_does_not_end_the_wait_for_its_pins() {
-    let cluster = start(&["--workers=3", "--programs=degrees"]).await;
-    let client = cluster.client();
-    apply(&cluster, "calls", &test_vector()).await;
-    let name = client.status_by_worker(Wanted::LATEST).await.unwrap().value.workers.remove(2).name;
-    let pin = client.pin(Wanted::LATEST).await.unwrap();
-    let mut command = Process::spawn(Command::new(BINARY).args(["retire", &name, "--url", &cluster.gateways()[0]]));
-    eventually("the wait for the pin", async || command.output().contains("waiting for the exports and pins")).await;
-
-    let worker = cluster.node(&name);
-    worker.freeze();
-    // This is twice the time after which a worker is silent, and shorter than that after which `up` ends it.
-    tokio::time::sleep(Duration::from_secs(4)).await;
-    worker.thaw();
-    pin.query::<Value>("SELECT count(*) FROM edges").await.unwrap();
-    assert!(command.ended().is_none(), "{}", command.output());
-    pin.release().await;
-    assert!(command.wait().success());
+    for is_paused_first in [false, true] {
+        let cluster = start(&["--workers=3", "--programs=degrees"]).await;
+        let client = cluster.client();
+        apply(&cluster, "calls", &test_vector()).await;
+        let name = client.status_by_worker(Wanted::LATEST).await.unwrap().value.workers.remove(2).name;
+        let (pin, worker) = (client.pin(Wanted::LATEST).await.unwrap(), cluster.node(&name));
+        if is_paused_first {
+            // The coordinator learns of the pin from a heartbeat, of which there are many in this time.
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            worker.freeze();
+        }
+        let mut command = Process::spawn(Command::new(BINARY).args(["retire", &name, "--url", &cluster.gateways()[0]]));
+        eventually("the wait for the pin", async || {
+            assert!(command.ended().is_none(), "{}", command.output());
+            command.output().contains("waiting for the exports and pins")
+        })
+        .await;
+        if !is_paused_first {
+            worker.freeze();
+            // This is twice the time after which a worker is silent.
+            tokio::time::sleep(Duration::from_secs(4)).await;
+        }
+        worker.thaw();
+        assert!(command.ended().is_none(), "{}", command.output());
+        pin.release().await;
+        assert!(command.wait().success());
+    }
 }
