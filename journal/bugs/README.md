@@ -19,6 +19,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The advised zone doubled a Parquet export that had grown](advised-zone-doubles-a-grown-parquet.md)
 - [The ageing test compared a call on one worker with a call across two](ageing-compared-two-placements.md)
 - [The ageing test failed on seed 100](ageing-test-fails-on-seed-100.md)
+- [The test of ageing said that the store's bytes grew](ageing-test-judges-luck.md)
 - [A feed of alerts that had lost its place started at the present without a gap](alert-feed-forgets-its-place.md)
 - [A feed of alerts never got past an event that took over 15 seconds to arrive](alert-feed-stuck-on-a-long-event.md)
 - [Feeds of alerts were counted neither while they waited nor while they were unread](alert-feeds-escape-their-budgets.md)
@@ -34,6 +35,8 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The audit file can leave a mark's outcome unknown](audit-leaves-an-outcome-unknown.md)
 - [A power cut could lose the audit line of a flag that stood](audit-line-is-not-synced.md)
 - [The audit log showed a flag that never applied](audit-shows-a-flag-that-never-applied.md)
+- [A mere backlog could switch `lcc` off](backlog-switches-lcc-off.md)
+- [A backup dropped `trim_after = "1h"`](backup-drops-a-given-trim-after.md)
 - [A cluster that had halted because its logs went back gave a backup without the lost updates](backup-of-a-halted-cluster-lacks-acknowledged-updates.md)
 - [A backup of an update log that had lost its end exited 0](backup-of-a-shortened-log-exits-0.md)
 - [The backup of an empty cluster replaced a good one](backup-replaces-a-better-one.md)
@@ -56,12 +59,15 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A changed bit in bookkeeping went unnoticed](changed-bit-in-bookkeeping.md)
 - [A rule that was changed under its name went on with no gap](changed-rule-goes-on-without-a-gap.md)
 - [A chosen chain or clique stalled every program through `wcc` or `lcc`](chosen-calls-stall-every-program.md)
+- [A chunk from no file cast doubt on all earlier times](chunk-from-no-file-casts-doubt-on-all-times.md)
 - [A gateway and a coordinator on one copy of the store acknowledged a chunk while the workers were away](chunk-saved-on-a-coordinators-word.md)
 - [Two leads about the log's copies of chunks were no bugs](chunks-in-the-log-two-leads.md)
 - [Clients sent tokens and bodies in the clear to a gateway that was given as secured](clients-send-secrets-in-the-clear.md)
 - [A gateway that started beside one machine with a wrong clock believed it](clock-is-wrong-at-the-start.md)
+- [A broker whose fast clock was put right stayed out](clock-set-back-keeps-a-broker-out.md)
 - [An update with a closed id is acknowledged and dropped](closed-ids-are-dropped.md)
 - [With replicas, numbers went back on a return to a cold copy](cold-copy-takes-supersteps-back.md)
+- [A program's column could hide a field of its alerts](column-hides-an-alerts-field.md)
 - [A comma in `--dir` put Kafka's data outside that folder](comma-puts-kafka-outside-its-folder.md)
 - [Commands answered for another subscriber](commands-answer-for-another-subscriber.md)
 - [Commands read the past from a cut-off gateway](commands-read-the-past.md)
@@ -100,6 +106,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A dense ring of a thousand numbers stopped every result for many seconds](dense-ring-stalls-suspicion.md)
 - [The samples for production used a plain Kafka, and left the store's secrets readable](deployment-samples-leak.md)
 - [A deposed broker's word could halt every replica](deposed-broker-halts-a-recovery.md)
+- [A cluster whose replicas differed could be neither backed up nor rebuilt](disputed-cluster-gives-no-backup.md)
 - [Lowering `replicas` while the kept ones were down took recovery from the last sound one](dropped-replica-does-not-recover.md)
 - [A token that reserves ids takes one more source in each epoch](each-epoch-adds-a-source.md)
 - [A file with another first row was counted a second time](edited-file-counts-twice.md)
@@ -114,17 +121,20 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A writer that declares a false file keeps other imports out, and can fill the store](false-file-keeps-imports-out.md)
 - [A damaged length in shared memory could skip messages](false-wrap-skips-messages.md)
 - [One worker's fast clock stopped all supersteps on Kafka](fast-clock-stops-supersteps-on-kafka.md)
-- [A feed and an import can miss each other's calls](feed-and-import-miss-each-other.md)
+- [A feed and an import could miss each other's calls](feed-and-import-miss-each-other.md)
 - [A feed never read the calls of a skipped position again](feed-does-not-read-skipped-calls-again.md)
+- [With `--same-calls`, a feed left out every call that equalled a row](feed-drops-a-second-equal-call.md)
 - [A feed that started while Kafka was down exited](feed-exits-while-kafka-is-down.md)
 - [A feed only logged a dead letter that Kafka refused, and records that Kafka had deleted](feed-goes-on-past-lost-records.md)
 - [A feed whose name ended like a partition used up another feed's ids](feed-named-like-a-partition.md)
 - [Under ACLs, a feed needed a group that nothing named](feed-needs-a-second-group.md)
+- [A feed took an index that it could not use for an empty one](feed-passes-over-an-unusable-index.md)
 - [A feed booked a foreign caller's calls to a domestic subscriber](feed-reads-foreign-callers-as-national.md)
 - [A feed told old alerts again while the cluster went down to one replica](feed-repeats-alerts-as-replicas-are-dropped.md)
 - [A feed of alerts said `delayed` while results were up to date](feed-says-delayed-when-up-to-date.md)
 - [After a return to a cold copy, a running feed marked lost calls as read](feed-skips-calls-after-a-cold-copy.md)
 - [A feed that had resumed in a lull passed over new calls at reused offsets](feed-skips-records-at-reused-offsets.md)
+- [A feed with `--metrics` could abort as it stopped](feed-with-metrics-aborts-as-it-stops.md)
 - [A file that a broker lost between its keeper's check and Kafka's start passed for a trim](file-lost-as-kafka-starts.md)
 - [A file of release 0.1.0 counted twice with `--anyway`](file-of-the-first-release-counts-twice.md)
 - [A first batch was not told that a call waited](first-batch-hides-a-waiting-call.md)
@@ -166,15 +176,18 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A halt outlasted its cause, new workers, and with two replicas even a restart](halt-outlasts-its-cause.md)
 - [A feed dropped calls whose ids another writer had used, if an operator had made its mark](handed-over-mark-hides-used-ids.md)
 - [A stranger's TLS handshakes were charged to nobody](handshakes-have-no-budget.md)
+- [A client that hung up left a mark's line with no outcome](hang-up-leaves-a-mark-without-outcome.md)
 - [`history` gave an id the past of its national namesake](history-and-route-mean-different-numbers.md)
 - [`history` took a national number for another subscriber's id](history-reads-another-number.md)
 - [`hours_of_day` was not scaled as the definition said](hours-of-day-is-not-as-defined.md)
 - [A broker that hung while it loaded its logs undid every election of another](hung-broker-undoes-elections.md)
+- [A release that hung on a shadow could be put into service](hung-shadow-is-stopped-into-service.md)
 - [An idle gateway called itself well on a full disk](idle-gateway-calls-itself-well.md)
 - [Ids out of order got a long run of late calls acknowledged](ids-out-of-order-pass-for-a-retry.md)
 - [After a skip, an import exited 0 without the lost rows](import-after-a-skip-exits-0-without-the-rows.md)
 - [After a skip, a file that had left rows out could not be imported again](import-after-a-skip-is-refused-for-ever.md)
 - [After a skip, an import exited 0 without lost rows whose ids were closed](import-after-a-skip-lacks-rows-under-closed-ids.md)
+- [An import beside a stream waits for a failed audit file](import-beside-a-stream-needs-the-audit-file.md)
 - [One call without an id excused two records with ids](import-by-id-drops-a-second-call.md)
 - [`import` failed while the audit file's disk was full](import-fails-on-a-full-audit-disk.md)
 - [An import could be left to a store that was not trusted with the only copy](import-is-left-to-an-untrusted-store.md)
@@ -187,6 +200,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [An import was taken whatever the memory limit](imports-pass-the-memory-limit.md)
 - [The index of imported calls outlasted the window](index-outlasts-the-window.md)
 - [The index of an imported file is kept after its calls have left the window](indexes-outlast-the-window.md)
+- [A leader that had lost everyone said that it was ready](isolated-leader-says-it-is-ready.md)
 - [Calls under a second header were imported backwards](joined-files-swap-caller-and-callee.md)
 - [A phone number with an escape was refused](json-escape-in-a-number-is-refused.md)
 - [A misspelt member of JSON lost its field for good](json-field-is-dropped-for-good.md)
@@ -209,6 +223,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A late order unregistered a broker that had returned, and it stayed out](late-order-unregisters-a-broker.md)
 - [The receipt of a lost write was overlooked, and then deleted](late-receipts-overlooked.md)
 - [A gateway's later write hid the loss of an earlier one](later-write-hides-a-lost-one.md)
+- [A leap of stream time kept the log from being trimmed for a window](leap-stops-trimming.md)
 - [A gateway's lease on its grants did not run out while its machine was suspended](lease-outlives-a-suspension.md)
 - [The list of sources showed an analyst another token's source in `next`](list-of-sources-shows-other-names.md)
 - [The log was trimmed into a store that lacked parts of every base](log-is-trimmed-into-a-partial-checkpoint.md)
@@ -226,12 +241,13 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [The loss of one replica filled the witnesses' disks](lost-replica-fills-the-witnesses.md)
 - [The next record took the place of a write that the log had lost, and hid the loss](lost-write-hidden-by-the-next.md)
 - [Several machines that started with one wrong time emptied a windowed graph](machines-agree-on-a-wrong-time.md)
-- [Half of the edges ending at once can cost an epoch](mass-expiry-costs-an-epoch.md)
+- [Half of the edges ending at once could cost an epoch](mass-expiry-costs-an-epoch.md)
 - [A mended first row doubled its file after an upgrade](mended-first-row-doubles-a-file-after-an-upgrade.md)
 - [Mexico's old prefix changed numbers of other regions](mexican-prefix-doubles-a-file-after-an-upgrade.md)
 - [A halt on the update log's missing files blamed the checkpoints, and outlasted the files' return](missing-files-pass-for-a-trim.md)
 - [After a replacement was started with the wrong id and stopped, the next one set about evicting a live broker](mistaken-replacement-evicts-a-live-broker.md)
 - [Workers of two builds shared an epoch, and gave the scores of neither](mixed-builds-give-scores-of-neither.md)
+- [A test's mock of Kafka aborted the whole suite](mock-broker-cannot-listen-again.md)
 - [A partition that was being moved to a lost broker was never whole again](move-waits-for-a-lost-broker.md)
 - [Two clusters with one name, one log and a store folder each mixed their writes](namesakes-on-one-log.md)
 - [The first coordinator of a new list stopped all writes](new-list-of-coordinators-stops-writes.md)
@@ -246,7 +262,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A header whose name is not UTF-8 aborted whatever read the dead letters](odd-header-aborts-a-recovery.md)
 - [A coordinator with the old logs stopped a rebuilt cluster](old-coordinator-draws-workers-away.md)
 - [In the local log, a damaged header of a segment that nobody needed halted the next recovery](old-header-halts-the-local-log.md)
-- [The old logs can acknowledge writes just after a rebuild](old-logs-acknowledge-just-after-a-rebuild.md)
+- [The old logs could acknowledge writes just after a rebuild](old-logs-acknowledge-just-after-a-rebuild.md)
 - [A source's old owner could write and close it after a handover was acknowledged](old-owner-writes-after-a-handover.md)
 - [One analyst can use up the whole cluster's budget of marks](one-analyst-uses-up-the-flags.md)
 - [One bad answer of the store halted the cluster, with advice to throw safe rows away](one-bad-answer-of-the-store.md)
@@ -273,7 +289,9 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A feed took an open transaction for a lost end](open-transaction-passes-for-a-lost-end.md)
 - [Ordinary files were refused or misread](ordinary-files-are-refused.md)
 - [A caller with no token delayed the probes of health](outsider-delays-health-probes.md)
+- [The nightly backup was refused for ever after a rebuild](overwrite-is-refused-after-a-rebuild.md)
 - [After a return to a cold copy, a nightly backup deleted the last copy of later updates](overwrite-replaces-a-backup-of-another-history.md)
+- [The nightly backup replaced a sound case with a damaged one](overwrite-replaces-a-sound-case.md)
 - [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
 - [A few kilobytes of compressed records could take all a feed's memory](packed-batches-fill-a-feed.md)
 - [Chunks that were stored side by side passed their budget](parallel-chunks-pass-their-budget.md)
@@ -294,6 +312,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A properties file could undo a fixed Kafka setting by its other name](properties-undo-fixed-settings.md)
 - [`backup --overwrite` refused for good once all of the old backup's snapshots had been deleted](pruned-snapshots-stop-nightly-backups.md)
 - [Python could not flag an id that looks like a national mobile](python-cannot-flag-a-forged-caller.md)
+- [Python's `write_calls` capped durations in milliseconds](python-caps-durations-in-milliseconds.md)
 - [Python said that a batch was not saved, though it applied](python-denies-a-write-that-applied.md)
 - [`write_calls` dropped a time that was the frame's index](python-drops-an-indexed-time.md)
 - [The Python client said that nothing was applied when 20,000 calls were](python-error-hides-what-was-written.md)
@@ -302,6 +321,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`tidewater.tables` raised for several lists in answers](python-tables-refuse-lists.md)
 - [Writes took German mobiles that had lost their zero](python-takes-mobiles-without-their-zero.md)
 - [A worker's quarantine doubled although it had had no new chance](quarantine-doubles-without-a-chance.md)
+- [No answer of a query fitted the OpenAPI document](query-answers-do-not-fit-openapi.md)
 - [`/openapi.json` required fields that most programs' reads lack](read-of-another-program-does-not-fit-openapi.md)
 - [An idle gateway whose login may not write to the update log called itself well](read-only-login-looks-well.md)
 - [Reads alternated between replicas with different programs](reads-flap-between-programs.md)
@@ -320,10 +340,13 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A recovery could begin on too few workers to number the graph's vertices](recovery-on-few-workers-runs-out-of-slots.md)
 - [Each recovery waited again for an importer that had died](recovery-waits-again-for-a-dead-importer.md)
 - [With the log trimmed, a recovery waited for ever for one object](recovery-waits-for-one-object.md)
+- [With a trimmed log, a recovery waits for all of an outage of the store](recovery-waits-for-the-store.md)
 - [A mass caller that rang its victims again stopped being an alert](redialling-ends-a-mass-callers-alert.md)
 - [With fields, redialling at other hours cost a mass caller its alert](redialling-over-days-ends-an-alert.md)
 - [Refused batches filled the update log](refused-batches-fill-the-log.md)
 - [A chunk that the store refused to keep was copied into the log at every attempt](refused-chunk-fills-the-log.md)
+- [A rebuild that was refused had already stopped the cluster](refused-rebuild-stops-the-cluster.md)
+- [A write that got 401 could still apply](refused-write-applies.md)
 - [A feed skipped calls in a partition that had lost its end and grown again](regrown-partition-loses-calls.md)
 - [After a reindex, a second equal call was left out](reindex-makes-import-drop-a-call.md)
 - [A relay could merge its senders' instalments into a frame of over 2 GiB](relay-merges-frames-past-the-limit.md)
@@ -369,9 +392,12 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`run` counted a copied file twice](run-counts-a-copied-file-twice.md)
 - [`run` dropped a list of edges that another began with](run-drops-a-file-without-times.md)
 - [A gateway said that it was running before its logs were confirmed](running-before-logs-are-confirmed.md)
+- [The test of S3 listed an object that it had deleted](s3-test-sees-a-deleted-object.md)
 - [Scattered wrong dates emptied the graph](scattered-wrong-dates-empty-the-graph.md)
+- [A query failed for the memory of a search that it did not need](search-for-callers-fails-its-query.md)
 - [A cluster's search ignored its region](search-source-ignores-the-region.md)
 - [A search's source stopped an upgraded cluster](search-source-stops-an-upgraded-cluster.md)
+- [An order was refused for its own client's previous one](second-order-is-refused-after-a-pause.md)
 - [On a Kafka with TLS or a login, `--replaces` never took over, and never said why](secured-kafka-never-replaces.md)
 - [A temporary token for the store was never renewed](session-token-is-never-renewed.md)
 - [Setting the clock of a cluster on one machine emptied its graph](shared-clock-empties-graph.md)
@@ -388,7 +414,10 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A slow first endpoint stopped all checkpoints](slow-endpoint-stops-all-checkpoints.md)
 - [A worker that was left out for a slow link came back while the link was still slow](slow-link-is-forgotten.md)
 - [Transfers that shared a slow link were thrown away before they ended, for ever](slow-transfers-thrown-away.md)
+- [A folder of small files cost a gateway the square of their number](small-files-import-slowly.md)
 - [A small overlap between two imported files counts twice](small-overlap-counts-twice.md)
+- [A worker that is only somewhat slow is kept, and slows every superstep](somewhat-slow-worker-is-kept.md)
+- [A source that was named like a file's hid its calls from imports](source-named-like-a-file-hides-its-calls.md)
 - [A token that had used up its sources could not even flag a number](sources-are-never-freed.md)
 - [A spare stayed idle after a machine had been replaced](spare-stays-idle-after-machines-were-replaced.md)
 - [An edge that changed in memory was served without end by a quiet cluster](spoilt-edge-is-served-until-the-next-base.md)
@@ -402,7 +431,9 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [An old end from a deposed Kafka leader could halt the cluster](stale-end-halts-a-leader.md)
 - [A leader's old copy of its sequencer halted a sound cluster](stale-sequencer-halts-a-sound-cluster.md)
 - [An audit file that stalled took the whole gateway down](stalled-audit-stops-calls.md)
+- [Some stalls were seen once, and never explained](stalls-never-explained.md)
 - [After a rebuild or an upgrade, a standby's older settings ended a served program](standbys-old-file-undoes-a-promotion.md)
+- [An order that waited in a starting gateway undid a later one](starting-gateway-undoes-an-order.md)
 - [The status blamed Kafka's controllers whenever a broker was slow](status-blames-busy-controllers.md)
 - [The cost of a zone's loss left a promoted replica out](status-forgets-a-promoted-replica.md)
 - [The status said that any zone could be lost while Kafka's controllers could not do without it](status-of-zones-ignores-controllers.md)
@@ -415,6 +446,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A read with no floor could be older than another gateway's earlier answer](superstep-goes-back-across-gateways.md)
 - [For twelve days after a restore, superstep numbers could go back](supersteps-go-back-after-a-restore.md)
 - [Supersteps went back when the control log had lost them and no witness was left](supersteps-that-nobody-remembers.md)
+- [After a surge, no update seemed to show for three minutes](surge-seemed-never-to-end.md)
 - [A running cluster waited for a lost worker though the rest could hold the graph](survivors-wait-though-the-graph-fits.md)
 - [A fault test failed when `up` ended a wiped broker before the test did](test-kills-a-broker-that-is-gone.md)
 - [A fault test gave up on making its own topics](test-of-a-stale-leader-gave-up-on-its-topics.md)
@@ -472,6 +504,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A topic that was weakened under a running cluster acknowledged updates with one copy](weakened-topic.md)
 - [A gateway that is left behind with the old logs and the old store acknowledges writes](what-the-checks-of-the-logs-miss.md)
 - [What the first whole run after the witnesses found](what-the-first-whole-run-found.md)
+- [Writes pause with two of three coordinators up, if one of those has lost its disk](wiped-coordinator-waits-for-the-third.md)
 - [A feed that might not read its topic's settings still passed over calls that compaction had removed](withheld-policy-hides-compaction.md)
 - [A worker whose folder was the store's deleted checkpoints as its own stale cache](worker-folder-is-the-store.md)
 - [One worker with a wrong log halted every replica](worker-on-another-log.md)
