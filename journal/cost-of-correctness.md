@@ -31,7 +31,25 @@ The same again, after the fixes to full disks, elections, membership and checks 
 
 The medians of freshness and of the workers' CPU are now 23% and 5% worse, with ranges that overlap. Three runs cannot tell whether that is real. Marks and orders, which gained a file and a request, were not timed.
 
-Checkpoints are now of format 9, and control records and requests of version 16.
+The same after the fixes to budgets, witnesses, feeds and the watchdog, at `7ce4df5a`:
+
+| | `f19da5bc` | Mended |
+|---|---|---|
+| Freshness p50, ms | 52, 56, 57 | 60, 58, 61 |
+| Freshness p99, ms | 78, 88, 86 | 110, 88, 99 |
+| Acknowledgement p99, ms | 38, 40, 42 | 50, 41, 44 |
+| Read p99, ms | 4.2, 4.3, 4.5 | 5.3, 4.9, 3.6 |
+| Workers' CPU, s | 46.2, 48.4, 49.3 | 51.1, 50.0, 52.2 |
+| Gateways' CPU, s | 24.0, 24.5, 25.3 | 25.7, 25.1, 26.6 |
+| Coordinators' CPU, s | 7.1, 7.2, 7.2 | 9.2, 9.1, 9.0 |
+| Bytes an edge | 229, 205, 206 | 213, 215, 221 |
+
+**The fixes now have a cost that the runs can tell.** By the medians, freshness is 7% worse at p50 and 15% at p99, and acknowledgements 11% at p99. Workers take 6% more CPU, gateways 5% and coordinators 26%. No profile was taken to say which fix costs what.
+Feeds now log the state of the files with each batch, and were not timed.
+
+Checkpoints are now of format 9, and control records and requests of version 16. That version changed several times before any release wrote it, so only the releases' control logs are sure to open.
+
+Availability: a rebuild takes up to 19 s more, `retire` waits up to two minutes for a silent worker that held pins, and a feed stops at a file whose index it cannot use.
 
 ## Failures whose causes are only inferred
 
