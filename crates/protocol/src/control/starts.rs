@@ -19,6 +19,9 @@ use crate::site::Site;
 
 /// In place of the checksum of a last start that is not known, but that the cluster did not go by.
 const STALE: u64 = 0;
+/// A bit in the checksum of a last start that the cluster went by before a rebuild. Such a start is logged again, since
+/// the new logs need its supervision and its site, but only until any start has had its way.
+const AWAITED: u64 = 1;
 
 /// How the coordinators are to look after the workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +54,7 @@ impl Start {
     }
 
     fn checksum(&self) -> u64 {
-        checksum_of(self)
+        checksum_of(self) & !AWAITED
     }
 }
 
@@ -59,12 +62,6 @@ fn checksum_of(value: &impl Serialize) -> u64 {
     let mut bytes = Vec::new();
     append(&mut bytes, value);
     checksum(0, &bytes)
-}
-
-/// In place of the checksum of a last start that the cluster went by before a rebuild. That start is logged again, since
-/// the new logs need its supervision and its site.
-fn before_rebuild(checksum: u64) -> u64 {
-    !checksum
 }
 
 /// What the coordinators' starts have left in the control log.
@@ -78,8 +75,6 @@ pub(super) struct Starts {
     supervision: Option<Supervision>,
     /// The checksum of the configuration from before the first, which a rebuild or an earlier release has left.
     inherited: Option<u64>,
-    /// Whether any has had its way.
-    is_any_heeded: bool,
 }
 
 impl Starts {
@@ -120,6 +115,9 @@ impl ControlState {
 
     /// What tells rebuilt logs the coordinators' last starts, if the cluster goes by any of them.
     pub(super) fn stale_starts(&self) -> ControlRecord {
+        if self.starts.checksums.iter().any(|(_, checksum)| checksum & AWAITED != 0) {
+            return ControlRecord::LastStarts(self.starts.checksums.clone());
+        }
         let Some((configuration, supervision)) = self.configured.clone().zip(self.supervision()) else {
             return ControlRecord::StaleStarts(
                 self.standbys_of_earlier_release(self.witnesses().into_iter().collect()),
@@ -130,7 +128,7 @@ impl ControlState {
         for (coordinator, checksum) in &mut last {
             current.coordinator = coordinator.clone();
             if current.checksum() == *checksum {
-                (*checksum, is_any_current) = (before_rebuild(*checksum), true);
+                (*checksum, is_any_current) = (*checksum | AWAITED, true);
             }
         }
         ControlRecord::LastStarts(if is_any_current { last } else { Vec::new() })
@@ -178,10 +176,7 @@ impl ControlState {
         if revision != self.starts.revision + 1 || !self.may_configure(&start.configuration) {
             return;
         }
-        let checksum = start.checksum();
-        let is_unchanged = self.starts.checksums.contains(&(start.coordinator.clone(), before_rebuild(checksum)));
-        let is_outdated =
-            (is_unchanged && self.starts.is_any_heeded) || self.is_stale(&start) || self.is_outdated(&start);
+        let (checksum, is_outdated) = (start.checksum(), self.is_stale(&start) || self.is_outdated(&start));
         if revision == 1 {
             self.starts.inherited = self.configured.as_ref().map(checksum_of);
         }
@@ -191,7 +186,8 @@ impl ControlState {
             if site.is_some() {
                 self.change_witnesses(|state| state.site = site);
             }
-            (self.starts.supervision, self.starts.is_any_heeded) = (Some(supervision), true);
+            self.starts.supervision = Some(supervision);
+            self.starts.checksums.iter_mut().for_each(|(_, checksum)| *checksum &= !AWAITED);
         }
         self.starts.supervision.get_or_insert(supervision);
         self.starts.remember(coordinator, checksum);
@@ -323,7 +319,11 @@ mod tests {
         for (coordinator, replicas) in starts {
             run(&mut old, &with_replicas(coordinator, replicas, "abc"));
         }
-        folded(crate::control::Inheritance::of(&old).unwrap().records().unwrap())
+        rebuild(&old)
+    }
+
+    fn rebuild(old: &ControlState) -> ControlState {
+        folded(crate::control::Inheritance::of(old).unwrap().records().unwrap())
     }
 
     /// A cluster after a rebuild and after an upgrade, in which only `a` had asked for a second replica.
@@ -374,6 +374,25 @@ mod tests {
             }
             assert_eq!(state.configured().unwrap().replicas, 3, "{order}, where b and c had {others}");
         }
+    }
+
+    #[test]
+    fn a_coordinator_that_was_away_from_one_rebuild_to_the_next_undoes_nothing() {
+        for (order, rebuilds) in ["cab", "acb", "bca"].into_iter().cartesian_product([1, 2]) {
+            let start = |coordinator| with_replicas(coordinator, if coordinator == 'c' { 1 } else { 2 }, "abc");
+            let mut state = rebuilt([('a', 1), ('b', 1), ('c', 1)]);
+            assert_eq!(['a', 'b'].map(|it| run(&mut state, &start(it))), [2, 2]);
+            (0..rebuilds).for_each(|_| state = rebuild(&state));
+            assert_eq!(Vec::from_iter(order.chars().map(|it| run(&mut state, &start(it)))), [2; 3], "{order}");
+            assert!(state.has_settings_of(&start('a')));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the edit is ignored")]
+    fn open_bug_a_standbys_settings_that_are_edited_at_an_upgrade_count() {
+        let [_, mut upgraded] = rebuilt_and_upgraded();
+        assert_eq!(run(&mut upgraded, &with_replicas('b', 3, "abc")), 3, "the edit is ignored");
     }
 
     #[test]
