@@ -117,23 +117,33 @@ impl CaseId {
 pub fn encode(mut evidence: Value, note: Option<&str>, request: Option<(VertexId, &str)>) -> Result<(CaseId, Bytes)> {
     let fields = evidence.as_object_mut().context("this is no evidence")?;
     fields.insert("note".into(), json!(note));
-    let identity = match request {
-        Some(request) => json!([request, note, (["cluster", "program", "exported_by"].map(|name| fields.get(name)))]),
-        None => json!(Vec::from_iter(fields.iter().filter(|(name, _)| *name != "exported_at"))),
+    let id = match request {
+        Some(request) => {
+            id_of(&json!([request, note, (["cluster", "program", "exported_by"].map(|name| fields.get(name)))]))
+        }
+        None => id_of_contents(fields),
     };
-    let id = format!("{:.ID_DIGITS$}", Digest::of(&serde_json::to_vec(&identity)?));
     fields.insert("case".into(), json!(id));
     Ok((CaseId(id), serde_json::to_vec_pretty(&evidence)?.into()))
 }
 
-/// A case that is opened again differs only in its time.
-pub(crate) fn supersedes(file: &Bytes, other: &Bytes) -> bool {
-    let timeless = |file: &Bytes| {
-        Case::decode(file.clone()).ok()?;
-        let mut fields: Map<String, Value> = serde_json::from_slice(file).ok()?;
-        fields.remove("exported_at").map(|_| fields)
+fn id_of(identity: &Value) -> String {
+    format!("{:.ID_DIGITS$}", Digest::of(identity.to_string().as_bytes()))
+}
+
+fn id_of_contents(fields: &Map<String, Value>) -> String {
+    id_of(&json!(Vec::from_iter(fields.iter().filter(|(name, _)| !["exported_at", "case"].contains(&name.as_str())))))
+}
+
+/// A case is sound if its id is the digest of its contents. That of a request with an idempotency key never is. A case
+/// that is opened again differs only in its time.
+pub(crate) fn supersedes(key: &str, file: &Bytes, other: &Bytes) -> bool {
+    let ids = |file: &Bytes| {
+        let stated = Case::decode(file.clone()).ok()?.case;
+        Some((stated, id_of_contents(&serde_json::from_slice(file).ok()?)))
     };
-    timeless(file).is_some_and(|own| timeless(other).is_none_or(|other| own == other))
+    let is_sound = |(stated, digest): &(String, String)| stated == digest && CaseId(digest.clone()).key() == key;
+    ids(file).is_some_and(|own| is_sound(&own) || ids(other).is_none_or(|other| own == other))
 }
 
 impl Case {

@@ -5,9 +5,23 @@ pub mod case;
 pub mod snapshot;
 
 use bytes::Bytes;
+use tidewater_model::hash::Digest;
 
-/// Whether nothing is lost if `file` takes the place of an `other` one with the same key. The files have no checksums, so
-/// damage shows only in that one cannot be read, or lacks what the other has.
+/// Where in a place those copies go that differ from the file with their key, if nothing tells which is sound.
+pub const RIVALS: &str = "rivals";
+
+/// Whether nothing is lost if `file` takes the place of an `other` one with the same key. If that holds in neither
+/// direction, one of them must be kept as a rival.
 pub fn supersedes(key: &str, file: Bytes, other: Bytes) -> bool {
-    if key.starts_with(case::FOLDER) { case::supersedes(&file, &other) } else { snapshot::supersedes(file, other) }
+    if key.starts_with(case::FOLDER) { case::supersedes(key, &file, &other) } else { snapshot::supersedes(file, other) }
+}
+
+/// What the keys of all rivals of a file begin with.
+pub fn rivals_of(key: &str) -> String {
+    format!("{RIVALS}/{key}.")
+}
+
+/// Where this copy goes as a rival of the file with `key`.
+pub fn rival_key(key: &str, copy: &[u8]) -> String {
+    format!("{}{:.16}", rivals_of(key), Digest::of(copy))
 }

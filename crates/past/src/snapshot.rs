@@ -210,7 +210,8 @@ pub fn scores(file: Bytes) -> Result<(Metadata, Vec<Scored>)> {
     Ok((metadata, rows.collect::<Result<_>>()?))
 }
 
-/// A snapshot that is taken again in one superstep has the same rows, and more if its `min_score` is lower.
+/// A snapshot has no checksum. One that is taken again in its superstep is the same file, or has more rows if its
+/// `min_score` is lower.
 pub(crate) fn supersedes(file: Bytes, other: Bytes) -> bool {
     let read = |file: Bytes| {
         let reader = SerializedFileReader::new(file)?;
@@ -222,7 +223,7 @@ pub(crate) fn supersedes(file: Bytes, other: Bytes) -> bool {
     let Ok((other, other_rows)) = read(other) else { return true };
     let mut own_rows = own_rows.into_iter();
     (own.cluster, own.cutoff, own.model) == (other.cluster, other.cutoff, other.model)
-        && own.min_score <= other.min_score
+        && own.min_score < other.min_score
         && other_rows.into_iter().all(|row| own_rows.any(|own| own == row))
 }
 
@@ -274,9 +275,13 @@ mod tests {
         };
         let (few, more, changed) = (file(300, &[2, 4]), file(0, &[1, 2, 3, 4]), file(0, &[1, 2, 3, 5]));
         let cut = more.slice(..more.len() / 2);
-        for (one, other, outcomes) in
-            [(&more, &few, [true, false]), (&few, &cut, [true, false]), (&changed, &few, [false, false])]
-        {
+        let short = file(0, &[1, 2, 3]);
+        for (one, other, outcomes) in [
+            (&more, &few, [true, false]),
+            (&few, &cut, [true, false]),
+            (&changed, &few, [false, false]),
+            (&more, &short, [false, false]),
+        ] {
             assert_eq!([(one, other), (other, one)].map(|(a, b)| supersedes(a.clone(), b.clone())), outcomes);
         }
     }

@@ -15,6 +15,7 @@ use tidewater_cluster::control::Control;
 use tidewater_cluster::log::Segment;
 use tidewater_host::{LogError, Store, StoreError};
 use tidewater_model::{ClusterId, FileIndex, Position, Record, Time};
+use tidewater_past::{RIVALS, rival_key};
 use tidewater_protocol::control::{
     BackupsBegun, ControlRecord, ControlState, Declaration, Inheritance, PAST_PREFIX, Restoration, TimeNote,
 };
@@ -253,20 +254,18 @@ async fn copy_past(backup: &Backup, place: Option<&Written<StoreSpec>>) -> Resul
     for key in keys {
         let file = backup.get(&format!("{PAST_PREFIX}{key}")).await?;
         let supersedes = |one: &Bytes, other: &Bytes| tidewater_past::supersedes(key, one.clone(), other.clone());
-        match persist(async || store.get(key).await).await {
-            Err(StoreError::Missing(_)) => {}
+        let target = match persist(async || store.get(key).await).await {
+            Err(StoreError::Missing(_)) => key.to_owned(),
             Err(error) => return Err(error).with_context(|| format!("cannot read {key} in {place}")),
             Ok(found) if found == file || supersedes(&found, &file) => continue,
-            Ok(found) if supersedes(&file, &found) => {}
-            Ok(_) => {
-                eprintln!(
-                    "{key} in {place} differs from the backup's, so one of them is damaged. It is left as it is."
-                );
-                continue;
-            }
+            Ok(found) if supersedes(&file, &found) => key.to_owned(),
+            Ok(_) => rival_key(key, &file),
+        };
+        let outcome = persist(async || store.put(&target, file.clone()).await).await;
+        outcome.with_context(|| format!("cannot write {target} in {place}"))?;
+        if target.starts_with(RIVALS) {
+            eprintln!("{target} in {place} differs from the file that is served, and nothing tells which is sound.");
         }
-        let outcome = persist(async || store.put(key, file.clone()).await).await;
-        outcome.with_context(|| format!("cannot write {key} in {place}"))?;
     }
     Ok(())
 }

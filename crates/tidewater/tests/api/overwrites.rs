@@ -227,7 +227,54 @@ async fn a_case_a_snapshot_and_an_index_that_have_been_damaged_come_back_sound()
     fs::write(&settings, format!("[gateway]\npast = '{}'", cluster.dir().join("past").display())).unwrap();
     start_restored(&cluster, "backup", &[OPTIONS[0], &format!("--config={}", settings.display())]).await;
     assert!(fs::read(snapshot).unwrap() == sound[1], "the restore has left a snapshot that cannot be read");
-    assert!(fs::read_to_string(case).unwrap().contains("round"), "either case might have been the sound one");
+    assert!(fs::read(case).unwrap() == sound[0], "the restore has left a case that does not match its id");
+}
+
+#[tokio::test]
+async fn a_mended_case_replaces_its_damaged_copy_and_of_two_that_cannot_be_judged_neither_is_lost() {
+    let cluster = start(&OPTIONS).await;
+    apply(&cluster, "a", &test_vector()).await;
+    for command in ["case open id:3 --in past --note sound", "snapshot --to past --min-score 0"] {
+        run(&cluster, &Vec::from_iter(command.split(' '))).unwrap();
+    }
+    let place = cluster.dir().join("past");
+    let [case, snapshot] = ["cases", "snapshots"].map(|it| files(&place.join(it)).remove(0));
+    // As with an idempotency key, this one's id is no digest of its contents.
+    let keyed = case.with_file_name("0123456789ab.json");
+    let id = case.file_stem().unwrap().to_str().unwrap();
+    fs::write(&keyed, fs::read_to_string(&case).unwrap().replace(id, "0123456789ab")).unwrap();
+    let paths = [case, keyed, snapshot];
+    let sound = paths.each_ref().map(|path| fs::read(path).unwrap());
+    let damaged = [(0, b"sound"), (1, b"sound"), (2, b"rises")].map(|(file, word)| {
+        let mut bytes = sound[file].clone();
+        bytes[sound[file].windows(word.len()).position(|it| it == word).unwrap()] ^= 1;
+        bytes
+    });
+    let save = |contents: &[Vec<u8>; 3]| paths.iter().zip(contents).for_each(|(path, it)| fs::write(path, it).unwrap());
+    let found_in = |folder: &Path| {
+        let all = Vec::from_iter(files(folder).into_iter().map(|file| fs::read(file).unwrap()));
+        [&sound, &damaged].map(|copies| copies.each_ref().map(|copy| all.contains(copy)))
+    };
+    let expected = [[true, true, true], [false, true, true]];
+
+    save(&damaged);
+    for backup in ["backup", "first"] {
+        run(&cluster, &["backup", "--out", backup]).unwrap();
+    }
+    for contents in [&sound, &sound, &damaged] {
+        save(contents);
+        nightly(&cluster).unwrap();
+        assert_eq!(found_in(&cluster.dir().join("backup")), expected);
+    }
+    let restored = start_restored(&cluster, "backup", &OPTIONS).await;
+    assert_eq!(found_in(&restored.dir().join("past")), expected);
+
+    save(&sound);
+    let settings = cluster.dir().join("same-place.toml");
+    fs::write(&settings, format!("[gateway]\npast = '{}'", place.display())).unwrap();
+    start_restored(&cluster, "first", &[OPTIONS[0], &format!("--config={}", settings.display())]).await;
+    assert_eq!(found_in(&place), expected);
+    assert!(paths.map(|path| fs::read(path).unwrap()) == sound, "the restore has replaced a sound file");
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ use tidewater_cluster::log::Segment;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
+use tidewater_past::rival_key;
 use tidewater_protocol::control::{BackupsBegun, Choices, Held, HoldAnswer, Inheritance, PAST_PREFIX, Vouched};
 use tidewater_storage::StoreSpec;
 
@@ -32,7 +33,7 @@ use self::disputed::fall_back_on_disputed;
 use self::hold::{Holding, Unusable, download};
 use self::origin::{Exported, Origin, is_trimmed};
 use self::succession::{
-    ADVICE, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots, supersedes,
+    ADVICE, add_copy, copies_in, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots,
 };
 use crate::connection::Connection;
 use crate::settings::{self, Written};
@@ -346,20 +347,34 @@ impl<O: Origin> Draft<'_, O> {
         Ok(())
     }
 
-    /// Puts a case, a snapshot or an index, or the old backup's copy if this one has been damaged since.
+    /// Puts the best copy of a case, a snapshot or an index. Where nothing tells, the oldest stays, and the others are its rivals.
     async fn put_better(&self, name: &str, object: Bytes, old: &[Manifest]) -> Result<()> {
-        let differs = |old: &&Manifest| old.objects.get(name).is_some_and(|digest| *digest != Digest::of(&object));
-        let Some(old) = old.iter().find(differs) else { return self.put(name, object).await };
-        let earlier = self.archive.get(old, name).await;
-        let earlier = earlier.with_context(|| format!("{name} has changed, and cannot be compared; {ADVICE}"))?;
-        if supersedes(name, &object, &earlier) {
-            return self.put(name, object).await;
+        let (own, mut kept) = (Digest::of(&object), Vec::new());
+        for old in old {
+            for (copy, digest) in copies_in(old, name) {
+                let copy = if *digest == own { Ok(object.clone()) } else { self.archive.get(old, copy).await };
+                let copy = copy.with_context(|| format!("{name} has changed, and cannot be compared; {ADVICE}"))?;
+                add_copy(name, &mut kept, copy);
+            }
         }
-        eprintln!(
-            "The cluster's {name} seems damaged, so the old backup's is kept. To mend it, copy {}/{name} from {}.",
-            self.run, self.archive.place
-        );
-        self.put(name, earlier).await
+        add_copy(name, &mut kept, object.clone());
+        let (run, place) = (&self.run, &self.archive.place);
+        match kept.iter().position(|copy| *copy == object) {
+            Some(0) => {}
+            Some(_) => eprintln!(
+                "The cluster's {name} differs from the old backup's, and nothing tells which is sound, so both are kept. If \
+                 {run}/{name} in {place} is, copy that back. If the cluster's is, choose another --out."
+            ),
+            None => eprintln!(
+                "The cluster's {name} is damaged, or lacks what the old backup's has, so that is kept. To mend it, copy \
+                 {run}/{name} from {place}."
+            ),
+        }
+        let key = name.strip_prefix(PAST_PREFIX).unwrap_or(name);
+        for rival in kept.drain(1..) {
+            self.put(&format!("{PAST_PREFIX}{}", rival_key(key, &rival)), rival).await?;
+        }
+        self.put(name, kept.remove(0)).await
     }
 
     async fn put(&self, name: &str, object: Bytes) -> Result<()> {
