@@ -9,3 +9,5 @@
 **Fix.** If there is no other and the log lacks its beginning, both commands take a checkpoint from before a meeting at which its replica still agreed. Such a one has often been collected by then. A later one might make a wrong graph permanent, so it takes `--accept-loss`, or `tidewater trust` first.
 
 **Test.** `two_that_have_halted_are_backed_up_and_rebuilt_though_the_log_lacks_its_beginning`, and `only_a_checkpoint_from_before_an_agreement_outlasts_a_dispute_undoubted`.
+
+**Still open.** Nothing keeps the agreed checkpoint, as `open_bug_replicas_that_differ_keep_a_checkpoint_from_before_they_last_agreed` shows. Keeping one was not tried.

@@ -278,6 +278,20 @@ fn only_a_checkpoint_from_before_an_agreement_outlasts_a_dispute_undoubted() {
 }
 
 #[test]
+#[should_panic(expected = "every checkpoint is doubtful")]
+fn open_bug_replicas_that_differ_keep_a_checkpoint_from_before_they_last_agreed() {
+    let mut scene = Scene::new(2);
+    scene.meet("a?");
+    for base in 2..10 {
+        (0..2).for_each(|replica| scene.save(replica, base));
+    }
+    scene.arrive(1, 'b');
+    let disputed = scene.state.disputed_checkpoints();
+    assert!(!disputed.doubtful.is_empty());
+    assert!(!disputed.agreed.is_empty(), "every checkpoint is doubtful");
+}
+
+#[test]
 fn a_replica_is_in_step_from_a_meeting_that_it_reaches_in_time_until_it_misses_one_or_starts_again() {
     let mut scene = Scene::new(2);
     scene.meet("a-");
