@@ -17,7 +17,7 @@ use tidewater_protocol::error::ControlError;
 use tidewater_protocol::store::checkpoint_keys::{Kind, Origin, key};
 use tidewater_protocol::store::checkpoint_objects::{open, split_part};
 
-use super::Witness;
+use super::{Witness, anchored_after};
 use crate::garbage_collector::list_checkpoints;
 use crate::limits::witness::VOTE_LIMIT;
 use crate::limits::witness_disk::{ROOM_INTERVAL, TRIM_INTERVAL};
@@ -168,8 +168,36 @@ async fn await_turn(control: &Control) -> Room {
 /// What a rebuild needs, if checkpoints hold the updates up to `saved`, and what a restart compares the logs with.
 fn kept_records(state: &ControlState, saved: Position, anchors: &Anchors) -> KeptRecords {
     let firsts = PerLog { updates: saved, control: state.snapshot_position() };
-    let anchored = |log| anchors.ranges[log].after..=anchors.ranges[log].until;
-    let mut kept = PerLog::from_fn(|log| vec![anchored(log), firsts[log]..=Position::MAX]);
+    // Anchors from an outage of the workers reach far back, and newer ones may need the room. So of their updates it keeps
+    // those that an anchor at the same place would cover now. The declaration answers for the rest.
+    let PerLog { updates, control } = anchors.ranges;
+    let after = updates.after.max(anchored_after(state, LogName::Updates, updates.until));
+    let anchored = PerLog { updates: after..=updates.until, control: control.after..=control.until };
+    let mut kept = PerLog::from_fn(|log| vec![anchored[log].clone(), firsts[log]..=Position::MAX]);
     kept.updates.extend(state.records_before_leap());
     kept
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::anchor::LogRange;
+    use tidewater_protocol::control::{ControlRecord, Declaration};
+    use tidewater_protocol::epoch::Epoch;
+    use tidewater_protocol::record_id::RecordId;
+
+    use super::*;
+
+    #[test]
+    fn old_anchors_keep_their_last_records_and_all_that_no_superstep_has_declared() {
+        let mut anchors = Anchors::default();
+        anchors.ranges.updates = LogRange { after: 100, until: 500, sum: 0, last: 0 };
+        for (cutoff, first_kept) in [(50, 100), (300, 299), (900, 436)] {
+            let record_id = Some(RecordId::new(cutoff, b"call"));
+            let declaration = Declaration { superstep: 1, cutoff, log_checksum: 0, record_id };
+            let mut state = ControlState::default();
+            state.apply(1, ControlRecord::Claim(Epoch::on_machines(["m"]).into()));
+            state.apply(2, ControlRecord::Declare { epoch: 1, term: 0, declaration });
+            assert_eq!(kept_records(&state, 800, &anchors).updates, [first_kept..=500, 800..=Position::MAX]);
+        }
+    }
 }

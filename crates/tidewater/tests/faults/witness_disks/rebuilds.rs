@@ -107,6 +107,24 @@ fn a_returning_witness_moves_to_the_store_the_backlog_that_its_disk_cannot_hold(
     });
 }
 
+/// Its anchors reach back to the last superstep, and newer ones need room for the backlog's last records.
+#[test]
+fn a_witness_that_left_while_the_worker_was_down_frees_what_it_had_then() {
+    in_namespaces(|| {
+        let mut nodes = with_unsaved_records();
+        nodes.stream(DISK_BYTES / 2);
+        nodes.kill(COORDINATORS[2]);
+        nodes.start_node("worker");
+        nodes.await_checkpoint();
+        nodes.stream(DISK_BYTES / 4);
+        nodes.kill(COORDINATORS[1]);
+        nodes.disk(COORDINATORS[2]).leave(DISK_BYTES / 40);
+        nodes.start_node(COORDINATORS[2]);
+        nodes.call();
+        nodes.assert_rebuilt_whole();
+    });
+}
+
 #[test]
 fn disks_that_are_quite_full_at_a_start_make_room_with_no_sync_and_no_vote() {
     in_namespaces(|| {
