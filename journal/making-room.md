@@ -23,6 +23,7 @@ Four later stops had one cause: some step of making room still needed room, on t
 - If it can neither sync the control log nor get a vote, it goes by the state that its own copy folds into, which is what a rebuild would see.
 - A backlog is written in slices of at most a segment, the control log's first. Updates that checkpoints stand in for are left out.
 - It reads from the bases the counts of parts that earlier releases did not log.
+- Of anchors that it cannot yet replace, it keeps only the updates that an anchor at the same place would cover now.
 - A segment that is needed only for control records is compacted in place if no draft fits.
 - If even the smallest sync fails, it moves its oldest updates to `spilled/` in the store, a backlog's too. A rebuild reads them there, and the collector deletes them.
 
@@ -40,4 +41,5 @@ Four later stops had one cause: some step of making room still needed room, on t
 ## What is left
 
 - Only updates that a superstep has declared are moved to the store. So a backlog that no worker has read, and that is larger than the disk, waits for a worker.
+- [Nothing is moved to the store before the cluster's first checkpoint](bugs/witness-cannot-spill-before-the-first-checkpoint.md).
 - A witness always keeps the last 64 records of each log, which its anchors cover, and its open segment of up to 32 MiB. A disk on which other files leave less than that above the margin takes no writes.

@@ -6,7 +6,7 @@
 
 **Cause.** An old disk copies everything after its own end, and may not trim until a majority that needs it has voted.
 
-**The first fix was not enough.** It writes the control log's backlog first. Its own disk then tells a rebuild of the newest checkpoints, so it needs no vote to leave out or trim the updates that those hold. That was called mended, but four copies of the test at once failed 8 times of 8.
+**The first fix was not enough.** It writes the control log's backlog first. Its own disk then tells a rebuild of the newest checkpoints, so it needs no vote to leave out or trim the updates that those hold. That was called mended, but with four copies of the test at once, all six runs whose verdicts were seen failed.
 
 A trace showed the rest. Slices had 16 MiB, and a slice is never split between segments, so two of them took 32 MiB of a disk of 40 before the first trim. Neither could be freed. The first shared its segment with the old anchors' records. The second was followed by a gap, and a segment counts as reaching to the next one's first batch. The test had passed only when what was still needed fitted into the last 8 MiB.
 
