@@ -47,7 +47,7 @@ pub use status::{
 pub use timeline::{EpochInfo, Freshness, Sample, Timeline};
 pub use writes::{
     Acknowledgement, BatchAcknowledgement, ImportBeginning, ImportEnd, ImportOverlap, ImportTimes, ImportedFiles,
-    InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, StoredChunk, disturbs_a_line,
+    InvalidReason, MarkReason, PartOfImport, REASON_BYTES_MAX, RecentSpan, StoredChunk, disturbs_a_line,
 };
 
 /// The header that names the superstep of an answer.

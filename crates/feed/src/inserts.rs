@@ -1,14 +1,15 @@
 //! Writing calls, each under the id of its record, whether that was read from its topic or from a dead letter.
 //!
 //! The log's order keeps a feed and an import from missing each other. A batch is [based on](Batch::based_on) the files
-//! that it was held against, and has no effect if a claim has come in between. One that comes before the claim is the
-//! importer's to find. So that a feed need not wait for the leader after each batch, it keeps those that are *unconfirmed*.
+//! that it was held against, and has no effect if a claim has come in between and its times meet some file's.
+//! One that comes before the claim is the importer's to find. So that a feed need not wait for the leader after each
+//! batch, it keeps those that are *unconfirmed*.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_client::{Client, ImportOverlap};
-use tidewater_model::{Batch, Change, Edge, Fields, Position, Source, Update};
+use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Edge, Fields, Position, Screening, Source, Update};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::imported::{EqualCalls, ImportedCalls, Obstacle};
@@ -45,13 +46,14 @@ pub(crate) struct CallWriter<'a> {
 /// A batch that has been acknowledged.
 struct Logged {
     position: Position,
-    based_on: Position,
+    based_on: Screening,
     inserts: Vec<Insert<()>>,
 }
 
 impl Logged {
     fn has_had_effect(&self, news: &ImportOverlap) -> bool {
-        self.position <= news.position && (news.files_changed_at <= self.based_on || news.outdated_at < self.position)
+        self.position <= news.position
+            && (news.files_changed_at <= self.based_on.position || news.outdated_at < self.position)
     }
 }
 
@@ -111,7 +113,10 @@ impl<'a> CallWriter<'a> {
     async fn send_again(&mut self) -> Result<(), Error> {
         self.imported.list().await?;
         self.unconfirmed_calls = 0;
-        for Logged { inserts, .. } in std::mem::take(&mut self.unconfirmed) {
+        // The fewer requests they take, the likelier they all come before the next claim.
+        let mut calls = std::mem::take(&mut self.unconfirmed).into_iter().flat_map(|logged| logged.inserts).peekable();
+        while calls.peek().is_some() {
+            let inserts = Vec::from_iter(calls.by_ref().take(BATCH_UPDATES_MAX));
             if !Box::pin(self.send(inserts)).await?.is_empty() {
                 let why =
                     "calls that had to be sent again are now too far ahead of the cluster's clocks. Restart the feed";
@@ -125,7 +130,7 @@ impl<'a> CallWriter<'a> {
     /// time too.
     async fn send<T>(&mut self, mut inserts: Vec<Insert<T>>) -> Result<Vec<T>, Error> {
         self.screen(&mut inserts).await?;
-        let (mut refused, based_on) = (Vec::new(), self.imported.listed_at());
+        let (mut refused, based_on) = (Vec::new(), self.screening(&inserts));
         while !inserts.is_empty() {
             let batch = batch(&inserts, based_on);
             let error = match (persist(|| self.client.write(&batch)).await, based_on) {
@@ -143,6 +148,14 @@ impl<'a> CallWriter<'a> {
             refused.extend(inserts.extract_if(.., |insert| insert.call.time >= early).map(|insert| insert.origin));
         }
         Ok(refused)
+    }
+
+    /// Its times cover the unconfirmed batches too, so that it has no effect if they have had none. A successor takes
+    /// all calls up to the last applied one for done.
+    fn screening<T>(&self, inserts: &[Insert<T>]) -> Option<Screening> {
+        let before = self.unconfirmed.back().map(|Logged { based_on, .. }| [based_on.earliest, based_on.latest]);
+        let times = inserts.iter().map(|insert| insert.call.time).chain(before.into_iter().flatten());
+        Some(Screening { position: self.imported.listed_at()?, earliest: times.clone().min()?, latest: times.max()? })
     }
 
     /// Holds the calls against the files, and waits for any import that has yet to decide on one of them.
@@ -188,7 +201,7 @@ impl<T> Insert<T> {
     }
 }
 
-fn batch<T>(inserts: &[Insert<T>], based_on: Option<Position>) -> Batch {
+fn batch<T>(inserts: &[Insert<T>], based_on: Option<Screening>) -> Batch {
     let mut batch = Batch { based_on, ..Batch::default() };
     let mut numbers = BTreeMap::new();
     for insert in inserts {

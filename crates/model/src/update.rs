@@ -123,10 +123,21 @@ pub struct Batch {
     /// Who sent its marks, when and why. Only a gateway fills this in.
     #[serde(default)]
     pub note: Option<Box<MarkNote>>,
-    /// The position as of which a feed has held its calls against the imported files. If those have changed after it, the
-    /// batch has no effect and uses no id. Only a [`Record`](crate::Record) stores it.
+    /// What a feed has held its calls against. If that is out of date, the batch has no effect and uses no id. Only a
+    /// [`Record`](crate::Record) stores it.
     #[serde(skip)]
-    pub based_on: Option<crate::Position>,
+    pub based_on: Option<Screening>,
+}
+
+/// A feed's look at the imported files. It is out of date once they have changed, if any has a call within its times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Screening {
+    /// The position as of which the files were listed.
+    pub position: crate::Position,
+    /// No call is earlier, of this batch or of those before it that may have had no effect. So none overtakes them.
+    pub earliest: crate::Time,
+    /// Nor is any later than this.
+    pub latest: crate::Time,
 }
 
 impl Batch {

@@ -121,6 +121,11 @@ impl Graph {
         (self.ids.files_changed_at, self.ids.claimed_files) = (changed_at, claimed.cloned().collect());
     }
 
+    /// Takes over the times of a file that was imported there.
+    pub fn note_index(&mut self, source: &Source, index: tidewater_model::FileIndex) {
+        self.ids.indexes.insert(source.clone(), index);
+    }
+
     /// [Applies](Self::apply) a record, unless a handover or a feed has shut its writer out, or an import has outdated it.
     pub fn apply_attributed(&mut self, attributed: &Attributed, chunk_rows: &Inserts) {
         let Attributed { record, token, yields_to_feeds, dating } = attributed;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_model::hash::Map;
-use tidewater_model::{Position, Record, Source, SourceChange, reserved_ids};
+use tidewater_model::{FileIndex, Position, Record, Source, SourceChange, reserved_ids};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Ids {
@@ -13,6 +13,8 @@ pub(crate) struct Ids {
     /// The position at which imported files last changed, and the sources of those whose rows are claimed.
     pub files_changed_at: Position,
     pub claimed_files: BTreeSet<Source>,
+    /// By the source of each file that has one.
+    pub indexes: BTreeMap<Source, FileIndex>,
     pub repeats: u64,
 }
 
@@ -67,9 +69,13 @@ impl Ids {
         })
     }
 
-    /// Whether this is a batch whose writer has not seen the last change of the files.
+    /// Whether this is a batch whose writer has not seen the last change of the files, and whose times meet some file's.
     pub(crate) fn is_outdated(&self, record: &Record) -> bool {
-        matches!(record, Record::Batch(batch) if batch.based_on.is_some_and(|seen| seen < self.files_changed_at))
+        let Record::Batch(batch) = record else { return false };
+        batch.based_on.is_some_and(|seen| {
+            seen.position < self.files_changed_at
+                && self.indexes.values().any(|file| file.earliest.max(seen.earliest) <= file.latest.min(seen.latest))
+        })
     }
 
     pub(crate) fn close(&mut self, source: &Source, first: u64, last: u64) {
@@ -117,6 +123,8 @@ impl Ids {
             SourceChange::Files { based_on, files } if *based_on >= self.files_changed_at => {
                 self.files_changed_at = position;
                 for (source, file) in files {
+                    self.indexes.remove(source);
+                    self.indexes.extend(file.index.map(|index| (source.clone(), index)));
                     self.claimed_files.remove(source);
                     self.claimed_files.extend(file.claim.is_some().then(|| source.clone()));
                 }

@@ -7,7 +7,9 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tidewater_api::{Acknowledgement, ImportBeginning, ImportEnd, ImportOverlap, ImportTimes, ImportedFiles};
+use tidewater_api::{
+    Acknowledgement, ImportBeginning, ImportEnd, ImportOverlap, ImportTimes, ImportedFiles, RecentSpan,
+};
 use tidewater_model::{Import, KnownFile, SourceChange};
 use tidewater_protocol::sources::{Intent, Overlap};
 use utoipa::IntoParams;
@@ -95,9 +97,10 @@ pub async fn overlap(
     State(cluster): State<Arc<Cluster>>,
     Query(AsOf { min_cutoff }): Query<AsOf>,
 ) -> Result<Json<ImportOverlap>, Refusal> {
-    let (position, Overlap { files_changed_at, streamed, streamed_at, outdated_at }) =
+    let (position, Overlap { files_changed_at, streamed, recent_after, recent, outdated_at }) =
         cluster.reader(LEADER_LIMIT).await?.overlap(min_cutoff, LEADER_LIMIT).await?;
-    Ok(Json(ImportOverlap { position, files_changed_at, streamed, streamed_at, outdated_at }))
+    let recent = recent.into_iter().map(|([first, last], position)| RecentSpan { first, last, position }).collect();
+    Ok(Json(ImportOverlap { position, files_changed_at, streamed, recent_after, recent, outdated_at }))
 }
 
 /// Say which files some sources stand for

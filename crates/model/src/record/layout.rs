@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::leap::Count;
-use crate::{Batch, BulkChunk, FieldColumn, MarkNote, Omission, Position, Record, Source, SourceChange, Time, Update};
+use crate::{Batch, BulkChunk, FieldColumn, MarkNote, Omission, Record, Screening, Source, SourceChange, Time, Update};
 
 #[derive(Serialize, Deserialize)]
 enum Stored<'a> {
@@ -21,16 +21,16 @@ enum Stored<'a> {
     BatchWithFields(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>),
     BatchWithNote(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Cow<'a, MarkNote>),
     BulkWithSlices(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>),
-    BatchBasedOn(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Option<Cow<'a, MarkNote>>, Position),
+    BatchBasedOn(Cow<'a, [Source]>, Cow<'a, [Update]>, Cow<'a, FieldColumn>, Option<Cow<'a, MarkNote>>, Screening),
     BulkWithEarliest(Cow<'a, BulkChunk>, Cow<'a, BTreeMap<Time, Count>>, Time),
 }
 
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let stored = match self {
-            Self::Batch(Batch { sources, updates, fields, note, based_on: Some(position) }) => {
+            Self::Batch(Batch { sources, updates, fields, note, based_on: Some(screening) }) => {
                 let note = note.as_deref().map(Cow::Borrowed);
-                Stored::BatchBasedOn(sources.into(), updates.into(), Cow::Borrowed(fields), note, *position)
+                Stored::BatchBasedOn(sources.into(), updates.into(), Cow::Borrowed(fields), note, *screening)
             }
             Self::Batch(Batch { sources, updates, fields, note: Some(note), based_on: None }) => {
                 Stored::BatchWithNote(sources.into(), updates.into(), Cow::Borrowed(fields), Cow::Borrowed(note))
@@ -74,8 +74,8 @@ impl<'a> Deserialize<'a> for Record {
             Stored::BatchWithNote(sources, updates, fields, note) => {
                 batch(sources, updates, fields.into_owned(), Some(note), None)
             }
-            Stored::BatchBasedOn(sources, updates, fields, note, position) => {
-                batch(sources, updates, fields.into_owned(), note, Some(position))
+            Stored::BatchBasedOn(sources, updates, fields, note, screening) => {
+                batch(sources, updates, fields.into_owned(), note, Some(screening))
             }
             Stored::BulkWithEarliest(chunk, slices, earliest) => {
                 Self::Bulk(BulkChunk { slices: slices.into_owned(), earliest, ..chunk.into_owned() })
@@ -128,8 +128,9 @@ mod tests {
     #[test]
     fn a_batchs_basis_and_a_chunks_earliest_time_keep_their_layout() {
         let source = || Source::new("s").unwrap();
-        let batch = Record::Batch(Batch { based_on: Some(8), ..Batch::numbered(source(), 9, [Change::Insert(CALL)]) });
-        assert_eq!(*RECORD.open(&batch.encode()).unwrap(), [0, 10, 1, 1, b's', 1, 0, 9, 0, 1, 2, 1, 3, 0, 0, 8]);
+        let based_on = Some(Screening { position: 8, earliest: 2, latest: 4 });
+        let batch = Record::Batch(Batch { based_on, ..Batch::numbered(source(), 9, [Change::Insert(CALL)]) });
+        assert_eq!(*RECORD.open(&batch.encode()).unwrap(), [0, 10, 1, 1, b's', 1, 0, 9, 0, 1, 2, 1, 3, 0, 0, 8, 2, 4]);
         assert_eq!(Record::decode(&batch.encode()), Ok(batch));
 
         let chunk = BulkChunk::pack(source(), 0, &[CALL]).0;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Import, IndexRun, KnownFile, Position, RowClaim, Source, Time};
+use tidewater_model::{FileIndex, Import, IndexRun, KnownFile, Position, RowClaim, Screening, Source, Time};
 
 use crate::limits::sources_imports::OPEN_MAX;
 
@@ -132,6 +132,17 @@ impl Imports {
     /// The sources of the files that have a claim.
     pub fn claimed(&self) -> impl Iterator<Item = &Source> {
         self.files.iter().filter(|(_, file)| file.claim.is_some()).map(|(source, _)| source)
+    }
+
+    /// The sources of the files that have an index, with that.
+    pub fn indexed(&self) -> impl Iterator<Item = (&Source, FileIndex)> {
+        self.files.iter().filter_map(|(source, file)| Some((source, file.index?)))
+    }
+
+    /// Whether the files have changed since, and one of them has times that it covers.
+    pub(super) fn have_outdated(&self, Screening { position, earliest, latest }: Screening) -> bool {
+        !self.is_unchanged_since(position)
+            && self.indexed().any(|(_, it)| it.earliest <= latest && earliest <= it.latest)
     }
 
     /// The position at which what is known of files last changed.

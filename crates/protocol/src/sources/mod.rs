@@ -9,6 +9,7 @@ mod imports;
 mod losses;
 mod name;
 mod owner_history;
+mod recent;
 mod sealed;
 mod seen;
 mod skipped_marks;
@@ -35,6 +36,7 @@ pub use self::imports::{Imports, OpenImport};
 pub use self::losses::Losses;
 use self::name::Name;
 use self::owner_history::OwnerHistory;
+use self::recent::RecentTimes;
 use self::seen::Seen;
 pub use self::skipped_marks::SkippedMarks;
 use self::spent::{SpentSources, token_prefix};
@@ -126,8 +128,10 @@ pub struct Overlap {
     pub files_changed_at: Position,
     /// Every call that came from no file is dated within one of these spans, which are in order.
     pub streamed: Vec<[Time; 2]>,
-    /// No such call was logged after this position.
-    pub streamed_at: Position,
+    /// Any such call that was logged after this position is dated within one of the `recent` spans.
+    pub recent_after: Position,
+    /// In order, each with the last position that had such a call of its times.
+    pub recent: Vec<([Time; 2], Position)>,
     /// No batch after this one has been [outdated](Sources::is_outdated).
     pub outdated_at: Position,
 }
@@ -167,7 +171,7 @@ pub struct Sources {
     appendix: Appendix,
     /// See [`Overlap`] for these two. They decide nothing that is applied, so a checkpoint's position can stand in.
     #[serde(skip)]
-    streamed_at: Position,
+    recent: RecentTimes,
     #[serde(skip)]
     outdated_at: Position,
 }
@@ -231,9 +235,9 @@ impl Sources {
     }
 
     /// Whether a record would have no effect if it came next, because it is [based on](tidewater_model::Batch::based_on) a list
-    /// of files that has changed since.
+    /// of files that has changed since, and a file has some of its times.
     pub fn is_outdated(&self, record: &Record) -> bool {
-        matches!(record, Record::Batch(batch) if batch.based_on.is_some_and(|it| !self.imports.is_unchanged_since(it)))
+        matches!(record, Record::Batch(batch) if batch.based_on.is_some_and(|it| self.imports.have_outdated(it)))
     }
 
     /// Takes note that the record at this position was.
@@ -357,7 +361,7 @@ impl Sources {
     /// Takes note of calls from no file, which are dated from `first` to `last`.
     #[inline]
     pub fn note_streamed(&mut self, position: Position, first: Time, last: Time) {
-        self.streamed_at = position;
+        self.recent.add(position, first, last);
         self.appendix.streamed.add(first, last);
     }
 
@@ -366,7 +370,8 @@ impl Sources {
         Overlap {
             files_changed_at: self.imports.files_changed_at(),
             streamed: self.appendix.streamed.spans().into(),
-            streamed_at: self.streamed_at,
+            recent_after: self.recent.after(),
+            recent: self.recent.spans().collect(),
             outdated_at: self.outdated_at,
         }
     }
@@ -416,7 +421,7 @@ impl Sources {
 
     /// Takes both in again, from a checkpoint at this position.
     pub fn restore(&mut self, position: Position, losses: Losses, appendix: Appendix) {
-        (self.streamed_at, self.outdated_at) = (position, position);
+        (self.recent, self.outdated_at) = (RecentTimes::starting_after(position), position);
         (self.losses, self.appendix) = (losses, appendix);
     }
 

@@ -52,6 +52,43 @@ async fn rows_that_a_killed_importer_had_claimed_are_held_against_what_was_sent_
     assert_eq!(total_weight(&cluster).await, 2);
 }
 
+/// Imports rows of one edge in two claims. They share times with a writer, which sends this call after the first look.
+async fn import_beside(call: Change) -> (Cluster, Option<i32>, String) {
+    let cluster = start(&OPTIONS).await;
+    apply(&cluster, "switch", &[insert(1, 2, 1, 1_000), insert(1, 2, 1, 2_000)]).await;
+    write_rows(&cluster, "first", "5,6,1000\n5,6,500\n");
+    // A file that leaves out a row of another's is claimed only once that has been sent.
+    write_rows(&cluster, "second", "5,6,2000\n5,6,1000\n5,6,3000\n");
+    let gate = Gate::to(&cluster);
+    gate.hold("POST /v1/imports/files");
+    let mut importer =
+        Process::spawn(&mut import_command(&gate.url, cluster.dir(), &["first", "second", "--same-calls"]));
+    gate.await_request().await;
+    apply(&cluster, "other", &[call]).await;
+    gate.open();
+    (cluster, importer.wait().code(), importer.output())
+}
+
+#[tokio::test]
+async fn an_import_does_not_stop_at_its_own_edges_for_a_stream_that_goes_on_at_other_times() {
+    let (cluster, code, said) = import_beside(insert(1, 2, 1, 9_000)).await;
+    assert_eq!(code, Some(0), "{said}");
+    assert_eq!(total_weight(&cluster).await, 7);
+}
+
+#[tokio::test]
+async fn a_row_of_a_later_claim_is_refused_if_it_was_sent_after_the_first_look() {
+    let (_cluster, code, said) = import_beside(insert(5, 6, 1, 3_000)).await;
+    assert!(code == Some(1) && said.contains("line 4: a feed or another writer may have sent"), "{said}");
+}
+
+#[tokio::test]
+#[should_panic = "another writer may have sent this call"]
+async fn open_bug_an_import_stops_at_its_own_edges_for_a_stream_that_goes_on_at_its_times() {
+    let (_cluster, code, said) = import_beside(insert(1, 2, 1, 2_000)).await;
+    assert_eq!(code, Some(0), "{said}");
+}
+
 #[tokio::test]
 async fn a_row_is_refused_while_its_call_waits_for_a_leap() {
     const START: u32 = 1_600_000_000;

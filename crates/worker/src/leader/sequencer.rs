@@ -173,6 +173,11 @@ impl Sequencer {
         (self.sources.imports().files_changed_at(), self.sources.imports().claimed())
     }
 
+    /// The sources of the imported files that have an index, with that.
+    pub fn indexed_files(&self) -> impl Iterator<Item = (&Source, tidewater_model::FileIndex)> {
+        self.sources.imports().indexed()
+    }
+
     /// The time from which the window is counted.
     pub fn stream_time(&self) -> Time {
         self.stream_time.get() as Time

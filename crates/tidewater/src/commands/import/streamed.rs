@@ -49,6 +49,13 @@ impl<'a> Look<'a> {
         span.copied().filter(|span| span[0] <= last && Some(last) > self.expired)
     }
 
+    /// Whether a call of this time may have been logged after this position.
+    fn may_be_newer(&self, time: Time, position: Position) -> bool {
+        let ImportOverlap { recent_after, recent, .. } = &self.overlap;
+        let span = recent.get(recent.partition_point(|span| span.last < time));
+        *recent_after > position || span.is_some_and(|span| span.first <= time && span.position > position)
+    }
+
     /// The first of these calls that may have been sent, by whatever it comes with.
     async fn first_in_doubt<T>(&self, calls: impl Iterator<Item = (T, Edge)>) -> Result<Option<(T, MaybeStreamed)>> {
         let with_span = |(row, call): (T, Edge)| Some((row, call, self.span_within(call.time, call.time)?));
@@ -114,11 +121,13 @@ impl Lookout {
         blocks: &[Block],
     ) -> Result<()> {
         let look = Look::take(client, position, self.expired).await?;
-        for block in blocks.iter().filter(|_| look.overlap.streamed_at > self.cleared_at) {
+        for block in blocks {
             // Rows that were lost, or are an earlier release's, have no claim that could be given up.
             let is_its = |target: &&Target| target.source == block.source && target.entry.is_revocable();
             let Some(target) = targets.iter().find(is_its) else { continue };
             let rows = (block.first_seq - target.entry.seq_offset()..).zip(block.calls.edges.iter().copied());
+            // By now the graph has the edges of the import's own rows, so those that were cleared are not judged again.
+            let rows = rows.filter(|(_, call)| look.may_be_newer(call.time, self.cleared_at));
             if let Some((number, refusal)) = look.first_in_doubt(rows).await? {
                 let place = block_in_place(|| target.file.place_of(number))?;
                 return Err(anyhow::Error::new(refusal).context(format!("{}: {place}", target.file.path().display())));

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::gate::Gate;
-use crate::imports::import_command;
+use crate::imports::{import_command, relay};
 use crate::overlaps::{assert_imported, assert_refused, total_weight};
 use crate::released::Release;
 
@@ -163,6 +163,34 @@ async fn a_call_counts_once_however_the_steps_of_a_feed_and_an_import_fall() {
             _ => scene.claimed_by_an_importer_that_dies(number == 4).await,
         }
     });
+}
+
+/// A way to the cluster on which a new file, of one call at this time, is imported before each batch.
+fn relay_among_imports(cluster: &Cluster, time: u32) -> String {
+    let (url, folder, files) = (cluster.gateways()[0].clone(), cluster.dir().to_owned(), std::sync::Mutex::new(0));
+    relay(cluster, move |piece| {
+        if piece.starts_with(b"POST /v1/updates") {
+            let mut files = files.lock().unwrap();
+            *files += 1;
+            let name = format!("file-{files}");
+            // The cluster may be gone by now.
+            if fs::write(folder.join(&name), format!("src,dst,time\n{},7,{time}\n", 1_000 + *files)).is_ok() {
+                import_command(&url, &folder, &[&name]).output().unwrap();
+            }
+        }
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_goes_on_though_a_file_of_other_times_is_imported_before_each_of_its_batches() {
+    let (kafka, cluster) = (Kafka::start(), start(&["--workers", "1"]).await);
+    kafka.create("calls", PARTITIONS).await;
+    let url = relay_among_imports(&cluster, 1_000);
+    kafka.send_to("calls", 0, [1_001, 2_000].map(|time| json!({"src": 1, "dst": 2, "time": time}).to_string())).await;
+    let _feed = kafka.feed(&cluster, &format!("calls --topic calls --url {url}"));
+    eventually("the feed's calls", async || edges(&cluster).await.iter().any(|it| it[..3] == [1, 2, 2])).await;
+    assert!(edges(&cluster).await.iter().any(|it| it[..3] == [1_001, 7, 1]));
+    run(&cluster, &["verify"]).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
