@@ -32,3 +32,5 @@ One rule: **of a claim and a feed's batch, whichever the log has second must hav
 
 A feed's batch is a new kind of record. Each claim makes feeds send their last batches again, and calls of a feed that then falls idle show up to five seconds late. A feed keeps up to 250,000 calls, and letters are recovered a batch to a superstep.
 An import makes one more request for each claim. Its own earlier rows' edges can put later rows in doubt, if those are dated among streamed calls and the stream goes on or the import was interrupted. It then stops part way, and needs `--not-streamed`.
+
+Both costs proved to be stops, and were narrowed: see [the feed's](feed-stalls-beside-imports.md) and [the import's](import-stops-at-its-own-edges.md).

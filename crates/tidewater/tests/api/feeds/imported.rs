@@ -194,6 +194,41 @@ async fn a_feed_goes_on_though_a_file_of_other_times_is_imported_before_each_of_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic = "is held up"]
+async fn open_bug_a_feed_is_held_up_while_a_file_of_its_times_is_imported_before_each_of_its_batches() {
+    let (kafka, cluster) = (Kafka::start(), start(&["--workers", "1"]).await);
+    kafka.create("calls", PARTITIONS).await;
+    let url = relay_among_imports(&cluster, 1_000);
+    kafka.send_to("calls", 0, [json!({"src": 1, "dst": 2, "time": 1_000}).to_string()]).await;
+    let _feed = kafka.feed(&cluster, &format!("calls --topic calls --url {url}"));
+    let has_edge_from = async |src| edges(&cluster).await.iter().any(|it| it[0] == src);
+    eventually("the call or a third file", async || has_edge_from(1).await || has_edge_from(1_003).await).await;
+    assert!(has_edge_from(1).await, "the feed is held up");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_of_other_times_does_not_overtake_one_that_has_had_no_effect() {
+    let kafka = Kafka::start();
+    let scene = Scene::start(&kafka, "calls".into(), "").await;
+    let send =
+        async |src, time| kafka.send_to("calls", 0, [json!({"src": src, "dst": 0, "time": time}).to_string()]).await;
+    let has_edge_from = async |src| edges(&scene.cluster).await.iter().any(|it| it[0] == src);
+    scene.gate.hold("POST /v1/updates");
+    send(600, 1_000).await;
+    scene.gate.await_request().await;
+    assert_imported(&scene.cluster, &["history"]);
+    send(700, 9_000).await;
+    scene.gate.hold("GET /v1/imports/overlap");
+    scene.gate.await_request().await;
+    // The feed goes on to write, or else it is making sure of the first call. The second must wait either way.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(!has_edge_from(700).await || has_edge_from(600).await);
+    scene.gate.open();
+    eventually("both calls", async || has_edge_from(600).await && has_edge_from(700).await).await;
+    assert_eq!(total_weight(&scene.cluster).await, Scene::ROWS + PARTITIONS as u64 + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_feed_stops_at_an_index_that_it_cannot_read_until_that_is_made_again() {
     let kafka = Kafka::start();
     in_parallel(0..2, async |number| {
