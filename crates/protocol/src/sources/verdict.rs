@@ -70,13 +70,7 @@ impl Intent {
             by_source.entry(source).or_default().push(seqs);
         }
         let runs = by_source.into_iter().map(|(source, runs)| (source.clone(), merged(runs)));
-        Self {
-            token: token.map(Into::into),
-            runs: runs.collect(),
-            is_rationed: false,
-            keeps_off_feeds: false,
-            closing: None,
-        }
+        Self { runs: runs.collect(), ..Self::without_ids(token, []) }
     }
 
     /// Of something that only a source's owner may do, and that opens no gap.
