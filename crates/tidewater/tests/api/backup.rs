@@ -31,7 +31,8 @@ async fn a_backup_is_replaced_only_when_that_is_asked_for_and_only_by_a_whole_on
     }
 
     let heir = start_restored(&cluster, "backup", &["--workers", "1"]).await;
-    let (lost, _) = BulkChunk::pack(Source::new("lost").unwrap(), 0, &[]);
+    // Nobody would read an empty chunk, so a checkpoint could pass it, and the backup would not need it either.
+    let (lost, _) = BulkChunk::pack(Source::new("lost").unwrap(), 0, &[Edge { src: 1, dst: 2, weight: 1, time: 60 }]);
     super::halts::log(&heir, "updates").append(Record::Bulk(lost).encode()).await.unwrap();
     assert!(run(&heir, &["backup", "--out", out, "--overwrite"]).unwrap_err().contains("--accept-loss"));
     assert_eq!(files(&backup), good);
