@@ -134,6 +134,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A feed of alerts said `delayed` while results were up to date](feed-says-delayed-when-up-to-date.md)
 - [After a return to a cold copy, a running feed marked lost calls as read](feed-skips-calls-after-a-cold-copy.md)
 - [A feed that had resumed in a lull passed over new calls at reused offsets](feed-skips-records-at-reused-offsets.md)
+- [A feed stalled while unrelated files were imported](feed-stalls-beside-imports.md)
 - [A feed with `--metrics` could abort as it stopped](feed-with-metrics-aborts-as-it-stops.md)
 - [A file that a broker lost between its keeper's check and Kafka's start passed for a trim](file-lost-as-kafka-starts.md)
 - [A file of release 0.1.0 counted twice with `--anyway`](file-of-the-first-release-counts-twice.md)
@@ -194,6 +195,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [An import's leap kept no old graph](import-keeps-no-graph-from-before-its-leap.md)
 - [A bulk import that was acknowledged into a copy of the store was missing when the original was back](import-lost-with-a-copy-of-the-store.md)
 - [An import was acknowledged into an unmounted share, and lost when the share came back](import-lost-with-an-unmounted-store.md)
+- [An import beside a stream stopped at its own edges](import-stops-at-its-own-edges.md)
 - [An import took scattered wrong dates](import-takes-scattered-wrong-dates.md)
 - [A bulk import waited for the store, though the log had a copy](import-waits-for-the-store.md)
 - [A row that was imported and also fed or sent counted twice](imported-row-is-also-streamed.md)
@@ -290,6 +292,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [Ordinary files were refused or misread](ordinary-files-are-refused.md)
 - [A caller with no token delayed the probes of health](outsider-delays-health-probes.md)
 - [The nightly backup was refused for ever after a rebuild](overwrite-is-refused-after-a-rebuild.md)
+- [The nightly backup preferred its damaged case to the mended one](overwrite-prefers-a-damaged-case.md)
 - [After a return to a cold copy, a nightly backup deleted the last copy of later updates](overwrite-replaces-a-backup-of-another-history.md)
 - [The nightly backup replaced a sound case with a damaged one](overwrite-replaces-a-sound-case.md)
 - [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
@@ -381,6 +384,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [`retire` says that a worker may be switched off while pins need it](retired-worker-still-holds-pins.md)
 - [While the store was down, the worker whose disk had what a recovery lacked was kept out](returned-worker-kept-out.md)
 - [A coordinator that returns fills its disk with its backlog](returning-witness-fills-its-disk.md)
+- [A coordinator that left while the workers were down never freed what it had then](returning-witness-keeps-its-old-anchors.md)
 - [A long recovery was thrown away when a worker returned](returning-worker-restarts-a-long-recovery.md)
 - [Training again after a review added false alerts](review-adds-false-alerts.md)
 - [Logs that went back while all was down were served, and superstep numbers were used again](rolled-back-logs.md)
@@ -398,6 +402,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A cluster's search ignored its region](search-source-ignores-the-region.md)
 - [A search's source stopped an upgraded cluster](search-source-stops-an-upgraded-cluster.md)
 - [An order was refused for its own client's previous one](second-order-is-refused-after-a-pause.md)
+- [After a second rebuild, a coordinator that had been away undid newer settings](second-rebuild-undoes-settings.md)
 - [On a Kafka with TLS or a login, `--replaces` never took over, and never said why](secured-kafka-never-replaces.md)
 - [A temporary token for the store was never renewed](session-token-is-never-renewed.md)
 - [Setting the clock of a cluster on one machine emptied its graph](shared-clock-empties-graph.md)
@@ -449,6 +454,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [After a surge, no update seemed to show for three minutes](surge-seemed-never-to-end.md)
 - [A running cluster waited for a lost worker though the rest could hold the graph](survivors-wait-though-the-graph-fits.md)
 - [A fault test failed when `up` ended a wiped broker before the test did](test-kills-a-broker-that-is-gone.md)
+- [The test of replacing a backup lost a chunk that nobody needed](test-of-a-replaced-backup-lost-an-empty-chunk.md)
 - [A fault test gave up on making its own topics](test-of-a-stale-leader-gave-up-on-its-topics.md)
 - [The test of a query that is given up failed on a busy machine](test-of-an-abandoned-query-fails-on-a-busy-machine.md)
 - [Two tests could not see the guards against wrong clocks being undone](tests-blind-to-the-clock-guards.md)
@@ -506,6 +512,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [What the first whole run after the witnesses found](what-the-first-whole-run-found.md)
 - [Writes pause with two of three coordinators up, if one of those has lost its disk](wiped-coordinator-waits-for-the-third.md)
 - [A feed that might not read its topic's settings still passed over calls that compaction had removed](withheld-policy-hides-compaction.md)
+- [Before the first checkpoint, a full witness moves nothing to the store](witness-cannot-spill-before-the-first-checkpoint.md)
 - [A worker whose folder was the store's deleted checkpoints as its own stale cache](worker-folder-is-the-store.md)
 - [One worker with a wrong log halted every replica](worker-on-another-log.md)
 - [With tokens on, any account on the machine could read the graph from a worker's port](worker-port-bypasses-tokens.md)
