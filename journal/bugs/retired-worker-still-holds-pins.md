@@ -16,3 +16,5 @@ My first version applied that only once the worker had left, and a third tester 
 **Test.** `retire_returns_only_once_no_pin_needs_the_worker`, for a worker that leaves by a term and for the leader. It failed on the old build.
 
 **Cost.** The command takes up to a second more, and as long as the oldest export, which is six hours at most.
+
+**Open.** A worker that freezes between taking a pin and its next heartbeat has told nobody, as a fourth tester (a model) showed with `retire_misses_a_new_pin`. The pin then gets 410. Waiting two minutes for every silent worker would close that, and was not tried.
