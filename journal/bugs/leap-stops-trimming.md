@@ -13,3 +13,5 @@ The status may name a second leap while the first is held. That way back had res
 **Tests.** `leaps::the_log_is_trimmed_past_two_leaps_and_both_ways_back_stay_until_the_time_is_confirmed`, and that of `leap_copier.rs`.
 
 **Cost.** The store holds the records of up to three bases for each of two leaps. Other positions during a hold can be backed up only for `trim_after`, as at any other time. So can the one before a further leap that the status does not name. Control records have a new kind, and snapshots a new field.
+
+**The fix caused a new bug,** which an independent tester (a model) found by reading it. `verify` began at the oldest held checkpoint, which was now one from before the leap, and got 410 for the log after that. It now goes on to the next, and the same test runs it.

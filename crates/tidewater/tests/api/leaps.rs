@@ -123,6 +123,7 @@ async fn the_log_is_trimmed_past_two_leaps_and_both_ways_back_stay_until_the_tim
         assert_eq!(status(&cluster).await.position_before_leap, Some(leap - 1));
         ways.push((chunk, leap - 1, graph));
     }
+    run(&cluster, &["verify"]).unwrap();
     for (chunk, last, graph) in ways {
         // A checkpoint may have come just before the leap, and the backup would then read no record.
         let entry = client.log_after(chunk - 1, last).await.unwrap().next_entry().await.unwrap().unwrap();

@@ -32,8 +32,7 @@ pub async fn replay(client: &Client, held: &Held, cutoff: Position) -> Result<Re
     let ((graph, later), trusted) = match from_the_start(client, held, cutoff).await? {
         Some(replayed) => (replayed, None),
         None => {
-            let (graph, saved) = load_oldest(client, held, cutoff).await?;
-            let log = client.log_after(saved, cutoff).await.context("cannot read the log")?;
+            let (graph, saved, log) = load_oldest(client, held, cutoff).await?;
             (apply(graph, log, saved).await?, Some(saved))
         }
     };
@@ -47,7 +46,6 @@ pub async fn replay(client: &Client, held: &Held, cutoff: Position) -> Result<Re
 
 /// Applies the whole log, unless it is trimmed. A hold keeps only what follows its checkpoints, so a trim may come at any time.
 async fn from_the_start(client: &Client, held: &Held, cutoff: Position) -> Result<Option<(Snapshot, Vec<Position>)>> {
-    let is_trimmed = |log: &Result<Log, Error>| matches!(log, Err(Error::Refused(it)) if it.status == TRIMMED_STATUS);
     let log = client.log(cutoff).await;
     if is_trimmed(&log) {
         return Ok(None);
@@ -58,12 +56,22 @@ async fn from_the_start(client: &Client, held: &Held, cutoff: Position) -> Resul
     }
 }
 
-/// The oldest checkpoint is the one that leaves the least to be taken on trust.
-async fn load_oldest(client: &Client, held: &Held, cutoff: Position) -> Result<(Graph, Position)> {
+fn is_trimmed(log: &Result<Log, Error>) -> bool {
+    matches!(log, Err(Error::Refused(it)) if it.status == TRIMMED_STATUS)
+}
+
+/// The oldest checkpoint from which the log leads to the cutoff, since that leaves the least to be taken on trust.
+async fn load_oldest(client: &Client, held: &Held, cutoff: Position) -> Result<(Graph, Position, Log)> {
     for checkpoint in held.checkpoints.iter().rev().filter(|checkpoint| checkpoint.cutoff <= cutoff) {
         match load(client, checkpoint.clone(), held.settings.window).await {
             Err(error) if error.is::<Unusable>() => eprintln!("Going on to a newer checkpoint: {error}"),
-            graph => return Ok((graph?, checkpoint.cutoff)),
+            graph => {
+                let (graph, log) = (graph?, client.log_after(checkpoint.cutoff, cutoff).await);
+                // The records after a checkpoint from before a leap are kept only as far as that leap.
+                if !is_trimmed(&log) {
+                    return Ok((graph, checkpoint.cutoff, log.context("cannot read the log")?));
+                }
+            }
         }
     }
     anyhow::bail!("the log has been trimmed, and no checkpoint from position {cutoff} or before can be read")
