@@ -293,6 +293,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A caller with no token delayed the probes of health](outsider-delays-health-probes.md)
 - [The nightly backup was refused for ever after a rebuild](overwrite-is-refused-after-a-rebuild.md)
 - [The nightly backup preferred its damaged case to the mended one](overwrite-prefers-a-damaged-case.md)
+- [An overwritten backup prefers a snapshot with a damaged `min_score`](overwrite-prefers-a-damaged-snapshot.md)
 - [After a return to a cold copy, a nightly backup deleted the last copy of later updates](overwrite-replaces-a-backup-of-another-history.md)
 - [The nightly backup replaced a sound case with a damaged one](overwrite-replaces-a-sound-case.md)
 - [With tokens on, the Kafka that `up` starts is open to every account on the machine](own-kafka-bypasses-tokens.md)
@@ -331,6 +332,7 @@ A name such as `stray_quote_drops_rows` is that of the script which first showed
 - [A reason's "N in one hour of the clock" could not be counted in the calls](reason-miscounts-the-busiest-hour.md)
 - [Rebuilt logs could not be rebuilt again before their first epoch](rebuild-before-the-first-epoch-fails.md)
 - [A rebuild silently ended the way back from a leap of stream time](rebuild-drops-the-graph-from-before-a-leap.md)
+- [A rebuild drops the way back from a second leap](rebuild-drops-the-way-back-from-a-second-leap.md)
 - [A rebuild dropped a change of programs that was waiting for its promotion](rebuild-forgets-waiting-programs.md)
 - [A rebuild does not try the other replica's checkpoint](rebuild-ignores-the-other-replicas-checkpoint.md)
 - [A rebuild on nearly full disks gives a cluster that refuses writes](rebuild-leaves-no-room-for-writes.md)
