@@ -64,6 +64,6 @@ Most scenarios still have two coordinators, where `up` has three. Storms and mos
 | `the_store_takes_only_the_segments_that_a_record_names_and_only_from_its_owner` | Dropped with its rule. Any writer may store a node under any source. Nodes are named by their content, and swept |
 | `rows_go_in_while_the_store_refuses_their_index_…` | Reversed by design: an import now waits for the store |
 | Other tests of overlaps | Replaced by stricter ones, one of them against a model |
-| `crates/storage`, `testing/harness`, `testing/checker`, `testing/releases` | Nothing was loosened |
+| `crates/io/storage`, `testing/harness`, `testing/checker`, `testing/releases` | Nothing was loosened |
 | `differences`, which looks for a line in any of three coordinators' logs; `bench`, which follows a reworded report | As strict |
 | `definition` of `suspicion`, after [the caps](mass-callers.md) | As strict. Version 3 is still held against the reference. The versions are compared with the caps put on both, and one pinned score follows the change, from 411 to 603 |

@@ -174,7 +174,7 @@ After a crash of all brokers Kafka waits for the last leader, and if that disk i
 takes the first live replica, however far behind. The first plan was to force it with only the longest log running, and the
 second with only the log of the latest epoch, as Raft votes. Both are wrong. A deposed leader can hold a long tail that
 nobody followed; and Kafka, unlike Raft, commits an old epoch's records without writing a new one, so the latest epoch can
-be on a replica that missed them. The rule that holds counts copies: see `crates/kafka/src/election.rs`, whose tests are
+be on a replica that missed them. The rule that holds counts copies: see `crates/io/kafka/src/election.rs`, whose tests are
 those two cases. In the test of this, with the first replica in line left behind on purpose, the cluster was whole 22 to
 25 s after it was started, against 8.5 s for a crash in which Kafka found its own leader.
 

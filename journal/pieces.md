@@ -9,7 +9,7 @@ The copy is paid for in calm. With undoing, it may cost a tenth of an engine tha
 
 ## The design
 
-`crates/graph/src/pieces.rs` has the data, and `crates/compute/src/protect/` the protocol.
+`crates/engine/graph/src/pieces.rs` has the data, and `crates/engine/compute/src/protect/` the protocol.
 
 - **A piece for each holder,** up to 64, on other machines if there are any. Holders are chosen by rendezvous hashing, so among many workers one that leaves costs each owner at most one piece.
 - **A byte for each slot says which piece it is in.** Runs of compacted slots go together, and a newcomer joins a neighbour's piece unless that is a fifth above the mean.

@@ -25,7 +25,7 @@ Beyond 128 workers the route is still the usual one, since a connection between 
 
 ## What decided the cut
 
-`crates/placement/examples/plan.rs` runs the partitioner with no engine. On 42 workers, with two sets of homes where there are two figures.
+`crates/engine/placement/examples/plan.rs` runs the partitioner with no engine. On 42 workers, with two sets of homes where there are two figures.
 Building by the policy reaches 19.0% on the first graph. The old partitioner cut 19.3% of the second.
 
 | | 1M subscribers | 2M | Bytes an edge |

@@ -41,7 +41,7 @@ updates cost 7% less and 6% more than the first. They take a byte for each verte
 **Wrong guess: a third of the reads would be a third of the time.** It was 70%. The recomputations that were spared were
 the cheap ones, whose ties an earlier round had already fetched, or so I suppose; and a nudge misses the cache too.
 
-The price is that a wrong rule gives a wrong answer. `crates/programs/tests/margins.rs` holds each rule to recomputing, and
+The price is that a wrong rule gives a wrong answer. `crates/engine/programs/tests/margins.rs` holds each rule to recomputing, and
 the simulator's `echo` program amends a sum of hashes, in which any lost or doubled nudge shows. Of seven bugs planted in
 the engine's part, 400 calm seeds caught four. The other three took out precautions about hubs: the allowance for a starting
 value that an introduction replaces, forgetting a new hub's margins, and giving a hub none. All three are needed, though by no

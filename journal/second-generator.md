@@ -1,6 +1,6 @@
 # Judging the score on a second generator
 
-A model that is judged on the generator that trained it shows only that it has learned that generator. So `benchmarks/frauds` is another, in Python, written without sight of `crates/workload`'s frauds.
+A model that is judged on the generator that trained it shows only that it has learned that generator. So `benchmarks/frauds` is another, in Python, written without sight of `testing/workload`'s frauds.
 The model's author neither read nor ran it, and it was not changed after its first result. Its own author had seen a list of the planned features. Both are models that worked from one description of the five frauds, so they may share blind spots.
 
 It makes a week of one operator's records, with eight kinds of honest look-alike, junk and shared handsets, and a quarter of the people on other networks. A hundredth of the people are frauds, and a tenth of those are flagged.

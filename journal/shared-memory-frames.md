@@ -7,7 +7,7 @@ receiver's I/O thread and a read, and the last one of a hop woke the computing t
 
 ## The design
 
-`crates/transport/src/polling/` has it. The engine only says how many frames it still awaits, so the simulator runs the same engine as before.
+`crates/io/transport/src/polling/` has it. The engine only says how many frames it still awaits, so the simulator runs the same engine as before.
 
 | Question | Chosen | Rejected |
 |---|---|---|

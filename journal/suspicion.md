@@ -17,7 +17,7 @@ ordinary trees over floating-point features, and CatBoost, which grows oblivious
 
 ## How it was judged
 
-The built-in model is trained on 800 networks of 10,000 subscribers from `crates/workload`. It was judged on two generators from the
+The built-in model is trained on 800 networks of 10,000 subscribers from `testing/workload`. It was judged on two generators from the
 earlier studies, which are not in the repository:
 
 - **Settings:** the nine of [the first score's study](scoring.md), with the flags taken from 35% of rings.

@@ -25,7 +25,7 @@ A smaller history is taken only if it fails in the same way. A finding is then t
 
 ## What it finds
 
-Fifteen mistakes are planted in two programs, in `crates/testkit/tests/mistakes.rs`. All are found by the eighth history. A history has about 40 steps, and after shrinking 1 to 4 at the median and 8 at most.
+Fifteen mistakes are planted in two programs, in `crates/engine/testkit/tests/mistakes.rs`. All are found by the eighth history. A history has about 40 steps, and after shrinking 1 to 4 at the median and 8 at most.
 
 | Mistake | Histories of 400 that show it |
 |---|---|

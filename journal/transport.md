@@ -27,7 +27,7 @@ I expected direct writing to win everywhere, and by more. For messages it saves 
 writes a whole batch of them in one system call. A superstep sends one message to each peer, so it has nothing to batch.
 
 **Chosen:** messages are written directly, and calls and answers go through the task. It is one queue with two ways in
-(`crates/transport/src/outbox.rs`), and TLS uses the same code. With TLS, one run among 8 nodes cost 22.8 µs a small
+(`crates/io/transport/src/outbox.rs`), and TLS uses the same code. With TLS, one run among 8 nodes cost 22.8 µs a small
 message and 1.3 ms a message of 1 MB: within the noise of the runs without.
 
 A message still costs about 15 µs whoever writes it, so the larger gain is in sending fewer of them.

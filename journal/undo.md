@@ -57,5 +57,5 @@ The first version went on from the last superstep that all had staged, as a repa
 
 ## Proof
 
-`crates/builtin/tests/repairs` loses workers at every hop, and holds each later superstep against one unharmed worker. It catches all 33 bugs in `xtask/src/mutants/undo_bugs.rs`. Three of the simulator's scenes of repairs, with 24 seeds each, missed six of those: two in tallies,
+`crates/scoring/builtin/tests/repairs` loses workers at every hop, and holds each later superstep against one unharmed worker. It catches all 33 bugs in `xtask/src/mutants/undo_bugs.rs`. Three of the simulator's scenes of repairs, with 24 seeds each, missed six of those: two in tallies,
 and one each in handed-over groups, compaction, unsent rows and margins' queues.

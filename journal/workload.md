@@ -5,7 +5,7 @@ never insert one twice, and look the same after the graph has been replaced five
 
 **Chosen:** the graph is a pure function of the seed and a *day*, one cell a person, and the stream is the difference
 between days. A coin for each pair says which of the two may draw the other, so duplicates can arise only within one cell.
-People move by swapping seats, and a tie is settled by who sat where on the day it was drawn. `crates/workload/tests`
+People move by swapping seats, and a tie is settled by who sat where on the day it was drawn. `testing/workload/tests`
 replays it into a plain graph that insists that every change changes something.
 
 Two other designs were ruled out on paper and not built. Keeping the live edges takes tens of gigabytes at full size.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures how much unflagged fraud a binary finds, at one false alarm for each thousand honest callers.
 
-The records are synthetic, and come from a generator that was written without sight of the one in `crates/workload`.
+The records are synthetic, and come from a generator that was written without sight of the one in `testing/workload`.
 A trained model learns from the judged week's flags, or from another week's outcomes.
 """
 

@@ -22,7 +22,7 @@ let browser: Browser;
 
 before(async () => {
   const folder = mkdtempSync(join(tmpdir(), "tidewater-console-"));
-  const model: unknown = JSON.parse(readFileSync("../crates/suspicion/tests/model-0.1.0.json", "utf8"));
+  const model: unknown = JSON.parse(readFileSync("../crates/scoring/suspicion/tests/model-0.1.0.json", "utf8"));
   writeFileSync(join(folder, "model"), JSON.stringify(model));
   process.once("exit", () => rmSync(folder, { recursive: true }));
   const options = ["--workers", "2", "--region", "GB", "--window", "7d", "--model", join(folder, "model")];

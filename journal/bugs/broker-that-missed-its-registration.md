@@ -13,7 +13,7 @@ The keeper took the controllers' word that a process was registered, but only on
 
 ## Fix
 
-The keeper also reads what the process has logged (`crates/kafka/src/keeper/registration.rs`). It opens the gate only when that names the epoch which the controllers have, and ends a process that says at its gate that it has given up.
+The keeper also reads what the process has logged (`crates/io/kafka/src/keeper/registration.rs`). It opens the gate only when that names the epoch which the controllers have, and ends a process that says at its gate that it has given up.
 A process that could log nothing, as on a full disk, is judged by the controllers' word alone.
 
 ## Test

@@ -19,4 +19,4 @@ A comparison with outcomes now reads their contacts and activities too, and says
 
 ## Test
 
-Each cause has a unit test in `crates/gateway/src/reads/verdict.rs`. `outcomes_say_whether_the_shadow_or_the_served_score_is_better` had required a verdict from one ring. It now requires none from one, and one from six.
+Each cause has a unit test in `crates/serve/gateway/src/reads/verdict.rs`. `outcomes_say_whether_the_shadow_or_the_served_score_is_better` had required a verdict from one ring. It now requires none from one, and one from six.

@@ -13,7 +13,7 @@ The local log has one copy. A recovery reads the last applied record again to se
 
 ## Fix
 
-A reader now puts right one flipped bit in any record or header (`crates/storage/src/folder/frame.rs`), and warns once for each file. The checksum is not linear, so finding the bit from it alone would take
+A reader now puts right one flipped bit in any record or header (`crates/io/storage/src/folder/frame.rs`), and warns once for each file. The checksum is not linear, so finding the bit from it alone would take
 sixteen million tries for the largest record. Each record therefore has a *locator*, the exclusive or of the numbers of its payload's set bits, which names the one bit to try. The bits of the length, the checksum and the header are few
 enough to try them all. A guess counts only if the 64-bit checksum then matches, and there are at most 97 for a record. The file is not written to, since a reader holds no lock and an operator may be putting a copy back.
 

@@ -12,7 +12,7 @@ A leader serves a record with a bad checksum as it is, and nothing ever looked.
 ## Fix
 
 Elections no longer wait for any one broker. A node whose Kafka fails three times in a row moves its data aside and starts afresh, once the others are known to have everything. `up` replaces a member whose stamp cannot be read.
-Each keeper rereads its running node's logs (`crates/kafka/src/keeper/scrubber.rs`). On a flaw that is still there at a second look, it restarts the node without that log, provided that the others are in sync.
+Each keeper rereads its running node's logs (`crates/io/kafka/src/keeper/scrubber.rs`). On a flaw that is still there at a second look, it restarts the node without that log, provided that the others are in sync.
 
 ## Test
 

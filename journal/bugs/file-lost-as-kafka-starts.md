@@ -10,13 +10,13 @@ A log [is inspected](lost-first-segment-trims-every-replica.md) once before each
 
 ## Fix
 
-The keeper notes each log's segments as it inspects them, and looks for them again for as long as the broker waits. It syncs that note before Kafka starts, with the end that it has told the others of (`crates/kafka/src/keeper/manifest.rs`).
+The keeper notes each log's segments as it inspects them, and looks for them again for as long as the broker waits. It syncs that note before Kafka starts, with the end that it has told the others of (`crates/io/kafka/src/keeper/manifest.rs`).
 It then holds the note against the files, and then against the line in which Kafka says what it has loaded. That line tells a loss from a trim, however late the keeper looks.
 If a log falls short, the keeper ends Kafka and treats the log as one that has lost files. A keeper that is itself restarted finds the note. A keeper has its broker elected only after this check.
 
 That left one case. Kafka elects a returning last leader by itself, as soon as that has loaded its logs. With its keeper paused for those seconds, a last leader that had lost its first segment led, and the
 three others trimmed their logs to match. Kafka has no point between loading and serving at which it could be held, but it logs a line there, and waits until that is written. So a broker that has logs also sends
-that line to its standard output, padded to more than a pipe holds, and the keeper reads on only after a check that began once the line had come (`crates/kafka/src/gate.rs`). A file that goes later is one that Kafka has open.
+that line to its standard output, padded to more than a pipe holds, and the keeper reads on only after a check that began once the line had come (`crates/io/kafka/src/gate.rs`). A file that goes later is one that Kafka has open.
 
 ## Test
 

@@ -12,7 +12,7 @@ But a log that has lost files is discarded as soon as the partition has any lead
 
 ## Fix
 
-A broker that discards a log counts as having lost it for the rest of that lull. One that reads its log again after a leader has come and gone, and finds it changed, is judged anew (`crates/kafka/src/keeper/broker.rs`).
+A broker that discards a log counts as having lost it for the rest of that lull. One that reads its log again after a leader has come and gone, and finds it changed, is judged anew (`crates/io/kafka/src/keeper/broker.rs`).
 
 ## Test
 

@@ -8,6 +8,6 @@
 
 **Fix.** The engine and the plain run compare bytes. `start` reads activities, and is called again when one changes.
 
-**Test.** `crates/testkit/tests/floats.rs`, and `a_starting_value_follows_its_activity`. The tester's scripts showed the failures.
+**Test.** `crates/engine/testkit/tests/floats.rs`, and `a_starting_value_follows_its_activity`. The tester's scripts showed the failures.
 
 **Cost.** One more call of `start` for a caller whose activity changes while its edges look the same.

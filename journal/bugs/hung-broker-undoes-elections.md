@@ -12,7 +12,7 @@ If it began to load before its registration was through, it sends one every 10 m
 
 ## Fix
 
-A keeper that has made ten attempts in the name of one process, over more than 30 s, unregisters it (`Standoff` in `crates/kafka/src/handover.rs`). Kafka ignores that process from then on, and a placeholder takes its part.
+A keeper that has made ten attempts in the name of one process, over more than 30 s, unregisters it (`Standoff` in `crates/io/kafka/src/handover.rs`). Kafka ignores that process from then on, and a placeholder takes its part.
 The hung broker's own keeper is not asked, since a disk that hangs would hold it too. That order names no epoch, so it relies on [a late one being harmless](late-order-unregisters-a-broker.md).
 
 ## Test

@@ -12,7 +12,7 @@ On a busy machine a broker's registration can be committed without the broker he
 
 ## Fix
 
-The command starts Kafka again whenever it ends, after a pause that doubles from half a second to ten, and says why it ended. Kafka exits with 1 whatever the reason, so `crates/kafka/src/ending.rs` reads
+The command starts Kafka again whenever it ends, after a pause that doubles from half a second to ten, and says why it ended. Kafka exits with 1 whatever the reason, so `crates/io/kafka/src/ending.rs` reads
 that process's part of the log. A disk that is refused, or a setting that can never work, ends the command with the reason.
 
 A fault test that fails now ends its output with the nodes that have ended and each broker's view of the leaders and in-sync replicas, and `cargo xtask test` repeats those reports in its last lines.

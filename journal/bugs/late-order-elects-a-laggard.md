@@ -12,7 +12,7 @@ so no check before it can help. A late change of the list could also name a lost
 
 ## Fix
 
-No keeper forces an election or reorders a list any more (`crates/kafka/src/handover.rs`). A partition with no leader always has an absent broker that Kafka would elect by itself, the *usher*. The keeper sends a heartbeat in
+No keeper forces an election or reorders a list any more (`crates/io/kafka/src/handover.rs`). A partition with no leader always has an absent broker that Kafka would elect by itself, the *usher*. The keeper sends a heartbeat in
 its name, so that it leads, declares itself in sync in that leader's name, and has it fenced again. Kafka refuses the second step unless the partition's two epochs and both brokers' epochs are those that the keeper saw.
 The other steps, however late, elect only a broker that Kafka would have elected had it woken. This also closes the case in which the keeper's own broker was fenced just before the election, and the next in the list was taken.
 

@@ -12,7 +12,7 @@ and so would not have waited for its word in an election.
 ## Fix
 
 A keeper whose process has been unregistered starts another, so the order costs what a crash of that broker would. It does not if the broker has been declared lost and holds no replica, which is how a replacement ends
-(`crates/kafka/src/keeper/broker.rs`). Only that declaration now makes an absent broker count as lost, and an election unregisters its placeholder only if the broker has been declared so.
+(`crates/io/kafka/src/keeper/broker.rs`). Only that declaration now makes an absent broker count as lost, and an election unregisters its placeholder only if the broker has been declared so.
 
 ## Test
 

@@ -13,7 +13,7 @@ To Kafka, such a log looks trimmed. A follower's start is never compared with it
 ## Fix
 
 Kafka lists beside the segments where each leader epoch begins, and a true trim moves the first of those before any segment is deleted. So before Kafka starts, the keeper checks each log
-(`crates/kafka/src/inventory.rs`): its first segment may not begin after that offset, a log with records must have the list, and each segment must end where the next begins. The last check reads only
+(`crates/io/kafka/src/inventory.rs`): its first segment may not begin after that offset, a log with records must have the list, and each segment must end where the next begins. The last check reads only
 what follows the last entry of the segment's index. A lost newest segment needs no check, since it looks like any crash.
 
 A log that fails is discarded and fetched anew if its partition has a leader. If it has none, the broker posts that it has lost the log and stays down, since Kafka would rewrite the list as it starts.

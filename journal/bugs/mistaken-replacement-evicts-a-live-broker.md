@@ -11,7 +11,7 @@ taken over, since it was waiting for a spare for broker 13 too, which was sound.
 
 ## Fix
 
-A running broker withdraws it too (`crates/kafka/src/keeper/broker.rs`). Passing over the notes of brokers that Kafka calls alive would not do, since it can call a dead one so while the controllers keep electing.
+A running broker withdraws it too (`crates/io/kafka/src/keeper/broker.rs`). Passing over the notes of brokers that Kafka calls alive would not do, since it can call a dead one so while the controllers keep electing.
 
 ## Test
 

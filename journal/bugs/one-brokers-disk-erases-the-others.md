@@ -10,7 +10,7 @@ When no replica is in sync or eligible, Kafka elects the partition's last leader
 
 ## Fix
 
-Both now run each node through one keeper (`crates/kafka/src/keeper`). A broker starts only once the controllers have missed its last process, and always as if it had crashed, so Kafka forgets that it was in sync.
+Both now run each node through one keeper (`crates/io/kafka/src/keeper`). A broker starts only once the controllers have missed its last process, and always as if it had crashed, so Kafka forgets that it was in sync.
 While a partition has no leader, its brokers verify their checksums and post outlines of their logs with the controllers. The last leader does not start, and nobody calls an election,
 unless it has every record that may have been acknowledged, whichever one disk is bad (`election.rs`).
 

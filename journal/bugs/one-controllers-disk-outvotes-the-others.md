@@ -14,7 +14,7 @@ A controller that waits to start answers on its own port how far its log reaches
 Otherwise it gets a new identity, which votes once it has caught up. A formatted one starts when the other two have a leader and everything, or when it is one of the two that reach furthest.
 
 If one stays away, the other two cannot tell by themselves whether it is lost or is the only one that remembers. So each broker notes on its disk how far it has seen the controllers' log committed, and tells the controllers that wait.
-They go on after 30 s only if one of them reaches that far. See `crates/kafka/src/keeper/controller.rs`.
+They go on after 30 s only if one of them reaches that far. See `crates/io/kafka/src/keeper/controller.rs`.
 
 ## Test
 

@@ -12,7 +12,7 @@ In `own_kafka_bypasses_tokens`, an account with no token, no key and no access t
 
 ## Fix
 
-With tokens, every listener of that Kafka demands mutual TLS, with the keys that `up` keeps in its folder (`crates/kafka/src/keys.rs`). So do the keepers while they stand in on the controllers' ports.
+With tokens, every listener of that Kafka demands mutual TLS, with the keys that `up` keeps in its folder (`crates/io/kafka/src/keys.rs`). So do the keepers while they stand in on the controllers' ports.
 They speak TLS themselves and keep their connections, so no further Java process is needed. The nodes get in by `DIR/data/kafka.properties`. A password without TLS would have been cheaper,
 but any account can take the port of a node that is down, and would be told it. The listeners keep their names, so an existing cluster can be given tokens.
 

@@ -30,7 +30,7 @@ A floor outside the trees was not tried, since it would change stored models' re
 
 ## Test
 
-`crates/suspicion/tests/mass_callers.rs` has a table of six kinds of call, eleven sizes and seven counts of rings, with and without ring-backs, and one of rings whose members redial. A unit test holds every feature to the new move.
+`crates/scoring/suspicion/tests/mass_callers.rs` has a table of six kinds of call, eleven sizes and seven counts of rings, with and without ring-backs, and one of rings whose members redial. A unit test holds every feature to the new move.
 
 Three tests followed the model. The lone caller's score is 599. `hubs_are_learned_from` began by asserting this very bug, and now begins with the lawful hubs as alerts. The test of flagged offices again requires that a review helps, and
 that under 5% of the staff are alerts after it. It no longer requires that before the review, where the new model leaves 41 of 440 and the old one left 4.

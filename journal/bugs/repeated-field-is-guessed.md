@@ -12,7 +12,7 @@ even if the name was only the default.
 
 ## Fix
 
-`crates/records/src/json.rs` keeps every member. A record is flawed if a field that is read comes twice, if an object on the way to it does, or if it has both a member `from.number` and a nested one.
+`crates/tools/records/src/json.rs` keeps every member. A record is flawed if a field that is read comes twice, if an object on the way to it does, or if it has both a member `from.number` and a nested one.
 Fields that are not read may repeat, as columns may. Two columns that differ only in case are refused if their name is read, and the message says to rename one.
 `import`, `feed calls`, `run` and `train` share this reader.
 
@@ -20,8 +20,8 @@ The gateway reads bodies into structs, which already refused a repeated field. I
 
 ## Test
 
-`a_field_that_a_record_has_twice_is_not_guessed` and `columns_that_differ_only_in_case_are_refused_until_one_is_renamed` in `crates/records`, and `no_body_with_a_field_twice_is_taken` in
-`crates/gateway`. Each failed without its fix.
+`a_field_that_a_record_has_twice_is_not_guessed` and `columns_that_differ_only_in_case_are_refused_until_one_is_renamed` in `crates/tools/records`, and `no_body_with_a_field_twice_is_taken` in
+`crates/serve/gateway`. Each failed without its fix.
 
 ## Cost
 

@@ -10,7 +10,7 @@ The takeover spoke over a bare socket, and logged its failures at the debug leve
 
 ## Fix
 
-It now asks only the controllers. If their listener is secured, it does so through `crates/kafka/src/Relay.java`, which gives the node's own settings to Kafka's own classes. Whatever holds a node up is a warning every ten seconds.
+It now asks only the controllers. If their listener is secured, it does so through `crates/io/kafka/src/Relay.java`, which gives the node's own settings to Kafka's own classes. Whatever holds a node up is a warning every ten seconds.
 
 ## Test
 

@@ -19,7 +19,7 @@ Refusing a keyword after a full stop would have closed one spelling, and was not
 
 ## Test
 
-`crates/query/src/tests/nestings.rs` grows statements from 26 nestings, up to 63 deep. CI runs 3,000 seeds. A run of 60,000 (`NESTING_SEEDS=60000`) ended in 186 s of processor time.
+`crates/serve/query/src/tests/nestings.rs` grows statements from 26 nestings, up to 63 deep. CI runs 3,000 seeds. A run of 60,000 (`NESTING_SEEDS=60000`) ended in 186 s of processor time.
 
 `costs.rs` beside it also grows statements and rules in width, up to 16 KiB, and counts their allocations and peak bytes against their length. CI runs 1,000 seeds.
 In a run of 30,000, of which 5,533 were planned, the worst took 38 allocations and 1,874 bytes for each byte, and none over 12 MB. It cannot see work that allocates nothing. Reading found one such case: an aggregate was searched again for each use of its alias.

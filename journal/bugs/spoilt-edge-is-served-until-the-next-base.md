@@ -10,7 +10,7 @@ The graph had a checksum only as a whole, which was [compared only when a checkp
 
 ## Fix
 
-What the partition's counts sum is now also summed for each block of 16 slots (`crates/graph/src/seals.rs`). A write adds the difference that it was meant to make, so it never makes a spoilt block look sound, and nor does a vertex's leaving.
+What the partition's counts sum is now also summed for each block of 16 slots (`crates/engine/graph/src/seals.rs`). A write adds the difference that it was meant to make, so it never makes a spoilt block look sound, and nor does a vertex's leaving.
 Compaction makes the seals anew, and if their total is not the running one, all of them count as broken.
 
 - A page of an export of edges, a vertex's contacts and the times of its calls are checked after they have been read. An export of flagged or cleared numbers is checked with its last page. A failure ends the process.
@@ -22,7 +22,7 @@ That left results to be [computed from a changed edge or value](spoilt-memory-is
 ## Test
 
 The script exits 0. `a_spoilt_edge_is_neither_exported_nor_shown_as_a_contact` and `an_idle_worker_finds_a_spoilt_edge_that_nobody_reads` change an edge in a real worker, and both failed on a binary without the fix.
-Two tests in `crates/graph/src/partition/tests.rs` try six harms, followed by writes, compactions and a departure. A false alarm would end an epoch, so the tests of compaction and of expiry now scrub too, as every worker in the simulator does.
+Two tests in `crates/engine/graph/src/partition/tests.rs` try six harms, followed by writes, compactions and a departure. A false alarm would end an epoch, so the tests of compaction and of expiry now scrub too, as every worker in the simulator does.
 
 The scrub could now satisfy `a_spoilt_edge_is_not_saved_and_comes_back_as_it_was`, so `a_base_that_lacks_its_seal_is_never_finished_and_ends_the_epoch` holds the check of a base by itself.
 

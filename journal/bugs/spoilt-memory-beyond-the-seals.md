@@ -14,7 +14,7 @@ Reading the code showed more of the kind: a changed owner, rank or key of a grou
 ## Fix
 
 - Every replica keeps seals. There is now one for a vertex's whole record, which covers its id, its owner and all programs' rows. A free slot's record is all zeros, and scans check the slots that they pass over too.
-- The table's index sums its ids by the block of 32 buckets that they hash to (`crates/graph/src/index/checked.rs`). A miss is believed only if the ids that can be found for that block make its sum, and the wanted one is not among them.
+- The table's index sums its ids by the block of 32 buckets that they hash to (`crates/engine/graph/src/index/checked.rs`). A miss is believed only if the ids that can be found for that block make its sum, and the wanted one is not among them.
   That finds a changed id and an emptied or redirected bucket, even after entries have moved. When the buckets are made anew, the total must stand.
 - A group's seal covers its rank. A search by key checks each group that it passes, and an insertion its two neighbours. Each superstep in the history of alerts has a seal.
 - The partition's running checksums now cover marks and the times of calls. The encoder of a base sums what it writes, and if that differs, the base is never finished and the epoch ends.

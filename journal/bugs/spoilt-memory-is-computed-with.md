@@ -13,7 +13,7 @@ The seals cover 16 vertices at once and take a hash of each edge, which is too m
 
 ## Fix
 
-Each container now keeps parity beside what it holds, and checks it in the accessors through which everything is read or replaced (`crates/graph/src/parity.rs`). No caller has to remember a check, and each costs about what the reading does.
+Each container now keeps parity beside what it holds, and checks it in the accessors through which everything is read or replaced (`crates/engine/graph/src/parity.rs`). No caller has to remember a check, and each costs about what the reading does.
 
 | What | Its parity |
 |---|---|
@@ -64,7 +64,7 @@ The estimates of a compacted copy and of a loaded graph have risen by four and t
 
 ## Codes in which no two bits cancel
 
-Every container above now takes its parity from `crates/graph/src/check.rs`.
+Every container above now takes its parity from `crates/engine/graph/src/check.rs`.
 
 | What | Its code | Bits that never cancel |
 |---|---|---|

@@ -16,7 +16,7 @@ SQL's null alone did not mend the manual's question: without a window it would h
 ## Test
 
 `test_random_queries_equal_duckdb_while_vertices_move_and_a_worker_fails` had taught DuckDB the old rules through macros. It now uses DuckDB's own, draws a column with nulls, and fails on the release.
-`crates/query/src/tests/nulls.rs` has the truth tables.
+`crates/serve/query/src/tests/nulls.rs` has the truth tables.
 
 ## Cost
 

@@ -15,7 +15,7 @@ A keeper made sure that its start was the latest under its id, but not that the 
 ## Fix
 
 A keeper has its broker elected only if that registered after the keeper let it start, and with its disk. It [holds Kafka](file-lost-as-kafka-starts.md) until it has seen such a registration while its start is still the latest,
-and ends Kafka if another start comes first (`crates/kafka/src/keeper/broker.rs`). A process that [knows that it has registered](broker-that-missed-its-registration.md) cannot inherit another's standing, since any later registration ends its own.
+and ends Kafka if another start comes first (`crates/io/kafka/src/keeper/broker.rs`). A process that [knows that it has registered](broker-that-missed-its-registration.md) cannot inherit another's standing, since any later registration ends its own.
 Every start is held so, even the first of an id. One with no log to check may pass as soon as it has registered, so it seldom waits at all.
 
 ## Test

@@ -8,4 +8,4 @@
 
 **Fix.** Where a subscriber is expected, the plus belongs to the number's text.
 
-**Test.** The table in `crates/query/src/tests/literals.rs`, which failed on a first fix that missed the left of a comparison. The tester's script showed the failure.
+**Test.** The table in `crates/serve/query/src/tests/literals.rs`, which failed on a first fix that missed the left of a comparison. The tester's script showed the failure.

@@ -14,4 +14,4 @@ The price is that such a shadow runs on fewer workers, or not at all, while its 
 
 ## Test
 
-`crates/coordinator/src/membership/tests/trials.rs`.
+`crates/serve/coordinator/src/membership/tests/trials.rs`.

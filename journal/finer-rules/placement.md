@@ -8,7 +8,7 @@ your own must [declare](writes.md#imports) its import.
 
 The leader reads the import twice. From the first reading, the *preview*, the workers keep only the ends of edges, at their homes, and run a
 multilevel partitioner on them together. In the second, each new vertex goes where the partitioner said. That is only a hint: it is never
-stored, no answer depends on it, and a failure meanwhile costs only the time to begin again. The code is in `crates/placement/src/partitioner`,
+stored, no answer depends on it, and a failure meanwhile costs only the time to begin again. The code is in `crates/engine/placement/src/partitioner`,
 and [the journal](../planning.md) has the measurements. Up to 128 workers, planning sends under 200 bytes an edge, of which 36 are for each row. With more it sends three times that.
 
 - It happens only while the graph has at most 50,000 edges, under `adaptive` or `frozen`, and unless migration is paused. To watch a placement
@@ -64,5 +64,5 @@ the one exception to the limits on a step and on room.
 | Following drift | The cut has risen or fallen by a tenth since building or the last estimate | Refining and tightening again, for 0.3 to 0.8 moves a vertex. |
 | Rebalancing | A worker is 5.5% above the mean | That worker alone makes a pass, and gives up what costs least to lose. |
 
-The code is in `crates/placement/src/adaptive`; the journal says [why it is so](../placement.md), and
+The code is in `crates/engine/placement/src/adaptive`; the journal says [why it is so](../placement.md), and
 [where building's time goes](../building.md).

@@ -1,7 +1,7 @@
 # The simulator
 
 `testing/sim` runs the real `Worker`, `Coordinator` and `Reader` on one thread and a virtual clock. The network, both
-logs, the store and the disks live in memory, and misbehave in every way that their interfaces in `crates/host` allow.
+logs, the store and the disks live in memory, and misbehave in every way that their interfaces in `crates/base/host` allow.
 A seed decides the cluster, the settings, the stream, the faults and which task runs next, so it replays exactly.
 
 ```sh
@@ -15,7 +15,7 @@ cargo xtask mutants "shipped twice"                              # only those wi
 ## Scenarios
 
 - **`calm`** has no faults. On 1 to 30 workers, *every* superstep of every program is exported and compared with
-  `crates/reference`, while vertices are moved at random, stars swing across the degrees where treatment changes, and
+  `testing/reference`, while vertices are moved at random, stars swing across the degrees where treatment changes, and
   the stream repeats ids, saturates weights and sends late calls. Most seeds also run a program whose result shows
   any wrong mark or count of common neighbours. A second epoch is a failure.
 - **`hubs`** is the same, with a star that is led through promotion and demotion, and a program whose result shows any

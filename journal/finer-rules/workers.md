@@ -32,7 +32,7 @@ A first import is charged for the graph that it makes, whose subscribers, pairs 
 No gateway can know how well that graph will divide. With a limit under 2 GiB it allows for the worst, which is hash placement. **With 2 GiB or more it counts on a call graph,** and charges about 55 bytes an edge.
 A graph without communities that nearly fills such workers is then acknowledged and does not fit: they stop within their limits and say so, and show none of it until there are more of them. Any later import is charged the worst for each row.
 
-The estimates of what each update may take are in [memory.rs](../../crates/protocol/src/memory.rs). They were measured with `fraud` and with `suspicion`, each alone.
+The estimates of what each update may take are in [memory.rs](../../crates/state/protocol/src/memory.rs). They were measured with `fraud` and with `suspicion`, each alone.
 A program that keeps much more for each vertex can pass the bound within one step.
 
 On Linux, workers of one user in one network namespace pass messages through shared memory: at most 64 KiB for each connection, none of it in `/dev/shm`, and freed with the processes. To shape or capture

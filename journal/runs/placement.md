@@ -10,7 +10,7 @@
 This runs all five policies on real clusters, verifies each, and writes `cut.svg` and `runs.json` to `target/placement`. It
 takes a quarter of an hour. The figures below add `--workers 64` or `600`, `--sparse`, `--edges FILE`, `--hard NAME`,
 `--undone`, `--relocation 0.1`, `--flash-crowd 0.6`, or `--programs pagerank --steps 10`.
-To try a change quickly, `crates/placement/examples/replay.rs` runs the policies with no engine, and `plan.rs` the partitioner.
+To try a change quickly, `crates/engine/placement/examples/replay.rs` runs the policies with no engine, and `plan.rs` the partitioner.
 
 `benchmarks/placement/drift.py` uses that to compare the cut with KaMinPar's under each kind of drift that `tidewater simulate` and
 `tidewater bench` can make. Each share is for one replacement of the graph.

@@ -8,6 +8,9 @@ pub fn check(shell: &Shell) -> Result<()> {
     let table = page.lines().skip_while(|line| !line.starts_with("| Crate")).take_while(|line| line.starts_with('|'));
     let listed: Vec<_> = table.filter_map(|line| Some(line.strip_prefix("| `")?.split_once('`')?.0)).collect();
     let mut folders = [shell.read_dir("crates")?, shell.read_dir("testing")?].concat();
+    for group in shell.read_dir("crates")? {
+        folders.extend(shell.read_dir(group)?);
+    }
     folders.retain(|folder| folder.join("Cargo.toml").exists());
     ensure!(folders.len() == listed.len(), "ARCHITECTURE.md lists {} crates of {}", listed.len(), folders.len());
     for folder in folders {

@@ -22,7 +22,7 @@ use crate::parallel;
 
 const COPY: &str = "target/mutants/source";
 const SEEDS: &str = "testing/sim/tests/seeds.rs";
-/// `crates/builtin/tests/repairs`, which lose workers at every hop.
+/// `crates/scoring/builtin/tests/repairs`, which lose workers at every hop.
 const REPAIR_TESTS: &str = "the tests of repairs";
 /// Their unit tests are for rules that other rules back up, so that no simulated cluster shows a break in one.
 const UNIT_TESTED: [&str; 4] = ["graph", "protocol", "worker", "coordinator"];

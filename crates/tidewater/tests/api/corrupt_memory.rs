@@ -76,7 +76,8 @@ async fn assert_next_superstep_notices(options: &[&str], sound: &[u8], changed: 
 
 #[tokio::test]
 async fn a_model_or_a_window_that_has_changed_gives_no_result() {
-    let model: serde_json::Value = serde_json::from_str(include_str!("../../../suspicion/default-model.json")).unwrap();
+    let model: serde_json::Value =
+        serde_json::from_str(include_str!("../../../scoring/suspicion/default-model.json")).unwrap();
     let leaves = model["rounds"][0][1]["leaves"].as_array().unwrap().iter();
     let sound = Vec::from_iter(leaves.flat_map(|leaf| (leaf.as_i64().unwrap() as i16).to_le_bytes()));
     let changed = [&[sound[0] ^ 64], &sound[1..]].concat();

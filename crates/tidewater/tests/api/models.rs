@@ -8,7 +8,7 @@ use tidewater_suspicion::Model;
 use super::*;
 
 /// The built-in model of 0.1.0, which is of version 3.
-pub const RELEASED_MODEL: &str = include_str!("../../../suspicion/tests/model-0.1.0.json");
+pub const RELEASED_MODEL: &str = include_str!("../../../scoring/suspicion/tests/model-0.1.0.json");
 
 /// Twelve numbers that call each other all day, and that each call two hundred strangers once.
 pub fn ring_and_victims() -> Vec<Change> {

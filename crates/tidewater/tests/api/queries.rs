@@ -140,7 +140,7 @@ async fn a_query_means_the_subscriber_that_a_route_means() {
 
 #[tokio::test]
 async fn a_hub_that_is_not_scored_has_no_score_in_queries_or_snapshots() {
-    let model = concat!(env!("CARGO_MANIFEST_DIR"), "/../suspicion/tests/model-0.1.0.json");
+    let model = concat!(env!("CARGO_MANIFEST_DIR"), "/../scoring/suspicion/tests/model-0.1.0.json");
     let cluster = start(&["--workers", "2", "--programs", "suspicion", "--window", "7d", "--model", model]).await;
     for time in [1_700_000_000, 1_700_003_600] {
         let calls = (10..4_010).map(|dst| insert(dst % 2, dst, 1, time));

@@ -131,7 +131,7 @@ async fn a_restored_cluster_takes_a_model_as_any_other_does() {
     let old = start(&["--workers", "1"]).await;
     await_position(&old, 0).await;
     run(&old, &["backup", "--out", "backup"]).unwrap();
-    let model = concat!(env!("CARGO_MANIFEST_DIR"), "/../suspicion/default-model.json");
+    let model = concat!(env!("CARGO_MANIFEST_DIR"), "/../scoring/suspicion/default-model.json");
     let new = start_restored(&old, "backup", &["--workers", "1", "--model", model]).await;
     assert_eq!(new.client().status(Wanted::LATEST).await.unwrap().value.programs[0].name, "suspicion");
 }

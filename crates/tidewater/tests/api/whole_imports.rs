@@ -194,7 +194,7 @@ async fn the_same_lines_with_other_good_rows_do_not_count_again_even_with_anyway
 async fn an_id_is_the_same_however_a_format_writes_it() {
     const UUID: &str = "0a1b2c3d-0000-4000-8000-00000000abcd";
     let cluster = start(&OPTIONS).await;
-    fs::write(cluster.dir().join("typed"), include_bytes!("../../../records/samples/uuid.parquet")).unwrap();
+    fs::write(cluster.dir().join("typed"), include_bytes!("../../../tools/records/samples/uuid.parquet")).unwrap();
     assert_imported(&cluster, &["typed", "--id=id"]);
     for (time, id) in [UUID, &UUID.to_uppercase(), "7", "007", "7.0"].into_iter().enumerate() {
         write(&cluster, "text", &format!("{id},1,2,{time}\n"));

@@ -53,7 +53,8 @@ impl Trees {
 
     /// Those of the model that ships.
     pub fn built_in() -> Self {
-        Self::parse(include_str!("../../suspicion/default-model.json")).expect("the built-in model is well formed")
+        Self::parse(include_str!("../../../crates/scoring/suspicion/default-model.json"))
+            .expect("the built-in model is well formed")
     }
 
     /// How many rounds there are.

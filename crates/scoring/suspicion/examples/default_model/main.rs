@@ -1,7 +1,7 @@
 //! Makes the built-in model from seeds, in about forty minutes of processor time and 8 GB:
 //!
 //! ```sh
-//! cargo run --release -p tidewater-suspicion --example default_model -- crates/suspicion/default-model.json
+//! cargo run --release -p tidewater-suspicion --example default_model -- crates/scoring/suspicion/default-model.json
 //! ```
 
 mod networks;

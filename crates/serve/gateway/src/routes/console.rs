@@ -9,11 +9,11 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; f
 
 /// A path, its media type, and its content.
 const FILES: [(&str, &str, &str); 5] = [
-    ("/", "text/html; charset=utf-8", include_str!("../../../../console/index.html")),
-    ("/console/icon.svg", "image/svg+xml", include_str!("../../../../console/icon.svg")),
-    ("/console/console.js", "text/javascript; charset=utf-8", include_str!("../../../../console/dist/console.js")),
-    ("/console/console.css", "text/css; charset=utf-8", include_str!("../../../../console/dist/console.css")),
-    ("/console/licenses.txt", "text/plain; charset=utf-8", include_str!("../../../../console/dist/licenses.txt")),
+    ("/", "text/html; charset=utf-8", include_str!("../../../../../console/index.html")),
+    ("/console/icon.svg", "image/svg+xml", include_str!("../../../../../console/icon.svg")),
+    ("/console/console.js", "text/javascript; charset=utf-8", include_str!("../../../../../console/dist/console.js")),
+    ("/console/console.css", "text/css; charset=utf-8", include_str!("../../../../../console/dist/console.css")),
+    ("/console/licenses.txt", "text/plain; charset=utf-8", include_str!("../../../../../console/dist/licenses.txt")),
 ];
 
 pub fn files<State: Clone + Send + Sync + 'static>() -> Router<State> {
