@@ -6,7 +6,6 @@ mod console;
 mod install;
 mod licences;
 mod links;
-mod manual;
 mod monitoring;
 mod mutants;
 mod open_bugs;
@@ -108,7 +107,6 @@ fn tidy(shell: &Shell) -> Result<()> {
     cmd!(shell, "cargo fmt --all --check").run()?;
     architecture::check(shell)?;
     links::check(shell)?;
-    manual::check(shell)?;
     licences::check(shell)?;
     mutants::check(shell)?;
     monitoring::check(shell)?;

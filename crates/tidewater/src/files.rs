@@ -1,22 +1,17 @@
 //! The files that `run` and `train` take, which need no cluster.
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use indicatif::HumanCount;
+use tidewater_command::fields::{Fields, Region};
+use tidewater_command::inputs::{files_in, skipped_lines_note};
+use tidewater_command::rejects;
+use tidewater_import::{LocalImport, LocalOptions, RowsLeftOut};
 use tidewater_model::{Edge, FieldColumn, Inserts, Time, VertexId};
-use tidewater_programs::ModelFile;
 use tidewater_records::FieldMapping;
-use tidewater_suspicion::{MODEL_BYTES_MAX, ModelError};
-
-use crate::commands::{LocalImport, LocalOptions, RowsLeftOut};
-use crate::fields::{Fields, Region};
-use crate::inputs::{files_in, skipped_lines_note};
-use crate::rejects;
-use crate::settings::Window;
+use tidewater_settings::Window;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -148,15 +143,4 @@ fn warn_of_numbers_without_calls(path: &Path, ids: &[VertexId], edges: &[Edge]) 
         let (unseen, listed) = (HumanCount(unseen.len() as u64), HumanCount(listed as u64));
         eprintln!("{}: {unseen} of its {listed} numbers have no calls, such as {example}.{advice}", path.display());
     }
-}
-
-/// Any program's model. It reads no more than a model can be, whatever the file is.
-pub fn read_model_file(path: &Path) -> Result<ModelFile> {
-    let read = || {
-        let mut bytes = Vec::new();
-        File::open(path)?.take(MODEL_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)?;
-        ensure!(bytes.len() <= MODEL_BYTES_MAX, ModelError::Bytes);
-        Ok(ModelFile::new(str::from_utf8(&bytes).context("it is not a model")?))
-    };
-    read().with_context(|| format!("cannot use {}", path.display()))
 }

@@ -17,33 +17,24 @@ compile_error!(
     "remove `panic = \"abort\"` from the profile: a program's panic could not be caught, and would stop the cluster"
 );
 
-// Its macros take the place of the standard ones in the modules that follow.
+// Its `println` and `eprintln` take the place of the standard ones.
 #[macro_use]
-mod terminal;
+extern crate tidewater_command;
 
 mod activity_file;
 mod allocator;
-mod call_fields;
 mod commands;
-mod connection;
 mod durable;
-mod fatal;
-mod fields;
 mod files;
 #[cfg(target_os = "linux")]
 mod huge_pages;
-mod inputs;
 mod logging;
 mod monitoring;
 mod node;
 mod one_machine;
 mod open_files;
-mod output;
-mod rejects;
-mod settings;
 mod stack_overflow;
 mod supervisor;
-mod tables;
 mod workload;
 
 use std::process::ExitCode;
@@ -52,6 +43,7 @@ use clap::Parser;
 use rustix::fs::Mode;
 use rustix::process::umask;
 pub use tidewater_builtin as builtin;
+use tidewater_command::fatal;
 pub use tidewater_compute::Catalog;
 pub use tidewater_inquiry as inquiry;
 use tidewater_inquiry::Scorers;
@@ -86,8 +78,8 @@ fn run(CommandLine { command, logging }: CommandLine, catalog: Catalog, scorers:
             logging::last_words(&error);
             if error.is::<fatal::Fatal>() {
                 fatal::EXIT_CODE.into()
-            } else if error.is::<commands::RowsLeftOut>() {
-                commands::RowsLeftOut::EXIT_CODE.into()
+            } else if error.is::<tidewater_import::RowsLeftOut>() {
+                tidewater_import::RowsLeftOut::EXIT_CODE.into()
             } else {
                 ExitCode::FAILURE
             }

@@ -45,7 +45,12 @@ pub fn last_words(error: &anyhow::Error) {
         tracing::error!("{error:#}");
     } else {
         // The exit code must get through even if the words do not.
-        drop(writeln!(stderr(), "error: {}{}", crate::terminal::harmless(&format!("{error:#}")), hint(error)));
+        drop(writeln!(
+            stderr(),
+            "error: {}{}",
+            tidewater_command::terminal::harmless(&format!("{error:#}")),
+            hint(error)
+        ));
     }
 }
 

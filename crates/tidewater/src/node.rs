@@ -8,15 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site::SiteError;
+use tidewater_command::fatal::{Fatal, fatal};
 use tidewater_host::{Address, Host, LogError, MemoryWitnessDisk};
 use tidewater_protocol::site::Site;
+use tidewater_settings::{Endpoint, Security, Settings, required};
 use tidewater_storage::{LogSpec, StoreSpec, open_cache, open_log, open_store};
 use tidewater_transport::{Identity, Server, TcpNetwork, Tls, TokioRuntime};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
-
-use crate::fatal::{Fatal, fatal};
-use crate::settings::{Endpoint, Security, Settings, required};
 
 /// How long a command that somebody is watching waits for Kafka to answer.
 pub const KAFKA_PATIENCE: Duration = Duration::from_secs(30);

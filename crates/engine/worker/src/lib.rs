@@ -32,6 +32,7 @@ mod waves;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::future::join;
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
@@ -237,7 +238,11 @@ impl Worker {
     }
 
     /// Does the worker's computing, for ever. It blocks for long stretches, so it needs a thread of its own.
-    pub async fn run(self) -> Infallible {
+    pub fn run(self) -> BoxFuture<'static, Infallible> {
+        Box::pin(self.follow_epochs())
+    }
+
+    async fn follow_epochs(self) -> Infallible {
         let WorkerState { host, store, status, leader_requests, .. } = &*self.state;
         host.runtime.within(STORE_CHECK_LIMIT, store.check()).await;
         let _tasks = self.spawn_tasks();

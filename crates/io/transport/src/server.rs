@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_host::Service;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -49,7 +50,11 @@ impl Server {
     }
 
     /// Serves until it is dropped, which closes every connection.
-    pub async fn serve(self, service: Arc<dyn Service>) -> Infallible {
+    pub fn serve(self, service: Arc<dyn Service>) -> BoxFuture<'static, Infallible> {
+        Box::pin(self.accept_all(service))
+    }
+
+    async fn accept_all(self, service: Arc<dyn Service>) -> Infallible {
         let Self { listener, identity, receiver, .. } = self;
         let state =
             ServerState { service, identity, receiver, streams: Mutex::default(), reporter: Reporter::default() };

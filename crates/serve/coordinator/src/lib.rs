@@ -38,6 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
+use futures::future::BoxFuture;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use tidewater_cluster::control::Control;
@@ -229,7 +230,11 @@ impl Coordinator {
     }
 
     /// Coordinates until it meets something that only an operator can mend.
-    pub async fn run(self) -> Result<Infallible, CoordinatorError> {
+    pub fn run(self) -> BoxFuture<'static, Result<Infallible, CoordinatorError>> {
+        Box::pin(self.keep_coordinating())
+    }
+
+    async fn keep_coordinating(self) -> Result<Infallible, CoordinatorError> {
         let mut trimmed = 0;
         loop {
             match self.coordinate().await {

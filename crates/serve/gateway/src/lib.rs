@@ -35,6 +35,7 @@ mod writes;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use tidewater_host::{Host, Store};
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
@@ -101,7 +102,11 @@ impl Gateway {
     /// `admission` has ended, which is how the caller says that the logs are this gateway's to use.
     ///
     /// It returns only if the control log can no longer be followed, and the process should then be restarted.
-    pub async fn serve(self, listener: TcpListener, admission: impl Future<Output = ()>) -> ControlError {
+    pub fn serve(self, listener: TcpListener, admission: BoxFuture<'_, ()>) -> BoxFuture<'_, ControlError> {
+        Box::pin(self.serve_once_admitted(listener, admission))
+    }
+
+    async fn serve_once_admitted(self, listener: TcpListener, admission: BoxFuture<'_, ()>) -> ControlError {
         let is_local = listener.local_addr().is_ok_and(|address| address.ip().to_canonical().is_loopback());
         let hosts = if self.insecure { Hosts::Any } else { Hosts::Loopback };
         let router = Arc::new(routes::Dispatcher::new(&self.state, hosts, is_local || self.insecure));

@@ -12,17 +12,18 @@ use tidewater_bench::{
     Start, await_quiet, can_sample, check_agreement,
 };
 use tidewater_client::{Client, Credentials, Error as ClientError, Stamped, Status, Wanted};
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 use tidewater_compute::Catalog;
+use tidewater_settings as settings;
 use tidewater_workload::Share;
 use tokio::task::spawn_blocking;
 
 use super::up;
 use super::up::scratch::{self, Scratch};
 use super::verify;
-use crate::connection::Connection;
-use crate::output::Output;
 use crate::supervisor::stop_requested;
-use crate::{settings, workload};
+use crate::workload;
 
 /// How long a question may be refused before the benchmark gives up: enough for several recoveries of a large cluster.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(600);

@@ -4,9 +4,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-
-use crate::connection::Connection;
-use crate::output::Output;
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

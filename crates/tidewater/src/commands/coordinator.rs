@@ -9,18 +9,18 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
+use tidewater_command::fatal::fatal;
 use tidewater_compute::Catalog;
 use tidewater_coordinator::{Coordinator, CoordinatorConfig, CoordinatorVitals, FAILURE_TIMEOUT_MIN};
 use tidewater_host::{Address, Host};
 use tidewater_protocol::control::REPLICAS_MAX;
 use tidewater_records::Numbering;
+use tidewater_settings::{self as settings, Settings};
 use tidewater_storage::FolderWitnessDisk;
 
 use super::rebuild::disks::{self, DiskService};
-use crate::fatal::fatal;
 use crate::monitoring::{self, gauge};
 use crate::node;
-use crate::settings::{self, Settings};
 use crate::supervisor::stop_requested;
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);

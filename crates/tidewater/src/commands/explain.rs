@@ -3,11 +3,10 @@
 use anyhow::{Result, anyhow};
 use itertools::Itertools;
 use tidewater_client::{Client, Reason, Wanted};
+use tidewater_command::connection::Connection;
+use tidewater_command::fields::Region;
+use tidewater_command::output::Output;
 use tidewater_model::VertexId;
-
-use crate::connection::Connection;
-use crate::fields::Region;
-use crate::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

@@ -7,9 +7,8 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tempfile::NamedTempFile;
 use tidewater_client::{Download, Export, ExportFormat, ExportOptions, Wanted};
-
-use crate::connection::Connection;
-use crate::output::Output;
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

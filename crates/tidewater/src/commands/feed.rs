@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use tidewater_client::{Interest, Subscription};
+use tidewater_command::call_fields::CallFields;
+use tidewater_command::connection::Connection;
+use tidewater_command::fatal::fatal;
+use tidewater_command::fields::Fields;
 use tidewater_feed::{AlertFeed, CallFeed, EqualCalls, Figures, Kafka, Mapping, Recovered};
 use tidewater_storage::KafkaSpec;
 
-use crate::call_fields::CallFields;
-use crate::connection::Connection;
-use crate::fatal::fatal;
-use crate::fields::Fields;
 use crate::monitoring;
 use crate::supervisor::stop_requested;
 

@@ -4,11 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use tidewater_client::{Acknowledgement, Client, LOOKUP_IDS_MAX, MarkReason, ReservedIds, Wanted};
+use tidewater_command::connection::Connection;
+use tidewater_command::fields::Region;
+use tidewater_command::output::Output;
 use tidewater_model::{BATCH_UPDATES_MAX, Batch, Change, Mark, RESERVED_IDS_MAX, VertexId};
-
-use crate::connection::Connection;
-use crate::fields::Region;
-use crate::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

@@ -6,17 +6,17 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use tidewater_cluster::control::Control;
 use tidewater_cluster::site;
+use tidewater_command::fatal::fatal;
 use tidewater_compute::Catalog;
 use tidewater_gateway::{Gateway, GatewayConfig, TlsFiles};
 use tidewater_host::LogError;
 use tidewater_inquiry::Scorers;
 use tidewater_protocol::error::ControlError;
+use tidewater_settings::{self as settings, Settings};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
 
-use crate::fatal::fatal;
 use crate::node;
-use crate::settings::{self, Settings};
 use crate::supervisor::stop_requested;
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -48,7 +48,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
     }
     let host = node::host(&settings, None)?;
     let resolve_programs = move |programs: &[_], model| catalog.resolve(programs, model).map_err(|why| why.to_string());
-    let past = settings.gateway.past.clone().map(super::past::create_store).transpose().map_err(fatal)?;
+    let past = settings.gateway.past.clone().map(tidewater_backup::place::create_store).transpose().map_err(fatal)?;
     let gateway = Gateway::new(host.clone(), past, &config, Arc::new(resolve_programs), scorers).map_err(fatal)?;
     crate::open_files::reserve_descriptors();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -60,7 +60,7 @@ pub async fn run(Arguments { common, gateway }: Arguments, catalog: Catalog, sco
         site::join(&node::site(&settings)?, &control).await.map_err(node::site_failure).map(|()| admission.notify_one())
     };
     tokio::select! {
-        error = gateway.serve(listener, admission.notified()) => match error {
+        error = gateway.serve(listener, Box::pin(admission.notified())) => match error {
             // It was frozen for so long that the log moved on without it. A new process starts from a snapshot.
             ControlError::Log(LogError::Trimmed(_)) => Err(error.into()),
             _ => Err(fatal(error)),

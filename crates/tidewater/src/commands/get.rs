@@ -3,10 +3,9 @@
 use anyhow::Result;
 use serde_json::{Map, Value};
 use tidewater_client::Wanted;
-
-use crate::connection::Connection;
-use crate::fields::Region;
-use crate::output::{Output, listing};
+use tidewater_command::connection::Connection;
+use tidewater_command::fields::Region;
+use tidewater_command::output::{Output, listing};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use tidewater_bench::{Record, Verdict};
-
-use crate::output::Output;
+use tidewater_command::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

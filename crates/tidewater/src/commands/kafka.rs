@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
+use tidewater_command::fatal::fatal;
 use tidewater_kafka::{Error, Jars, Keeper, Mandate, Node, Voter, Watcher, zone_setting};
+use tidewater_settings::Security;
 
-use crate::fatal::fatal;
 use crate::node::refuse_exposure;
-use crate::settings::Security;
 use crate::supervisor::stop_requested;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -2,10 +2,9 @@
 
 use anyhow::Result;
 use tidewater_client::{MarkDetails, Wanted};
-
-use crate::connection::Connection;
-use crate::fields::Region;
-use crate::output::{Output, listing, utc};
+use tidewater_command::connection::Connection;
+use tidewater_command::fields::Region;
+use tidewater_command::output::{Output, listing, utc};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

@@ -3,9 +3,8 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use tidewater_client::{Orders, Wanted};
-
-use crate::connection::Connection;
-use crate::output::Output;
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

@@ -1,6 +1,5 @@
 //! One module a command. Each has its `Arguments`, and a `run` that takes them.
 
-mod backup;
 mod bench;
 mod certificates;
 mod completions;
@@ -14,7 +13,6 @@ mod feed;
 mod flag;
 mod gateway;
 mod get;
-mod import;
 mod judge;
 mod kafka;
 mod mark;
@@ -44,8 +42,7 @@ use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::Change;
 use tokio::runtime::{Builder, Runtime};
-
-pub(crate) use self::import::{LocalImport, LocalOptions, RowsLeftOut};
+use {tidewater_backup as backup, tidewater_import as import};
 
 /// Everything that `tidewater` can be asked to do.
 #[derive(Debug, clap::Subcommand)]

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tidewater_client::{Client, Serving, Wanted};
-
-use crate::connection::Connection;
-use crate::output::Output;
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 
 /// The program is computed from scratch, which takes as long as a recovery.
 const START_LIMIT: Duration = Duration::from_secs(900);

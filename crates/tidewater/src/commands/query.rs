@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tidewater_client::{QueryFormat, QueryOptions, Statement, Wanted};
+use tidewater_command::connection::Connection;
 use tidewater_model::Position;
 
 use super::export::{copy, is_parquet, save};
-use crate::connection::Connection;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

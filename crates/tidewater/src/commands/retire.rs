@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Wanted};
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 use tokio::time::{Instant, timeout_at};
-
-use crate::connection::Connection;
-use crate::output::Output;
 
 /// How long it waits for a worker that is giving up no vertices.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(600);

@@ -2,9 +2,8 @@
 
 use anyhow::Result;
 use tidewater_client::{Ring, Rings, Stamped, Wanted};
-
-use crate::connection::Connection;
-use crate::output::{Output, table};
+use tidewater_command::connection::Connection;
+use tidewater_command::output::{Output, table};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

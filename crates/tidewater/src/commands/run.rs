@@ -8,18 +8,19 @@ use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use itertools::Itertools;
 use rayon::prelude::*;
+use tidewater_command::call_fields::CallFields;
 use tidewater_compute::Catalog;
 use tidewater_inquiry::Scorers;
 use tidewater_model::{Change, VertexId};
 use tidewater_programs::{ABSENT, Column, Meaning, ProgramSpec};
 use tidewater_records::with_source_as_id;
 use tidewater_reference::Graph;
+use tidewater_settings::Window;
+use tidewater_settings::read_model_file;
 
 use crate::activity_file::ActivityFile;
-use crate::call_fields::CallFields;
-use crate::files::{GraphFiles, MarkedGraph, read_model_file};
+use crate::files::{GraphFiles, MarkedGraph};
 use crate::one_machine::{Computed, OneMachine};
-use crate::settings::Window;
 
 /// So many rows are put into words side by side, and then written.
 const ROWS_AT_ONCE: usize = 1 << 18;

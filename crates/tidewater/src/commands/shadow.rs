@@ -9,11 +9,10 @@ use tidewater_client::{
     BUILT_IN_MODEL, Client, ColumnDifference, Comparison, ComparisonWanted, Detection, OUTCOMES_MAX, Serving,
     ShadowOrder, Side, Verdict,
 };
-
-use crate::connection::Connection;
-use crate::fields::Region;
-use crate::output::{Output, table};
-use crate::settings::read_model_option;
+use tidewater_command::connection::Connection;
+use tidewater_command::fields::Region;
+use tidewater_command::output::{Output, table};
+use tidewater_settings::read_model_option;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CATCHING_UP_LIMIT: Duration = Duration::from_secs(1800);

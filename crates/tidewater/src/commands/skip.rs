@@ -6,11 +6,10 @@ use std::time::Duration;
 use anyhow::Result;
 use itertools::Itertools;
 use tidewater_client::Client;
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 use tidewater_model::{Position, Record, Source, SourceChange};
 use tokio::time::timeout;
-
-use crate::connection::Connection;
-use crate::output::Output;
 
 /// How long the command waits for the recovery, which alone shows the gaps.
 const RECOVERY_WAIT: Duration = Duration::from_secs(10);

@@ -3,10 +3,9 @@
 use anyhow::Result;
 use indicatif::HumanCount;
 use tidewater_client::{Acknowledgement, SourceStatus};
+use tidewater_command::connection::Connection;
+use tidewater_command::output::{Output, table};
 use tidewater_model::{InvalidSource, Source};
-
-use crate::connection::Connection;
-use crate::output::{Output, table};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {

@@ -6,10 +6,10 @@ use anyhow::Result;
 use indicatif::{BinaryBytes, HumanCount};
 use itertools::Itertools;
 use tidewater_client::{ProgramInfo, Repairs, ReplicaStatus, Stamped, State, Status, Wanted, WorkerStatus};
+use tidewater_command::connection::Connection;
+use tidewater_command::output::{Output, listing, table};
 
 use super::migration::describe_cap;
-use crate::connection::Connection;
-use crate::output::{Output, listing, table};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

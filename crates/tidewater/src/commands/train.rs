@@ -8,17 +8,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{HumanCount, ProgressBar};
+use tidewater_command::call_fields::CallFields;
+use tidewater_command::output::table;
+use tidewater_import::progress_bar;
 use tidewater_model::Window;
 use tidewater_programs::Prefixes;
+use tidewater_settings as settings;
 use tidewater_suspicion::{ALERT_SCORE, AlertChanges, Evidence, FOLDS, Labelled, Model, Passes, Quality, Signs};
 
 use self::files::TrainingFiles;
-use super::import::progress_bar;
 use crate::activity_file::ActivityFile;
-use crate::call_fields::CallFields;
 use crate::files::GraphFiles;
-use crate::output::table;
-use crate::settings;
 
 /// So many new alerts are about a day's work for an analyst.
 const REVIEW_ROWS_MAX: usize = 200;

@@ -1,9 +1,8 @@
 //! `tidewater trust`: choosing among replicas that have halted because their results differ.
 
 use anyhow::Result;
-
-use crate::connection::Connection;
-use crate::output::Output;
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

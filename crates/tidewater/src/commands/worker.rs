@@ -12,12 +12,12 @@ use tidewater_compute::Catalog;
 use tidewater_compute::rounds::watch::watch_this_thread;
 use tidewater_model::hash::checksum;
 use tidewater_protocol::epoch::Member;
+use tidewater_settings::{self as settings, Settings, required};
 use tidewater_transport::Receiver;
 use tidewater_worker::{Worker, WorkerConfig, WorkerVitals};
 use tokio::sync::oneshot;
 
 use crate::monitoring::{self, gauge};
-use crate::settings::{self, Settings, required};
 use crate::supervisor::{Node, OwnBinary, Supervisor, stop_requested};
 use crate::{node, stack_overflow};
 

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use tidewater_command::fatal::{self, Fatal, fatal};
 use tokio::process::Child;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::{Node, Phase, Running, RunningNodes, process, rotation};
-use crate::fatal::{self, Fatal, fatal};
 
 /// The pause before a restart doubles from the first of these to the second, while a node keeps dying young.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);

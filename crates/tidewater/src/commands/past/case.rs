@@ -5,15 +5,15 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use tidewater_client::{Client, Community, Pin, Wanted};
+use tidewater_command::connection::Connection;
+use tidewater_command::fields::Region;
+use tidewater_command::output::{Output, listing, table};
 use tidewater_model::{Superstep, VertexId};
 use tidewater_past::case::{self, Case, CaseId, CaseSummary, Member, Standing};
+use tidewater_settings::Written;
 use tidewater_storage::StoreSpec;
 
 use super::Place;
-use crate::connection::Connection;
-use crate::fields::Region;
-use crate::output::{Output, listing, table};
-use crate::settings::Written;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {

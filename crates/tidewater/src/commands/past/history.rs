@@ -5,15 +5,15 @@ use std::ops::RangeInclusive;
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use tidewater_command::fields::Region;
+use tidewater_command::output::{Output, utc};
 use tidewater_model::{Time, VertexId};
 use tidewater_past::snapshot::{self, Entry, History, Moment};
 use tidewater_records::{Numbering, TimeFormat};
+use tidewater_settings::Written;
 use tidewater_storage::StoreSpec;
 
 use super::Place;
-use crate::fields::Region;
-use crate::output::{Output, utc};
-use crate::settings::Written;
 
 const FILES_AT_ONCE: usize = 4;
 /// The lengths that national numbers have, in any region, where they begin with no zero.

@@ -6,17 +6,17 @@ use anyhow::{Context, Result, ensure};
 use itertools::iproduct;
 use rayon::prelude::*;
 use tidewater_client::{Cell, Client, Error, Pin, Status, Wanted};
+use tidewater_command::connection::Connection;
+use tidewater_command::fields::in_graph;
 use tidewater_model::VertexId;
 use tidewater_past::snapshot::{self, Column, Metadata, Moment};
 use tidewater_programs::ABSENT;
 use tidewater_records::Numbering;
+use tidewater_settings::Written;
 use tidewater_storage::StoreSpec;
 use tokio::time::MissedTickBehavior;
 
 use super::{Place, score_columns};
-use crate::connection::Connection;
-use crate::fields::in_graph;
-use crate::settings::Written;
 use crate::supervisor::stop_requested;
 
 const COUNTRY_CODE_DIGITS: [usize; 3] = [1, 2, 3];

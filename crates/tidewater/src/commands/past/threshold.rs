@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewater_client::{Client, Wanted};
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 use tidewater_model::Time;
 use tidewater_past::snapshot::{self, Moment};
+use tidewater_settings::Written;
 use tidewater_storage::StoreSpec;
 
 use super::{Place, score_columns};
-use crate::connection::Connection;
-use crate::output::Output;
-use crate::settings::Written;
 
 const DAY_SECONDS: Time = 86_400;
 /// A week has every kind of day, and older snapshots say less about the present.

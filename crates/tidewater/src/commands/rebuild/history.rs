@@ -9,6 +9,10 @@ use futures::future::join_all;
 use futures::stream::{self, LocalBoxStream};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
+use tidewater_backup::Plan;
+use tidewater_backup::archive::persist;
+use tidewater_backup::disputed::fall_back_on_disputed;
+use tidewater_backup::origin::{Exported, Origin};
 use tidewater_cluster::log::{Segment, Spilled};
 use tidewater_cluster::site::has_trace_of_cluster;
 use tidewater_gateway::ExportedLog;
@@ -21,10 +25,6 @@ use tidewater_protocol::store::Voters;
 
 use super::disks::{Damaged, Disk};
 use super::merge::{Merge, MergedUpdates, Witness, Witnesses};
-use crate::commands::backup::Plan;
-use crate::commands::backup::archive::persist;
-use crate::commands::backup::disputed::fall_back_on_disputed;
-use crate::commands::backup::origin::{Exported, Origin};
 
 /// A cluster as far as its witnesses have seen it.
 pub struct History {

@@ -12,20 +12,21 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use tidewater_backup::Plan;
+use tidewater_backup::archive::{Archive, Backup, INHERITANCE, Manifest};
+use tidewater_backup::{self as backup, restore};
 use tidewater_cluster::control::Control;
 use tidewater_host::Host;
 use tidewater_model::hash::Digest;
 use tidewater_protocol::control::Held;
+use tidewater_settings::{self as settings, Settings, Written, required};
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use self::disks::{Disk, DiskService};
 use self::history::History;
 use self::seal::{OldCluster, seal};
-use super::backup::Plan;
-use super::backup::archive::{Archive, Backup, INHERITANCE, Manifest};
-use super::{backup, restore, up};
+use super::up;
 use crate::node;
-use crate::settings::{self, Settings, Written, required};
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

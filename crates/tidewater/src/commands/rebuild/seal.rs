@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
+use tidewater_backup::archive::persist;
 use tidewater_cluster::control::Control;
 use tidewater_coordinator::REPLACEMENT_WAIT;
 use tidewater_host::Host;
@@ -23,7 +24,6 @@ use tokio::time::{sleep, timeout};
 use super::disks::Disk;
 use super::history::History;
 use super::merge::Witness;
-use crate::commands::backup::archive::persist;
 
 /// The old logs may be gone for good, and this delays the rebuild then.
 const OLD_LOG_PATIENCE: Duration = Duration::from_secs(15);

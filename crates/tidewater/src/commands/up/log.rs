@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_kafka::{Jars, LocalKafka, LocalOptions};
+use tidewater_settings::Written;
 use tidewater_storage::LogSpec;
 use tokio::task::spawn_blocking;
 
@@ -12,7 +13,6 @@ use super::folder::Folder;
 use super::rebuilt::Rebuilds;
 use super::{kafka, security};
 use crate::node;
-use crate::settings::Written;
 
 /// A Kafka that was started here cannot have a wrong address or password. If it is silent, the machine is busy.
 const OWN_KAFKA_PATIENCE: Duration = Duration::from_secs(300);

@@ -10,12 +10,12 @@ use anyhow::{Result, ensure};
 use clap::CommandFactory;
 use tidewater_cluster::store::EVERY_MACHINE;
 use tidewater_kafka::local_zone;
+use tidewater_settings::Settings;
 use tokio::time::{Instant, sleep};
 
 use super::folder::Folder;
 use super::{POLL_INTERVAL, SETTINGS_FILE};
 use crate::CommandLine;
-use crate::settings::Settings;
 use crate::supervisor::{Node, OwnBinary};
 
 const COORDINATORS: usize = 3;

@@ -8,17 +8,17 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidewater_backup::archive::{Archive, Backup, INHERITANCE};
+use tidewater_backup::restore::{ensure_unused, inherit, restore};
 use tidewater_cluster::control::Control;
 use tidewater_protocol::control::{Held, Inheritance};
+use tidewater_settings::{Security, Settings, Written};
 use tidewater_storage::{LogSpec, StoreSpec};
 
 use super::folder::Folder;
 use super::nodes::coordinator_dirs;
 use super::{SETTINGS_FILE, STORE_FOLDER};
-use crate::commands::backup::archive::{Archive, Backup, INHERITANCE};
 use crate::commands::rebuild::back_up;
-use crate::commands::restore::{ensure_unused, inherit, restore};
-use crate::settings::{Security, Settings, Written};
 
 const NOTE_FILE: &str = "data/rebuilds.toml";
 /// What the old control log said, where an earlier release has prepared the rebuild.

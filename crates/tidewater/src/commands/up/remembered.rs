@@ -5,9 +5,9 @@ use std::io::ErrorKind;
 
 use anyhow::{Context, Result};
 use tidewater_cluster::control::Control;
+use tidewater_settings::{Settings, Written};
 
 use super::folder::Folder;
-use crate::settings::{Settings, Written};
 
 const REGION_FILE: &str = "data/region";
 

@@ -2,13 +2,13 @@
 //! The backup's programs and model are only for the first, since the cluster then knows what it serves.
 
 use anyhow::Result;
+use tidewater_backup::archive::{Backup, MODEL, SETTINGS};
+use tidewater_backup::restore::{ensure_unused, restore, settings_to_reuse};
 use tidewater_cluster::control::Control;
 use tidewater_compute::Catalog;
+use tidewater_settings::{Settings, Written};
 
 use super::folder::Folder;
-use crate::commands::backup::archive::{Backup, MODEL, SETTINGS};
-use crate::commands::restore::{ensure_unused, restore, settings_to_reuse};
-use crate::settings::{Settings, Written};
 
 const SETTINGS_FILE: &str = "data/restored-settings.toml";
 const MODEL_FILE: &str = "data/restored-model.json";
@@ -43,7 +43,7 @@ pub fn over_restored(given: Settings, folder: &Folder, catalog: &Catalog, contro
     if settings.engine.model.is_none() && model.exists() {
         settings.engine.model = Some(model);
         // The programs that were given may be ones that take no model.
-        let without = crate::settings::Engine { model: None, ..settings.engine_with_ids()? };
+        let without = tidewater_settings::Engine { model: None, ..settings.engine_with_ids()? };
         if without.programs(catalog)?.iter().all(|program| program.model.is_none()) {
             settings.engine.model = None;
         }

@@ -14,10 +14,10 @@ use clap::{ArgMatches, Args, Command, FromArgMatches};
 use tempfile::TempDir;
 use tidewater_client::{Client, Credentials, Wanted};
 use tidewater_gateway::{Role, issue_token};
+use tidewater_settings::{Window, Written};
 use tokio::process::Child;
 
 use super::{Arguments, POLL_INTERVAL, REPORT_FILE};
-use crate::settings::{Window, Written};
 use crate::supervisor::{self, OwnBinary};
 
 const START_PATIENCE: Duration = Duration::from_secs(600);

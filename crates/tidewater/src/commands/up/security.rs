@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Parser;
 use tidewater_kafka::Keys;
+use tidewater_settings::{Gateway, Security, Settings};
 use tidewater_transport::{Authority, Credentials};
 
 use super::folder::Folder;
-use crate::settings::{Gateway, Security, Settings};
 
 /// What the cluster had at its last start, one on each line.
 const PROTECTIONS_FILE: &str = "data/protections";

@@ -8,7 +8,10 @@ mod replay;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use tidewater_backup::hold::holding;
 use tidewater_client::{Client, Error, ProgramInfo, Recomputation, Status, Wanted};
+use tidewater_command::connection::Connection;
+use tidewater_command::output::Output;
 use tidewater_compute::Catalog;
 use tidewater_model::Position;
 use tidewater_programs::{ModelFile, ProgramSpec};
@@ -17,10 +20,7 @@ use tokio::task::spawn_blocking;
 pub use self::compare::Verdict;
 use self::observed::Observed;
 use self::replay::{Replayed, replay};
-use super::backup::hold::holding;
-use crate::connection::Connection;
 use crate::one_machine::OneMachine;
-use crate::output::Output;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// For a pin from one of several replicas that is not in step, and may be down for good.

@@ -6,17 +6,17 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::HumanCount;
+use tidewater_backup::hold::holding;
 use tidewater_client::Client;
 use tidewater_compute::Catalog;
 use tidewater_model::{Position, Superstep};
 use tidewater_programs::ProgramSpec;
 use tidewater_protocol::control::{Held, PastError};
+use tidewater_settings::read_model_option;
 use tokio::task::spawn_blocking;
 
 use super::replay::{Replayed, replay};
-use crate::commands::backup::hold::holding;
 use crate::one_machine::OneMachine;
-use crate::settings::read_model_option;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {

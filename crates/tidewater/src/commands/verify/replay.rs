@@ -5,6 +5,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use tidewater_backup::hold::{Unusable, download};
 use tidewater_client::{Client, Error, Log, Wanted};
 use tidewater_model::export::LogEntry;
 use tidewater_model::{Attributed, Inserts, Position, Record, Time};
@@ -13,8 +14,6 @@ use tidewater_reference::{Graph, Snapshot};
 use tidewater_worker::checkpoint::portable::{self, Saved};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-
-use crate::commands::backup::hold::{Unusable, download};
 
 const TRIMMED_STATUS: u16 = 410;
 /// Waking the thread that replays the log costs more than replaying a small record, so it is given many at once.

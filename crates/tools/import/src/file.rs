@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use tidewater_command::fields::{Fields, stop_at_row};
 use tidewater_model::leap::CallTimes;
 use tidewater_model::{BATCH_UPDATES_MAX, Edge, FileIndex, FileVersion, KnownFile, RowClaim, SampledLine, Time};
 use tidewater_records::{CallFile, Convention, Edition, Flaw, Place, Row};
@@ -12,7 +13,6 @@ use super::rejects::Rejects;
 use super::row::{GoodRow, RunningHash};
 use super::search::{Findings, Probes, Sampler, Search};
 use super::stray_times::StrayRows;
-use crate::fields::{Fields, stop_at_row};
 
 /// How to read a file.
 #[derive(Clone, Debug)]

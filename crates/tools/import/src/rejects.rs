@@ -3,14 +3,14 @@
 use std::path::Path;
 
 use anyhow::Result;
+pub use tidewater_command::rejects::Rejects;
 
 use super::file::CheckedFile;
-pub use crate::rejects::Rejects;
 
 pub fn ensure_writable(path: &Path, files: &[CheckedFile]) -> Result<()> {
-    crate::rejects::ensure_writable(path, &Vec::from_iter(files.iter().map(CheckedFile::rejects)))
+    tidewater_command::rejects::ensure_writable(path, &Vec::from_iter(files.iter().map(CheckedFile::rejects)))
 }
 
 pub fn write(path: &Path, files: &[CheckedFile]) -> Result<()> {
-    crate::rejects::write(path, &Vec::from_iter(files.iter().map(CheckedFile::rejects)))
+    tidewater_command::rejects::write(path, &Vec::from_iter(files.iter().map(CheckedFile::rejects)))
 }

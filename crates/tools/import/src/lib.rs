@@ -5,6 +5,10 @@
 //! rows are the ids of one source, so a file that has grown adds only its new rows, and an import that was interrupted
 //! goes on where it stopped. [`session`] has the order of the steps.
 
+// Its `println` and `eprintln` take the place of the standard ones.
+#[macro_use]
+extern crate tidewater_command;
+
 mod claims;
 mod compare;
 mod dry_run;
@@ -33,6 +37,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use tidewater_client::{Status, Wanted};
+use tidewater_command::call_fields::CallFields;
+use tidewater_command::connection::Connection;
+use tidewater_command::fields::Fields;
+use tidewater_command::inputs::{files_in, skipped_lines_note, time_warning};
 use tidewater_model::Import;
 use tidewater_model::leap::CallTimes;
 use tidewater_programs::ProgramSpec;
@@ -45,16 +53,13 @@ pub use self::local::{LocalImport, LocalOptions};
 use self::search::Probes;
 use self::session::{EqualRows, Options, Session};
 use self::stray_times::{StrayRows, check_without_strays, for_each};
-use crate::call_fields::CallFields;
-use crate::connection::Connection;
-use crate::fields::Fields;
-use crate::inputs::{files_in, skipped_lines_note, time_warning};
 
 /// A cluster that is taking in a large graph refuses writes until its supersteps catch up.
 const PATIENCE: Duration = Duration::from_secs(900);
 /// A first import of this many rows goes in bulk. Batches go one at a time, since only an acknowledgement orders them.
 const BULK_ROWS_MIN: u64 = 250_000;
 
+/// What `tidewater import` is given.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// CSV, JSON lines, compressed or not, Parquet, or folders of them. Files are applied in the order given
@@ -115,6 +120,7 @@ impl RowsLeftOut {
     pub const EXIT_CODE: u8 = 3;
 }
 
+/// Imports the files, and reports what became of their rows.
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
         files,
@@ -237,7 +243,8 @@ fn explain_rows_without_effect(files: &[CheckedFile], counts: Counts, status: &S
     }
 }
 
-pub(super) fn progress_bar(length: u64, template: &str) -> Result<ProgressBar> {
+/// A bar on the terminal, which is cleared when it ends.
+pub fn progress_bar(length: u64, template: &str) -> Result<ProgressBar> {
     let style = ProgressStyle::with_template(template)?;
     Ok(ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear))
 }

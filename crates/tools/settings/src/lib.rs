@@ -3,6 +3,7 @@
 //! Every setting is optional here, so that the layers can be laid over each other.
 //! Defaults apply where a value is used.
 
+mod model_file;
 mod sections;
 mod trimming;
 mod values;
@@ -11,24 +12,30 @@ mod written;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
+pub use model_file::read_model_file;
 pub use sections::{Cluster, Coordinator, Engine, Gateway, Security, Worker, read_model_option};
 use serde::{Deserialize, Serialize};
+use tidewater_command::fatal::fatal;
 use tidewater_protocol::memory::LIMIT_BYTES_MIN;
 use toml::{Table, Value};
 pub use values::{Endpoint, Window};
 pub use written::Written;
 
-use crate::fatal::fatal;
-
 /// A whole settings file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// What every node needs to find the others.
     pub cluster: Cluster,
+    /// What is computed, and how.
     pub engine: Engine,
+    /// TLS between nodes.
     pub security: Security,
+    /// For workers only.
     pub worker: Worker,
+    /// For coordinators only.
     pub coordinator: Coordinator,
+    /// For gateways only.
     pub gateway: Gateway,
 }
 

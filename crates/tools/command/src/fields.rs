@@ -14,6 +14,7 @@ use tidewater_records::{
 /// The most of a bad row that a message shows.
 const QUOTED_BYTES_MAX: usize = 200;
 
+/// How call records are written.
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
 pub struct Fields {
@@ -54,6 +55,7 @@ pub struct Fields {
     /// The records are lines of CSV with these columns, and no header
     #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', help_heading = "Fields")]
     csv: Option<Vec<String>>,
+    /// The country whose national numbers they have.
     #[command(flatten)]
     pub region: Region,
     /// The field with each record's own id. Only `import` has an option for it.
@@ -65,6 +67,7 @@ pub struct Fields {
     /// Whether the command makes no use of the calls' times, so that a plain list of edges will do.
     #[arg(skip)]
     pub ignores_times: bool,
+    /// Which release's rules they are read by.
     #[arg(skip)]
     pub edition: Edition,
 }
@@ -90,6 +93,7 @@ impl Fields {
         Some(Self { time_zone: None, utc_offset: Zone::at_offset("+00:00").ok(), ..self.clone() })
     }
 
+    /// Opens a file of calls that is written in this way.
     pub fn open(&self, path: &Path) -> Result<CallFile> {
         Ok(CallFile::open(path, &self.mapping(), &self.layout())?)
     }
@@ -132,6 +136,7 @@ impl Fields {
 }
 
 impl Region {
+    /// Whether a region was named.
     pub fn is_given(self) -> bool {
         self.region.is_some()
     }
@@ -194,6 +199,7 @@ impl Region {
         self.read_list(path)?.into_iter().map(by_rule).collect()
     }
 
+    /// A number, as it is read in this region.
     pub fn read(self, number: &str) -> Reading {
         self.numbering().read(number.trim().as_bytes(), self.if_ambiguous)
     }

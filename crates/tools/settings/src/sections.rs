@@ -20,7 +20,7 @@ use tidewater_storage::{LogSpec, StoreSpec};
 use super::Written;
 use super::trimming::{DEFAULT_TRIM_AFTER, TrimAfter};
 use super::values::{Endpoint, Name, Period, Window, by_name};
-use crate::files::read_model_file;
+use crate::read_model_file;
 
 /// `[cluster]`: how a node finds the rest.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]

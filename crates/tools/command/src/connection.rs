@@ -30,10 +30,12 @@ impl Connection {
         !self.url.is_empty()
     }
 
+    /// The gateways' addresses.
     pub fn urls(&self) -> &[String] {
         &self.url
     }
 
+    /// The token and the certificate authority that were given.
     pub fn credentials(&self) -> Result<Credentials> {
         let read = |file: &PathBuf| std::fs::read(file).with_context(|| format!("cannot read {}", file.display()));
         Ok(Credentials { token: self.token.clone(), authorities: self.ca.as_ref().map(read).transpose()? })

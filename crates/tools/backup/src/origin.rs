@@ -17,6 +17,7 @@ pub struct Exported {
 }
 
 /// A cluster's checkpoints, update log and indexes.
+#[expect(async_fn_in_trait, reason = "its futures stay on one thread")]
 pub trait Origin {
     /// An object of a checkpoint, or `None` if the store has lost it.
     async fn object(&self, key: &str) -> Result<Option<Bytes>>;

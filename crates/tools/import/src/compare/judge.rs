@@ -3,7 +3,7 @@
 use super::{
     Comparison, Entry, FileIndex, Files, Holder, Occurrence, Omission, Repeats, Result, Source, Tallies, Tally,
 };
-use crate::commands::import::row::Sketch;
+use crate::row::Sketch;
 
 impl Files<'_> {
     /// The occurrences in known files, and those in targets.

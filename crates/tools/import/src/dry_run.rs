@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
+use tidewater_command::inputs::{skipped_lines_note, time_warning};
+use tidewater_command::output::{table, utc};
 use tidewater_model::{Edge, Fields};
 
 use super::file::{CheckedFile, Rules, Summary};
 use super::search::Probes;
 use super::{RowsLeftOut, progress_bar};
-use crate::inputs::{skipped_lines_note, time_warning};
-use crate::output::{table, utc};
 
 const ROWS_SHOWN: usize = 10;
 

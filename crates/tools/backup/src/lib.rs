@@ -1,10 +1,16 @@
 //! `tidewater backup`: a checkpoint, the log since, and the settings, copied through a gateway while the cluster runs.
 
+// Its `println` and `eprintln` take the place of the standard ones.
+#[macro_use]
+extern crate tidewater_command;
+
 pub mod archive;
 mod checksums;
 pub mod disputed;
 pub mod hold;
 pub mod origin;
+pub mod place;
+pub mod restore;
 mod succession;
 
 use std::cell::RefCell;
@@ -17,11 +23,13 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use tidewater_client::Client;
 use tidewater_cluster::log::Segment;
+use tidewater_command::connection::Connection;
 use tidewater_model::export::as_logged;
 use tidewater_model::hash::Digest;
 use tidewater_model::{Omission, Position, Record};
 use tidewater_past::rival_key;
 use tidewater_protocol::control::{BackupsBegun, Choices, Held, HoldAnswer, Inheritance, PAST_PREFIX, Vouched};
+use tidewater_settings::{self as settings, Written};
 use tidewater_storage::StoreSpec;
 
 use self::archive::{
@@ -35,8 +43,6 @@ use self::origin::{Exported, Origin, is_trimmed};
 use self::succession::{
     ADVICE, add_copy, copies_in, ensure_lacks_no_more, ensure_may_follow, ensure_same_history, lost_snapshots,
 };
-use crate::connection::Connection;
-use crate::settings::{self, Written};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const SEGMENT_BYTES: usize = 8 << 20;

@@ -23,6 +23,7 @@ pub struct Rejects {
 }
 
 impl Rejects {
+    /// Sets one row aside.
     pub fn add(&mut self, path: &Path, place: Place, flaw: &Flaw, text: &str) -> Result<()> {
         self.count += 1;
         self.first.get_or_insert_with(|| describe_row(place, flaw, text));

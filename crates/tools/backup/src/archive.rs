@@ -32,13 +32,13 @@ use tidewater_model::format::{Format, FormatError};
 use tidewater_model::hash::{Digest, checksum};
 use tidewater_model::{BulkChunk, ClusterId, Omission, Position, Record, Superstep, Time};
 use tidewater_protocol::control::{Cause, Checkpoint, PAST_PREFIX, SwitchOff};
+use tidewater_settings::Written;
 use tidewater_storage::{StoreSpec, open_store};
 use tidewater_worker::Sequencer;
 use tidewater_worker::checkpoint::portable;
 
 use super::checksums::Checksums;
 use super::succession::ADVICE;
-use crate::settings::Written;
 
 const MANIFEST: Format = Format { name: "backup's manifest", tag: *b"TWbk", version: 3 };
 const MANIFESTS: &str = "manifests";

@@ -2,6 +2,7 @@
 
 use tidewater_records::FieldMapping;
 
+/// Which columns hold the fields of a call.
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
 pub struct CallFields {

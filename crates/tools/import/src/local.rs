@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 use itertools::Itertools;
 use rayon::prelude::*;
 use tempfile::TempDir;
+use tidewater_command::fields::Fields;
 use tidewater_model::leap::{CallTimes, StreamCounts};
 use tidewater_model::{Edge, Time};
 use tidewater_programs::ProgramSpec;
@@ -20,7 +21,6 @@ use super::search::Probes;
 use super::session::EqualRows;
 use super::stray_times::StrayRows;
 use super::{check_without_strays, refusals};
-use crate::fields::Fields;
 
 /// What `import` would be told of the same files.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -46,6 +46,7 @@ pub struct LocalImport {
 }
 
 impl LocalImport {
+    /// Reads the files to their ends, by the rules of an import.
     pub fn check(
         mut paths: Vec<PathBuf>,
         fields: Fields,
@@ -83,6 +84,7 @@ impl LocalImport {
         Ok(Self { files, targets: targets.into_iter().zip(comparison.shared).collect(), _pipes: pipes })
     }
 
+    /// The files, in the order given.
     pub fn files(&self) -> &[CheckedFile] {
         &self.files
     }
