@@ -44,18 +44,23 @@ const MANIFEST: Format = Format { name: "backup's manifest", tag: *b"TWbk", vers
 const MANIFESTS: &str = "manifests";
 /// Where earlier releases put every manifest.
 const UNNUMBERED_MANIFEST: &str = "manifest";
+/// The object with the `[engine]` settings.
 pub const SETTINGS: &str = "settings.toml";
+/// The object with the model, if the cluster had one.
 pub const MODEL: &str = "model.json";
+/// The object with the last time that the clocks agreed on.
 pub const TIME: &str = "time";
-pub const LOST_WRITES: &str = "lost-writes.json";
+pub(crate) const LOST_WRITES: &str = "lost-writes.json";
+/// The object with what a rebuilt cluster's control log takes over.
 pub const INHERITANCE: &str = "inheritance";
-pub const BACKUPS_BEGUN: &str = "backups-begun.json";
-pub const OBJECTS_AT_ONCE: usize = 8;
+pub(crate) const BACKUPS_BEGUN: &str = "backups-begun.json";
+pub(crate) const OBJECTS_AT_ONCE: usize = 8;
 const ATTEMPTS: u32 = 5;
 
 /// It has none of the engine's own types, so that a change to those leaves old backups readable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The cluster that it was taken of.
     pub cluster: ClusterId,
     /// The same log makes another graph under another window, so a restore must have the same one.
     pub window: Option<Time>,
@@ -69,8 +74,9 @@ pub struct Manifest {
     pub skipped: BTreeMap<Position, Omission>,
     /// The programs that the cluster had switched off.
     pub switched_off: Vec<SwitchedOff>,
-    /// The folder that its objects are in, and their names there.
+    /// The folder that its objects are in.
     pub run: String,
+    /// The digest of each object, by its name in that folder.
     pub objects: BTreeMap<String, Digest>,
 }
 
@@ -101,33 +107,34 @@ pub struct Saved {
     workers: Vec<String>,
     base: u64,
     head: u64,
+    /// The last position that it holds.
     pub cutoff: Position,
 }
 
 impl Saved {
-    pub fn of(checkpoint @ Checkpoint { base, head, cutoff, .. }: &Checkpoint) -> Self {
+    pub(crate) fn of(checkpoint @ Checkpoint { base, head, cutoff, .. }: &Checkpoint) -> Self {
         let workers = checkpoint.names_by_rank();
         Self { workers, base: *base, head: *head, cutoff: *cutoff }
     }
 
-    pub fn in_cluster(&self, cluster: ClusterId) -> Checkpoint {
+    pub(crate) fn in_cluster(&self, cluster: ClusterId) -> Checkpoint {
         Checkpoint::restored(cluster, &self.workers, self.base..=self.head, self.cutoff)
     }
 }
 
-pub fn checkpoint_name(name: &str) -> String {
+pub(crate) fn checkpoint_name(name: &str) -> String {
     format!("checkpoint/{name}")
 }
 
-pub fn segment_name(first: Position) -> String {
+pub(crate) fn segment_name(first: Position) -> String {
     format!("records/{first}")
 }
 
-pub fn chunk_name(chunk: &BulkChunk) -> String {
+pub(crate) fn chunk_name(chunk: &BulkChunk) -> String {
     format!("imports/{}", chunk.digest)
 }
 
-pub fn index_name(name: &str) -> String {
+pub(crate) fn index_name(name: &str) -> String {
     format!("indexes/{name}")
 }
 
@@ -166,7 +173,7 @@ impl Occupant {
         }
     }
 
-    pub fn is_of_earlier_release(&self) -> bool {
+    pub(crate) fn is_of_earlier_release(&self) -> bool {
         self.keys.last().is_some_and(|key| key == UNNUMBERED_MANIFEST)
     }
 
@@ -188,6 +195,7 @@ fn number_of(key: &str) -> Option<u128> {
 /// A place for one backup.
 pub struct Archive {
     store: Arc<dyn Store>,
+    /// As the user wrote it.
     pub place: Written<StoreSpec>,
 }
 
@@ -201,6 +209,7 @@ impl Archive {
         Self::open(place)
     }
 
+    /// A place that exists already.
     pub fn open(place: Written<StoreSpec>) -> Result<Self> {
         if let StoreSpec::Folder(folder) = &*place {
             ensure!(folder.is_dir(), "there is no backup in {place}, which is not a folder");
@@ -241,7 +250,7 @@ impl Archive {
         Ok(keys)
     }
 
-    pub async fn put(&self, run: &str, name: &str, object: Bytes) -> Result<()> {
+    pub(crate) async fn put(&self, run: &str, name: &str, object: Bytes) -> Result<()> {
         let key = format!("{run}/{name}");
         let outcome = persist(async || self.store.put(&key, object.clone()).await).await;
         outcome.with_context(|| format!("cannot write to {}", self.place))
@@ -290,7 +299,7 @@ impl Archive {
     }
 
     /// Reads every object, and finds that together they are a checkpoint and each record after it.
-    pub async fn check(&self, manifest: &Manifest) -> Result<LogParts> {
+    pub(crate) async fn check(&self, manifest: &Manifest) -> Result<LogParts> {
         let mut sequencer = Sequencer::default();
         if let Some(saved) = &manifest.saved {
             let checkpoint = saved.in_cluster(manifest.cluster);
@@ -328,7 +337,7 @@ impl Archive {
         Ok(log)
     }
 
-    pub async fn get(&self, manifest: &Manifest, name: &str) -> Result<Bytes> {
+    pub(crate) async fn get(&self, manifest: &Manifest, name: &str) -> Result<Bytes> {
         let key = format!("{}/{name}", manifest.run);
         let digest = manifest.objects.get(name).with_context(|| format!("its manifest does not list {key}"))?;
         let object = match persist(async || self.store.get(&key).await).await {
@@ -341,6 +350,7 @@ impl Archive {
 }
 
 impl Manifest {
+    /// The cutoff of its checkpoint, or 0 if it has none.
     pub fn saved_cutoff(&self) -> Position {
         self.saved.as_ref().map_or(0, |saved| saved.cutoff)
     }
@@ -358,7 +368,7 @@ impl Manifest {
 
 /// What a backup's log is made of.
 #[derive(Default)]
-pub struct LogParts {
+pub(crate) struct LogParts {
     /// The first position of each segment.
     pub segments: Vec<Position>,
     pub chunks: Vec<BulkChunk>,
@@ -372,8 +382,9 @@ pub struct Backup {
     archive: Archive,
     /// Of the manifest, and so of everything.
     pub digest: Digest,
+    /// What it holds.
     pub manifest: Manifest,
-    pub log: LogParts,
+    pub(crate) log: LogParts,
 }
 
 impl Backup {

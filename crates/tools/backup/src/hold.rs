@@ -19,7 +19,9 @@ const DOWNLOADS_AT_ONCE: usize = 8;
 /// A hold that the cluster has granted.
 pub struct Holding<'a> {
     client: &'a Client,
+    /// The random number by which it is renewed and ended.
     pub id: u64,
+    /// What is held.
     pub answer: HoldAnswer,
 }
 

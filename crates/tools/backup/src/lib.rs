@@ -49,6 +49,7 @@ const SEGMENT_BYTES: usize = 8 << 20;
 /// A restore puts the list of omissions into one control record. Any further ones still show in the log itself.
 const OMISSIONS_LISTED_MAX: usize = 1000;
 
+/// The options of `tidewater backup`.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// A folder, or s3://BUCKET/PREFIX. It will hold every call, so guard it well
@@ -70,6 +71,7 @@ pub struct Arguments {
     connection: Connection,
 }
 
+/// Takes a backup, and says what it holds.
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { out, overwrite, min_cutoff, up_to, accept_loss, connection } = arguments;
     let client = connection.client()?;
@@ -136,16 +138,23 @@ async fn take_hold(client: &Client, may_lack_some: bool) -> Result<Holding<'_>> 
 pub struct Plan<'a> {
     /// A random number, which names its objects.
     pub id: u64,
+    /// The checkpoints, settings and end of the log that the cluster keeps for it.
     pub held: &'a Held,
+    /// The checksums by which its records are known to be those that were acknowledged.
     pub vouched: Vouched,
+    /// Which settings the operator chose.
     pub choices: Choices,
+    /// The positions at which the log has lost acknowledged writes.
     pub lost_writes: &'a BTreeSet<Position>,
     /// The keys of the cases and snapshots, or why they cannot be listed, if the origin has a place for them.
     pub past: Option<&'a Result<Vec<String>, String>>,
+    /// Which earlier backups this cluster is known to have gone on from.
     pub backups_begun: &'a BackupsBegun,
     /// Only a rebuild's backup has one.
     pub inheritance: Option<&'a Inheritance>,
+    /// The last position that it holds.
     pub cutoff: Position,
+    /// Whether what cannot be read is left out, instead of failing the backup.
     pub accepts_loss: bool,
 }
 

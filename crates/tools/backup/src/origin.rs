@@ -11,6 +11,7 @@ use super::archive::OBJECTS_AT_ONCE;
 
 /// One position of the update log, as the cluster applies it.
 pub struct Exported {
+    /// The encoded record.
     pub record: Bytes,
     /// The chunk that the record names, if it does.
     pub object: Option<Bytes>,

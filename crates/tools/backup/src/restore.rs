@@ -67,7 +67,6 @@ async fn has_updates_after(control: &Control, position: Position) -> Result<bool
 }
 
 /// Whether workers have saved a checkpoint of their own, which they can only have made from the backup.
-/// Whether the workers have loaded what was restored.
 pub fn has_loaded(state: &ControlState) -> bool {
     state.checkpoints().any(|checkpoint| checkpoint.epoch.number > 0)
 }
